@@ -1,0 +1,1 @@
+//! The host controller: verdicts on windows, and what to throttle.

@@ -1,0 +1,1 @@
+//! Decisions of the measurement hierarchy: ages, merging and exactly-once delivery.

@@ -1,0 +1,1 @@
+//! Reads job files and their JSON form.

@@ -1,0 +1,216 @@
+//! A validated job: what to run, how many, and where.
+
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{JobName, Memory, Millicores, Promise, Resources, state::named};
+
+named! {
+    /// How a job is treated when a host is short of something.
+    Class {
+        /// Has a promise: committed CPU and memory, measured and protected.
+        Guaranteed = "guaranteed",
+        /// The same commitment, with no promise and no spans.
+        Reserved = "reserved",
+        /// Leftover room; may be throttled, frozen or moved.
+        BestEffort = "best-effort",
+    }
+}
+
+impl Class {
+    /// Whether tasks of this class count against their host's budget.
+    pub fn is_committed(self) -> bool {
+        self != Class::BestEffort
+    }
+}
+
+/// A job as its owner declared it, with defaults filled in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// Unique in the cluster.
+    pub name: JobName,
+    /// Replicas that keep running, or tasks that finish.
+    pub shape: Shape,
+    /// CPU per task: a first guess for guaranteed work, a placement hint for best-effort work.
+    pub cpu: Millicores,
+    /// Labels that a host must have.
+    pub require: BTreeMap<String, String>,
+    /// The host label, such as `zone`, whose values the replicas are spread over.
+    pub spread: Option<String>,
+    /// What each task runs. Changing it replaces the tasks; changing the rest does not.
+    pub template: Arc<Template>,
+}
+
+impl JobSpec {
+    /// What one task was declared to need.
+    pub fn size(&self) -> Resources {
+        Resources { cpu: self.cpu, memory: self.template.memory }
+    }
+}
+
+/// How many tasks a job has, and whether they end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shape {
+    /// Replicas that are restarted when they exit.
+    Service {
+        /// The declared number.
+        replicas: u32,
+        /// The scheduler may add replicas up to this number.
+        max_replicas: u32,
+    },
+    /// Independent best-effort tasks that run to completion.
+    Batch {
+        /// Tasks in one run.
+        tasks: u32,
+        /// How often a failed task is run again. Evictions use none.
+        retries: u32,
+        /// A cron expression in UTC; each time that it names starts a run.
+        schedule: Option<String>,
+    },
+}
+
+impl Shape {
+    /// The declared number of replicas or tasks.
+    pub fn count(&self) -> u32 {
+        match *self {
+            Shape::Service { replicas: count, .. } | Shape::Batch { tasks: count, .. } => count,
+        }
+    }
+
+    /// Whether the tasks run to completion.
+    pub fn is_batch(&self) -> bool {
+        matches!(self, Shape::Batch { .. })
+    }
+}
+
+/// Everything that a host needs to run and measure one task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Template {
+    /// Guaranteed exactly when there is a promise.
+    pub class: Class,
+    /// The tail bounds of a guaranteed job.
+    pub promise: Option<Promise>,
+    /// Which spans the promise measures.
+    pub spans: SpanFilter,
+    /// The program and its arguments. May be empty with an `image`, which then supplies them.
+    pub command: Vec<String>,
+    /// An OCI image to run the command in.
+    pub image: Option<String>,
+    /// A hard limit.
+    pub memory: Memory,
+    /// Environment variables.
+    pub env: BTreeMap<String, String>,
+    /// Environment variables filled from the cluster's secrets: variable to secret name.
+    pub secrets: BTreeMap<String, String>,
+    /// Ports besides `PORT`, by name; 0 picks a free one.
+    pub ports: BTreeMap<String, u16>,
+    /// Decides whether the task gets traffic.
+    pub ready: Option<Check>,
+    /// Decides whether the task is restarted.
+    pub live: Option<Check>,
+    /// Windows this soon after a start still throttle, but teach and decide nothing else.
+    pub warmup: Duration,
+    /// The time between SIGTERM and SIGKILL.
+    pub stop_timeout: Duration,
+}
+
+impl Template {
+    /// A best-effort task that runs `command`, with every other field at its default.
+    pub fn new(command: Vec<String>) -> Self {
+        Self {
+            class: Class::BestEffort,
+            promise: None,
+            spans: SpanFilter::default(),
+            command,
+            image: None,
+            memory: Memory::mib(512),
+            env: BTreeMap::new(),
+            secrets: BTreeMap::new(),
+            ports: BTreeMap::new(),
+            ready: None,
+            live: None,
+            warmup: Duration::ZERO,
+            stop_timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// A periodic health check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    /// What is asked.
+    pub probe: Probe,
+    /// The named port to ask; `PORT` if absent.
+    pub port: Option<String>,
+    /// The time between probes.
+    pub interval: Duration,
+    /// How long one probe may take.
+    pub timeout: Duration,
+    /// How many failures in a row fail the check.
+    pub failures: u32,
+}
+
+/// How a health check asks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Probe {
+    /// A GET of this path must answer 2xx or 3xx.
+    Http(String),
+    /// A TCP connection must be accepted.
+    Tcp,
+}
+
+/// Which of a task's spans count as requests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpanFilter {
+    /// The kinds that count.
+    pub kinds: Vec<SpanKind>,
+    /// If not empty, only these names count. A final `*` matches any ending.
+    pub include: Vec<String>,
+    /// Names that never count, written as in `include`.
+    pub exclude: Vec<String>,
+}
+
+impl Default for SpanFilter {
+    fn default() -> Self {
+        Self { kinds: vec![SpanKind::Server], include: Vec::new(), exclude: Vec::new() }
+    }
+}
+
+named! {
+    /// OpenTelemetry's span kinds.
+    SpanKind {
+        /// Work inside one process.
+        Internal = "internal",
+        /// The handling of a request.
+        Server = "server",
+        /// A request to another service.
+        Client = "client",
+        /// The sending of a message.
+        Producer = "producer",
+        /// The handling of a message.
+        Consumer = "consumer",
+    }
+}
+
+/// Text that must stay out of logs and API answers; `Debug` hides it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secret(String);
+
+impl Secret {
+    /// Wraps `text`.
+    pub fn new(text: impl Into<String>) -> Self {
+        Self(text.into())
+    }
+
+    /// The text itself.
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("<secret>")
+    }
+}

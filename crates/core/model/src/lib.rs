@@ -1,0 +1,18 @@
+//! Names, units and job specifications shared by every part of Tailbound.
+//!
+//! These types travel between nodes and into the durable log in a positional encoding, so changing
+//! a field changes the wire and disk formats.
+
+mod ids;
+mod job;
+mod promise;
+mod state;
+mod time;
+mod units;
+
+pub use ids::{HostName, Incarnation, InvalidName, JobId, JobName, TaskId, Version};
+pub use job::{Check, Class, JobSpec, Probe, Secret, Shape, SpanFilter, SpanKind, Template};
+pub use promise::{Promise, Quantile, Target};
+pub use state::{PromiseState, Resource, TaskState};
+pub use time::{MAX_MEASUREMENT_AGE, Mono, UnixMillis, WINDOW};
+pub use units::{Memory, Millicores, Resources};

@@ -1,0 +1,1 @@
+//! Mergeable latency histograms.

@@ -1,0 +1,50 @@
+//! A host's desired state.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{Incarnation, JobId, JobName, Millicores, Secret, TaskId, Template, Version};
+
+/// Everything that one host should hold. A task that is not listed must not run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The log entry that last changed it. A host never goes back to an older one.
+    pub version: Version,
+    /// The agent start that it is meant for. Only the entry that registered that start, or a later
+    /// one, can name it, so a starting agent's first assignment is never stale.
+    pub incarnation: Incarnation,
+    /// A task stays listed until its end is committed.
+    pub tasks: BTreeMap<TaskId, TaskAssignment>,
+}
+
+/// One task on a host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TaskAssignment {
+    /// The job that it belongs to.
+    pub job: JobId,
+    /// That job's name.
+    pub job_name: JobName,
+    /// Its position in the job, from 0.
+    pub index: u32,
+    /// The job's number of replicas or tasks.
+    pub count: u32,
+    /// Whether it runs to completion. Otherwise the host restarts it when it exits.
+    pub batch: bool,
+    /// Its present reservation, which may change while it runs.
+    pub cpu: Millicores,
+    /// What it runs.
+    pub template: Arc<Template>,
+    /// The values of the template's secrets, by variable.
+    pub secrets: BTreeMap<String, Secret>,
+    /// Whether it should be running.
+    pub desired: Desired,
+}
+
+/// What the servers want of a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Desired {
+    /// Start it, and keep it running.
+    Run,
+    /// End it, and report once nothing of it is left. A task that never started is reported at once.
+    Stop,
+}

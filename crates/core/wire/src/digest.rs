@@ -1,0 +1,91 @@
+//! A host's measurements, sent every second and never logged.
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, Incarnation, JobId, Memory, Millicores, TaskId, Version};
+
+/// The state of one host over its latest complete window.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Digest {
+    /// The sender.
+    pub host: HostName,
+    /// The agent start that measured it.
+    pub incarnation: Incarnation,
+    /// The assignment that the host held throughout the window.
+    pub reflects: Version,
+    /// CPU used by guaranteed and reserved tasks.
+    pub committed_cpu: Millicores,
+    /// CPU used by best-effort tasks.
+    pub best_effort_cpu: Millicores,
+    /// CPU used, on the host's cores, by anything that is not a task.
+    pub other_cpu: Millicores,
+    /// Memory used by all tasks.
+    pub memory_used: Memory,
+    /// How far best-effort work is held back.
+    pub throttle: Throttle,
+    /// The guaranteed tasks.
+    pub residents: Vec<Resident>,
+    /// The best-effort jobs that use the most, and any that are throttled.
+    pub batch: Vec<BatchUse>,
+}
+
+/// The deepest cut in force on a host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Throttle {
+    /// Only the static priorities apply.
+    #[default]
+    None,
+    /// Some best-effort jobs are capped.
+    Selective,
+    /// All best-effort work is held to half of its unthrottled use, or less.
+    Floor,
+}
+
+/// One guaranteed task.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resident {
+    /// The task.
+    pub task: TaskId,
+    /// Its job.
+    pub job: JobId,
+    /// Whether it is still in its warm-up.
+    pub warming: bool,
+    /// CPU used in the window.
+    pub cpu: Millicores,
+    /// Requests in the window.
+    pub requests: u32,
+    /// Bit `n` is set if the window `n` seconds before the latest was over a target.
+    pub bad_windows: u64,
+    /// Its recent tail.
+    pub tail: Tail,
+}
+
+/// A task's tail as a share of its tightest target: above 1 is a breach.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Tail {
+    /// Spans arrive on time.
+    Measured {
+        /// Over the last few seconds, with the queueing that spans miss.
+        recent: f32,
+        /// The worst significant window of the last quarter of an hour, after warm-up.
+        worst: f32,
+    },
+    /// No spans, and nothing suggests that there should be any.
+    Idle,
+    /// Busy, yet its spans are missing or late.
+    Unmeasured,
+}
+
+/// One best-effort job's share of a host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchUse {
+    /// The job.
+    pub job: JobId,
+    /// CPU used in the window.
+    pub cpu: Millicores,
+    /// Bytes written to and read from disk in the window.
+    pub disk_bytes: u64,
+    /// Bytes sent in the window.
+    pub network_bytes: u64,
+    /// The share of its unthrottled use that it is allowed: 1 if free, 0 if frozen.
+    pub allowed: f32,
+}

@@ -1,0 +1,13 @@
+//! What hosts and servers tell each other. The `feed` crate wraps these payloads for delivery.
+//!
+//! A host introduces itself with a [`Hello`], and is then told its whole desired state as an
+//! [`Assignment`]. It answers with [`Report`]s, which are committed to the log, and with a
+//! [`Digest`] every second, which is not.
+
+mod assignment;
+mod digest;
+mod report;
+
+pub use assignment::{Assignment, Desired, TaskAssignment};
+pub use digest::{BatchUse, Digest, Resident, Tail, Throttle};
+pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};

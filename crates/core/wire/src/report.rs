@@ -1,0 +1,133 @@
+//! Facts from a host that are committed to the log.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, Incarnation, JobId, Resource, Resources, TaskId};
+
+/// An agent's introduction, repeated until an assignment names its incarnation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The name in its certificate.
+    pub host: HostName,
+    /// This start of the agent.
+    pub incarnation: Incarnation,
+    /// The IP address or DNS name at which its tasks are reached.
+    pub address: String,
+    /// What tasks may use in all.
+    pub capacity: Resources,
+    /// For `require` and `spread`.
+    pub labels: BTreeMap<String, String>,
+    /// Controls that the host lacks, each as a phrase for users.
+    pub missing_controls: Vec<String>,
+}
+
+/// Changes on a host that the servers have not confirmed yet.
+///
+/// The ledger skips a report whose `sequence` is not above the last one that it applied, so each
+/// report repeats everything still unconfirmed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The sender.
+    pub host: HostName,
+    /// Reports from any but the host's registered incarnation are skipped.
+    pub incarnation: Incarnation,
+    /// Rises with each report of this incarnation, from 1.
+    pub sequence: u64,
+    /// The newest status of each changed task.
+    pub tasks: Vec<TaskStatus>,
+    /// Each with the `sequence` of the first report that carried it, so that it is logged once.
+    pub notices: Vec<(u64, Notice)>,
+}
+
+/// What a host knows of one task.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TaskStatus {
+    /// The task.
+    pub task: TaskId,
+    /// What it is doing.
+    pub phase: Phase,
+    /// How often its host has restarted it.
+    pub restarts: u32,
+}
+
+/// A task's condition on its host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Its process is alive.
+    Running {
+        /// The process id; absent on a hollow host.
+        pid: Option<u32>,
+        /// The value of `PORT`.
+        port: u16,
+        /// Its named ports.
+        ports: BTreeMap<String, u16>,
+        /// Whether it may get traffic.
+        ready: bool,
+    },
+    /// A replica that exited or could not start, and waits for its next try.
+    Backoff {
+        /// What happened, for users.
+        reason: String,
+    },
+    /// Committed work that the host has not started, because its own measurements are stale or
+    /// unhealthy. It starts when they recover, unless it has been replaced by then.
+    Declined {
+        /// The measurements, for users.
+        reason: String,
+    },
+    /// Final: nothing of the task is left on the host.
+    Ended(Ending),
+}
+
+/// Why a task ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// A batch task exited with 0.
+    Succeeded,
+    /// A batch task exited otherwise, or could not start. Uses up a retry.
+    Failed(String),
+    /// The servers asked for it.
+    Stopped,
+    /// The host removed best-effort work, or lost track of it. It is queued again at no cost.
+    Evicted(String),
+}
+
+/// Something that a host did or saw, kept for `tailbound why`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Notice {
+    /// What happened.
+    pub kind: NoticeKind,
+    /// The job that it concerns, if it concerns just one.
+    pub job: Option<JobId>,
+    /// The measurements behind it, as a sentence for users.
+    pub evidence: String,
+}
+
+/// The kinds of [`Notice`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NoticeKind {
+    /// Best-effort work was cut, for the sake of this service.
+    Throttled(Option<JobId>),
+    /// A cut was lifted.
+    Restored,
+    /// Freezing best-effort work did not help, so it is not the cause.
+    NotBatch,
+    /// A cut confirmed a culprit.
+    Harm(Harm),
+    /// A task's spans were rejected, or look sampled.
+    BadSpans,
+}
+
+/// A best-effort job was shown to hurt a service.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Harm {
+    /// The best-effort job.
+    pub culprit: JobId,
+    /// The service.
+    pub victim: JobId,
+    /// What they contend for.
+    pub resource: Resource,
+    /// The share of its unthrottled use that the culprit keeps once the victim is safe.
+    pub kept: f32,
+}

@@ -1,0 +1,1 @@
+//! Raft replication behind a restart gate.

@@ -1,0 +1,1 @@
+//! Runs the host controller against the kernel and live spans.

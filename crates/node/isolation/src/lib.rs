@@ -1,0 +1,1 @@
+//! Cgroups, process controls, traffic shaping and kernel counters.

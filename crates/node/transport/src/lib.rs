@@ -1,0 +1,1 @@
+//! Mutual TLS, enrolment and framed connections between nodes.
