@@ -1,1 +1,75 @@
-//! Request and response bodies of the HTTP API.
+//! Request and response bodies of the HTTP API, shared by the server and its clients.
+//!
+//! CPU is in cores, memory in bytes and times in Unix seconds. Each type names the routes that use
+//! it, and its comments become the OpenAPI document's descriptions.
+
+/// Declares bodies. Readers ignore unknown fields, so an old client works with a new server.
+macro_rules! bodies {
+    ($($item:item)*) => {
+        $(
+            #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+            #[derive(schemars::JsonSchema)]
+            $item
+        )*
+    };
+}
+
+/// Declares queries and request bodies. A misspelt field is refused rather than ignored.
+macro_rules! inputs {
+    ($($item:item)*) => {
+        bodies! { $(#[serde(deny_unknown_fields)] $item)* }
+    };
+}
+
+mod access;
+mod cluster;
+mod error;
+mod events;
+mod hosts;
+mod jobs;
+mod observe;
+
+pub use access::*;
+pub use cluster::*;
+pub use error::*;
+pub use events::*;
+pub use hosts::*;
+pub use jobs::*;
+pub use observe::*;
+
+/// The header that makes a write safe to repeat.
+pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+
+inputs! {
+    /// The query of a paged list.
+    #[derive(Default)]
+    pub struct PageQuery {
+        /// The `next` of the previous answer.
+        pub page: Option<String>,
+        /// The most items to return.
+        pub limit: Option<usize>,
+    }
+}
+
+bodies! {
+    /// The answer to a write that has nothing else to say.
+    pub struct Committed {
+        /// The write's position in the log.
+        pub index: u64,
+    }
+
+    /// CPU and memory.
+    #[derive(Copy, Default)]
+    pub struct Amount {
+        /// Cores.
+        pub cpu: f64,
+        /// Bytes.
+        pub memory: u64,
+    }
+}
+
+impl From<tailbound_model::Resources> for Amount {
+    fn from(resources: tailbound_model::Resources) -> Self {
+        Self { cpu: resources.cpu.cores(), memory: resources.memory.0 }
+    }
+}

@@ -1,0 +1,117 @@
+//! The servers, and the fleet as a whole.
+
+use tailbound_model::{JobName, PromiseState};
+
+use crate::{Amount, Event, TaskCounts};
+
+bodies! {
+    /// The answer to `GET /v1/cluster`.
+    pub struct Cluster {
+        /// The leading server's name.
+        pub leader: String,
+        /// The server that answered.
+        pub server: String,
+        /// The log position that the answer reflects.
+        pub index: u64,
+        /// `succeeded` and `failed` count since the cluster began.
+        pub tasks: TaskCounts,
+        /// The servers.
+        pub members: Vec<Member>,
+    }
+
+    /// One server.
+    pub struct Member {
+        /// Its name.
+        pub name: String,
+        /// Where other nodes reach it.
+        pub address: String,
+        /// False while a new server catches up.
+        pub voter: bool,
+    }
+
+    /// The answer to `GET /v1/health`, which needs no token and no quorum.
+    pub struct Health {
+        /// The server that answered.
+        pub server: String,
+        /// The version of its program.
+        pub version: String,
+        /// The leader that it last heard from.
+        pub leader: Option<String>,
+        /// The last log position that it has applied.
+        pub index: u64,
+    }
+
+    /// The answer to `GET /v1/fleet`: one screen's worth of the whole cluster.
+    pub struct Fleet {
+        /// When it was taken.
+        pub time: f64,
+        /// The leading server's name.
+        pub leader: String,
+        /// Hosts by condition.
+        pub hosts: HostCounts,
+        /// Tasks by state.
+        pub tasks: TaskCounts,
+        /// The sum of the hosts' budgets.
+        pub budget: Amount,
+        /// What guaranteed and reserved tasks hold.
+        pub committed: Amount,
+        /// How much of the leftover CPU best-effort work uses.
+        pub harvest: Harvest,
+        /// Every promise, worst first.
+        pub promises: Vec<PromiseStatus>,
+        /// The latest refusals, newest first.
+        pub refusals: Vec<Event>,
+    }
+
+    /// Hosts by condition. A host may be in several.
+    #[derive(Copy, Default)]
+    pub struct HostCounts {
+        /// All registered hosts.
+        pub total: u32,
+        /// Those whose measurements are too old for guaranteed work.
+        pub stale: u32,
+        /// Those whose tasks are being replaced elsewhere.
+        pub lost: u32,
+        /// Those that are draining or drained.
+        pub draining: u32,
+        /// Those that hold best-effort work back.
+        pub throttled: u32,
+    }
+
+    /// CPU use over the hosts with fresh measurements, in cores.
+    #[derive(Copy, Default)]
+    pub struct Harvest {
+        /// Used by guaranteed and reserved tasks.
+        pub committed_cpu: f64,
+        /// What those, and anything that is not a task, leave.
+        pub leftover_cpu: f64,
+        /// Used by best-effort tasks.
+        pub best_effort_cpu: f64,
+    }
+
+    /// How one promise is doing.
+    pub struct PromiseStatus {
+        /// The job.
+        pub job: JobName,
+        /// The promise, as a sentence.
+        pub promise: String,
+        /// The verdict.
+        pub state: PromiseState,
+        /// The measurements behind the verdict.
+        pub reason: String,
+        /// The quantile that is closest to its target, or furthest over it.
+        pub quantile: f64,
+        /// That quantile's target.
+        pub target_ms: f64,
+        /// That quantile over the last ten seconds' spans; absent if there were none.
+        pub tail_ms: Option<f64>,
+        /// Requests per second over the last ten seconds.
+        pub rate: f64,
+        /// The promised rate.
+        pub promised_rate: u64,
+        /// The replicas that may get traffic.
+        pub ready: u32,
+        /// The replicas wanted.
+        pub wanted: u32,
+    }
+}

@@ -1,0 +1,76 @@
+//! Hosts.
+
+use std::collections::BTreeMap;
+
+use tailbound_model::HostName;
+
+use crate::Amount;
+
+bodies! {
+    /// The answer to `GET /v1/hosts`, in order of name.
+    pub struct HostList {
+        /// The log position that the list reflects.
+        pub index: u64,
+        /// One page of hosts.
+        pub hosts: Vec<Host>,
+        /// Pass this as `page` for the rest.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub next: Option<String>,
+    }
+
+    /// One host; also the answer to `GET /v1/hosts/NAME`.
+    pub struct Host {
+        /// Its name.
+        pub name: HostName,
+        /// Whether it takes work.
+        pub state: HostState,
+        /// Where its tasks are reached.
+        pub address: String,
+        /// For `require` and `spread`.
+        pub labels: BTreeMap<String, String>,
+        /// The most that may be committed.
+        pub budget: Amount,
+        /// What guaranteed and reserved tasks hold.
+        pub committed: Amount,
+        /// The tasks that it holds.
+        pub tasks: u32,
+        /// An upper bound on the age of its measurements; absent if this server has none.
+        pub measurement_age_ms: Option<u64>,
+        /// Whether best-effort work is being held back.
+        pub throttled: bool,
+        /// Its latest measurements.
+        pub usage: Option<Usage>,
+        /// Controls that it lacks.
+        pub missing_controls: Vec<String>,
+        /// What keeps a drain from finishing. Only `GET /v1/hosts/NAME` fills it.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub drain_blockers: Vec<String>,
+    }
+
+    /// Whether a host takes work.
+    #[derive(Copy, Eq)]
+    #[serde(rename_all = "snake_case")]
+    pub enum HostState {
+        /// It takes work, if its measurements allow.
+        Ready,
+        /// Its tasks are being moved away.
+        Draining,
+        /// It is empty and takes no work.
+        Drained,
+        /// It has been silent for so long that its tasks are replaced.
+        Lost,
+    }
+
+    /// What a host used in its latest window.
+    #[derive(Copy)]
+    pub struct Usage {
+        /// Cores used by guaranteed and reserved tasks.
+        pub committed_cpu: f64,
+        /// Cores used by best-effort tasks.
+        pub best_effort_cpu: f64,
+        /// Bytes used by all tasks.
+        pub memory: u64,
+        /// The worst guaranteed task's tail as a share of its target; above 1 is a breach.
+        pub worst_tail: Option<f32>,
+    }
+}

@@ -1,0 +1,245 @@
+//! Submitting, changing and reading jobs.
+
+use std::collections::BTreeMap;
+
+use tailbound_model::{Class, HostName, JobName, PromiseState, TaskId, TaskState};
+
+use crate::{Error, Event};
+
+inputs! {
+    /// The body of `POST /v1/jobs/NAME/scale`.
+    pub struct Scale {
+        /// The new number of replicas.
+        pub replicas: u32,
+    }
+
+    /// The body of `POST /v1/jobs/NAME/rollback`.
+    #[derive(Default)]
+    pub struct Rollback {
+        /// The version to return to; by default, the one before the present one.
+        pub version: Option<u64>,
+    }
+
+    /// The query of `GET /v1/jobs/NAME/why`.
+    #[derive(Default)]
+    pub struct WhyQuery {
+        /// Explain this host alone.
+        pub host: Option<HostName>,
+    }
+}
+
+bodies! {
+    /// The answer to `PUT /v1/jobs/NAME`, and to `scale`, `restart`, `rollback` and `run`.
+    pub struct Applied {
+        /// The write's position in the log.
+        pub index: u64,
+        /// The job's version after the write.
+        pub version: u64,
+        /// False if the job was already as submitted.
+        pub changed: bool,
+        /// All of a guaranteed or reserved job's placements. Best-effort tasks may be queued.
+        pub placements: Vec<Placement>,
+    }
+
+    /// One task's host.
+    pub struct Placement {
+        /// The task.
+        pub task: TaskId,
+        /// Its host.
+        pub host: HostName,
+        /// An upper bound on the age of the host's measurements when it was chosen.
+        pub measurement_age_ms: Option<u64>,
+    }
+
+    /// The answer to `POST /v1/jobs/NAME/plan`. A plan changes nothing.
+    pub struct Plan {
+        /// The job's present version, for `If-Match`; 0 if it does not exist.
+        pub version: u64,
+        /// The fields that would change.
+        pub diff: Vec<FieldChange>,
+        /// Where new tasks would go.
+        pub placements: Vec<Placement>,
+        /// The best-effort tasks that would give way.
+        pub displaced: Vec<Displaced>,
+        /// Present if the job would be refused.
+        pub refusal: Option<Error>,
+    }
+
+    /// One changed field of a job file.
+    pub struct FieldChange {
+        /// Its path, such as `env.MODE`.
+        pub field: String,
+        /// Its present value.
+        pub from: Option<serde_json::Value>,
+        /// Its new value.
+        pub to: Option<serde_json::Value>,
+    }
+
+    /// A best-effort task that would give way.
+    pub struct Displaced {
+        /// Its job.
+        pub job: JobName,
+        /// The task.
+        pub task: TaskId,
+        /// Its host.
+        pub host: HostName,
+    }
+
+    /// The answer to `GET /v1/jobs`, in order of name.
+    pub struct JobList {
+        /// One page of jobs.
+        pub jobs: Vec<JobSummary>,
+        /// Pass this as `page` for the rest.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub next: Option<String>,
+    }
+
+    /// A job without its tasks.
+    pub struct JobSummary {
+        /// Its name.
+        pub name: JobName,
+        /// Rises with each change, from 1.
+        pub version: u64,
+        /// How it is treated when a host is short of something.
+        pub class: Class,
+        /// Whether its tasks run to completion.
+        pub batch: bool,
+        /// What it is doing.
+        pub state: JobState,
+        /// The promise of a guaranteed job, as a sentence.
+        pub promise: Option<String>,
+        /// How the promise is doing.
+        pub promise_state: Option<PromiseState>,
+        /// The number of replicas wanted, or of tasks in a run.
+        pub wanted: u32,
+        /// The tasks that may get traffic.
+        pub ready: u32,
+        /// Its tasks by state.
+        pub counts: TaskCounts,
+    }
+
+    /// What a job is doing.
+    #[derive(Copy, Eq)]
+    #[serde(rename_all = "snake_case")]
+    pub enum JobState {
+        /// Accepted, and no task runs yet.
+        Pending,
+        /// Tasks are running.
+        Running,
+        /// A new version is replacing the old one.
+        Deploying,
+        /// Waiting for its next scheduled run.
+        Scheduled,
+        /// Every task of a batch job succeeded.
+        Succeeded,
+        /// A batch job has ended, and some task failed.
+        Failed,
+        /// Stopped, and some task has not ended yet.
+        Stopping,
+        /// Stopped, and every task has ended.
+        Stopped,
+    }
+
+    /// Tasks by state.
+    #[derive(Copy, Default)]
+    pub struct TaskCounts {
+        /// Waiting for a host.
+        pub queued: u64,
+        /// Committed to a host that has not confirmed them.
+        pub placed: u64,
+        /// Confirmed by their hosts.
+        pub running: u64,
+        /// Exited with 0.
+        pub succeeded: u64,
+        /// Exited otherwise, or could not start.
+        pub failed: u64,
+    }
+
+    /// The answer to `GET /v1/jobs/NAME`. Its `ETag` is the version.
+    pub struct Job {
+        /// The job as lists show it.
+        #[serde(flatten)]
+        pub summary: JobSummary,
+        /// The job file's fields, in a form that `PUT` accepts.
+        pub spec: serde_json::Value,
+        /// The latest change of version, if there was one.
+        pub rollout: Option<Rollout>,
+        /// One page of tasks, the live ones first.
+        pub tasks: Vec<Task>,
+        /// Pass this as `page` for the rest.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub next: Option<String>,
+    }
+
+    /// The progress of one version.
+    pub struct Rollout {
+        /// The version being rolled out.
+        pub version: u64,
+        /// How it stands.
+        pub state: RolloutState,
+        /// What it waits for, or why it failed.
+        pub reason: Option<String>,
+    }
+
+    /// How a rollout stands.
+    #[derive(Copy, Eq)]
+    #[serde(rename_all = "snake_case")]
+    pub enum RolloutState {
+        /// Tasks are being started or replaced.
+        InProgress,
+        /// Every replica runs the version and is ready.
+        Complete,
+        /// It failed, and the previous version was put back if there is one.
+        Failed,
+    }
+
+    /// One replica or batch task.
+    pub struct Task {
+        /// Unique in the cluster. A queued task gets its id when it is placed.
+        pub id: Option<TaskId>,
+        /// Its position in the job, from 0.
+        pub index: u32,
+        /// The job version that it runs.
+        pub version: u64,
+        /// Absent while it is queued.
+        pub host: Option<HostName>,
+        /// Where it is in its life.
+        pub state: TaskState,
+        /// Whether it may get traffic.
+        pub ready: bool,
+        /// `host:port`, once it runs.
+        pub address: Option<String>,
+        /// Its named ports.
+        pub ports: BTreeMap<String, u16>,
+        /// Its process id on its host.
+        pub pid: Option<u32>,
+        /// Its reservation, in cores.
+        pub cpu: f64,
+        /// Its memory limit, in bytes.
+        pub memory: u64,
+        /// How often its host has restarted it.
+        pub restarts: u32,
+        /// Why it ended, or what it waits for.
+        pub reason: Option<String>,
+    }
+
+    /// The answer to `GET /v1/jobs/NAME/why`. It also answers for a job that was only ever refused.
+    pub struct Why {
+        /// The job.
+        pub job: JobName,
+        /// How it stands, in a sentence.
+        pub summary: String,
+        /// What the present measurements say, a sentence each.
+        pub findings: Vec<Finding>,
+        /// Its recent refusals, throttles, moves and resizes, oldest first.
+        pub events: Vec<Event>,
+    }
+
+    /// Something that is true of a job now.
+    pub struct Finding {
+        /// The host that it concerns, if just one.
+        pub host: Option<HostName>,
+        /// The fact, with its measurements.
+        pub message: String,
+    }
+}

@@ -1,0 +1,126 @@
+//! Latency, logs and endpoints of a job.
+
+use std::collections::BTreeMap;
+
+use tailbound_model::{HostName, JobName, TaskId};
+
+inputs! {
+    /// The query of `GET /v1/jobs/NAME/latency`.
+    #[derive(Default)]
+    pub struct LatencyQuery {
+        /// The first window's start; by default a minute before `to`.
+        pub from: Option<f64>,
+        /// Windows start before this; by default now.
+        pub to: Option<f64>,
+        /// The length of a window in whole seconds; by default 1.
+        pub step: Option<u64>,
+        /// The `next` of the previous answer.
+        pub page: Option<String>,
+    }
+
+    /// The query of `GET /v1/jobs/NAME/logs`.
+    #[derive(Default)]
+    pub struct LogQuery {
+        /// Only this task; by default the job's newest tasks.
+        pub task: Option<TaskId>,
+        /// The `cursor` of the previous answer, to get only what is new.
+        pub cursor: Option<String>,
+    }
+
+    /// The query of `GET /v1/jobs/NAME/endpoints`.
+    #[derive(Default)]
+    pub struct WatchQuery {
+        /// The `tag` of the previous answer: hold the answer back until the endpoints differ.
+        pub tag: Option<String>,
+        /// The longest time to hold it, in seconds; by default 30.
+        pub wait: Option<u64>,
+    }
+}
+
+bodies! {
+    /// The answer to `GET /v1/jobs/NAME/latency`: span durations, merged over all replicas.
+    pub struct Latency {
+        /// Oldest first.
+        pub windows: Vec<Window>,
+        /// Pass this as `page` for the rest.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub next: Option<String>,
+    }
+
+    /// The requests that ended in one stretch of time. Quantiles are absent if there were none.
+    pub struct Window {
+        /// Its first second.
+        pub start: u64,
+        /// All requests.
+        pub count: u64,
+        /// The failed ones.
+        pub errors: u64,
+        /// The median.
+        pub p50_ms: Option<f64>,
+        /// The 99th percentile.
+        pub p99_ms: Option<f64>,
+        /// The 99.9th percentile.
+        pub p999_ms: Option<f64>,
+        /// The slowest request.
+        pub max_ms: Option<f64>,
+        /// The share of the replicas' measurements that has arrived, from 0 to 1.
+        pub coverage: f64,
+        /// One for each target of the promise.
+        pub targets: Vec<TargetCount>,
+    }
+
+    /// How one target fared in a window.
+    pub struct TargetCount {
+        /// Such as 0.99.
+        pub quantile: f64,
+        /// The bound on it.
+        pub target_ms: f64,
+        /// The exact number of requests that took longer.
+        pub over: u64,
+        /// The measured value of the quantile.
+        pub measured_ms: Option<f64>,
+    }
+
+    /// The answer to `GET /v1/jobs/NAME/logs`.
+    pub struct Logs {
+        /// One for each task asked.
+        pub logs: Vec<TaskLog>,
+        /// Pass this back to get only what is new.
+        pub cursor: String,
+    }
+
+    /// Some of one task's output.
+    pub struct TaskLog {
+        /// The task.
+        pub task: TaskId,
+        /// Its host.
+        pub host: HostName,
+        /// Standard output and standard error, as they were written.
+        pub text: String,
+        /// Why the output could not be read.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub error: Option<String>,
+    }
+
+    /// The answer to `GET /v1/jobs/NAME/endpoints`.
+    pub struct Endpoints {
+        /// The job.
+        pub job: JobName,
+        /// Names this set of endpoints; pass it back to wait for a change.
+        pub tag: String,
+        /// The tasks that may get traffic.
+        pub endpoints: Vec<Endpoint>,
+    }
+
+    /// A task that may get traffic.
+    pub struct Endpoint {
+        /// The task.
+        pub task: TaskId,
+        /// Its host.
+        pub host: HostName,
+        /// `host:port`.
+        pub address: String,
+        /// Its named ports.
+        pub ports: BTreeMap<String, u16>,
+    }
+}
