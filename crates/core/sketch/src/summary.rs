@@ -1,0 +1,166 @@
+//! Everything that is kept about the requests of one window, or of many merged.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use tailbound_model::{Quantile, Target};
+
+use crate::{Bucket, Histogram, Malformed};
+
+/// The most targets that a summary keeps exact counts for. A merge drops the highest of any more.
+pub const MAX_TALLIES: usize = 32;
+
+/// Exact counts against one target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// What the requests were judged against.
+    pub target: Target,
+    /// How many were. Fewer than the summary's count if the promise changed meanwhile.
+    pub judged: u64,
+    /// Those that took longer than the target, whether or not they failed.
+    pub over: u64,
+    /// Those that took longer than the target or failed.
+    pub missed: u64,
+}
+
+impl Tally {
+    /// Whether the judged requests break the target.
+    pub fn is_breach(&self) -> bool {
+        self.target.quantile.is_over(self.missed, self.judged)
+    }
+
+    pub(crate) fn key(&self) -> (Quantile, Duration) {
+        (self.target.quantile, self.target.latency)
+    }
+}
+
+/// The durations and outcomes of a set of requests. The default holds none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Summary {
+    pub(crate) count: u64,
+    pub(crate) errors: u64,
+    pub(crate) sum_nanos: u64,
+    pub(crate) max_nanos: u64,
+    pub(crate) tallies: Box<[Tally]>,
+    pub(crate) histogram: Histogram,
+}
+
+impl Summary {
+    /// How many requests, failed ones included.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// Whether there were no requests.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// How many requests failed.
+    pub fn errors(&self) -> u64 {
+        self.errors
+    }
+
+    /// The durations added up.
+    pub fn sum(&self) -> Duration {
+        Duration::from_nanos(self.sum_nanos)
+    }
+
+    /// The longest duration, exactly; `None` if empty.
+    pub fn max(&self) -> Option<Duration> {
+        (!self.is_empty()).then(|| Duration::from_nanos(self.max_nanos))
+    }
+
+    /// The nearest-rank quantile, within 1.1% and never above the maximum; `None` if empty.
+    pub fn quantile(&self, quantile: Quantile) -> Option<Duration> {
+        let (max, rank) = (self.max()?, quantile.rank(self.count));
+        match self.histogram.bucket_at(rank)? {
+            bucket if bucket == Bucket::OVERFLOW || rank == self.count => Some(max),
+            bucket => Some(bucket.estimate().min(max)),
+        }
+    }
+
+    /// The distribution of the durations.
+    pub fn histogram(&self) -> &Histogram {
+        &self.histogram
+    }
+
+    /// The exact counts for each target that any request was judged against, lowest quantile first.
+    pub fn tallies(&self) -> &[Tally] {
+        &self.tallies
+    }
+
+    /// The exact counts for `target`, over those requests that were judged against it.
+    pub fn tally(&self, target: Target) -> Option<&Tally> {
+        self.tallies.iter().find(|tally| tally.target == target)
+    }
+
+    /// Whether any target is broken by the requests that were promised it.
+    pub fn is_breach(&self) -> bool {
+        self.tallies.iter().any(Tally::is_breach)
+    }
+
+    /// Adds the requests of `other`. To merge many, [`crate::Recorder::merge`] is faster.
+    pub fn merge(&mut self, other: &Self) {
+        self.merge_totals(other);
+        self.histogram.merge(&other.histogram);
+    }
+
+    /// Adds everything of `other` but its histogram.
+    pub(crate) fn merge_totals(&mut self, other: &Self) {
+        self.count = self.count.saturating_add(other.count);
+        self.errors = self.errors.saturating_add(other.errors);
+        self.sum_nanos = self.sum_nanos.saturating_add(other.sum_nanos);
+        self.max_nanos = self.max_nanos.max(other.max_nanos);
+        other.tallies.iter().for_each(|tally| self.merge_tally(tally));
+    }
+
+    pub(crate) fn merge_tally(&mut self, theirs: &Tally) {
+        match self.tallies.binary_search_by_key(&theirs.key(), Tally::key) {
+            Ok(at) => {
+                let ours = &mut self.tallies[at];
+                ours.judged = ours.judged.saturating_add(theirs.judged);
+                ours.over = ours.over.saturating_add(theirs.over);
+                ours.missed = ours.missed.saturating_add(theirs.missed);
+            }
+            Err(at) => {
+                let (before, after) = self.tallies.split_at(at);
+                let all = before.iter().chain([theirs]).chain(after);
+                self.tallies = all.take(MAX_TALLIES).copied().collect();
+            }
+        }
+    }
+
+    fn check(&self) -> Result<(), Malformed> {
+        if self.tallies.len() > MAX_TALLIES || !self.tallies.is_sorted_by(|a, b| a.key() < b.key())
+        {
+            return Err(Malformed::Targets);
+        }
+        let (count, top) = (self.histogram.buckets())
+            .fold((0u64, Bucket::UNDERFLOW), |(sum, _), (top, n)| (sum.saturating_add(n), top));
+        let consistent = count == self.count
+            && top == Bucket::of(self.max_nanos)
+            && self.errors <= count
+            && (self.max_nanos..=self.max_nanos.saturating_mul(count)).contains(&self.sum_nanos)
+            && self.tallies.iter().all(|tally| {
+                [tally.over, tally.missed, tally.judged, count].is_sorted()
+                    && tally.missed - tally.over <= self.errors
+            });
+        if consistent { Ok(()) } else { Err(Malformed::Counts) }
+    }
+}
+
+impl Serialize for Summary {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Summary {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let summary = Self::deserialize(deserializer)?;
+        summary.check().map_err(de::Error::custom)?;
+        Ok(summary)
+    }
+}
