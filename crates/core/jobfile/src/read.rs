@@ -1,0 +1,118 @@
+//! Reads a job's name, shape and placement rules.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use croner::Cron;
+use tailbound_model::{JobName, JobSpec, Millicores, Shape};
+
+use crate::{
+    Error,
+    error::quoted,
+    fields,
+    limits::{MAX_REPLICAS, MAX_RETRIES, MAX_SHORT_ENTRIES, MAX_TASKS, MAX_TEXT_BYTES},
+    quantity::parse_cpu,
+    template::template,
+    tree::{Fields, Node},
+};
+
+pub(crate) const DEFAULT_CPU: Millicores = Millicores(1_000);
+
+pub(crate) fn job(root: &Node, name_in_url: Option<&JobName>) -> Result<JobSpec, Error> {
+    let job = root.fields(fields::JOB)?;
+    let name = name(&job, name_in_url)?;
+    let template = template(&job)?;
+    let shape = match job.get("tasks") {
+        Some(tasks) if template.class.is_committed() => {
+            let other = if template.promise.is_some() { "promise" } else { "class" };
+            return Err(tasks.error(format!(
+                "a batch job is always best-effort; remove `{other}`, or write `replicas` for a service"
+            )));
+        }
+        Some(tasks) => batch(&job, tasks)?,
+        None => service(&job)?,
+    };
+    Ok(JobSpec {
+        name,
+        shape,
+        cpu: job.read("cpu", |node| node.parse(parse_cpu))?.unwrap_or(DEFAULT_CPU),
+        require: job.read("require", labels)?.unwrap_or_default(),
+        spread: job.read("spread", Node::short_text)?.map(str::to_owned),
+        template: Arc::new(template),
+    })
+}
+
+fn name(job: &Fields, name_in_url: Option<&JobName>) -> Result<JobName, Error> {
+    let Some(node) = job.get("name") else {
+        let missing = || Error::new("name", None, "is missing; add name = \"my-job\"");
+        return name_in_url.cloned().ok_or_else(missing);
+    };
+    let name: JobName = node.parse(str::parse)?;
+    match name_in_url {
+        Some(other) if *other != name => {
+            Err(node
+                .error(format!("is \"{name}\", but the URL names \"{other}\"; make them agree")))
+        }
+        _ => Ok(name),
+    }
+}
+
+fn refuse_any(job: &Fields, keys: &[&str], message: &str) -> Result<(), Error> {
+    keys.iter().find_map(|key| job.get(key)).map_or(Ok(()), |node| Err(node.error(message)))
+}
+
+fn service(job: &Fields) -> Result<Shape, Error> {
+    refuse_any(
+        job,
+        &["retries", "schedule"],
+        "is for batch jobs; write `tasks = 1` in place of `replicas`, or remove it",
+    )?;
+    let replicas = job.read("replicas", |node| node.count(1..=MAX_REPLICAS))?.unwrap_or(1);
+    let max_replicas = job.read("max_replicas", |node| match node.count(1..=MAX_REPLICAS)? {
+        most if most < replicas => {
+            Err(node.error(format!("{most} is below `replicas` ({replicas}); raise or remove it")))
+        }
+        most => Ok(most),
+    })?;
+    Ok(Shape::Service { replicas, max_replicas: max_replicas.unwrap_or(replicas) })
+}
+
+fn batch(job: &Fields, tasks: &Node) -> Result<Shape, Error> {
+    refuse_any(
+        job,
+        &["replicas", "max_replicas", "spread"],
+        "is for services, but `tasks` makes this a batch job; remove one of the two",
+    )?;
+    Ok(Shape::Batch {
+        tasks: tasks.count(1..=MAX_TASKS)?,
+        retries: job.read("retries", |node| node.count(0..=MAX_RETRIES))?.unwrap_or(0),
+        schedule: job.read("schedule", |node| node.parse(schedule))?,
+    })
+}
+
+fn schedule(text: &str) -> Result<String, String> {
+    const FIX: &str = "write minute, hour, day, month and weekday, such as \"30 2 * * *\"";
+    let text = text.split_whitespace().collect::<Vec<_>>().join(" ");
+    if !text.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
+        return Err(format!("{} is not a cron expression; {FIX}", quoted(&text)));
+    }
+    let cron: Cron = text.parse().map_err(|cause| format!("{cause}; {FIX}"))?;
+    match cron.find_next_occurrence(&chrono::DateTime::UNIX_EPOCH, true) {
+        Ok(_) => Ok(text),
+        Err(_) => Err(format!("{} names a day that never comes; {FIX}", quoted(&text))),
+    }
+}
+
+fn labels(node: &Node) -> Result<BTreeMap<String, String>, Error> {
+    let mut labels = BTreeMap::new();
+    for entry in node.entries(MAX_SHORT_ENTRIES)? {
+        let (key, value) = (entry.key.trim(), entry.node.verbatim()?.trim());
+        if key.is_empty() || key.len().max(value.len()) > MAX_TEXT_BYTES {
+            let message = format!("a label's name and value have 1 to {MAX_TEXT_BYTES} bytes each");
+            return Err(entry.key_error(message));
+        }
+        if labels.insert(key.to_owned(), value.to_owned()).is_some() {
+            return Err(entry.key_error("is given twice; keep only one"));
+        }
+    }
+    Ok(labels)
+}

@@ -1,0 +1,122 @@
+//! Writes a job back as JSON, and compares two versions of it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use serde_json::{Value, json};
+use tailbound_model::{Check, JobSpec, Probe, Shape, SpanFilter};
+
+/// One field that differs between two versions of a job.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// The field's dotted name, such as `env.MODE`.
+    pub field: String,
+    /// The old value as it would be written in a job file, if there was one.
+    pub old: Option<String>,
+    /// The new value, unless the field was removed.
+    pub new: Option<String>,
+}
+
+/// The JSON form, which reads back as the same job. CPU is in cores and memory in bytes.
+pub fn to_json(spec: &JobSpec) -> Value {
+    let template = &spec.template;
+    let mut job = json!({
+        "name": spec.name,
+        "class": template.class,
+        "promise": template.promise.as_ref().map(ToString::to_string),
+        "command": template.command,
+        "image": template.image,
+        "cpu": spec.cpu.cores(),
+        "memory": template.memory.0,
+        "require": spec.require,
+        "spread": spec.spread,
+        "env": template.env,
+        "secrets": template.secrets,
+        "ports": template.ports,
+        "ready": template.ready.as_ref().map(check),
+        "live": template.live.as_ref().map(check),
+        "warmup": time(template.warmup),
+        "stop_timeout": time(template.stop_timeout),
+    });
+    match &spec.shape {
+        Shape::Service { replicas, max_replicas } => {
+            job["replicas"] = json!(replicas);
+            job["max_replicas"] = json!((max_replicas != replicas).then_some(max_replicas));
+        }
+        Shape::Batch { tasks, retries, schedule } => {
+            job["tasks"] = json!(tasks);
+            job["retries"] = json!(retries);
+            job["schedule"] = json!(schedule);
+        }
+    }
+    if template.spans != SpanFilter::default() {
+        let SpanFilter { kinds, include, exclude } = &template.spans;
+        job["spans"] =
+            without_gaps(json!({"kinds": kinds, "include": include, "exclude": exclude}));
+    }
+    without_gaps(job)
+}
+
+fn check(check: &Check) -> Value {
+    let mut table = json!({
+        "port": check.port,
+        "interval": time(check.interval),
+        "timeout": time(check.timeout),
+        "failures": check.failures,
+    });
+    match &check.probe {
+        Probe::Http(path) => table["http"] = json!(path),
+        Probe::Tcp => table["tcp"] = json!(true),
+    }
+    without_gaps(table)
+}
+
+fn time(duration: Duration) -> String {
+    match duration.subsec_nanos() {
+        0 => format!("{}s", duration.as_secs()),
+        _ => format!("{}ms", duration.as_nanos() as f64 / 1e6),
+    }
+}
+
+/// Leaves out the fields that say nothing.
+fn without_gaps(mut table: Value) -> Value {
+    if let Value::Object(fields) = &mut table {
+        fields.retain(|_, value| !(value.is_null() || *value == json!([]) || *value == json!({})));
+    }
+    table
+}
+
+/// The fields that differ, in order of name. Against no old version, every field is new.
+pub fn diff(old: Option<&JobSpec>, new: &JobSpec) -> Vec<Change> {
+    let (old, new) = (old.map(flatten).unwrap_or_default(), flatten(new));
+    let fields: BTreeSet<&String> = old.keys().chain(new.keys()).collect();
+    fields
+        .into_iter()
+        .map(|field| Change {
+            field: field.clone(),
+            old: old.get(field).cloned(),
+            new: new.get(field).cloned(),
+        })
+        .filter(|change| change.old != change.new)
+        .collect()
+}
+
+fn flatten(spec: &JobSpec) -> BTreeMap<String, String> {
+    let mut flat = BTreeMap::new();
+    for (key, value) in to_json(spec).as_object().into_iter().flatten() {
+        match value {
+            Value::Object(table) => flat.extend(
+                table.iter().map(|(inner, value)| (format!("{key}.{inner}"), value.to_string())),
+            ),
+            value => flat.extend([(key.clone(), value.to_string())]),
+        }
+    }
+    flat.insert("cpu".to_owned(), spec.cpu.cores().to_string());
+    let memory = spec.template.memory.0;
+    if memory.is_multiple_of(1 << 20) {
+        flat.insert("memory".to_owned(), format!("\"{}MiB\"", memory >> 20));
+    }
+    flat
+}

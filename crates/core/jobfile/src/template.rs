@@ -1,0 +1,321 @@
+//! Reads what each task runs, and how it is checked and measured.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailbound_model::{Check, Class, JobName, Probe, SpanFilter, SpanKind, Template};
+
+use crate::{
+    Error,
+    error::quoted,
+    fields,
+    limits::{
+        MAX_COMMAND_BYTES, MAX_DURATION, MAX_ENTRIES, MAX_ENV_BYTES, MAX_SHORT_ENTRIES,
+        MAX_TEXT_BYTES, MIN_CHECK_INTERVAL,
+    },
+    promise::parse_promise,
+    quantity::{parse_duration, parse_memory},
+    tree::{Entry, Fields, Node, Value},
+};
+
+type Ports = BTreeMap<String, u16>;
+type Variables = BTreeMap<String, String>;
+
+/// Quick, because a deploy waits for it and traffic should leave a sick task soon.
+const READY: Check = default_check(1, 1);
+/// Patient, because a task that is only slow must not be restarted.
+const LIVE: Check = default_check(10, 5);
+
+const fn default_check(interval_seconds: u64, timeout_seconds: u64) -> Check {
+    Check {
+        probe: Probe::Tcp,
+        port: None,
+        interval: Duration::from_secs(interval_seconds),
+        timeout: Duration::from_secs(timeout_seconds),
+        failures: 3,
+    }
+}
+
+pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
+    let defaults = Template::new(Vec::new());
+    let ports = job.read("ports", ports)?.unwrap_or_default();
+    let env = job.read("env", |node| env(node, &ports))?.unwrap_or_default();
+    let secrets = job.read("secrets", |node| secrets(node, &ports, &env))?.unwrap_or_default();
+    let image = job.read("image", |node| node.parse(image))?;
+    let command = job.read("command", |node| command(node, &ports, &env))?.unwrap_or_default();
+    if command.is_empty() && image.is_none() {
+        let span = job.get("command").map(|node| node.span.clone());
+        let fix = "is missing or empty; add command = [\"/path/to/program\", \"argument\"]";
+        return Err(Error::new("command", span, fix));
+    }
+    let promise = job.read("promise", |node| node.parse(parse_promise))?;
+    if let (Some(spans), None) = (job.get("spans"), &promise) {
+        return Err(spans.error("only a promise measures spans; add `promise` or remove this"));
+    }
+    let time = |key| job.read(key, |node| duration(node, Duration::ZERO));
+    Ok(Template {
+        class: class(job.get("class"), promise.is_some())?,
+        promise,
+        spans: job.read("spans", spans)?.unwrap_or(defaults.spans),
+        command,
+        image,
+        memory: job.read("memory", |node| node.parse(parse_memory))?.unwrap_or(defaults.memory),
+        env,
+        secrets,
+        ready: job.read("ready", |node| check(node, &ports, READY))?,
+        live: job.read("live", |node| check(node, &ports, LIVE))?,
+        ports,
+        warmup: time("warmup")?.unwrap_or(defaults.warmup),
+        stop_timeout: time("stop_timeout")?.unwrap_or(defaults.stop_timeout),
+    })
+}
+
+fn class(node: Option<&Node>, has_promise: bool) -> Result<Class, Error> {
+    let Some(node) = node else {
+        return Ok(if has_promise { Class::Guaranteed } else { Class::BestEffort });
+    };
+    node.parse(|text| {
+        match (text.to_lowercase().replace(['-', '_', ' '], "").as_str(), has_promise) {
+            ("guaranteed", true) => Ok(Class::Guaranteed),
+            ("reserved", false) => Ok(Class::Reserved),
+            ("besteffort", false) => Ok(Class::BestEffort),
+            ("guaranteed", false) => Err("a guaranteed job needs a `promise`; add one, or write \
+                                      class = \"reserved\" for a commitment without one"
+                .to_owned()),
+            ("reserved" | "besteffort", true) => {
+                Err("a job with a `promise` is guaranteed; remove `class` or `promise`".to_owned())
+            }
+            _ => Err(format!(
+                "expected \"guaranteed\", \"reserved\" or \"best-effort\", not {}",
+                quoted(text)
+            )),
+        }
+    })
+}
+
+fn duration(node: &Node, least: Duration) -> Result<Duration, Error> {
+    let duration = node.parse(parse_duration)?;
+    if !(least..=MAX_DURATION).contains(&duration) {
+        return Err(node.error(format!("expected a time from {least:?} to {MAX_DURATION:?}")));
+    }
+    Ok(duration)
+}
+
+fn command(node: &Node, ports: &Ports, env: &Variables) -> Result<Vec<String>, Error> {
+    if let Value::Text(line) = &node.value {
+        let words: Vec<String> = line.split_whitespace().take(8).map(quoted).collect();
+        return Err(node.error(format!(
+            "is a list of words, since no shell is involved; write [{}], or [\"/bin/sh\", \"-c\", {}]",
+            words.join(", "),
+            quoted(line)
+        )));
+    }
+    if !matches!(node.value, Value::List(_)) {
+        return Err(node.error("expected a list such as [\"/path/to/program\", \"argument\"]"));
+    }
+    let mut words = Vec::new();
+    for item in node.items(MAX_ENTRIES)? {
+        check_port_references(item, ports, |name| env.contains_key(name))?;
+        let word = item.verbatim()?;
+        if words.is_empty() && word.trim().is_empty() {
+            return Err(item.error("starts with an empty word; name the program first"));
+        }
+        words.push(word.to_owned());
+    }
+    check_size(node, words.iter().map(String::len).sum(), MAX_COMMAND_BYTES)?;
+    Ok(words)
+}
+
+fn check_size(node: &Node, bytes: usize, limit: usize) -> Result<(), Error> {
+    if bytes > limit {
+        let fix = "keep long scripts and data in files on the host";
+        return Err(node.error(format!("has {bytes} bytes, over the limit of {limit}; {fix}")));
+    }
+    Ok(())
+}
+
+fn image(text: &str) -> Result<String, String> {
+    let valid = text.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-/:@".contains(&byte));
+    if !valid {
+        let example = "registry.example.com/shop/checkout:1.4";
+        return Err(format!("expected an image such as \"{example}\", not {}", quoted(text)));
+    }
+    Ok(text.to_owned())
+}
+
+fn port_variable(name: &str) -> String {
+    format!("PORT_{}", name.to_ascii_uppercase().replace('-', "_"))
+}
+
+fn ports(node: &Node) -> Result<Ports, Error> {
+    let mut ports = Ports::new();
+    for entry in node.entries(MAX_SHORT_ENTRIES)? {
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-".contains(&byte);
+        if !(1..=32).contains(&entry.key.len()) || !entry.key.bytes().all(allowed) {
+            return Err(entry.key_error("a port's name has 1 to 32 letters, digits, '-' or '_'"));
+        }
+        let number = entry.node.count(0..=u16::MAX.into())? as u16;
+        let variable = port_variable(&entry.key);
+        for (other, other_number) in &ports {
+            if port_variable(other) == variable {
+                return Err(entry.key_error(format!("`{other}` sets {variable} too; rename one")));
+            }
+            if number != 0 && number == *other_number {
+                let fix = "change one, or write 0 for a free port";
+                return Err(entry.node.error(format!("`{other}` is port {number} too; {fix}")));
+            }
+        }
+        ports.insert(entry.key.clone(), number);
+    }
+    Ok(ports)
+}
+
+/// An undeclared `${PORT_X}` would reach the program unexpanded.
+fn check_port_references(
+    node: &Node,
+    ports: &Ports,
+    is_own_variable: impl Fn(&str) -> bool,
+) -> Result<(), Error> {
+    let names = node.verbatim()?.split("${").skip(1).filter_map(|after| after.split_once('}'));
+    for (name, _) in names {
+        let Some(port) = name.strip_prefix("PORT_").filter(|_| is_variable_name(name)) else {
+            continue;
+        };
+        if !is_own_variable(name) && ports.keys().all(|known| port_variable(known) != name) {
+            let port = quoted(&port.to_lowercase());
+            return Err(
+                node.error(format!("uses an undeclared port; add ports = {{ {port} = 0 }}"))
+            );
+        }
+    }
+    Ok(())
+}
+
+fn is_variable_name(name: &str) -> bool {
+    name.len() <= MAX_TEXT_BYTES
+        && name.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_')
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(&byte))
+}
+
+fn variable_name(entry: &Entry, ports: &Ports) -> Result<String, Error> {
+    const SET_BY_THE_AGENT: [&str; 4] =
+        ["PORT", "TAILBOUND_TASK_INDEX", "TAILBOUND_TASK_COUNT", "TAILBOUND_CPU"];
+    let name = entry.key.as_str();
+    if !is_variable_name(name) {
+        let rule = "a variable's name has letters, digits, '_' or '.', and starts with a letter";
+        return Err(entry.key_error(rule));
+    }
+    if SET_BY_THE_AGENT.contains(&name) || ports.keys().any(|port| port_variable(port) == name) {
+        return Err(entry.key_error("is set for each task by its host; remove it"));
+    }
+    Ok(name.to_owned())
+}
+
+fn env(node: &Node, ports: &Ports) -> Result<Variables, Error> {
+    let mut env = Variables::new();
+    for entry in node.entries(MAX_ENTRIES)? {
+        check_port_references(&entry.node, ports, |_| false)?;
+        env.insert(variable_name(entry, ports)?, entry.node.verbatim()?.to_owned());
+    }
+    check_size(
+        node,
+        env.iter().map(|(name, value)| name.len() + value.len()).sum(),
+        MAX_ENV_BYTES,
+    )?;
+    Ok(env)
+}
+
+fn secrets(node: &Node, ports: &Ports, env: &Variables) -> Result<Variables, Error> {
+    let mut secrets = Variables::new();
+    for entry in node.entries(MAX_ENTRIES)? {
+        if env.contains_key(&entry.key) {
+            return Err(entry.key_error("is also set in `env`; keep only one"));
+        }
+        // The error must not repeat the value, which may be the secret itself.
+        let secret: JobName = entry.node.parse(|text| {
+            text.parse().map_err(|_| "expected the name of a secret; see `tailbound secret set`")
+        })?;
+        secrets.insert(variable_name(entry, ports)?, secret.to_string());
+    }
+    Ok(secrets)
+}
+
+fn check(node: &Node, ports: &Ports, defaults: Check) -> Result<Check, Error> {
+    const FIX: &str = "write { http = \"/path\" } or { tcp = true }";
+    if !matches!(node.value, Value::Table(_)) {
+        return Err(node.error(format!("is a table; {FIX}")));
+    }
+    let check = node.fields(fields::CHECK)?;
+    let tcp = check.read("tcp", |node| match node.value {
+        Value::Flag(flag) => Ok(flag),
+        _ => Err(node.error("expected true; name another port with `port`")),
+    })?;
+    let probe = match (check.read("http", |node| node.parse(http_path))?, tcp == Some(true)) {
+        (Some(path), false) => Probe::Http(path),
+        (None, true) => Probe::Tcp,
+        _ => return Err(node.error(format!("needs exactly one of `http` and `tcp`; {FIX}"))),
+    };
+    let port = check.read("port", |node| {
+        node.parse(|name| match ports.get_key_value(name) {
+            Some((name, _)) => Ok(name.clone()),
+            None => {
+                Err(format!("{} is not a name in `ports`; leave it out for PORT", quoted(name)))
+            }
+        })
+    })?;
+    let time = |key| check.read(key, |node| duration(node, MIN_CHECK_INTERVAL));
+    Ok(Check {
+        probe,
+        port,
+        interval: time("interval")?.unwrap_or(defaults.interval),
+        timeout: time("timeout")?.unwrap_or(defaults.timeout),
+        failures: check
+            .read("failures", |node| node.count(1..=1_000))?
+            .unwrap_or(defaults.failures),
+    })
+}
+
+fn http_path(text: &str) -> Result<String, String> {
+    if !text.starts_with('/') || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
+        let rule = "a path such as \"/ready\", with no host and no spaces";
+        return Err(format!("expected {rule}, not {}", quoted(text)));
+    }
+    Ok(text.to_owned())
+}
+
+fn spans(node: &Node) -> Result<SpanFilter, Error> {
+    let spans = node.fields(fields::SPANS)?;
+    let names = |key| spans.read(key, |node| set(node, span_name)).map(Option::unwrap_or_default);
+    let kinds = spans.read("kinds", |node| match set(node, span_kind)? {
+        kinds if kinds.is_empty() => Err(node.error("is empty, so nothing would count; remove it")),
+        kinds => Ok(kinds),
+    })?;
+    Ok(SpanFilter {
+        kinds: kinds.unwrap_or(SpanFilter::default().kinds),
+        include: names("include")?,
+        exclude: names("exclude")?,
+    })
+}
+
+/// Sorted, so that reordering a list does not make a new version.
+fn set<T: Ord>(node: &Node, parse: fn(&str) -> Result<T, String>) -> Result<Vec<T>, Error> {
+    let items = node.items(MAX_SHORT_ENTRIES)?.iter().map(|item| item.parse(parse));
+    let mut items = items.collect::<Result<Vec<T>, Error>>()?;
+    items.sort();
+    items.dedup();
+    Ok(items)
+}
+
+fn span_name(text: &str) -> Result<String, String> {
+    if text.trim_end_matches('*').contains('*') {
+        return Err("`*` only matches an ending; write a name such as \"GET /health*\"".into());
+    }
+    Ok(text.to_owned())
+}
+
+fn span_kind(text: &str) -> Result<SpanKind, String> {
+    let name = text.to_lowercase();
+    serde_json::from_value(name.trim_start_matches("span_kind_").into()).map_err(|_| {
+        format!("expected server, client, internal, producer or consumer, not {}", quoted(text))
+    })
+}
