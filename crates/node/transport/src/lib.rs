@@ -1,1 +1,28 @@
-//! Mutual TLS, enrolment and framed connections between nodes.
+//! Who a node is, and how it talks to other nodes.
+//!
+//! Every cluster has one [`Authority`], which the ledger holds. A node trades a join token for a
+//! certificate ([`enrol`]), and keeps the resulting [`Identity`] in its [`DataDir`]. With that it
+//! can [`connect`] to another node's [`Listener`]. Both ends of a [`Connection`] know the other's
+//! role and name from its certificate, so nothing that a peer says about itself needs trusting.
+
+mod authority;
+mod certificate;
+pub mod clock;
+mod connection;
+mod data_dir;
+pub mod enrol;
+mod frame;
+pub mod https;
+mod identity;
+mod listener;
+mod peer;
+pub mod testing;
+mod trust;
+
+pub use authority::Authority;
+pub use connection::{Connection, Receiver, Sender, WIRE_FORMAT, connect};
+pub use data_dir::{DataDir, write_private};
+pub use frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES};
+pub use identity::Identity;
+pub use listener::Listener;
+pub use peer::{NodeName, Peer, Role};

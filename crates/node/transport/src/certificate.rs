@@ -1,0 +1,101 @@
+//! The layout of a node's certificate: writing one, and reading one back.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use clap::ValueEnum;
+use rcgen::{
+    CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose,
+};
+use rustls::pki_types::CertificateDer;
+use tailbound_model::UnixMillis;
+use time::OffsetDateTime;
+use x509_parser::{certificate::X509Certificate, prelude::FromDer};
+
+use crate::{Peer, Role};
+
+/// A DNS name in every server's and relay's certificate. Nodes are told apart by role and name,
+/// never by address, so this is what they ask TLS to verify.
+pub(crate) const NODE_DNS_NAME: &str = "node.tailbound.internal";
+
+/// A DNS name that only servers' certificates have.
+pub(crate) const SERVER_DNS_NAME: &str = "server.tailbound.internal";
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// How long a node's certificate lasts.
+pub(crate) const LIFETIME: Duration = DAY.saturating_mul(90);
+
+/// Certificates start this long before they are issued, so that a peer whose clock is slow, even
+/// by a whole time zone, accepts them at once.
+const BACKDATING: Duration = DAY;
+
+/// What a node's certificate says.
+#[derive(Clone, Debug)]
+pub(crate) struct Facts {
+    pub peer: Peer,
+    pub expires: UnixMillis,
+    /// The DER `SubjectPublicKeyInfo`.
+    pub public_key: Vec<u8>,
+}
+
+impl Facts {
+    /// Reads a certificate, without checking who signed it.
+    pub fn read(certificate: &CertificateDer<'_>) -> Result<Self> {
+        let (_, parsed) =
+            X509Certificate::from_der(certificate).context("parsing a certificate")?;
+        let subject = parsed.subject();
+        let role =
+            subject.iter_organizational_unit().next().context("a certificate has no role")?;
+        let name = subject.iter_common_name().next().context("a certificate has no name")?;
+        let role = Role::from_str(role.as_str()?, false).map_err(|error| anyhow!(error))?;
+        Ok(Self {
+            peer: Peer { role, name: name.as_str()?.parse()? },
+            expires: UnixMillis(u64::try_from(parsed.validity().not_after.timestamp())? * 1000),
+            public_key: parsed.public_key().raw.to_vec(),
+        })
+    }
+}
+
+/// The contents of `peer`'s certificate. Only a server's is valid for `addresses`, so that no
+/// other node can pose as the API.
+pub(crate) fn node_params(
+    peer: &Peer,
+    addresses: &[String],
+    now: UnixMillis,
+) -> Result<CertificateParams> {
+    let names: Vec<String> = match peer.role {
+        Role::Server => [NODE_DNS_NAME, SERVER_DNS_NAME, "localhost", "127.0.0.1", "::1"]
+            .map(String::from)
+            .into_iter()
+            .chain(addresses.iter().cloned())
+            .collect(),
+        Role::Relay => vec![NODE_DNS_NAME.into()],
+        Role::Agent => Vec::new(),
+    };
+    let mut params = dated_params(now, LIFETIME)?;
+    params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
+    params.distinguished_name.push(DnType::OrganizationalUnitName, peer.role.as_str());
+    params.distinguished_name.push(DnType::CommonName, peer.name.as_str());
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    if peer.role != Role::Agent {
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+    }
+    Ok(params)
+}
+
+/// Blank contents with a random serial number, valid from before `now` for `lifetime`.
+pub(crate) fn dated_params(now: UnixMillis, lifetime: Duration) -> Result<CertificateParams> {
+    let now = OffsetDateTime::from_unix_timestamp(i64::try_from(now.0 / 1000)?)?;
+    let serial: [u8; 16] = ring::rand::generate(&ring::rand::SystemRandom::new())
+        .map_err(|_| anyhow!("the system has no random numbers"))?
+        .expose();
+    let mut params = CertificateParams::default();
+    params.distinguished_name = DistinguishedName::new();
+    params.serial_number = Some(serial.to_vec().into());
+    params.not_before = now - BACKDATING;
+    params.not_after = now + lifetime;
+    Ok(params)
+}

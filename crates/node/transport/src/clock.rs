@@ -1,0 +1,23 @@
+//! The only place where Tailbound reads the time.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::time::{ClockId, clock_gettime};
+use tailbound_model::{Mono, UnixMillis};
+
+/// The time on `CLOCK_BOOTTIME`. Unlike `Instant` it runs through a suspend, so a measurement
+/// cannot look younger than it is.
+pub fn now() -> Mono {
+    let time = clock_gettime(ClockId::Boottime);
+    Mono(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+}
+
+/// The wall clock, which may step and may disagree with other machines by minutes.
+pub fn wall() -> UnixMillis {
+    UnixMillis(wall_nanos() / 1_000_000)
+}
+
+/// The wall clock in nanoseconds since 1970, as spans give it.
+pub fn wall_nanos() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as u64)
+}

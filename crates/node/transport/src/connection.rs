@@ -1,0 +1,178 @@
+//! Setting up a connection: TCP, then mutual TLS, then a greeting.
+//!
+//! The caller greets with its wire format and the listener answers with the format that both will
+//! use, or with its reason for refusing. So when [`connect`] returns, the other end has accepted
+//! this node's certificate and role, which TLS 1.3 alone does not tell a client.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use rustix::net::sockopt;
+use rustls::{ClientConfig, ServerConfig, client::Resumption, version::TLS13};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{ReadHalf, WriteHalf},
+    net::{TcpStream, ToSocketAddrs},
+    time::timeout,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::{
+    FrameReader, FrameWriter, Identity, Peer, Role,
+    certificate::{Facts, NODE_DNS_NAME},
+    trust::provider,
+};
+
+/// The version of the messages between nodes. Raise it with any change to one of their types.
+pub const WIRE_FORMAT: u32 = 1;
+
+/// The oldest format that this build still speaks.
+const OLDEST_WIRE_FORMAT: u32 = 1;
+
+/// Long enough for a relay to get through thousands of hosts that arrive together. A caller that
+/// has somewhere else to try sets its own, shorter limit.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The silence before the first TCP keep-alive probe, and between the three that end a connection
+/// to a machine that has vanished.
+const KEEPALIVE: Duration = Duration::from_secs(10);
+
+/// The sending half of a [`Connection`].
+pub type Sender = FrameWriter<WriteHalf<TlsStream<TcpStream>>>;
+
+/// The receiving half of a [`Connection`].
+pub type Receiver = FrameReader<ReadHalf<TlsStream<TcpStream>>>;
+
+/// An encrypted connection to a node of the same cluster. It closes when both halves are dropped.
+#[derive(Debug)]
+pub struct Connection {
+    /// Who is at the other end, according to its certificate.
+    pub peer: Peer,
+    /// Where the other end is.
+    pub address: SocketAddr,
+    /// The wire format that both ends agreed on.
+    pub format: u32,
+    /// For messages to the peer.
+    pub sender: Sender,
+    /// For messages from the peer.
+    pub receiver: Receiver,
+}
+
+impl Connection {
+    /// Sends one message. See [`FrameWriter::send`].
+    pub async fn send<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
+        self.sender.send(message).await
+    }
+
+    /// Waits for one message. See [`FrameReader::recv`].
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.receiver.recv().await
+    }
+
+    /// The two halves, for separate tasks.
+    pub fn split(self) -> (Sender, Receiver) {
+        (self.sender, self.receiver)
+    }
+
+    fn new(stream: TlsStream<TcpStream>) -> io::Result<Self> {
+        let (socket, session) = stream.get_ref();
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let certificate =
+            certificate.ok_or_else(|| denied("the peer has no certificate".into()))?;
+        let peer = Facts::read(certificate).map_err(io::Error::other)?.peer;
+        let address = socket.peer_addr()?;
+        let (reader, writer) = tokio::io::split(stream);
+        let (sender, receiver) = (FrameWriter::new(writer), FrameReader::new(reader));
+        Ok(Self { peer, address, format: WIRE_FORMAT, sender, receiver })
+    }
+}
+
+/// Connects to the node at `address`, which must have one of the `roles`.
+pub async fn connect(
+    address: impl ToSocketAddrs,
+    identity: &Identity,
+    roles: &[Role],
+) -> io::Result<Connection> {
+    // Boxed, so that the handshake's state does not stay part of the caller's task for good.
+    Box::pin(timeout(SETUP_TIMEOUT, async {
+        let socket = tuned(TcpStream::connect(address).await?)?;
+        let name = NODE_DNS_NAME.try_into().map_err(io::Error::other)?;
+        let stream = connector(identity).connect(name, socket).await?;
+        let mut connection = Connection::new(stream.into())?;
+        check_role(&connection.peer, roles).map_err(denied)?;
+        connection.send(&WIRE_FORMAT).await?;
+        let answer: Result<u32, String> = connection.recv().await?;
+        connection.format = answer
+            .and_then(agree_format)
+            .map_err(|reason| denied(format!("{} refused: {reason}", connection.peer)))?;
+        Ok(connection)
+    }))
+    .await?
+}
+
+/// The listener's side of [`connect`].
+pub(crate) async fn accept(
+    socket: TcpStream,
+    acceptor: TlsAcceptor,
+    roles: &[Role],
+) -> io::Result<Connection> {
+    timeout(SETUP_TIMEOUT, async {
+        let mut connection = Connection::new(acceptor.accept(tuned(socket)?).await?.into())?;
+        let offered = connection.recv().await?;
+        let answer = check_role(&connection.peer, roles).and_then(|()| agree_format(offered));
+        connection.send(&answer).await?;
+        connection.format = answer.map_err(denied)?;
+        Ok(connection)
+    })
+    .await?
+}
+
+fn check_role(peer: &Peer, roles: &[Role]) -> Result<(), String> {
+    if roles.contains(&peer.role) {
+        return Ok(());
+    }
+    let roles: Vec<_> = roles.iter().map(|role| role.as_str()).collect();
+    Err(format!("{peer} has the wrong role here: expected {}", roles.join(" or ")))
+}
+
+fn agree_format(offered: u32) -> Result<u32, String> {
+    if offered < OLDEST_WIRE_FORMAT {
+        return Err(format!(
+            "wire format {offered} is older than {OLDEST_WIRE_FORMAT}; upgrade the older node"
+        ));
+    }
+    Ok(offered.min(WIRE_FORMAT))
+}
+
+fn denied(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, reason)
+}
+
+fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
+    sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
+    sockopt::set_tcp_keepcnt(&socket, 3)?;
+    Ok(socket)
+}
+
+// Neither side resumes sessions: every connection checks a current certificate.
+fn connector(identity: &Identity) -> TlsConnector {
+    let mut config = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .expect("ring supports TLS 1.3")
+        .with_webpki_verifier(identity.0.trust.listeners.clone())
+        .with_client_cert_resolver(identity.0.clone());
+    config.resumption = Resumption::disabled();
+    Arc::new(config).into()
+}
+
+pub(crate) fn acceptor(identity: &Identity) -> TlsAcceptor {
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .expect("ring supports TLS 1.3")
+        .with_client_cert_verifier(identity.0.trust.callers.clone())
+        .with_cert_resolver(identity.0.clone());
+    config.send_tls13_tickets = 0;
+    Arc::new(config).into()
+}

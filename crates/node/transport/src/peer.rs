@@ -1,0 +1,64 @@
+//! What a certificate says about its holder.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The name in a node's certificate. An agent's name is its host's.
+pub type NodeName = tailbound_model::HostName;
+
+/// The kind of a node, which decides whom it may connect to and what it may say.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    clap::ValueEnum,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// A replica of the ledger.
+    Server,
+    /// A step in the hierarchy between hosts and servers.
+    Relay,
+    /// A host that runs tasks.
+    Agent,
+}
+
+impl Role {
+    /// The role as the command line and certificates spell it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Role::Server => "server",
+            Role::Relay => "relay",
+            Role::Agent => "agent",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
+
+/// A node, as the cluster's authority has certified it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Peer {
+    /// Its kind.
+    pub role: Role,
+    /// Its name, unique among nodes of that kind.
+    pub name: NodeName,
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.role, self.name)
+    }
+}

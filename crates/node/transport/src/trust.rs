@@ -1,0 +1,46 @@
+//! Checking certificates against one cluster's authority.
+
+use std::sync::{Arc, LazyLock};
+
+use anyhow::{Context, Result};
+use rustls::{
+    RootCertStore,
+    client::WebPkiServerVerifier,
+    crypto::CryptoProvider,
+    pki_types::{CertificateDer, TrustAnchor, pem::PemObject},
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+};
+
+/// The cryptography behind every TLS connection.
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+        LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+    PROVIDER.clone()
+}
+
+/// The public half of an authority. Cheap to clone, so thousands of identities can share one.
+#[derive(Clone, Debug)]
+pub(crate) struct Trust {
+    pub pem: Arc<str>,
+    pub anchor: Arc<TrustAnchor<'static>>,
+    pub listeners: Arc<WebPkiServerVerifier>,
+    pub callers: Arc<dyn ClientCertVerifier>,
+}
+
+impl Trust {
+    pub fn from_pem(pem: &str) -> Result<Self> {
+        let certificate = CertificateDer::from_pem_slice(pem.as_bytes())
+            .context("reading the authority's certificate")?;
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate)?;
+        let roots = Arc::new(roots);
+        Ok(Self {
+            pem: pem.into(),
+            anchor: Arc::new(roots.roots[0].clone()),
+            listeners: WebPkiServerVerifier::builder_with_provider(roots.clone(), provider())
+                .build()?,
+            callers: WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
+        })
+    }
+}

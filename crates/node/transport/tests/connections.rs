@@ -1,0 +1,78 @@
+//! Mutual TLS between nodes, over loopback.
+
+use std::{io::ErrorKind, net::SocketAddr};
+
+use tailbound_transport::{
+    DataDir, Identity, Listener, Role, WIRE_FORMAT, connect,
+    testing::{TestAuthority, pair},
+};
+use tokio::{io::AsyncWriteExt, net::TcpStream, sync::mpsc};
+
+/// Listens in the background, and yields the name of each peer that gets in.
+fn serve(identity: &Identity, roles: &[Role]) -> (SocketAddr, mpsc::Receiver<String>) {
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), identity, roles).unwrap();
+    let (address, (admitted, names)) = (listener.local_addr(), mpsc::channel(16));
+    tokio::spawn(async move {
+        while admitted.send(listener.accept().await.peer.to_string()).await.is_ok() {}
+    });
+    (address, names)
+}
+
+#[tokio::test]
+async fn both_ends_learn_who_the_other_is_and_exchange_large_messages() {
+    let cluster = TestAuthority::default();
+    let host = cluster.identity(Role::Agent, "Web_1.eu");
+    let (mut up, mut down) = pair(&host, &cluster.identity(Role::Relay, "relay-1")).await;
+    assert_eq!(up.peer.to_string(), "relay relay-1");
+    assert_eq!(down.peer.to_string(), "agent Web_1.eu");
+    assert_eq!((up.format, down.format), (WIRE_FORMAT, WIRE_FORMAT));
+
+    let large: Vec<u64> = (0..2_000_000).collect();
+    let (sent, received) = tokio::join!(up.send(&large), down.recv::<Vec<u64>>());
+    sent.unwrap();
+    assert!(received.unwrap() == large);
+    drop(up);
+    assert_eq!(down.recv::<u8>().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+}
+
+#[tokio::test]
+async fn only_the_expected_roles_of_the_same_cluster_connect() {
+    let (ours, theirs) = (TestAuthority::default(), TestAuthority::default());
+    let (server, mut admitted) = serve(&ours.identity(Role::Server, "s1"), &[Role::Server]);
+    let (relay, _admitted) = serve(&ours.identity(Role::Relay, "r1"), &[Role::Server]);
+    let (agent, _admitted) = serve(&ours.identity(Role::Agent, "h1"), &[Role::Server]);
+    let failure = async |to, identity: Identity| {
+        connect(to, &identity, &[Role::Server]).await.unwrap_err().to_string()
+    };
+
+    let reason = failure(server, ours.identity(Role::Agent, "h1")).await;
+    assert_eq!(reason, "server s1 refused: agent h1 has the wrong role here: expected server");
+    let reason = failure(relay, ours.identity(Role::Server, "s2")).await;
+    assert_eq!(reason, "relay r1 has the wrong role here: expected server");
+    assert!(failure(agent, ours.identity(Role::Server, "s2")).await.contains("certificate"));
+    assert!(failure(server, theirs.identity(Role::Server, "s2")).await.contains("UnknownIssuer"));
+
+    connect(server, &ours.identity(Role::Server, "s3"), &[Role::Server]).await.unwrap();
+    assert_eq!(admitted.recv().await.unwrap(), "server s3");
+}
+
+#[tokio::test]
+async fn silent_and_garbled_callers_hold_nobody_up() {
+    let cluster = TestAuthority::default();
+    let (relay, mut admitted) = serve(&cluster.identity(Role::Relay, "r1"), &[Role::Agent]);
+    let _silent = TcpStream::connect(relay).await.unwrap();
+    let mut garbled = TcpStream::connect(relay).await.unwrap();
+    garbled.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    connect(relay, &cluster.identity(Role::Agent, "h1"), &[Role::Relay]).await.unwrap();
+    assert_eq!(admitted.recv().await.unwrap(), "agent h1");
+}
+
+#[test]
+fn a_folder_serves_one_process_at_a_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let held = DataDir::lock(folder.path(), Role::Server).unwrap();
+    let error = DataDir::lock(folder.path(), Role::Server).unwrap_err().to_string();
+    assert!(error.starts_with(&format!("process {} already uses", std::process::id())), "{error}");
+    drop(held);
+    DataDir::lock(folder.path(), Role::Server).unwrap();
+}
