@@ -1,1 +1,39 @@
-//! Cgroups, process controls, traffic shaping and kernel counters.
+//! The kernel's side of protection: groups of processes, the knobs on them, and their counters.
+//!
+//! [`Isolation::open`] uses cgroups (v2, v1 or a hybrid) beneath the cgroup that the process was
+//! started in, and plain process controls where it may not write there. All state lives in the
+//! kernel, or in a temporary folder without cgroups, so any process that opens the same key finds
+//! the same tasks.
+//!
+//! ```text
+//! tailbound-KEY-committed/job-7/task-41    weighted by its reservation, never capped
+//! tailbound-KEY-batch/job-9/task-52        idle priority; the knobs act on job-9
+//! ```
+//!
+//! The two trees are siblings so that best-effort work yields to everything else on the machine,
+//! the agent included.
+
+mod backend;
+mod cgroup;
+mod counters;
+mod cpuset;
+mod error;
+mod group;
+mod host;
+mod joiner;
+mod link;
+mod netlink;
+mod process;
+mod qdisc;
+mod sockets;
+
+pub use counters::{DiskCounter, RunQueue, RunQueueCounter};
+pub use cpuset::CpuSet;
+pub use error::{Error, Result};
+pub use group::{JobGroup, TaskGroup, TaskKey};
+pub use host::{Config, Isolation, Knobs};
+pub use joiner::Joiner;
+pub use link::Link;
+pub use qdisc::{Qdisc, Qdiscs};
+pub use rustix::process::Signal;
+pub use sockets::{Socket, SocketId, Sockets, socket_inodes};

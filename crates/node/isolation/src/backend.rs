@@ -1,0 +1,126 @@
+//! What cgroups and process controls both provide.
+
+use std::{
+    fmt::Debug,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
+
+use crate::{CpuSet, Joiner, Knobs, Result, TaskKey, error::numbered};
+
+/// A node of the group tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Node {
+    /// All committed work, or all best-effort work.
+    Class {
+        committed: bool,
+    },
+    Job {
+        committed: bool,
+        job: JobId,
+    },
+    Task(TaskKey),
+}
+
+impl Node {
+    pub const BATCH: Self = Self::Class { committed: false };
+    pub const COMMITTED: Self = Self::Class { committed: true };
+
+    pub fn parent(self) -> Option<Self> {
+        match self {
+            Self::Class { .. } => None,
+            Self::Job { committed, .. } => Some(Self::Class { committed }),
+            Self::Task(TaskKey { committed, job, .. }) => Some(Self::Job { committed, job }),
+        }
+    }
+
+    /// The node's folder beneath `base`, for the host with this key.
+    pub fn path(self, base: &Path, key: &str) -> PathBuf {
+        let name = match self {
+            Self::Class { committed: true } => format!("tailbound-{key}-committed"),
+            Self::Class { committed: false } => format!("tailbound-{key}-batch"),
+            Self::Job { job, .. } => format!("job-{job}"),
+            Self::Task(task) => format!("task-{}", task.task),
+        };
+        self.parent().map_or_else(|| base.to_owned(), |parent| parent.path(base, key)).join(name)
+    }
+
+    /// The node and those that exist beneath it, children before their parents.
+    pub fn subtree(self, base: &Path, key: &str) -> Vec<Self> {
+        let children: Vec<Self> = match self {
+            Self::Class { committed } => numbered(self.path(base, key), "job-")
+                .into_iter()
+                .map(|job| Self::Job { committed, job: JobId(job) })
+                .collect(),
+            Self::Job { committed, job } => numbered(self.path(base, key), "task-")
+                .into_iter()
+                .map(|task| Self::Task(TaskKey { task: TaskId(task), job, committed }))
+                .collect(),
+            Self::Task(_) => Vec::new(),
+        };
+        children.into_iter().flat_map(|child| child.subtree(base, key)).chain([self]).collect()
+    }
+
+    /// The tasks at or beneath the node.
+    pub fn tasks(self, base: &Path, key: &str) -> Vec<TaskKey> {
+        let nodes = self.subtree(base, key).into_iter();
+        nodes
+            .filter_map(|node| if let Self::Task(task) = node { Some(task) } else { None })
+            .collect()
+    }
+}
+
+/// One way of grouping and limiting processes. Every call may be repeated.
+///
+/// The knobs that only some back ends have do nothing by default; [`Backend::knobs`] tells which
+/// work. They take a best-effort job, so that no call can cap committed work.
+pub(crate) trait Backend: Debug + Send + Sync {
+    fn name(&self) -> &'static str;
+    fn knobs(&self) -> Knobs;
+    fn missing_controls(&self) -> Vec<String>;
+    fn tasks(&self, node: Node) -> Vec<TaskKey>;
+    fn create(&self, task: TaskKey, size: Resources) -> Result<()>;
+    fn joiner(&self, task: TaskKey) -> Result<Joiner>;
+    fn pids(&self, task: TaskKey) -> Result<Vec<u32>>;
+    fn kill(&self, task: TaskKey) -> Result<()>;
+    /// Removes the node and everything beneath it, which must hold no processes.
+    fn remove(&self, node: Node) -> Result<()>;
+    fn cpu_time(&self, node: Node) -> Result<Duration>;
+    fn memory_used(&self, task: TaskKey) -> Result<Memory>;
+    /// Freezes or thaws one best-effort job, or all of them.
+    fn set_frozen(&self, job: Option<JobId>, frozen: bool) -> Result<()>;
+    fn set_cpus(&self, job: JobId, cpus: &CpuSet) -> Result<()>;
+
+    /// Like `pids`, but may be a second old if that is cheaper.
+    fn recent_pids(&self, task: TaskKey) -> Result<Vec<u32>> {
+        self.pids(task)
+    }
+
+    fn resize(&self, _task: TaskKey, _cpu: Millicores) -> Result<()> {
+        Ok(())
+    }
+
+    fn oom_kills(&self, _task: TaskKey) -> u64 {
+        0
+    }
+
+    fn set_cpu_quota(&self, _job: JobId, _quota: Option<Millicores>) -> Result<()> {
+        Ok(())
+    }
+
+    fn set_disk_rate(&self, _job: JobId, _bytes_per_second: Option<u64>) -> Result<()> {
+        Ok(())
+    }
+
+    /// The node's folder in the cgroup v2 tree, with its depth below that tree's root.
+    fn unified_dir(&self, _node: Node) -> Option<(PathBuf, usize)> {
+        None
+    }
+}
+
+/// The node of one best-effort job.
+pub(crate) fn batch_job(job: JobId) -> Node {
+    Node::Job { committed: false, job }
+}

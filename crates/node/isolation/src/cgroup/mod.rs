@@ -1,0 +1,309 @@
+//! The cgroup back end. Each controller is used through v2 where it is offered there, and through
+//! v1 otherwise, so pure and hybrid layouts take the same code.
+
+mod mounts;
+mod setup;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use tailbound_model::{JobId, Memory, Millicores, Resources};
+
+use crate::{
+    CpuSet, Error, Joiner, Knobs, Result, TaskKey,
+    backend::{Backend, Node, batch_job},
+    error::{field, read, unless_gone, write},
+    group::{Signal, signal_all},
+};
+
+/// Short, so that a capped job runs in many brief bursts, during which no queue can build up.
+const QUOTA_PERIOD_US: u64 = 10_000;
+/// The kernel accepts no smaller quota. Caps below a tenth of a core get a longer period.
+const MIN_QUOTA_US: u64 = 1_000;
+/// The kernel accepts no longer period.
+const MAX_PERIOD_US: u64 = 1_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Controller {
+    /// Listing, freezing and killing.
+    Members,
+    /// Counting CPU time.
+    Usage,
+    Cpu,
+    Cpuset,
+    Memory,
+    Disk,
+}
+
+impl Controller {
+    const ALL: [Self; 6] =
+        [Self::Members, Self::Usage, Self::Cpu, Self::Cpuset, Self::Memory, Self::Disk];
+
+    fn v1_name(self) -> &'static str {
+        match self {
+            Self::Members => "freezer",
+            Self::Usage => "cpuacct",
+            Self::Cpu => "cpu",
+            Self::Cpuset => "cpuset",
+            Self::Memory => "memory",
+            Self::Disk => "blkio",
+        }
+    }
+
+    /// `None` for what every v2 cgroup has.
+    fn v2_name(self) -> Option<&'static str> {
+        match self {
+            Self::Members | Self::Usage => None,
+            Self::Disk => Some("io"),
+            _ => Some(self.v1_name()),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Cgroups {
+    key: String,
+    cpus: CpuSet,
+    bases: BTreeMap<Controller, mounts::Base>,
+    has_idle: bool,
+}
+
+impl Cgroups {
+    /// The folder that holds a node's settings for one controller, and whether it is v2.
+    fn dir(&self, controller: Controller, node: Node) -> Option<(PathBuf, bool)> {
+        let base = self.bases.get(&controller)?;
+        // A v1 disk cap does not reach child groups, and a v1 cpuset cannot shrink beneath them.
+        let stops_at_job = !base.v2 && matches!(controller, Controller::Cpuset | Controller::Disk);
+        let node =
+            if stops_at_job && matches!(node, Node::Task(_)) { node.parent()? } else { node };
+        Some((node.path(&base.dir, &self.key), base.v2))
+    }
+
+    fn file(&self, controller: Controller, node: Node, v1: &str, v2: &str) -> Option<PathBuf> {
+        self.dir(controller, node).map(|(dir, is_v2)| dir.join(if is_v2 { v2 } else { v1 }))
+    }
+
+    /// The node's folder in each hierarchy.
+    fn dirs(&self, node: Node) -> BTreeSet<PathBuf> {
+        self.bases.keys().filter_map(|&c| self.dir(c, node)).map(|(dir, _)| dir).collect()
+    }
+
+    fn members(&self, node: Node) -> PathBuf {
+        node.path(&self.bases[&Controller::Members].dir, &self.key)
+    }
+
+    /// Gives the node as much weight as `cores` ordinary processes.
+    fn set_weight(&self, node: Node, cores: f64) -> Result<()> {
+        let base = &self.bases[&Controller::Cpu];
+        let dir = node.path(&base.dir, &self.key);
+        if base.v2 {
+            write(dir.join("cpu.weight"), ((cores * 100.0) as u64).clamp(1, 10_000))
+        } else {
+            write(dir.join("cpu.shares"), ((cores * 1024.0) as u64).clamp(2, 262_144))
+        }
+    }
+
+    fn limit_memory(&self, node: Node, limit: Memory) -> Result<()> {
+        match self.dir(Controller::Memory, node) {
+            Some((dir, true)) => {
+                write(dir.join("memory.max"), limit.0)?;
+                unless_gone(write(dir.join("memory.swap.max"), 0))
+            }
+            Some((dir, false)) => {
+                write(dir.join("memory.limit_in_bytes"), limit.0)?;
+                unless_gone(write(dir.join("memory.swappiness"), 0))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Backend for Cgroups {
+    fn name(&self) -> &'static str {
+        if self.bases[&Controller::Cpu].v2 { "cgroup v2" } else { "cgroup v1" }
+    }
+
+    fn knobs(&self) -> Knobs {
+        let has = |c, v1, v2| self.file(c, Node::BATCH, v1, v2).is_some_and(|file| file.exists());
+        Knobs {
+            cpu_quota: has(Controller::Cpu, "cpu.cfs_quota_us", "cpu.max"),
+            disk_rate: has(Controller::Disk, "blkio.throttle.write_bps_device", "io.max"),
+            network_rate: false,
+        }
+    }
+
+    fn missing_controls(&self) -> Vec<String> {
+        let v1_disk = self.bases.get(&Controller::Disk).is_some_and(|base| !base.v2);
+        let gaps = [
+            (!self.has_idle, "cpu.idle (needs Linux 5.15)"),
+            (!self.knobs().cpu_quota, "CPU quotas"),
+            (!self.bases.contains_key(&Controller::Cpuset), "CPU sets"),
+            (!self.bases.contains_key(&Controller::Memory), "memory limits"),
+            (!self.knobs().disk_rate, "disk caps"),
+            (v1_disk, "disk caps on buffered writes (needs cgroup v2)"),
+        ];
+        gaps.into_iter().filter(|(missing, _)| *missing).map(|(_, name)| name.into()).collect()
+    }
+
+    fn tasks(&self, node: Node) -> Vec<TaskKey> {
+        node.tasks(&self.bases[&Controller::Members].dir, &self.key)
+    }
+
+    fn create(&self, task: TaskKey, size: Resources) -> Result<()> {
+        self.make(Node::Job { committed: task.committed, job: task.job })?;
+        self.make(Node::Task(task))?;
+        self.limit_memory(Node::Task(task), size.memory)?;
+        self.resize(task, size.cpu)
+    }
+
+    fn resize(&self, task: TaskKey, cpu: Millicores) -> Result<()> {
+        if !task.committed {
+            return Ok(());
+        }
+        // Replicas of one job have the same size, and the job weighs what they do together.
+        let job = Node::Job { committed: true, job: task.job };
+        self.set_weight(Node::Task(task), cpu.cores())?;
+        self.set_weight(job, cpu.cores() * self.tasks(job).len() as f64)
+    }
+
+    fn joiner(&self, task: TaskKey) -> Result<Joiner> {
+        let affinity = (!self.bases.contains_key(&Controller::Cpuset)).then_some(&self.cpus);
+        let mut joiner = Joiner::new(!task.committed, affinity, !self.has_idle);
+        // Joining a frozen group stops the process before `exec`, and its parent waits for `exec`.
+        // The freezer therefore comes last, and the guard thaws a job while a task joins it.
+        let mut dirs = Vec::from_iter(self.dirs(Node::Task(task)));
+        dirs.sort_by_key(|dir| *dir == self.members(Node::Task(task)));
+        for dir in dirs {
+            joiner.cgroups.push(Joiner::open(&dir.join("cgroup.procs"))?);
+        }
+        Ok(joiner)
+    }
+
+    fn pids(&self, task: TaskKey) -> Result<Vec<u32>> {
+        let mut pids = Vec::new();
+        for dir in leaves_first(&self.members(Node::Task(task))) {
+            let procs = unless_gone(read(dir.join("cgroup.procs")))?;
+            pids.extend(procs.lines().filter_map(|pid| pid.parse::<u32>().ok()));
+        }
+        Ok(pids)
+    }
+
+    fn kill(&self, task: TaskKey) -> Result<()> {
+        let v2 = self.bases[&Controller::Members].v2;
+        if v2 && write(self.members(Node::Task(task)).join("cgroup.kill"), 1).is_ok() {
+            return Ok(());
+        }
+        signal_all(&self.pids(task)?, Signal::KILL)?;
+        // The v1 freezer holds back even SIGKILL.
+        if v2 || task.committed { Ok(()) } else { self.set_frozen(Some(task.job), false) }
+    }
+
+    fn remove(&self, node: Node) -> Result<()> {
+        let own = self.bases.values().map(|base| node.path(&base.dir, &self.key));
+        let mut dirs = Vec::from_iter(own.collect::<BTreeSet<_>>());
+        // Groups are found again through the members' hierarchy, so that one goes last.
+        dirs.sort_by_key(|dir| *dir == self.members(node));
+        for dir in dirs.iter().flat_map(|dir| leaves_first(dir)) {
+            let failed = |cause| Error::new(format!("remove {}", dir.display()), cause);
+            unless_gone(fs::remove_dir(&dir).map_err(failed))?;
+        }
+        Ok(())
+    }
+
+    fn cpu_time(&self, node: Node) -> Result<Duration> {
+        let base = &self.bases[&Controller::Usage];
+        let dir = node.path(&base.dir, &self.key);
+        let time = if base.v2 {
+            field(&read(dir.join("cpu.stat"))?, "usage_usec").map(Duration::from_micros)
+        } else {
+            read(dir.join("cpuacct.usage"))?.trim().parse().ok().map(Duration::from_nanos)
+        };
+        time.ok_or_else(|| Error::other(format!("read CPU time in {}", dir.display()), "no figure"))
+    }
+
+    fn memory_used(&self, task: TaskKey) -> Result<Memory> {
+        let Some((dir, v2)) = self.dir(Controller::Memory, Node::Task(task)) else {
+            return Ok(crate::process::resident_memory(&self.pids(task)?));
+        };
+        let stat = read(dir.join("memory.stat"))?;
+        let keys = if v2 { ["anon", "shmem"] } else { ["total_rss", "total_shmem"] };
+        Ok(Memory(keys.iter().filter_map(|key| field(&stat, key)).sum()))
+    }
+
+    fn oom_kills(&self, task: TaskKey) -> u64 {
+        let events =
+            self.file(Controller::Memory, Node::Task(task), "memory.oom_control", "memory.events");
+        events.and_then(|file| field(&read(file).ok()?, "oom_kill")).unwrap_or(0)
+    }
+
+    fn set_frozen(&self, job: Option<JobId>, frozen: bool) -> Result<()> {
+        let dir = self.members(job.map_or(Node::BATCH, batch_job));
+        if self.bases[&Controller::Members].v2 {
+            write(dir.join("cgroup.freeze"), u8::from(frozen))
+        } else {
+            write(dir.join("freezer.state"), if frozen { "FROZEN" } else { "THAWED" })
+        }
+    }
+
+    fn set_cpus(&self, job: JobId, cpus: &CpuSet) -> Result<()> {
+        match self.dir(Controller::Cpuset, batch_job(job)) {
+            Some((dir, _)) => write(dir.join("cpuset.cpus"), cpus),
+            None => self.tasks(batch_job(job)).into_iter().try_for_each(|task| {
+                self.pids(task).map(|pids| crate::process::set_affinity(&pids, cpus))
+            }),
+        }
+    }
+
+    fn set_cpu_quota(&self, job: JobId, quota: Option<Millicores>) -> Result<()> {
+        let base = &self.bases[&Controller::Cpu];
+        let dir = batch_job(job).path(&base.dir, &self.key);
+        let millicores = u64::from(quota.map_or(1000, |quota| quota.0.max(1)));
+        let period = (MIN_QUOTA_US * 1000 / millicores).clamp(QUOTA_PERIOD_US, MAX_PERIOD_US);
+        let quota = quota.map(|_| (millicores * period / 1000).max(MIN_QUOTA_US).to_string());
+        if base.v2 {
+            write(dir.join("cpu.max"), format!("{} {period}", quota.as_deref().unwrap_or("max")))
+        } else {
+            write(dir.join("cpu.cfs_period_us"), period)?;
+            write(dir.join("cpu.cfs_quota_us"), quota.as_deref().unwrap_or("-1"))
+        }
+    }
+
+    fn set_disk_rate(&self, job: JobId, bytes_per_second: Option<u64>) -> Result<()> {
+        let Some((dir, v2)) = self.dir(Controller::Disk, batch_job(job)) else { return Ok(()) };
+        let unlimited = if v2 { "max" } else { "0" };
+        let rate = bytes_per_second.map_or(unlimited.to_owned(), |rate| rate.max(2).to_string());
+        for disk in disks() {
+            if v2 {
+                write(dir.join("io.max"), format!("{disk} rbps={rate} wbps={rate}"))?;
+            } else {
+                write(dir.join("blkio.throttle.read_bps_device"), format!("{disk} {rate}"))?;
+                write(dir.join("blkio.throttle.write_bps_device"), format!("{disk} {rate}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn unified_dir(&self, node: Node) -> Option<(PathBuf, usize)> {
+        let base = self.bases.get(&Controller::Members).filter(|base| base.v2)?;
+        let levels = std::iter::successors(Some(node), |node| node.parent()).count();
+        Some((self.members(node), base.depth + levels))
+    }
+}
+
+/// `dir` and the cgroups beneath it, which a container runtime may have made.
+fn leaves_first(dir: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    let children = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+    children.flat_map(|child| leaves_first(&child.path())).chain([dir.to_owned()]).collect()
+}
+
+/// The `MAJOR:MINOR` of each physical disk.
+fn disks() -> Vec<String> {
+    let devices = fs::read_dir("/sys/block").into_iter().flatten().flatten();
+    let physical = devices.map(|entry| entry.path()).filter(|dir| dir.join("device").exists());
+    physical.filter_map(|dir| Some(read(dir.join("dev")).ok()?.trim().to_owned())).collect()
+}

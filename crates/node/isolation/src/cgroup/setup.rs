@@ -1,0 +1,109 @@
+//! Choosing a hierarchy for each controller, and creating groups in them.
+
+use std::{collections::BTreeMap, path::Path};
+
+use super::{
+    Cgroups, Controller,
+    mounts::{self, Base, LEAF},
+};
+use crate::{
+    CpuSet, Error, Result,
+    backend::{Backend, Node},
+    error::{make_dir, read, unless_gone, write},
+};
+
+/// Processes may be forked into the starting cgroup while it is being emptied.
+const VACATE_ATTEMPTS: u32 = 20;
+
+impl Cgroups {
+    /// Fails if this process may not control CPU and membership beneath its own cgroup.
+    pub fn open(key: &str, cpus: &CpuSet) -> Result<Self> {
+        let (mountinfo, own) = (read("/proc/self/mountinfo")?, read("/proc/self/cgroup")?);
+        let find = |name| mounts::find(&mountinfo, &own, name).filter(|base| writable(&base.dir));
+        let unified = find(None);
+        let offered = unified.as_ref().map(|base| read(base.dir.join("cgroup.controllers")));
+        let offered = offered.transpose()?.unwrap_or_default();
+        let mut bases = BTreeMap::new();
+        for controller in Controller::ALL {
+            let in_v2 = controller.v2_name().is_none_or(|name| lists(&offered, name));
+            let base = unified.clone().filter(|_| in_v2);
+            bases
+                .extend(base.or_else(|| find(Some(controller.v1_name()))).map(|b| (controller, b)));
+        }
+        for needed in [Controller::Members, Controller::Usage, Controller::Cpu] {
+            if !bases.contains_key(&needed) {
+                let name = needed.v1_name();
+                return Err(Error::other("use cgroups", format!("no writable {name} controller")));
+            }
+        }
+        let mut cgroups = Self { key: key.to_owned(), cpus: cpus.clone(), bases, has_idle: false };
+        if let Some(base) = &unified {
+            cgroups.delegate(base)?;
+        }
+        cgroups.make(Node::COMMITTED)?;
+        cgroups.make(Node::BATCH)?;
+        cgroups.set_weight(Node::COMMITTED, cpus.count() as f64)?;
+        let idle = cgroups.file(Controller::Cpu, Node::BATCH, "cpu.idle", "cpu.idle");
+        cgroups.has_idle = idle.is_some_and(|idle| write(idle, 1).is_ok());
+        if !cgroups.has_idle {
+            cgroups.set_weight(Node::BATCH, 0.0)?;
+        }
+        tracing::debug!(backend = cgroups.name(), "opened the host's cgroups");
+        Ok(cgroups)
+    }
+
+    /// Lets the children of a v2 cgroup use the controllers.
+    fn enable_controllers(&self, dir: &Path) -> Result<()> {
+        let in_v2 = self.bases.iter().filter(|(_, base)| base.v2);
+        let names = in_v2.filter_map(|(controller, _)| controller.v2_name());
+        let request: String = names.map(|name| format!("+{name} ")).collect();
+        if request.is_empty() { Ok(()) } else { write(dir.join("cgroup.subtree_control"), request) }
+    }
+
+    /// Enables the controllers in the starting cgroup, first moving its processes one level down if
+    /// they are in the way. They stay within the same limits.
+    fn delegate(&self, base: &Base) -> Result<()> {
+        for _ in 0..VACATE_ATTEMPTS {
+            if self.enable_controllers(&base.dir).is_ok() {
+                return Ok(());
+            }
+            let leaf = base.dir.join(LEAF);
+            make_dir(&leaf)?;
+            for pid in read(base.dir.join("cgroup.procs"))?.lines() {
+                unless_gone(write(leaf.join("cgroup.procs"), pid))?;
+            }
+        }
+        self.enable_controllers(&base.dir)
+    }
+
+    /// Creates a node whose parent exists.
+    pub(super) fn make(&self, node: Node) -> Result<()> {
+        for dir in self.dirs(node) {
+            make_dir(&dir)?;
+        }
+        if self.bases[&Controller::Members].v2 && !matches!(node, Node::Task(_)) {
+            self.enable_controllers(&self.members(node))?;
+        }
+        let Some((dir, v2)) = self.dir(Controller::Cpuset, node) else { return Ok(()) };
+        let is_class = node.parent().is_none();
+        if !v2 && read(dir.join("cpuset.mems"))?.trim().is_empty() {
+            // A new v1 cpuset is empty, and accepts no process until it has both.
+            let parent = dir.parent().unwrap_or(&dir);
+            write(dir.join("cpuset.cpus"), read(parent.join("cpuset.cpus"))?)?;
+            write(dir.join("cpuset.mems"), read(parent.join("cpuset.mems"))?)?;
+        }
+        if is_class && let Err(error) = write(dir.join("cpuset.cpus"), &self.cpus) {
+            // On v1, a host that restarts with fewer CPUs cannot shrink beneath its running jobs.
+            tracing::warn!(%error, "tasks keep their former CPUs");
+        }
+        Ok(())
+    }
+}
+
+fn writable(dir: &Path) -> bool {
+    rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok()
+}
+
+fn lists(list: &str, name: &str) -> bool {
+    list.split_whitespace().any(|listed| listed == name)
+}

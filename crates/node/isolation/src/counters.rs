@@ -1,0 +1,114 @@
+//! Counters that the kernel keeps per process or thread, summed over a changing set of them.
+
+use std::{collections::BTreeMap, fs::File, os::unix::fs::FileExt, time::Duration};
+
+use crate::{error::field, process::threads};
+
+/// The most threads of one task whose run-queue delay is read. A sample is enough for a mean.
+const MAX_THREADS: usize = 12;
+/// The most processes of one job or task whose disk use is read.
+const MAX_PROCESSES: usize = 32;
+
+/// Open `/proc` files with the two counters last read from each. Keeping them open makes a reading
+/// one system call, and a reused pid cannot be mistaken for its former owner.
+#[derive(Debug, Default)]
+struct Followed(BTreeMap<u32, (File, Option<[u64; 2]>)>);
+
+impl Followed {
+    fn follow(&mut self, ids: &[u32], path: impl Fn(u32) -> String) {
+        self.0.retain(|id, _| ids.contains(id));
+        for &id in ids {
+            if !self.0.contains_key(&id)
+                && let Ok(file) = File::open(path(id))
+            {
+                self.0.insert(id, (file, None));
+            }
+        }
+    }
+
+    /// How much each file's counters grew. A file's first reading only sets its start.
+    fn growth(&mut self, parse: impl Fn(&str) -> Option<[u64; 2]>) -> Vec<(u32, [u64; 2])> {
+        let mut buffer = [0; 256];
+        let mut grown = Vec::with_capacity(self.0.len());
+        self.0.retain(|&id, (file, last)| {
+            let Ok(length) = file.read_at(&mut buffer, 0) else { return false };
+            let Some(now) = str::from_utf8(&buffer[..length]).ok().and_then(&parse) else {
+                return false;
+            };
+            if let Some(before) = last.replace(now) {
+                grown.push((id, [0, 1].map(|n| now[n].saturating_sub(before[n]))));
+            }
+            true
+        });
+        grown
+    }
+}
+
+/// Bytes that processes read from and write to disk. Buffered writes count when they are made, so
+/// they show before writeback hurts anyone, and on cgroup v1 too.
+#[derive(Debug, Default)]
+pub struct DiskCounter(Followed);
+
+impl DiskCounter {
+    /// Sets the processes to count from now on.
+    pub fn follow(&mut self, pids: &[u32]) {
+        self.0.follow(&pids[..pids.len().min(MAX_PROCESSES)], |pid| format!("/proc/{pid}/io"));
+    }
+
+    /// The bytes since the last call.
+    pub fn take(&mut self) -> u64 {
+        let parse = |text: &str| Some([field(text, "read_bytes:")?, field(text, "write_bytes:")?]);
+        self.0.growth(parse).iter().map(|(_, [read, written])| read + written).sum()
+    }
+}
+
+/// How long threads that were ready to run waited for a CPU.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RunQueue {
+    /// The total wait.
+    pub waited: Duration,
+    /// How many waits that covers.
+    pub waits: u64,
+}
+
+/// Samples the run-queue delay of one task's threads.
+#[derive(Debug, Default)]
+pub struct RunQueueCounter {
+    threads: Followed,
+    /// The followed threads that have run since the last `follow`.
+    active: Vec<u32>,
+    /// Rotates the sample through the threads that are not followed.
+    cursor: usize,
+}
+
+impl RunQueueCounter {
+    /// Keeps most of the threads that have been running, and tries others in place of the rest.
+    pub fn follow(&mut self, pids: &[u32]) {
+        let mut chosen = std::mem::take(&mut self.active);
+        let all = pids.iter().flat_map(|&pid| threads(pid));
+        let mut others: Vec<u32> = all.filter(|thread| !chosen.contains(thread)).collect();
+        chosen.truncate(MAX_THREADS - others.len().min(MAX_THREADS / 4));
+        let (room, start) = (MAX_THREADS - chosen.len(), self.cursor % others.len().max(1));
+        others.rotate_left(start);
+        chosen.extend(others.into_iter().take(room));
+        self.cursor = start + room;
+        self.threads.follow(&chosen, |thread| format!("/proc/{thread}/task/{thread}/schedstat"));
+    }
+
+    /// The waits since the last call.
+    pub fn take(&mut self) -> RunQueue {
+        let parse = |text: &str| {
+            let mut numbers = text.split_whitespace().skip(1).map(|number| number.parse().ok());
+            Some([numbers.next()??, numbers.next()??])
+        };
+        let mut total = RunQueue::default();
+        for (thread, [waited, waits]) in self.threads.growth(parse) {
+            total.waited += Duration::from_nanos(waited);
+            total.waits += waits;
+            if waits > 0 && !self.active.contains(&thread) {
+                self.active.push(thread);
+            }
+        }
+        total
+    }
+}

@@ -1,0 +1,68 @@
+//! Errors that name the file or command that failed, and the file access that makes them.
+
+use std::{fmt::Display, fs, io, io::Write, path::Path};
+
+/// A kernel interface refused or failed.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot {action}: {cause}")]
+pub struct Error {
+    action: String,
+    cause: io::Error,
+}
+
+/// The result of any call in this crate.
+pub type Result<T> = std::result::Result<T, Error>;
+
+impl Error {
+    pub(crate) fn new(action: impl Display, cause: impl Into<io::Error>) -> Self {
+        Self { action: action.to_string(), cause: cause.into() }
+    }
+
+    pub(crate) fn other(action: impl Display, cause: impl Display) -> Self {
+        Self::new(action, io::Error::other(cause.to_string()))
+    }
+
+    /// Whether the group or process had already gone.
+    pub fn is_gone(&self) -> bool {
+        self.cause.kind() == io::ErrorKind::NotFound
+            || matches!(self.cause.raw_os_error(), Some(libc::ESRCH | libc::ENODEV))
+    }
+}
+
+/// Treats "already gone" as an empty success.
+pub(crate) fn unless_gone<T: Default>(result: Result<T>) -> Result<T> {
+    result.or_else(|error| if error.is_gone() { Ok(T::default()) } else { Err(error) })
+}
+
+pub(crate) fn read(path: impl AsRef<Path>) -> Result<String> {
+    let path = path.as_ref();
+    fs::read_to_string(path).map_err(|cause| Error::new(format!("read {}", path.display()), cause))
+}
+
+/// Writes to an existing control file in one system call, as the kernel requires.
+pub(crate) fn write(path: impl AsRef<Path>, value: impl Display) -> Result<()> {
+    let (path, value) = (path.as_ref(), value.to_string());
+    fs::OpenOptions::new()
+        .write(true)
+        .open(path)
+        .and_then(|mut file| file.write_all(value.as_bytes()))
+        .map_err(|cause| Error::new(format!("write {value:?} to {}", path.display()), cause))
+}
+
+pub(crate) fn make_dir(path: &Path) -> Result<()> {
+    fs::create_dir_all(path)
+        .map_err(|cause| Error::new(format!("create {}", path.display()), cause))
+}
+
+/// The number after `key` in a file of "key value" lines.
+pub(crate) fn field(text: &str, key: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(' ')?.trim().parse().ok())
+}
+
+/// The numbers `N` of the entries of `dir` that are named `{prefix}N`.
+pub(crate) fn numbered(dir: impl AsRef<Path>, prefix: &str) -> Vec<u64> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries
+        .filter_map(|entry| entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok())
+        .collect()
+}

@@ -1,0 +1,167 @@
+//! The handles on one task and on one best-effort job.
+
+use std::{path::PathBuf, time::Duration};
+
+pub(crate) use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
+
+use crate::{
+    Error, Isolation, Joiner, Result,
+    backend::{Node, batch_job},
+    error::unless_gone,
+};
+
+/// Names one task's group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskKey {
+    /// The task.
+    pub task: TaskId,
+    /// Its job.
+    pub job: JobId,
+    /// Guaranteed or reserved, as opposed to best-effort.
+    pub committed: bool,
+}
+
+/// All the processes of one task.
+#[derive(Clone, Debug)]
+pub struct TaskGroup {
+    pub(crate) host: Isolation,
+    pub(crate) key: TaskKey,
+}
+
+impl TaskGroup {
+    /// Which task this is.
+    pub fn key(&self) -> TaskKey {
+        self.key
+    }
+
+    /// Creates the group if need be, with a CPU weight and a memory limit to match `size`.
+    pub fn create(&self, size: Resources) -> Result<()> {
+        self.host.backend.create(self.key, size)?;
+        match &self.host.shaper {
+            Some(shaper) if !self.key.committed => shaper.add(self.key.job),
+            _ => Ok(()),
+        }
+    }
+
+    /// Changes a committed task's CPU weight to match a new reservation.
+    pub fn resize(&self, cpu: Millicores) -> Result<()> {
+        self.host.backend.resize(self.key, cpu)
+    }
+
+    /// Prepares for one process to join.
+    pub fn joiner(&self) -> Result<Joiner> {
+        self.host.backend.joiner(self.key)
+    }
+
+    /// Its live processes; none if the group does not exist.
+    pub fn pids(&self) -> Result<Vec<u32>> {
+        unless_gone(self.host.backend.pids(self.key))
+    }
+
+    /// Like [`TaskGroup::pids`], but cheap and up to a second old. Use it for measuring only.
+    pub fn recent_pids(&self) -> Vec<u32> {
+        self.host.backend.recent_pids(self.key).unwrap_or_default()
+    }
+
+    /// Whether nothing of the task is left.
+    pub fn is_empty(&self) -> Result<bool> {
+        Ok(self.pids()?.is_empty())
+    }
+
+    /// Sends a signal to each of its processes.
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        signal_all(&self.pids()?, signal)
+    }
+
+    /// Kills its processes, frozen or not. Repeat it until the group is empty.
+    pub fn kill(&self) -> Result<()> {
+        unless_gone(self.host.backend.kill(self.key))
+    }
+
+    /// How many of its processes the kernel has killed for want of memory.
+    pub fn oom_kills(&self) -> u64 {
+        self.host.backend.oom_kills(self.key)
+    }
+
+    /// The CPU time that it has used.
+    pub fn cpu_time(&self) -> Result<Duration> {
+        self.host.backend.cpu_time(Node::Task(self.key))
+    }
+
+    /// The memory that it holds, without page cache that could be dropped.
+    pub fn memory_used(&self) -> Result<Memory> {
+        self.host.backend.memory_used(self.key)
+    }
+
+    /// Its folder in the cgroup v2 tree, if there is one.
+    pub fn unified_dir(&self) -> Option<PathBuf> {
+        self.host.backend.unified_dir(Node::Task(self.key)).map(|(dir, _)| dir)
+    }
+
+    /// Removes the empty group, and its job's group if this was the last task there. Do not run it
+    /// at the same time as [`TaskGroup::create`] for the same job.
+    pub fn remove(&self) -> Result<()> {
+        let TaskKey { committed, job, .. } = self.key;
+        let backend = &self.host.backend;
+        backend.remove(Node::Task(self.key))?;
+        if !backend.tasks(Node::Job { committed, job }).is_empty() {
+            return Ok(());
+        }
+        if let Some(shaper) = self.host.shaper.as_ref().filter(|_| !committed) {
+            shaper.forget(job)?;
+        }
+        backend.remove(Node::Job { committed, job })
+    }
+}
+
+/// All of one best-effort job's tasks on a host, those that start later included.
+///
+/// This is the only handle with knobs, and it cannot name committed work.
+#[derive(Clone, Debug)]
+pub struct JobGroup {
+    pub(crate) host: Isolation,
+    pub(crate) job: JobId,
+}
+
+impl JobGroup {
+    /// The CPU time that the job has used since it came to this host.
+    pub fn cpu_time(&self) -> Result<Duration> {
+        self.host.backend.cpu_time(batch_job(self.job))
+    }
+
+    /// Freezes or thaws it.
+    pub fn set_frozen(&self, frozen: bool) -> Result<()> {
+        self.host.backend.set_frozen(Some(self.job), frozen)
+    }
+
+    /// Confines it to the host's highest `cores` CPUs, or lets it use all.
+    pub fn set_cores(&self, cores: Option<usize>) -> Result<()> {
+        self.host.backend.set_cpus(self.job, &self.host.cpus().last(cores.unwrap_or(usize::MAX)))
+    }
+
+    /// Caps its CPU time.
+    pub fn set_cpu_quota(&self, quota: Option<Millicores>) -> Result<()> {
+        self.host.backend.set_cpu_quota(self.job, quota)
+    }
+
+    /// Caps its reads, and its writes, on each disk. On cgroup v1, buffered writes escape.
+    pub fn set_disk_rate(&self, bytes_per_second: Option<u64>) -> Result<()> {
+        self.host.backend.set_disk_rate(self.job, bytes_per_second)
+    }
+
+    /// Caps what it sends on the shaped interface.
+    pub fn set_network_rate(&self, bytes_per_second: Option<u64>) -> Result<()> {
+        let shaper = self.host.shaper.as_ref();
+        shaper.map_or(Ok(()), |shaper| shaper.set_rate(self.job, bytes_per_second))
+    }
+}
+
+pub(crate) fn signal_all(pids: &[u32], signal: Signal) -> Result<()> {
+    let mut pids = pids.iter().filter_map(|&pid| rustix::process::Pid::from_raw(pid as i32));
+    pids.try_for_each(|pid| {
+        let sent = rustix::process::kill_process(pid, signal);
+        unless_gone(sent.map_err(|cause| Error::new(format!("signal process {pid}"), cause)))
+    })
+}

@@ -1,0 +1,185 @@
+//! One host's groups as a whole.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::JobId;
+
+use crate::{
+    CpuSet, Error, JobGroup, Link, Result, TaskGroup, TaskKey,
+    backend::{Backend, Node},
+    cgroup::Cgroups,
+    error::read,
+    link::Shaper,
+    process::Processes,
+};
+
+/// The floor without measurements. It has to halve even a sender whose socket buffers keep the link
+/// busy for 100 ms after it is frozen.
+const BLIND_FLOOR_RUN: Duration = Duration::from_millis(60);
+const BLIND_FLOOR_FROZEN: Duration = Duration::from_millis(440);
+
+/// How long [`Isolation::teardown`] waits for killed processes, which may be stuck in disk writes.
+const TEARDOWN_POLLS: u32 = 1500;
+const TEARDOWN_POLL: Duration = Duration::from_millis(20);
+
+/// Which host this is, and what it may use.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Config {
+    /// Unique among the hosts on this machine and the same after a restart. It becomes part of file
+    /// names, so it holds only letters, digits, `-`, `_` and `.`.
+    pub key: String,
+    /// The CPUs for tasks; by default, all that this process may use.
+    pub cpus: Option<CpuSet>,
+    /// The interface to shape, if any.
+    pub link: Option<Link>,
+}
+
+/// The optional knobs that work on a host. Freezing and choosing cores always do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Knobs {
+    /// [`JobGroup::set_cpu_quota`] works.
+    pub cpu_quota: bool,
+    /// [`JobGroup::set_disk_rate`] works, at least for direct and synchronous I/O.
+    pub disk_rate: bool,
+    /// [`JobGroup::set_network_rate`] works.
+    pub network_rate: bool,
+}
+
+/// A handle on one host's groups. Dropping it changes nothing in the kernel.
+#[derive(Clone, Debug)]
+pub struct Isolation {
+    pub(crate) backend: Arc<dyn Backend>,
+    pub(crate) shaper: Option<Arc<Shaper>>,
+    cpus: CpuSet,
+}
+
+impl Isolation {
+    /// Sets up the host's groups, or finds them again with their tasks and limits as they were.
+    pub fn open(config: &Config) -> Result<Self> {
+        let cpus = check(config)?;
+        match Cgroups::open(&config.key, &cpus) {
+            Ok(cgroups) => Self::with(Arc::new(cgroups), cpus, config),
+            Err(error) => {
+                tracing::debug!(%error, "no cgroups, so using process controls");
+                Self::open_without_cgroups(config)
+            }
+        }
+    }
+
+    /// Like [`Isolation::open`], but uses process controls even where cgroups are writable.
+    pub fn open_without_cgroups(config: &Config) -> Result<Self> {
+        let cpus = check(config)?;
+        Self::with(Arc::new(Processes::open(&config.key, &cpus)?), cpus, config)
+    }
+
+    fn with(backend: Arc<dyn Backend>, cpus: CpuSet, config: &Config) -> Result<Self> {
+        let shaper = config.link.as_ref().map(|link| Shaper::open(link, backend.clone()));
+        Ok(Self { backend, shaper: shaper.transpose()?.map(Arc::new), cpus })
+    }
+
+    /// The back end in use, such as "cgroup v2".
+    pub fn backend(&self) -> &'static str {
+        self.backend.name()
+    }
+
+    /// The CPUs that tasks run on.
+    pub fn cpus(&self) -> &CpuSet {
+        &self.cpus
+    }
+
+    /// The optional knobs that work here.
+    pub fn knobs(&self) -> Knobs {
+        Knobs { network_rate: self.shaper.is_some(), ..self.backend.knobs() }
+    }
+
+    /// The controls that this host lacks, each as a phrase for users.
+    pub fn missing_controls(&self) -> Vec<String> {
+        let mut missing = self.backend.missing_controls();
+        if self.shaper.is_none() {
+            missing.push("network priority (no interface was given to shape)".to_owned());
+        }
+        missing
+    }
+
+    /// A handle on one task's group, which need not exist yet.
+    pub fn task(&self, key: TaskKey) -> TaskGroup {
+        TaskGroup { host: self.clone(), key }
+    }
+
+    /// Every task that has a group, whichever process made it.
+    pub fn tasks(&self) -> Vec<TaskKey> {
+        [Node::COMMITTED, Node::BATCH].into_iter().flat_map(|n| self.backend.tasks(n)).collect()
+    }
+
+    /// The knobs over all of one best-effort job's tasks on this host.
+    pub fn batch_job(&self, job: JobId) -> JobGroup {
+        JobGroup { host: self.clone(), job }
+    }
+
+    /// The CPU time used so far by all committed tasks, or by all best-effort tasks.
+    pub fn class_cpu_time(&self, committed: bool) -> Result<Duration> {
+        self.backend.cpu_time(Node::Class { committed })
+    }
+
+    /// The time that the host's CPUs have spent idle since boot, summed over them.
+    pub fn idle_time(&self) -> Result<Duration> {
+        let stat = read("/proc/stat")?;
+        let idle_ticks = |line: &str| {
+            let mut fields = line.split(' ');
+            let cpu: usize = fields.next()?.strip_prefix("cpu")?.parse().ok()?;
+            let idle_and_iowait = fields.skip(3).take(2).filter_map(|n| n.parse::<u64>().ok());
+            self.cpus.iter().any(|own| own == cpu).then(|| idle_and_iowait.sum::<u64>())
+        };
+        Ok(crate::process::from_ticks(stat.lines().filter_map(idle_ticks).sum()))
+    }
+
+    /// Freezes or thaws all best-effort work. A job that was frozen by itself may stay so.
+    pub fn set_batch_frozen(&self, frozen: bool) -> Result<()> {
+        self.backend.set_frozen(None, frozen)
+    }
+
+    /// Holds all best-effort work well below half speed for half a second, and returns with it
+    /// thawed. It needs no measurements, so the keeper can repeat it while the agent is silent.
+    pub fn floor_cycle(&self) -> Result<()> {
+        let frozen = self.set_batch_frozen(true);
+        thread::sleep(BLIND_FLOOR_FROZEN);
+        let thawed = self.set_batch_frozen(false);
+        thread::sleep(BLIND_FLOOR_RUN);
+        frozen.and(thawed)
+    }
+
+    /// Kills every task, and removes the groups and the shaping.
+    pub fn teardown(&self) -> Result<()> {
+        let unshaped = self.shaper.as_ref().map_or(Ok(()), |shaper| shaper.remove());
+        let attempt = || {
+            self.set_batch_frozen(false).or_else(|e| if e.is_gone() { Ok(()) } else { Err(e) })?;
+            self.tasks().into_iter().try_for_each(|task| self.task(task).kill())?;
+            self.backend.remove(Node::BATCH).and(self.backend.remove(Node::COMMITTED))
+        };
+        for _ in 0..TEARDOWN_POLLS {
+            if attempt().is_ok() {
+                return unshaped;
+            }
+            thread::sleep(TEARDOWN_POLL);
+        }
+        attempt().and(unshaped)
+    }
+}
+
+fn check(config: &Config) -> Result<CpuSet> {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if config.key.is_empty() || !config.key.bytes().all(plain) {
+        return Err(Error::other(
+            format!("use {:?} as a host key", config.key),
+            "it may hold only letters, digits, '-', '_' and '.'",
+        ));
+    }
+    let Some(cpus) = &config.cpus else { return CpuSet::allowed() };
+    let online = read("/sys/devices/system/cpu/online")?;
+    let online: CpuSet = online.parse().map_err(|cause| Error::other("list the CPUs", cause))?;
+    if cpus.iter().any(|cpu| !online.iter().any(|present| present == cpu)) {
+        return Err(Error::other(format!("use CPUs {cpus}"), format!("this machine has {online}")));
+    }
+    Ok(cpus.clone())
+}
