@@ -1,1 +1,34 @@
 //! Decisions of the measurement hierarchy: ages, merging and exactly-once delivery.
+//!
+//! ```text
+//! HostFeed --Up--> Router, Merger --> (more relays) --> Desk, History (in every replica)
+//!          <-Down-                <--               <--
+//! ```
+//!
+//! Any message may be lost, delayed or repeated. Relays hold nothing that matters: each end keeps
+//! what it sent until the other end confirms it. `handle_*` methods take input, and `poll` methods
+//! yield what is due; the caller owns the connections and the clocks.
+
+mod attachment;
+mod bundle;
+mod clock;
+mod diff;
+mod host;
+mod hub;
+mod message;
+mod relay;
+
+pub use attachment::{Attachment, HOST_PATIENCE, Quality, RELAY_PATIENCE};
+pub use bundle::{Bundle, Cell, Contributor, JobWindow};
+pub use clock::{FleetClock, FleetTime};
+pub use diff::AssignmentDiff;
+pub use host::{HostEvent, HostFeed};
+pub use hub::{
+    Desk, DeskEvent, History, HistoryCounts, HistoryPiece, Measured, Request, Snapshot, Window,
+    Worst,
+};
+pub use message::{
+    BEACON_INTERVAL, Beacon, Down, Echo, FloorOrder, FromHost, Lane, LinkId, LogChunk, LogQuery,
+    Member, Progress, ToHost, Up,
+};
+pub use relay::{Child, MERGE_INTERVAL, Merger, Router};

@@ -1,0 +1,78 @@
+//! Sketches on their way up, with the names of the deltas that they were merged from.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, Incarnation, JobId};
+use tailbound_sketch::Summary;
+
+/// Requests of one job that ended in one fleet second on one host, and were not handed over before.
+#[derive(Clone, Debug, PartialEq)]
+pub struct JobWindow {
+    /// The job.
+    pub job: JobId,
+    /// The fleet second.
+    pub second: u64,
+    /// The requests.
+    pub sketch: Summary,
+    /// How many of the job's tasks the host ran in that second; 0 when it only adds late spans.
+    pub tasks: u32,
+    /// The sum over those tasks of the share of each one's requests that was seen, from 0 to 1.
+    pub measured: f32,
+}
+
+/// The requests of one job in one window, over any number of hosts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cell {
+    /// The requests.
+    pub sketch: Summary,
+    /// The tasks that have reported.
+    pub tasks: u64,
+    /// How much of them was measured, in thousandths of a task, so that sums are exact.
+    pub measured: u64,
+}
+
+impl Cell {
+    pub(crate) fn merge(&mut self, other: &Cell) {
+        self.sketch.merge(&other.sketch);
+        self.tasks = self.tasks.saturating_add(other.tasks);
+        self.measured = self.measured.saturating_add(other.measured);
+    }
+}
+
+/// The name of one immutable delta, and what must be known of it after it is merged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Contributor {
+    /// The host.
+    pub host: HostName,
+    /// The start of its agent.
+    pub incarnation: Incarnation,
+    /// Rises with each delta of that start, from 1.
+    pub sequence: u64,
+    /// The host can resend no delta before this one.
+    pub kept_from: u64,
+    /// The fleet second in which the delta was made.
+    pub made: u64,
+    /// The fleet second that the delta closes, and the job of each task that ran in it.
+    pub closes: Option<(u64, Vec<JobId>)>,
+    /// The windows, by second and job, in which the host is now known to have been over a target.
+    pub bad: Vec<(u64, JobId)>,
+}
+
+/// One or more deltas, merged. It is counted whole or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bundle {
+    /// The deltas.
+    pub contributors: Vec<Contributor>,
+    /// Their requests, by fleet second and job.
+    pub cells: BTreeMap<(u64, JobId), Cell>,
+}
+
+impl Bundle {
+    pub(crate) fn add(&mut self, key: (u64, JobId), cell: Cell) {
+        match self.cells.entry(key) {
+            Entry::Occupied(ours) => ours.into_mut().merge(&cell),
+            Entry::Vacant(slot) => drop(slot.insert(cell)),
+        }
+    }
+}

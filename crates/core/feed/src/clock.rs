@@ -1,0 +1,110 @@
+//! Fleet time: the seconds by which all hosts cut their windows.
+//!
+//! It is the median of the servers' wall clocks, so it survives any one wrong clock and does not
+//! move at a failover. It labels windows only; no age is ever computed from it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailbound_model::{HostName, Mono, UnixMillis};
+
+use crate::Beacon;
+
+const NANOS_PER_MILLI: i64 = 1_000_000;
+const NANOS_PER_SECOND: i64 = 1_000 * NANOS_PER_MILLI;
+
+/// A node whose own clock is this close to the fleet's uses its own, which has no network jitter.
+const AGREEMENT: i64 = 100 * NANOS_PER_MILLI;
+/// Smaller changes are noise from reading two clocks, and would only blur the windows' edges.
+const SMALLEST_STEP: i64 = 2 * NANOS_PER_MILLI;
+/// A server's clock is taken from its least delayed beacon in one to two of these periods.
+const PERIOD: Duration = Duration::from_secs(2);
+/// A silent server keeps its vote this long, so that an outage does not hand time to a wrong clock.
+const MEMORY: Duration = Duration::from_secs(600);
+
+/// Maps one machine's monotonic clock to fleet time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FleetTime {
+    offset: i64,
+}
+
+impl FleetTime {
+    /// The mapping under which `now` is `wall`.
+    pub fn at(now: Mono, wall: UnixMillis) -> Self {
+        let wall = i64::try_from(wall.0).unwrap_or(i64::MAX).saturating_mul(NANOS_PER_MILLI);
+        Self { offset: wall.saturating_sub_unsigned(now.0) }
+    }
+
+    /// Fleet time at `at`.
+    pub fn millis(self, at: Mono) -> UnixMillis {
+        UnixMillis(at.0.saturating_add_signed(self.offset) / NANOS_PER_MILLI as u64)
+    }
+
+    /// The fleet second that holds `at`.
+    pub fn second(self, at: Mono) -> u64 {
+        self.millis(at).0 / 1000
+    }
+
+    /// When a fleet second begins.
+    pub fn start_of(self, second: u64) -> Mono {
+        Mono(second.saturating_mul(NANOS_PER_SECOND as u64).saturating_add_signed(-self.offset))
+    }
+}
+
+/// Delay only ever makes a clock look early, so the highest recent offset is the best.
+#[derive(Debug)]
+struct ServerClock {
+    period_began: Mono,
+    highest: i64,
+    highest_before: i64,
+}
+
+/// Follows fleet time from beacons.
+#[derive(Debug)]
+pub struct FleetClock {
+    servers: BTreeMap<HostName, ServerClock>,
+    time: FleetTime,
+}
+
+impl FleetClock {
+    /// Starts from the node's own wall clock, as [`FleetTime::at`] gives it.
+    pub fn new(own: FleetTime) -> Self {
+        Self { servers: BTreeMap::new(), time: own }
+    }
+
+    /// The present mapping.
+    pub fn time(&self) -> FleetTime {
+        self.time
+    }
+
+    /// Takes beacons that have just arrived, and a new reading of the node's own wall clock.
+    pub fn handle_beacons(&mut self, now: Mono, own: FleetTime, beacons: &[Beacon]) {
+        for beacon in beacons {
+            let offset = FleetTime::at(now, beacon.wall).offset;
+            let new = ServerClock { period_began: now, highest: offset, highest_before: offset };
+            match self.servers.get_mut(&beacon.name) {
+                Some(clock) if now.since(clock.period_began) < PERIOD => {
+                    clock.highest = clock.highest.max(offset);
+                }
+                Some(clock) => *clock = ServerClock { highest_before: clock.highest, ..new },
+                None => drop(self.servers.insert(beacon.name.clone(), new)),
+            }
+        }
+        self.servers.retain(|_, clock| now.since(clock.period_began) < MEMORY);
+
+        let offset = self.median(own.offset);
+        let agrees = offset.abs_diff(own.offset) <= AGREEMENT as u64;
+        let offset = if agrees { own.offset } else { offset };
+        if offset.abs_diff(self.time.offset) >= SMALLEST_STEP as u64 {
+            self.time = FleetTime { offset };
+        }
+    }
+
+    /// Between two middle values, the node's own clock breaks the tie.
+    fn median(&self, own: i64) -> i64 {
+        let mut offsets: Vec<i64> =
+            self.servers.values().map(|clock| clock.highest.max(clock.highest_before)).collect();
+        offsets.sort_unstable();
+        let middle = offsets.get(offsets.len().saturating_sub(1) / 2..=offsets.len() / 2);
+        middle.into_iter().flatten().copied().min_by_key(|one| one.abs_diff(own)).unwrap_or(own)
+    }
+}

@@ -1,0 +1,231 @@
+//! The host's end of the feed.
+
+pub(crate) mod outbox;
+mod replicas;
+mod reports;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use tailbound_model::{Incarnation, Mono};
+use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
+
+use self::{outbox::Outbox, replicas::Replicas, reports::Reports};
+use crate::{
+    Beacon, Down, FleetClock, FleetTime, FloorOrder, FromHost, JobWindow, LogQuery, ToHost, Up,
+};
+
+const HELLO_INTERVAL: Duration = Duration::from_secs(1);
+/// A little over a window, so that the message normally shares a digest's frame.
+const HOLDING_INTERVAL: Duration = Duration::from_millis(1200);
+/// Every replica repeats an order for a few seconds; this many are remembered, to act on each once.
+const FLOORS_REMEMBERED: usize = 512;
+
+/// Something that the rest of the host must act on.
+#[derive(Clone, Debug, PartialEq)]
+pub enum HostEvent {
+    /// A newer assignment, for this start of the host.
+    Assignment(Arc<Assignment>),
+    /// The leader refused the Hello, which is repeated nonetheless.
+    Refused(String),
+    /// A service-wide breach involves this host.
+    Floor(FloorOrder),
+    /// A replica wants an [`Up::Logs`].
+    Logs {
+        /// Who asks.
+        replica: Incarnation,
+        /// To be repeated in the answer.
+        number: u64,
+        /// What is wanted.
+        query: LogQuery,
+    },
+}
+
+/// Everything that one start of a host has to say, and has been told.
+///
+/// Call [`HostFeed::poll`] after every other call while a relay is attached. Pulses drive its
+/// timers.
+#[derive(Debug)]
+pub struct HostFeed {
+    hello: Hello,
+    /// When the Hello is next due, while the leader is not known to have it.
+    hello_at: Option<Mono>,
+    held: Option<Arc<Assignment>>,
+    holding_at: Mono,
+    interrupted: bool,
+    leader: Option<Incarnation>,
+    clock: FleetClock,
+    replicas: Replicas,
+    reports: Reports,
+    outbox: Outbox,
+    digest: Option<FromHost>,
+    digest_due: bool,
+    digests: u64,
+    floors: BTreeSet<FloorOrder>,
+}
+
+impl HostFeed {
+    /// A host that has said nothing yet. `own` is its own wall clock.
+    pub fn new(hello: Hello, own: FleetTime) -> Self {
+        Self {
+            hello,
+            hello_at: Some(Mono(0)),
+            held: None,
+            holding_at: Mono(0),
+            interrupted: false,
+            leader: None,
+            clock: FleetClock::new(own),
+            replicas: Replicas::default(),
+            reports: Reports::default(),
+            outbox: Outbox::new(),
+            digest: None,
+            digest_due: false,
+            digests: 0,
+            floors: BTreeSet::new(),
+        }
+    }
+
+    /// The mapping from this host's clock to fleet seconds.
+    pub fn time(&self) -> FleetTime {
+        self.clock.time()
+    }
+
+    /// How many deltas wait for receipts, and how many were dropped for waiting too long.
+    pub fn backlog(&self) -> (usize, u64) {
+        (self.outbox.len(), self.outbox.dropped)
+    }
+
+    /// Replaces any unconfirmed status of the same task.
+    pub fn push_status(&mut self, status: TaskStatus) {
+        self.reports.push_status(status);
+    }
+
+    /// Queues a notice for the log.
+    pub fn push_notice(&mut self, notice: Notice) {
+        self.reports.push_notice(notice);
+    }
+
+    /// Takes a digest whose oldest ingredient was measured at `oldest`.
+    pub fn push_digest(&mut self, digest: Digest, oldest: Mono) {
+        self.digests += 1;
+        let (sequence, echoes) = (self.digests, self.replicas.echoes(oldest));
+        self.digest = Some(FromHost::Digest { sequence, echoes, digest: Arc::new(digest) });
+        self.digest_due = true;
+    }
+
+    /// Takes requests that were not handed over before. `closed` names a fleet second for which
+    /// `windows` lists every guaranteed task; each second is closed once, even if it is empty.
+    pub fn push_sketches(&mut self, now: Mono, closed: Option<u64>, windows: Vec<JobWindow>) {
+        let sender = (&self.hello.host, self.hello.incarnation);
+        self.outbox.push((now, self.clock.time().second(now)), sender, closed, windows);
+    }
+
+    /// The host has a new relay, and what it sent through the last one may be lost.
+    pub fn handle_attached(&mut self) {
+        self.digest_due = self.digest.is_some();
+        self.repeat_requests();
+    }
+
+    fn repeat_requests(&mut self) {
+        self.hello_at = self.hello_at.map(|_| Mono(0));
+        self.interrupted = true;
+        self.reports.hurry();
+    }
+
+    /// Takes a message from the relay. `own` is a fresh reading of the host's wall clock.
+    pub fn handle_down(&mut self, now: Mono, own: FleetTime, down: Down) -> Option<HostEvent> {
+        match down {
+            Down::Pulse(beacons) => self.handle_pulse(now, own, &beacons),
+            Down::Host(host, incarnation, message)
+                if host == self.hello.host && incarnation == self.hello.incarnation =>
+            {
+                return self.handle_message(now, message);
+            }
+            Down::Host(..) | Down::Members(_) => {}
+        }
+        None
+    }
+
+    fn handle_pulse(&mut self, now: Mono, own: FleetTime, beacons: &[Beacon]) {
+        self.clock.handle_beacons(now, own, beacons);
+        self.replicas.handle_pulse(now, beacons);
+        let leaders = || beacons.iter().filter(|beacon| beacon.leading).map(|one| one.replica);
+        if !leaders().any(|leader| Some(leader) == self.leader)
+            && let Some(leader) = leaders().next()
+        {
+            self.leader = Some(leader);
+            self.repeat_requests();
+        }
+    }
+
+    fn handle_message(&mut self, now: Mono, message: ToHost) -> Option<HostEvent> {
+        match message {
+            ToHost::Assignment(assignment) => return self.adopt(assignment),
+            ToHost::Diff(diff) => {
+                let held = self.held.as_ref().filter(|held| held.version < diff.version)?;
+                match diff.apply(held) {
+                    Some(next) => return self.adopt(Arc::new(next)),
+                    None => self.interrupted = true,
+                }
+            }
+            ToHost::Introduce => drop(self.hello_at.get_or_insert(now)),
+            ToHost::Refused(reason) => return self.hello_at.map(|_| HostEvent::Refused(reason)),
+            ToHost::Confirmed(sequence) => self.reports.handle_confirmed(sequence),
+            ToHost::Receipt { replica, through } => {
+                self.replicas.each.get_mut(&replica)?.through = through;
+            }
+            ToHost::Floor(order) => {
+                let new = self.floors.insert(order);
+                if self.floors.len() > FLOORS_REMEMBERED {
+                    self.floors.pop_first();
+                }
+                return new.then_some(HostEvent::Floor(order));
+            }
+            ToHost::Logs { replica, number, query } => {
+                return Some(HostEvent::Logs { replica, number, query });
+            }
+        }
+        None
+    }
+
+    fn adopt(&mut self, assignment: Arc<Assignment>) -> Option<HostEvent> {
+        let held = self.held.as_ref().map(|held| held.version);
+        if assignment.incarnation != self.hello.incarnation || Some(assignment.version) < held {
+            return None;
+        }
+        if self.hello_at.take().is_some() {
+            self.reports.hurry();
+        }
+        (Some(assignment.version) > held).then(|| {
+            self.held = Some(assignment.clone());
+            HostEvent::Assignment(assignment)
+        })
+    }
+
+    /// What should go to the relay now, urgent messages first.
+    pub fn poll(&mut self, now: Mono) -> Vec<Up> {
+        let mut urgent = Vec::new();
+        match self.hello_at {
+            Some(at) if now >= at => {
+                self.hello_at = Some(now + HELLO_INTERVAL);
+                urgent.push(FromHost::Hello(self.hello.clone()));
+            }
+            Some(_) => {}
+            None => urgent.extend(self.reports.poll(now, &self.hello).map(FromHost::Report)),
+        }
+        if let Some(held) = &self.held
+            && (self.interrupted || self.digest_due || now >= self.holding_at)
+        {
+            urgent.push(FromHost::Holding { version: held.version, interrupted: self.interrupted });
+            self.holding_at = now + HOLDING_INTERVAL;
+        }
+        if self.digest_due {
+            urgent.extend(self.digest.clone());
+        }
+        (self.interrupted, self.digest_due) = (false, false);
+
+        let wrap = |message| Up::Host(self.hello.host.clone(), self.hello.incarnation, message);
+        let mut out = urgent.into_iter().map(wrap).collect();
+        self.outbox.poll(now, &mut self.replicas, &mut out);
+        out
+    }
+}

@@ -1,0 +1,125 @@
+//! A host's sketch deltas, kept until every replica has counted them.
+
+use std::{collections::VecDeque, iter, time::Duration};
+
+use tailbound_model::{HostName, Incarnation, Mono};
+
+use super::replicas::Replicas;
+use crate::{Bundle, Cell, Contributor, JobWindow, Up};
+
+/// How long a host that is cut off keeps its windows. Beyond it they are lost, and coverage says so.
+pub(crate) const RETENTION: Duration = Duration::from_secs(300);
+/// About 8 MiB: the whole retention for a host with 60 services.
+const MAX_CELLS: usize = 20_000;
+/// A receipt takes about half a second through two levels of relays.
+const RESEND_AFTER: Duration = Duration::from_millis(1500);
+/// Clears a backlog about ten times as fast as it grew, without flooding a replica that is slow.
+const BURST: usize = 16;
+/// A replica that is silent for longer is sent nothing of its own.
+const LISTENING: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+struct Delta {
+    name: Contributor,
+    bundle: Bundle,
+    made: Mono,
+    sent: Option<Mono>,
+}
+
+#[derive(Debug)]
+pub(super) struct Outbox {
+    deltas: VecDeque<Delta>,
+    cells: usize,
+    last_sequence: u64,
+    had_tasks: bool,
+    pub dropped: u64,
+}
+
+impl Outbox {
+    pub fn new() -> Self {
+        Self { deltas: VecDeque::new(), cells: 0, last_sequence: 0, had_tasks: false, dropped: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.deltas.len()
+    }
+
+    /// `made` is `now` as a fleet second.
+    pub fn push(
+        &mut self,
+        (now, made): (Mono, u64),
+        (host, incarnation): (&HostName, Incarnation),
+        closed: Option<u64>,
+        windows: Vec<JobWindow>,
+    ) {
+        // One empty delta tells the replicas to stop expecting this host's last tasks.
+        if windows.is_empty() && !(closed.is_some() && self.had_tasks) {
+            return;
+        }
+        let (mut bundle, mut roster) = (Bundle::default(), Vec::new());
+        for JobWindow { job, second, sketch, tasks, measured } in windows {
+            if closed == Some(second) {
+                roster.extend(iter::repeat_n(job, tasks as usize));
+            }
+            let measured = ((measured * 1000.0).round() as u64).min(u64::from(tasks) * 1000);
+            bundle.add((second, job), Cell { sketch, tasks: tasks.into(), measured });
+        }
+        if closed.is_some() {
+            self.had_tasks = !roster.is_empty();
+        }
+        self.last_sequence += 1;
+        let bad = bundle.cells.iter().filter(|(_, cell)| cell.sketch.is_breach());
+        let name = Contributor {
+            host: host.clone(),
+            incarnation,
+            sequence: self.last_sequence,
+            kept_from: 0,
+            made,
+            closes: closed.map(|second| (second, roster)),
+            bad: bad.map(|(key, _)| *key).collect(),
+        };
+        self.cells += bundle.cells.len();
+        self.deltas.push_back(Delta { name, bundle, made: now, sent: None });
+        while self.cells > MAX_CELLS
+            || self.deltas.front().is_some_and(|oldest| now.since(oldest.made) > RETENTION)
+        {
+            self.pop();
+            self.dropped += 1;
+        }
+    }
+
+    fn pop(&mut self) {
+        self.cells -= self.deltas.pop_front().map_or(0, |delta| delta.bundle.cells.len());
+    }
+
+    /// Sends each delta once for merging, and again, alone, to each replica that lacks it.
+    pub fn poll(&mut self, now: Mono, replicas: &mut Replicas, out: &mut Vec<Up>) {
+        let counted = replicas.each.values().map(|replica| replica.through).min().unwrap_or(0);
+        while self.deltas.front().is_some_and(|delta| delta.name.sequence <= counted) {
+            self.pop();
+        }
+        let Some(kept_from) = self.deltas.front().map(|delta| delta.name.sequence) else { return };
+        let wrap = |delta: &Delta| Bundle {
+            contributors: vec![Contributor { kept_from, ..delta.name.clone() }],
+            cells: delta.bundle.cells.clone(),
+        };
+
+        // Newest first: after an outage the present matters most.
+        for delta in self.deltas.iter_mut().rev().filter(|delta| delta.sent.is_none()).take(BURST) {
+            delta.sent = Some(now);
+            out.push(Up::Bundle(wrap(delta)));
+        }
+        for (&id, replica) in &mut replicas.each {
+            if replica.filling || now < replica.resend_after || now.since(replica.heard) > LISTENING
+            {
+                continue;
+            }
+            let lacking = self.deltas.iter().filter(|delta| delta.name.sequence > replica.through);
+            let overdue = |delta: &&Delta| delta.sent.is_some_and(|at| now >= at + RESEND_AFTER);
+            for delta in lacking.take_while(overdue).take(BURST) {
+                out.push(Up::Resent(id, wrap(delta)));
+                replica.resend_after = now + RESEND_AFTER;
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! What a host knows of each replica: its recent beacons, and its receipts.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tailbound_model::{Incarnation, Mono};
+
+use crate::{Beacon, Echo};
+
+/// Deltas wait this long for a silent replica. If it returns later, it copies a peer's history.
+const GONE_AFTER: Duration = Duration::from_secs(10);
+/// Eight seconds of pulses: a digest that needs an older beacon is stale in any case.
+const BEACONS_KEPT: usize = 32;
+
+#[derive(Debug)]
+pub(super) struct Replica {
+    /// When each beacon arrived here, and when it was sent.
+    beacons: VecDeque<(Mono, Mono)>,
+    pub heard: Mono,
+    pub filling: bool,
+    /// Its latest receipt. This falls when the replica takes over a peer's history.
+    pub through: u64,
+    pub resend_after: Mono,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Replicas {
+    pub each: BTreeMap<Incarnation, Replica>,
+}
+
+impl Replicas {
+    pub fn handle_pulse(&mut self, now: Mono, beacons: &[Beacon]) {
+        for beacon in beacons {
+            let replica = self.each.entry(beacon.replica).or_insert_with(|| Replica {
+                beacons: VecDeque::new(),
+                heard: now,
+                filling: false,
+                through: 0,
+                resend_after: now,
+            });
+            if replica.beacons.back().is_some_and(|&(_, sent)| sent >= beacon.sent) {
+                continue;
+            }
+            if replica.beacons.len() == BEACONS_KEPT {
+                replica.beacons.pop_front();
+            }
+            replica.beacons.push_back((now, beacon.sent));
+            replica.heard = now;
+            replica.filling = beacon.progress.filling;
+        }
+        self.each.retain(|_, replica| now.since(replica.heard) < GONE_AFTER);
+    }
+
+    /// The last beacon of each replica that arrived before `measured`.
+    pub fn echoes(&self, measured: Mono) -> Vec<Echo> {
+        let last = |(&id, replica): (&Incarnation, &Replica)| {
+            let &(_, sent) = replica.beacons.iter().rfind(|(arrived, _)| *arrived < measured)?;
+            Some(Echo { replica: id, sent })
+        };
+        self.each.iter().filter_map(last).collect()
+    }
+}

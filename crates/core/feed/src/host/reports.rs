@@ -1,0 +1,67 @@
+//! Task statuses and notices, repeated until the leader confirms their commit.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tailbound_model::{Mono, TaskId};
+use tailbound_wire::{Hello, Notice, Report, TaskStatus};
+
+/// Far above a commit's usual time. A change of leader or relay does not wait for it.
+const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// Notices explain and decide nothing, so a host that is cut off keeps only the latest.
+const MAX_NOTICES: usize = 256;
+
+/// Each item is kept with the sequence of the first report that carries it.
+#[derive(Debug, Default)]
+pub(super) struct Reports {
+    tasks: BTreeMap<TaskId, (u64, TaskStatus)>,
+    notices: VecDeque<(u64, Notice)>,
+    last_sequence: u64,
+    changed: bool,
+    resend_at: Mono,
+}
+
+impl Reports {
+    pub fn push_status(&mut self, status: TaskStatus) {
+        self.tasks.insert(status.task, (self.last_sequence + 1, status));
+        self.changed = true;
+    }
+
+    pub fn push_notice(&mut self, notice: Notice) {
+        if self.notices.len() == MAX_NOTICES {
+            self.notices.pop_front();
+        }
+        self.notices.push_back((self.last_sequence + 1, notice));
+        self.changed = true;
+    }
+
+    pub fn handle_confirmed(&mut self, sequence: u64) {
+        let sequence = sequence.min(self.last_sequence);
+        self.tasks.retain(|_, (first, _)| *first > sequence);
+        self.notices.retain(|(first, _)| *first > sequence);
+    }
+
+    /// The last report may have been lost.
+    pub fn hurry(&mut self) {
+        self.resend_at = Mono(0);
+    }
+
+    pub fn poll(&mut self, now: Mono, sender: &Hello) -> Option<Report> {
+        let waiting = !self.tasks.is_empty() || !self.notices.is_empty();
+        if !(self.changed || waiting && now >= self.resend_at) {
+            return None;
+        }
+        self.last_sequence += u64::from(self.changed);
+        self.changed = false;
+        self.resend_at = now + RESEND_AFTER;
+        Some(Report {
+            host: sender.host.clone(),
+            incarnation: sender.incarnation,
+            sequence: self.last_sequence,
+            tasks: self.tasks.values().map(|(_, status)| status.clone()).collect(),
+            notices: self.notices.iter().cloned().collect(),
+        })
+    }
+}

@@ -1,0 +1,90 @@
+//! Counts each delta exactly once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, Incarnation};
+
+use crate::{Contributor, host::outbox::RETENTION};
+
+/// No host resends a delta this old, so it can only be a copy that was stuck on the way.
+const OLDEST_SECONDS: u64 = 3 * RETENTION.as_secs();
+/// A start of a host is forgotten once all its deltas would be refused for their age.
+const MEMORY_SECONDS: u64 = 2 * OLDEST_SECONDS;
+/// Far more than a host keeps, so only a faulty one can reach it.
+const MAX_OUT_OF_ORDER: usize = 32_768;
+
+/// The deltas of one start of one host that are counted, or never will be.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Seen {
+    through: u64,
+    beyond: BTreeSet<u64>,
+    last_made: u64,
+}
+
+impl Seen {
+    fn accepts(&self, sequence: u64) -> bool {
+        sequence > self.through
+            && !self.beyond.contains(&sequence)
+            && (self.beyond.len() < MAX_OUT_OF_ORDER || sequence == self.through + 1)
+    }
+
+    /// Stops waiting for deltas before `kept_from`, and returns how many never came.
+    fn advance(&mut self, kept_from: u64) -> u64 {
+        let gone = kept_from.saturating_sub(1).saturating_sub(self.through);
+        self.through += gone;
+        let mut skipped = gone;
+        while let Some(next) = self.beyond.first().copied().filter(|n| n - 1 <= self.through) {
+            self.beyond.pop_first();
+            skipped -= u64::from(next <= self.through);
+            self.through = self.through.max(next);
+        }
+        skipped
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Admission {
+    seen: BTreeMap<(Incarnation, HostName), Seen>,
+    pub admitted: u64,
+    pub skipped: u64,
+}
+
+impl Admission {
+    /// Admits all of a bundle's deltas, or none: a merged sketch cannot be taken apart.
+    pub fn admit(&mut self, now_second: u64, contributors: &[Contributor]) -> bool {
+        let mut named = BTreeSet::new();
+        let all_new = contributors.iter().all(|one| {
+            let seen = self.seen.get(&(one.incarnation, one.host.clone()));
+            named.insert((one.incarnation, one.sequence, &one.host))
+                && (1..=one.sequence).contains(&one.kept_from)
+                && seen.map_or(now_second.saturating_sub(one.made) < OLDEST_SECONDS, |seen| {
+                    seen.accepts(one.sequence)
+                })
+        });
+        if !all_new {
+            return false;
+        }
+        // All are marked before any gap is given up, since a bundle may hold several of one host.
+        for one in contributors {
+            let seen = self.seen.entry((one.incarnation, one.host.clone())).or_default();
+            seen.beyond.insert(one.sequence);
+            seen.last_made = now_second.max(seen.last_made);
+        }
+        for one in contributors {
+            let seen = self.seen.entry((one.incarnation, one.host.clone())).or_default();
+            self.skipped = self.skipped.saturating_add(seen.advance(one.kept_from));
+        }
+        self.admitted += contributors.len() as u64;
+        true
+    }
+
+    /// The sequence up to which nothing more is wanted from the delta's host.
+    pub fn through(&self, one: &Contributor) -> u64 {
+        self.seen.get(&(one.incarnation, one.host.clone())).map_or(0, |seen| seen.through)
+    }
+
+    pub fn sweep(&mut self, now_second: u64) {
+        self.seen.retain(|_, seen| now_second.saturating_sub(seen.last_made) < MEMORY_SECONDS);
+    }
+}

@@ -1,0 +1,184 @@
+//! The urgent lane at a replica: ages of digests, requests to the leader, and assignments out.
+
+use std::{collections::HashMap, mem, sync::Arc, time::Duration};
+
+use tailbound_model::{HostName, Incarnation, Mono, Version};
+use tailbound_wire::{Assignment, Digest, Hello, Report};
+
+use crate::{AssignmentDiff, Down, Echo, FromHost, LinkId, ToHost};
+
+/// An assignment sent more recently than this may still be on its way.
+const IN_FLIGHT: Duration = Duration::from_millis(500);
+/// A new leader has this long to publish before it takes a host to be unknown.
+const PUBLISHING: Duration = Duration::from_secs(3);
+/// What is known of a host with no assignment is dropped after this much silence.
+const HOST_LIFE: Duration = Duration::from_secs(600);
+
+/// Something for the leader to commit. The host repeats it until it is answered.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Request {
+    /// Answer by publishing an assignment that names its incarnation, or with a refusal.
+    Hello(Hello),
+    /// Answer with [`ToHost::Confirmed`], also when the ledger already has it.
+    Report(Report),
+}
+
+/// A digest with a bound on its age.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Measured {
+    /// The measurements.
+    pub digest: Arc<Digest>,
+    /// None of it was measured before this, on this replica's clock. `Mono(0)` if nothing is known.
+    pub not_before: Mono,
+}
+
+/// What the rest of the server must hear of.
+#[derive(Clone, Debug, PartialEq)]
+pub enum DeskEvent {
+    /// Only while it leads.
+    Request(Request),
+    /// Never older than the last one of the same host.
+    Measured(Measured),
+}
+
+#[derive(Debug, Default)]
+struct Host {
+    /// Where it was last heard from, which start of it that was, and when.
+    route: Option<(LinkId, Incarnation, Mono)>,
+    /// The assignment that it holds, or that is on its way to it.
+    has: Option<(Incarnation, Version)>,
+    sent_at: Mono,
+    published: Option<Arc<Assignment>>,
+    /// The start, sequence and bound of its latest digest.
+    digest: Option<(Incarnation, u64, Mono)>,
+}
+
+/// One replica's dealings with every host.
+#[derive(Debug)]
+pub struct Desk {
+    replica: Incarnation,
+    leading_since: Option<Mono>,
+    hosts: HashMap<HostName, Host>,
+    out: Vec<(LinkId, Down)>,
+}
+
+impl Desk {
+    /// For the start of a server that its beacons call `replica`.
+    pub fn new(replica: Incarnation) -> Self {
+        Self { replica, leading_since: None, hosts: HashMap::new(), out: Vec::new() }
+    }
+
+    /// Whether this replica leads.
+    pub fn is_leading(&self) -> bool {
+        self.leading_since.is_some()
+    }
+
+    /// A replica that stops leading drops what it published, and publishes it all if it leads again.
+    pub fn set_leading(&mut self, now: Mono, leading: bool) {
+        if !leading && self.is_leading() {
+            self.hosts.values_mut().for_each(|host| (host.published, host.has) = (None, None));
+        }
+        self.leading_since = leading.then(|| self.leading_since.unwrap_or(now));
+    }
+
+    /// Takes a host's message.
+    pub fn handle_host(
+        &mut self,
+        now: Mono,
+        link: LinkId,
+        (name, incarnation): (HostName, Incarnation),
+        message: FromHost,
+    ) -> Option<DeskEvent> {
+        let leading = self.is_leading();
+        let settled = self.leading_since.is_some_and(|since| now.since(since) >= PUBLISHING);
+        let host = self.hosts.entry(name.clone()).or_default();
+        host.route = Some((link, incarnation, now));
+        let theirs = host.published.as_ref().filter(|latest| latest.incarnation == incarnation);
+        let answer = match (message, theirs) {
+            (FromHost::Digest { sequence, echoes, digest }, _) => {
+                let ours = echoes.iter().find(|echo| echo.replica == self.replica);
+                let not_before = ours.map_or(Mono(0), |&Echo { sent, .. }| sent.min(now));
+                let newer = host.digest.is_none_or(|(start, last, bound)| {
+                    if start == incarnation { sequence > last } else { not_before >= bound }
+                });
+                return newer.then(|| {
+                    host.digest = Some((incarnation, sequence, not_before));
+                    DeskEvent::Measured(Measured { digest, not_before })
+                });
+            }
+            (FromHost::Report(report), _) => {
+                return leading.then_some(DeskEvent::Request(Request::Report(report)));
+            }
+            (FromHost::Hello(hello), None) => {
+                return leading.then_some(DeskEvent::Request(Request::Hello(hello)));
+            }
+            (FromHost::Hello(_), Some(latest)) => ToHost::Assignment(latest.clone()),
+            (FromHost::Holding { version, interrupted }, Some(latest)) => {
+                let on_its_way = !interrupted && now.since(host.sent_at) < IN_FLIGHT;
+                if version >= latest.version || on_its_way {
+                    return None;
+                }
+                ToHost::Assignment(latest.clone())
+            }
+            (FromHost::Holding { version, .. }, None) => {
+                host.has = Some((incarnation, version));
+                (settled || host.published.is_some()).then_some(ToHost::Introduce)?
+            }
+        };
+        if let ToHost::Assignment(latest) = &answer {
+            (host.has, host.sent_at) = (Some((incarnation, latest.version)), now);
+        }
+        self.out.push((link, Down::Host(name, incarnation, answer)));
+        None
+    }
+
+    /// Sets what a host should hold. It is sent as a diff if it can be, and again until it is held.
+    pub fn publish(&mut self, now: Mono, name: &HostName, assignment: Assignment) {
+        if !self.is_leading() {
+            return;
+        }
+        let host = self.hosts.entry(name.clone()).or_default();
+        if host.published.as_ref().is_some_and(|latest| latest.version >= assignment.version) {
+            return;
+        }
+        let new = Arc::new(assignment);
+        let old = host.published.replace(new.clone());
+        let Some((link, ..)) = host.route else { return };
+        let message = match (host.has.replace((new.incarnation, new.version)), old) {
+            (has, _) if has == host.has => return,
+            (has, Some(old)) if has == Some((new.incarnation, old.version)) => {
+                ToHost::Diff(AssignmentDiff::between(&old, &new))
+            }
+            _ => ToHost::Assignment(new.clone()),
+        };
+        host.sent_at = now;
+        self.out.push((link, Down::Host(name.clone(), new.incarnation, message)));
+    }
+
+    /// Withdraws a host's assignment. If the host is still there, it is asked for a new Hello.
+    pub fn forget(&mut self, name: &HostName) {
+        self.hosts.remove(name);
+    }
+
+    /// Sends a message once, to the given start of a host or else to the one last heard from.
+    /// Returns whether there is a route to it.
+    pub fn send(&mut self, name: &HostName, start: Option<Incarnation>, message: ToHost) -> bool {
+        let Some((link, heard, _)) = self.hosts.get(name).and_then(|host| host.route) else {
+            return false;
+        };
+        self.out.push((link, Down::Host(name.clone(), start.unwrap_or(heard), message)));
+        true
+    }
+
+    /// Drops hosts that are long gone. Call it now and then.
+    pub fn sweep(&mut self, now: Mono) {
+        self.hosts.retain(|_, host| {
+            host.published.is_some() || host.route.is_some_and(|(.., at)| now.since(at) < HOST_LIFE)
+        });
+    }
+
+    /// What should go down now.
+    pub fn poll(&mut self) -> Vec<(LinkId, Down)> {
+        mem::take(&mut self.out)
+    }
+}

@@ -1,0 +1,209 @@
+//! The bulk lane at a replica: every service's merged latency, and how much of it is known.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use tailbound_model::{HostName, Incarnation, JobId, Mono};
+use tailbound_sketch::Summary;
+
+use super::{
+    breach::Breaches,
+    refill::{Comparison, Snapshot},
+    store::Window,
+};
+use crate::{Beacon, Bundle, Contributor, Down, FloorOrder, Progress, ToHost};
+
+/// By this many seconds after its start, a window lacks only what was lost or is very late.
+const SETTLE_SECONDS: u64 = 4;
+/// After a pause or a step of fleet time, no more than this many seconds are marked as missing.
+const MAX_CATCH_UP_SECONDS: u64 = 600;
+/// Windows further ahead come from a host with a wrong clock that has not heard a beacon yet.
+const MAX_AHEAD_SECONDS: u64 = 30;
+/// A job's totals are dropped when it has had no tasks for this long.
+const TOTALS_SECONDS: u64 = 600;
+
+/// Figures about a [`History`], for metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HistoryCounts {
+    /// Bundles that overlapped what was already counted.
+    pub rejected_bundles: u64,
+    /// Requests left out because their window lay in the future.
+    pub misdated_requests: u64,
+    /// Times that a peer's history was adopted.
+    pub refills: u64,
+    /// Cells in memory, of about 500 bytes each.
+    pub cells: usize,
+}
+
+/// One replica's latency history.
+#[derive(Debug)]
+pub struct History {
+    replica: Incarnation,
+    state: Snapshot,
+    breaches: Breaches,
+    comparison: Comparison,
+    filling: bool,
+    /// Each job's requests since this replica started, with the last second that added to them.
+    /// They are not copied from a peer, since a counter must neither leap nor fall.
+    totals: BTreeMap<JobId, (Summary, u64)>,
+    totalled: u64,
+    counts: HistoryCounts,
+}
+
+impl History {
+    /// An empty history, begun in fleet second `now_second`.
+    pub fn new(replica: Incarnation, now_second: u64) -> Self {
+        let settled = now_second.saturating_sub(SETTLE_SECONDS);
+        Self {
+            replica,
+            state: Snapshot { settled, ..Snapshot::default() },
+            breaches: Breaches::default(),
+            comparison: Comparison::default(),
+            filling: false,
+            totals: BTreeMap::new(),
+            totalled: settled,
+            counts: HistoryCounts::default(),
+        }
+    }
+
+    /// Counts a bundle unless any of it has been counted, and yields receipts for its hosts.
+    pub fn handle_bundle(&mut self, now_second: u64, bundle: Bundle) -> Vec<Down> {
+        let Bundle { contributors, cells } = bundle;
+        let admitted = self.state.admission.admit(now_second, &contributors);
+        let receipt = |one: &Contributor| {
+            let (replica, through) = (self.replica, self.state.admission.through(one));
+            Down::Host(one.host.clone(), one.incarnation, ToHost::Receipt { replica, through })
+        };
+        let receipts = contributors.iter().filter(|_| !self.filling).map(receipt).collect();
+        if !admitted {
+            self.counts.rejected_bundles += 1;
+            return receipts;
+        }
+
+        let horizon = now_second + MAX_AHEAD_SECONDS;
+        for Contributor { host, closes, bad, .. } in contributors {
+            bad.into_iter().for_each(|window| self.breaches.handle_bad(window, &host));
+            if let Some((second, jobs)) = closes.filter(|(second, _)| *second <= horizon) {
+                self.state.rosters.handle_closed(&host, second, jobs);
+            }
+        }
+        for ((second, job), cell) in cells {
+            if second > horizon {
+                let misdated = &mut self.counts.misdated_requests;
+                *misdated = misdated.saturating_add(cell.sketch.count());
+                continue;
+            }
+            self.state.store.entry(second, job).cell.merge(&cell);
+            if second <= self.totalled {
+                let (total, last) = self.totals.entry(job).or_default();
+                total.merge(&cell.sketch);
+                *last = self.totalled;
+            }
+        }
+        receipts
+    }
+
+    /// Settles old windows, and yields the floors to order. Call it a few times a second.
+    pub fn poll(&mut self, now_second: u64) -> Vec<(HostName, FloorOrder)> {
+        let Snapshot { admission, rosters, store, settled } = &mut self.state;
+        let due = now_second.saturating_sub(SETTLE_SECONDS);
+        if due != *settled {
+            for second in (*settled).max(due.saturating_sub(MAX_CATCH_UP_SECONDS)) + 1..=due {
+                for (job, absent) in rosters.absent(second) {
+                    let stored = store.entry(second, job);
+                    stored.expected = stored.cell.tasks.saturating_add(absent);
+                }
+                rosters.sweep(second);
+            }
+            *settled = due;
+            admission.sweep(now_second);
+            store.trim(due);
+        }
+        // A second that has begun but has no data must show as unmeasured, not as absent.
+        for second in due + 1..now_second {
+            store.slices.entry(second).or_default();
+        }
+        let orders = self.breaches.poll(now_second, store, rosters);
+        if !self.filling && due > self.totalled {
+            self.add_to_totals(due);
+        }
+        orders.into_iter().collect()
+    }
+
+    fn add_to_totals(&mut self, due: u64) {
+        for (&second, slice) in self.state.store.slices.range(self.totalled + 1..=due) {
+            for (job, stored) in slice.iter() {
+                let (total, last) = self.totals.entry(*job).or_default();
+                total.merge(&stored.cell.sketch);
+                *last = second;
+            }
+        }
+        self.totalled = due;
+        self.totals.retain(|_, (_, last)| *last + TOTALS_SECONDS > due);
+    }
+
+    /// A job's windows of `step` seconds, counted from the start of `range`. Windows in which it
+    /// had no tasks are left out.
+    pub fn latency(&self, job: JobId, range: Range<u64>, step: u64) -> Vec<Window> {
+        let tasks = self.state.rosters.tasks(job);
+        // Before a job's first report it is not known to have had any tasks.
+        let settled = self.state.settled;
+        let began = (settled..settled + 2 * SETTLE_SECONDS)
+            .find(|second| self.state.store.get(*second, job).is_some());
+        let unsettled = |second: u64| {
+            if second > settled && began.is_some_and(|began| second >= began) { tasks } else { 0 }
+        };
+        self.state.store.query(job, range, step.max(1), unsettled)
+    }
+
+    /// Each job's requests since this replica started, up to a few seconds ago.
+    pub fn totals(&self) -> Vec<(JobId, Summary)> {
+        self.totals.iter().map(|(job, (total, _))| (*job, total.clone())).collect()
+    }
+
+    /// Stops expecting the tasks of a host that an operator has removed.
+    pub fn forget(&mut self, host: &HostName) {
+        self.state.rosters.forget(host);
+    }
+
+    /// For this replica's beacons.
+    pub fn progress(&self) -> Progress {
+        let admission = &self.state.admission;
+        Progress { admitted: admission.admitted, skipped: admission.skipped, filling: self.filling }
+    }
+
+    /// For metrics.
+    pub fn counts(&self) -> HistoryCounts {
+        HistoryCounts { cells: self.state.store.cells(), ..self.counts }
+    }
+
+    /// Takes note of the other replicas' progress.
+    pub fn handle_beacons(&mut self, beacons: &[Beacon]) {
+        let peers = beacons.iter().filter(|beacon| beacon.replica != self.replica);
+        peers.for_each(|peer| self.comparison.handle_beacon(peer));
+    }
+
+    /// Names a peer whose history is more complete, and stops giving receipts until
+    /// [`History::finish_refill`], so that hosts keep what the copy will lack. Wait a second before
+    /// asking the peer, for it to count what was given a receipt here.
+    pub fn poll_refill(&mut self, now: Mono) -> Option<HostName> {
+        if self.filling {
+            return None;
+        }
+        let peer = self.comparison.poll(now, self.progress())?;
+        self.filling = true;
+        Some(peer)
+    }
+
+    /// Adopts the peer's history, if it could be had, and returns the one that it replaces.
+    pub fn finish_refill(&mut self, copy: Option<Snapshot>) -> Option<Snapshot> {
+        self.filling = false;
+        self.comparison = Comparison::default();
+        self.counts.refills += u64::from(copy.is_some());
+        Some(std::mem::replace(&mut self.state, copy?))
+    }
+
+    /// A cheap copy for a peer.
+    pub fn snapshot(&self) -> Snapshot {
+        self.state.clone()
+    }
+}

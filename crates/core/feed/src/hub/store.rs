@@ -1,0 +1,211 @@
+//! Merged latency by job and time, in bounded memory.
+//!
+//! Seconds are kept whole for as long as they fit, and then rolled up into minutes that remember
+//! their worst second.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{JobId, Quantile};
+use tailbound_sketch::{Recorder, Summary};
+
+use crate::Cell;
+
+const MINUTE: u64 = 60;
+const SECONDS_KEPT: u64 = 2 * 3600;
+const MINUTES_KEPT: u64 = 24 * 3600;
+/// At about 500 bytes a cell, 250 MB: two hours of 69 services, or nine minutes of 900.
+const MAX_SECOND_CELLS: usize = 500_000;
+/// 170 MB: a day of 200 services, five hours of 900, or an hour of 5,000.
+const MAX_MINUTE_CELLS: usize = 300_000;
+
+/// The second of a window with the highest tail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Worst {
+    /// The fleet second.
+    pub second: u64,
+    /// Its p99.
+    pub p99: Duration,
+}
+
+/// One job's requests over some whole seconds, merged over all its tasks.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Window {
+    /// The first fleet second.
+    pub start: u64,
+    /// The length: the step, unless the range ends sooner or the seconds have been rolled up.
+    pub seconds: u64,
+    /// The requests.
+    pub sketch: Summary,
+    /// The share of the job's task-seconds that was measured, from 0 to 1.
+    pub coverage: f64,
+    /// How many task-seconds were measured.
+    pub measured: f64,
+    /// How many of its seconds were over a target.
+    pub bad_seconds: u32,
+    /// Its worst second, if it had any requests.
+    pub worst: Option<Worst>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Stored {
+    pub cell: Cell,
+    /// The tasks that should have reported, once the second is settled.
+    pub expected: u64,
+    /// Of a minute; a second's are computed when they are asked for.
+    bad_seconds: u32,
+    worst: Option<Worst>,
+}
+
+impl Stored {
+    /// As part of a longer window.
+    fn verdicts(&self, second: u64) -> (u32, Option<Worst>) {
+        let sketch = &self.cell.sketch;
+        (sketch.is_breach().into(), sketch.quantile(Quantile::P99).map(|p99| Worst { second, p99 }))
+    }
+
+    fn add_verdicts(&mut self, (bad_seconds, worst): (u32, Option<Worst>)) {
+        self.bad_seconds += bad_seconds;
+        if worst.map(|worst| worst.p99) > self.worst.map(|worst| worst.p99) {
+            self.worst = worst;
+        }
+    }
+}
+
+/// Every job's cell for one second or one minute. Shared, so that a copy of the store is cheap.
+pub(super) type Slice = Arc<BTreeMap<JobId, Stored>>;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Store {
+    /// By first second. Those before `rolled_until` are minutes, and the rest seconds.
+    pub slices: BTreeMap<u64, Slice>,
+    /// A whole minute.
+    pub rolled_until: u64,
+}
+
+impl Store {
+    pub fn entry(&mut self, second: u64, job: JobId) -> &mut Stored {
+        let key = if second < self.rolled_until { second - second % MINUTE } else { second };
+        Arc::make_mut(self.slices.entry(key).or_default()).entry(job).or_default()
+    }
+
+    pub fn get(&self, second: u64, job: JobId) -> Option<&Stored> {
+        self.slices.get(&second)?.get(&job)
+    }
+
+    fn cells_in(&self, range: Range<u64>) -> usize {
+        self.slices.range(range).map(|(_, slice)| slice.len()).sum()
+    }
+
+    pub fn cells(&self) -> usize {
+        self.cells_in(0..u64::MAX)
+    }
+
+    /// Rolls up and drops the oldest data. Call it every second: it does little at a time, so that
+    /// memory is flat and no call is slow.
+    pub fn trim(&mut self, settled: u64) {
+        let crowded = self.cells_in(self.rolled_until..u64::MAX) > MAX_SECOND_CELLS;
+        if let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next()
+            && let age = settled.saturating_sub(oldest)
+            && (age > SECONDS_KEPT + MINUTE || crowded && age > MINUTE)
+        {
+            self.roll_up(oldest - oldest % MINUTE);
+        }
+        while let Some((&oldest, _)) = self.slices.range(..self.rolled_until).next()
+            && (settled.saturating_sub(oldest) > MINUTES_KEPT
+                || self.cells_in(0..self.rolled_until) > MAX_MINUTE_CELLS)
+        {
+            self.slices.remove(&oldest);
+        }
+    }
+
+    fn roll_up(&mut self, minute: u64) {
+        let mut sums: BTreeMap<JobId, Sum> = BTreeMap::new();
+        for (second, slice) in self.slices.extract_if(minute..minute + MINUTE, |_, _| true) {
+            for (job, stored) in slice.iter() {
+                sums.entry(*job).or_default().add(stored, stored.verdicts(second), 0);
+            }
+        }
+        let slice = sums.into_iter().map(|(job, sum)| (job, sum.finish())).collect();
+        self.slices.insert(minute, Arc::new(slice));
+        self.rolled_until = minute + MINUTE;
+    }
+
+    /// The windows of `step` seconds from the start of `range`, leaving out those in which the job
+    /// had no tasks. `unsettled` gives the tasks expected in seconds that have no figure yet.
+    pub fn query(
+        &self,
+        job: JobId,
+        range: Range<u64>,
+        step: u64,
+        unsettled: impl Fn(u64) -> u64,
+    ) -> Vec<Window> {
+        let Range { start: from, end: to } = range;
+        let first = if from < self.rolled_until { from - from % MINUTE } else { from };
+        let mut sums: Vec<(Range<u64>, Sum)> = Vec::new();
+        let nothing = Stored::default();
+        for (&at, slice) in self.slices.range(first..to.max(first)) {
+            let (found, expected) = (slice.get(&job), unsettled(at));
+            let Some(stored) = found.or((expected > 0).then_some(&nothing)) else { continue };
+            let start = at.max(from) - (at.max(from) - from) % step;
+            let mut span = start..start.saturating_add(step).min(to);
+            let mut verdicts = (stored.bad_seconds, stored.worst);
+            if at < self.rolled_until {
+                // A minute cannot be split, so a window that touches it takes all of it.
+                let whole = |second: u64| match second < self.rolled_until {
+                    true => second.next_multiple_of(MINUTE),
+                    false => second,
+                };
+                span = whole(span.start).min(at)..whole(span.end);
+            } else {
+                span.start = span.start.max(self.rolled_until);
+                verdicts = stored.verdicts(at);
+            }
+            if sums.last().is_none_or(|(last, _)| at >= last.end) {
+                sums.push((span, Sum::default()));
+            }
+            if let Some((_, sum)) = sums.last_mut() {
+                sum.add(stored, verdicts, expected);
+            }
+        }
+        sums.into_iter().map(|(span, sum)| sum.window(span)).collect()
+    }
+}
+
+/// Many cells being merged into one.
+#[derive(Default)]
+struct Sum {
+    requests: Recorder,
+    rest: Stored,
+}
+
+impl Sum {
+    fn add(&mut self, stored: &Stored, verdicts: (u32, Option<Worst>), expected: u64) {
+        let rest = &mut self.rest;
+        self.requests.merge(&stored.cell.sketch);
+        rest.cell.tasks = rest.cell.tasks.saturating_add(stored.cell.tasks);
+        rest.cell.measured = rest.cell.measured.saturating_add(stored.cell.measured);
+        let expected = expected.max(stored.expected).max(stored.cell.tasks);
+        rest.expected = rest.expected.saturating_add(expected);
+        rest.add_verdicts(verdicts);
+    }
+
+    fn finish(mut self) -> Stored {
+        self.rest.cell.sketch = self.requests.summary();
+        self.rest
+    }
+
+    fn window(self, span: Range<u64>) -> Window {
+        let Stored { cell, expected, bad_seconds, worst } = self.finish();
+        let measured = cell.measured as f64 / 1000.0;
+        Window {
+            start: span.start,
+            seconds: span.end - span.start,
+            sketch: cell.sketch,
+            coverage: (measured / expected.max(1) as f64).min(1.0),
+            measured,
+            bad_seconds,
+            worst,
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! What travels up and down the hierarchy.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, Incarnation, JobId, Mono, TaskId, UnixMillis, Version};
+use tailbound_wire::{Assignment, Digest, Hello, Report};
+
+use crate::{AssignmentDiff, Bundle};
+
+/// How often replicas send beacons and relays pass them on. It adds to every measurement's age.
+pub const BEACON_INTERVAL: Duration = Duration::from_millis(50);
+
+/// One connection from below, numbered by the node that accepted it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// Above the hosts each lane has its own connection, so urgent messages never wait for bulk ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    /// Hellos, reports and digests up; beacons, assignments and orders down.
+    Urgent,
+    /// Sketches and logs up; receipts down.
+    Bulk,
+}
+
+/// A message towards the servers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Up {
+    /// From one start of one host, for every replica.
+    Host(HostName, Incarnation, FromHost),
+    /// Sketches for every replica, which relays may merge.
+    Bundle(Bundle),
+    /// Sketches that one replica has not confirmed. They stay unmerged, so that the replica can
+    /// take or reject each host's alone.
+    Resent(Incarnation, Bundle),
+    /// The answer to [`ToHost::Logs`].
+    Logs {
+        /// Who answers.
+        host: HostName,
+        /// The replica that asked.
+        replica: Incarnation,
+        /// The number that it gave the query.
+        query: u64,
+        /// The output, or why there is none.
+        answer: Result<LogChunk, String>,
+    },
+    /// The latest beacons at a top relay, by which replicas learn of each other.
+    Beacons(Vec<Beacon>),
+}
+
+impl Up {
+    /// The lane that it takes.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Up::Host(..) | Up::Beacons(_) => Lane::Urgent,
+            Up::Bundle(_) | Up::Resent(..) | Up::Logs { .. } => Lane::Bulk,
+        }
+    }
+
+    /// The one replica that it is for, if it is not for all.
+    pub fn addressee(&self) -> Option<Incarnation> {
+        match self {
+            Up::Resent(replica, _) | Up::Logs { replica, .. } => Some(*replica),
+            Up::Host(..) | Up::Bundle(_) | Up::Beacons(_) => None,
+        }
+    }
+
+    /// Whether it names no sender but `name`.
+    pub fn speaks_only_for(&self, name: &HostName) -> bool {
+        match self {
+            Up::Host(host, _, message) => {
+                let inner = match message {
+                    FromHost::Hello(hello) => &hello.host,
+                    FromHost::Report(report) => &report.host,
+                    FromHost::Digest { digest, .. } => &digest.host,
+                    FromHost::Holding { .. } => host,
+                };
+                host == name && inner == name
+            }
+            Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+                matches!(&bundle.contributors[..], [only] if only.host == *name)
+            }
+            Up::Logs { host, .. } => host == name,
+            Up::Beacons(_) => false,
+        }
+    }
+}
+
+/// A host's urgent messages.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromHost {
+    /// Repeated until an assignment names the sender's incarnation.
+    Hello(Hello),
+    /// Repeated until [`ToHost::Confirmed`].
+    Report(Report),
+    /// The latest measurements.
+    Digest {
+        /// Rises with each digest of this incarnation.
+        sequence: u64,
+        /// For each replica, the last beacon that arrived before any of it was measured.
+        echoes: Vec<Echo>,
+        /// The measurements.
+        digest: Arc<Digest>,
+    },
+    /// Sent about once a second, so that the leader notices a lost assignment.
+    Holding {
+        /// The version of the assignment that the host holds.
+        version: Version,
+        /// Whether nothing newer can be on its way: the host has just changed relays, or got a
+        /// diff that it could not apply.
+        interrupted: bool,
+    },
+}
+
+/// A message towards the hosts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Down {
+    /// The latest beacon of each replica that the sender hears.
+    Pulse(Vec<Beacon>),
+    /// The servers, as one of them knows them. It goes no further than the top relays.
+    Members(Vec<Member>),
+    /// For one start of one host.
+    Host(HostName, Incarnation, ToHost),
+}
+
+/// What replicas tell a host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToHost {
+    /// Everything that it should hold.
+    Assignment(Arc<Assignment>),
+    /// The change from the assignment that it was sent before.
+    Diff(AssignmentDiff),
+    /// The leader does not know this start of the host, and wants its Hello.
+    Introduce,
+    /// Its Hello was refused, for this reason.
+    Refused(String),
+    /// The report with this sequence is committed.
+    Confirmed(u64),
+    /// A replica has counted the host's deltas up to a sequence.
+    Receipt {
+        /// Who has.
+        replica: Incarnation,
+        /// It lacks the next one.
+        through: u64,
+    },
+    /// Hold all best-effort work to the floor.
+    Floor(FloorOrder),
+    /// Asks for a task's output.
+    Logs {
+        /// Who asks.
+        replica: Incarnation,
+        /// To be repeated in the answer.
+        number: u64,
+        /// What is wanted.
+        query: LogQuery,
+    },
+}
+
+/// A replica's sign of life.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beacon {
+    /// The server's name.
+    pub name: HostName,
+    /// This start of it.
+    pub replica: Incarnation,
+    /// Its own clock when it sent the beacon, which also numbers the beacon.
+    pub sent: Mono,
+    /// Its wall clock, to which each relay adds the time that it held the beacon.
+    pub wall: UnixMillis,
+    /// Whether it believes that it leads.
+    pub leading: bool,
+    /// The state of its latency history.
+    pub progress: Progress,
+}
+
+/// How complete a replica's latency history is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Deltas counted.
+    pub admitted: u64,
+    /// Deltas that their hosts let go of before they were counted here.
+    pub skipped: u64,
+    /// It is copying a peer's history, and sends no receipts meanwhile.
+    pub filling: bool,
+}
+
+/// A beacon, named to the replica that sent it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Echo {
+    /// As in the beacon.
+    pub replica: Incarnation,
+    /// As in the beacon.
+    pub sent: Mono,
+}
+
+/// One server.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Member {
+    /// The name in its certificate.
+    pub name: HostName,
+    /// The `host:port` at which its hub accepts relays.
+    pub address: String,
+}
+
+/// A service as a whole was over target for two windows, and this host was in at least one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FloorOrder {
+    /// The later of the two windows, as a fleet second.
+    pub second: u64,
+    /// The service.
+    pub job: JobId,
+}
+
+/// A request for part of a task's output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogQuery {
+    /// The task.
+    pub task: TaskId,
+    /// The offset of the first byte wanted; the last `limit` bytes if absent.
+    pub from: Option<u64>,
+    /// The most bytes wanted.
+    pub limit: u32,
+}
+
+/// Part of a task's output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogChunk {
+    /// The offset of the first byte, counted from the task's start and across rotations.
+    pub from: u64,
+    /// The output.
+    pub bytes: Vec<u8>,
+}
