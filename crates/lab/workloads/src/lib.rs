@@ -5,6 +5,7 @@
 //! delays them is easy to reason about.
 
 pub mod batch;
+mod descriptors;
 mod flags;
 pub mod load;
 mod otlp;

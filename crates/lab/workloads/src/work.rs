@@ -6,8 +6,8 @@ use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 /// Each step is a chain of five cycles, on a core of about 3.5 GHz.
 const STEPS_PER_SECOND: f64 = 700e6;
-/// A hop that hits the last-level cache takes about 14 ns.
-const HOPS_PER_SECOND: f64 = 70e6;
+/// A hop that hits the core's own cache takes about 5 ns; one that goes to memory, 20 times that.
+const HOPS_PER_SECOND: f64 = 200e6;
 
 /// Computes, touching no memory, for about `nominal` on an undisturbed core.
 pub(crate) fn compute(nominal: Duration) {

@@ -51,7 +51,7 @@ impl Handler {
     pub(super) fn new(options: Options, spans: Option<Arc<SpanQueue>>) -> anyhow::Result<Self> {
         let store = match options.kind {
             Kind::Cpu | Kind::Reply => Store::None,
-            Kind::Cache => Store::Table(Ring::new(usize::from(options.cache_mib) << 20)),
+            Kind::Cache => Store::Table(Ring::new((options.cache_kib as usize) << 10)),
             Kind::Fsync => Store::Journal(journal().context("writing in the working folder")?),
         };
         let body = match options.kind {

@@ -25,7 +25,7 @@ use signal_hook::{
 };
 
 use crate::{
-    flags,
+    descriptors, flags,
     otlp::{Exporter, SpanQueue},
 };
 
@@ -34,7 +34,7 @@ use crate::{
 pub enum Kind {
     /// Computes.
     Cpu,
-    /// Follows pointers through a table that fits the last-level cache.
+    /// Follows pointers through a table that fits a core's cache.
     Cache,
     /// Computes, then writes 4 KiB and waits for the disk.
     Fsync,
@@ -58,8 +58,8 @@ pub struct Options {
     #[arg(long, default_value = "50us", value_parser = flags::duration)]
     work: Duration,
     /// The size of the cache kind's table.
-    #[arg(long, default_value_t = 8)]
-    cache_mib: u16,
+    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(1..=1 << 22))]
+    cache_kib: u32,
     /// The size of the reply kind's answers.
     #[arg(long, default_value_t = 8)]
     reply_kib: u16,
@@ -78,6 +78,7 @@ pub struct Options {
 
 /// Serves until SIGTERM or SIGINT, then finishes the requests in hand and exports their spans.
 pub(crate) fn run(options: Options) -> anyhow::Result<()> {
+    descriptors::reserve();
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     let address = SocketAddr::new(options.bind, options.port);
     let (spans, export) = Exporter::from_env().map(SpanQueue::start).unzip();
