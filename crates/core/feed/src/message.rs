@@ -20,7 +20,7 @@ pub struct LinkId(pub u64);
 pub enum Lane {
     /// Hellos, reports and digests up; beacons, assignments and orders down.
     Urgent,
-    /// Sketches and logs up; receipts down.
+    /// Sketches and logs up, and receipts down from a server.
     Bulk,
 }
 

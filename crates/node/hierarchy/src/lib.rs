@@ -1,10 +1,32 @@
-//! The three ends of the feed: host uplink, relay and server hub.
+//! The three ends of the feed: a host's [`Uplink`], the [`relay`] daemon and a server's [`Hub`].
+//!
+//! Each is a thin shell of connections and timers around a core in `tailbound_feed`. Every
+//! connection has a reader, and a writer that drains a bounded queue. Nothing waits for a slow
+//! peer: a full queue drops the message, and the end that sent it repeats it.
+
+mod hub;
+mod link;
+mod parent;
+pub mod relay;
+mod uplink;
+
+use std::process::ExitCode;
+
+pub use hub::{Hub, HubEvents, HubStats, LogError};
+pub use link::{parse_address, raise_file_limit};
+pub use tailbound_feed::{
+    FleetTime, FloorOrder, JobWindow, LogChunk, LogQuery, Measured, Member, Request, Window, Worst,
+};
+pub use uplink::{LogRequest, Uplink, UplinkStats};
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Runs a relay, which merges measurements on their way from hosts to servers.
+    Relay(relay::Args),
+}
 
 /// Runs one of this crate's subcommands.
-pub fn run(command: Command) -> anyhow::Result<std::process::ExitCode> {
-    match command {}
+pub fn run(Command::Relay(args): Command) -> anyhow::Result<ExitCode> {
+    relay::run(args).map(|()| ExitCode::SUCCESS)
 }

@@ -1,0 +1,61 @@
+//! Copies the latency history from one replica to another.
+
+use std::{io, sync::Arc, time::Duration};
+
+use tailbound_feed::Snapshot;
+use tailbound_model::HostName;
+use tailbound_transport::{Receiver, Role, Sender, clock, connect};
+use tokio::time::{sleep, timeout};
+
+use super::Shared;
+use crate::link::{Broken, Opening, every};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Lets the peer count whatever this replica gave a receipt for.
+const CATCH_UP: Duration = Duration::from_secs(1);
+/// The longest wait for one frame. Hosts hold their deltas while a copy is under way.
+const FRAME_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Shared {
+    pub(super) async fn keep_history_whole(self: Arc<Self>) {
+        let mut timer = every(CHECK_INTERVAL);
+        loop {
+            timer.tick().await;
+            let Some(peer) = self.history.lock().poll_refill(clock::now()) else { continue };
+            sleep(CATCH_UP).await;
+            let copy = self.fetch_history(&peer).await;
+            match &copy {
+                Ok(_) => tracing::info!("copied the latency history of {peer}"),
+                Err(error) => tracing::warn!("cannot copy the latency history of {peer}: {error}"),
+            }
+            let replaced = self.history.lock().finish_refill(copy.ok());
+            tokio::task::spawn_blocking(|| drop(replaced));
+        }
+    }
+
+    async fn fetch_history(&self, peer: &HostName) -> io::Result<Snapshot> {
+        let members = self.urgent.lock().members.clone();
+        let member = members.into_iter().find(|member| member.name == *peer);
+        let address = member.ok_or_else(|| io::Error::other("it is not a member"))?.address;
+        let dial = connect(address, &self.identity, &[Role::Server]);
+        let mut connection = timeout(FRAME_TIMEOUT, dial).await??;
+        connection.send(&Opening::History).await?;
+        let mut copy = Snapshot::default();
+        while !copy.push(timeout(FRAME_TIMEOUT, connection.recv()).await??) {
+            tokio::task::yield_now().await;
+        }
+        Ok(copy)
+    }
+
+    pub(super) async fn send_history(&self, mut sender: Sender, mut receiver: Receiver) -> Broken {
+        let snapshot = self.history.lock().snapshot();
+        for piece in snapshot.into_pieces() {
+            timeout(FRAME_TIMEOUT, sender.send(&piece)).await??;
+            tokio::task::yield_now().await;
+        }
+        // The peer hangs up when it has everything.
+        loop {
+            receiver.recv::<()>().await?;
+        }
+    }
+}

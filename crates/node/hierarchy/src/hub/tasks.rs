@@ -1,0 +1,131 @@
+//! The hub's connections and timers.
+
+use std::{io, sync::Arc, time::Duration};
+
+use tailbound_feed::{BEACON_INTERVAL, Beacon, DeskEvent, Down, Lane, LinkId, ToHost, Up};
+use tailbound_transport::{Connection, Listener, Receiver, Role, clock};
+use tokio::task::JoinSet;
+
+use super::Shared;
+use crate::link::{Broken, Opening, Outlet, SHARED_LINGER, every, read_clocks};
+
+/// Messages that may wait for one lane of one relay: a few for each host of the largest cell.
+const RELAY_QUEUE: usize = 100_000;
+const BEACONS_PER_MEMBER_LIST: u64 = 5;
+const BEACONS_PER_SWEEP: u64 = 1200;
+/// Adds to the time from a service-wide breach to its floor.
+const SETTLE_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Shared {
+    pub(super) async fn run(self: Arc<Self>, mut listener: Listener) {
+        let mut tasks = JoinSet::new();
+        tasks.spawn(self.clone().send_beacons());
+        tasks.spawn(self.clone().settle());
+        tasks.spawn(self.clone().keep_history_whole());
+        for id in (0..).map(LinkId) {
+            let (connection, hub) = (listener.accept().await, self.clone());
+            tasks.spawn(async move {
+                let peer = connection.peer.clone();
+                let Err(error) = hub.converse(id, connection).await;
+                tracing::debug!("{peer} left: {error}");
+                hub.urgent.lock().relays.remove(&id);
+            });
+            while tasks.try_join_next().is_some() {}
+        }
+    }
+
+    async fn converse(&self, id: LinkId, connection: Connection) -> Broken {
+        let Connection { peer, mut sender, mut receiver, .. } = connection;
+        let outlet = Arc::new(Outlet::new(RELAY_QUEUE));
+        match (peer.role, receiver.recv().await?) {
+            (Role::Relay, Opening::Lane(Lane::Urgent)) => {
+                self.urgent.lock().relays.insert(id, outlet.clone());
+            }
+            (Role::Relay, Opening::Lane(Lane::Bulk)) => {}
+            (Role::Server, Opening::History) => return self.send_history(sender, receiver).await,
+            (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),
+        }
+        tokio::select! {
+            biased;
+            broken = outlet.drain(&mut sender, SHARED_LINGER) => broken,
+            broken = self.receive(id, &mut receiver, &outlet) => broken,
+        }
+    }
+
+    async fn receive(&self, id: LinkId, receiver: &mut Receiver, back: &Outlet<Down>) -> Broken {
+        loop {
+            match receiver.recv().await? {
+                Up::Host(host, incarnation, message) => {
+                    let (now, sender) = (clock::now(), (host, incarnation));
+                    let event = self.at_desk(|desk| desk.handle_host(now, id, sender, message));
+                    self.count_drop(match event {
+                        Some(DeskEvent::Request(one)) => self.requests.try_send(one).is_ok(),
+                        Some(DeskEvent::Measured(one)) => self.digests.try_send(one).is_ok(),
+                        None => true,
+                    });
+                }
+                Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+                    let second = self.second();
+                    let receipts = self.history.lock().handle_bundle(second, bundle);
+                    receipts.into_iter().for_each(|one| self.count_drop(back.push(one, 1)));
+                }
+                Up::Logs { host, query, answer, .. } => {
+                    if let Some(reply) = self.log_queries.lock().remove(&(host, query)) {
+                        drop(reply.send(answer));
+                    }
+                }
+                Up::Beacons(beacons) => {
+                    let (now, own) = read_clocks();
+                    self.clock.lock().handle_beacons(now, own, &beacons);
+                    self.peer_beacons.lock().clone_from(&beacons);
+                }
+            }
+            // Frames that are already buffered never wait, so nothing else would let others run.
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    async fn send_beacons(self: Arc<Self>) {
+        let mut timer = every(BEACON_INTERVAL);
+        for round in 0u64.. {
+            timer.tick().await;
+            let mut urgent = self.urgent.lock();
+            let (now, own) = read_clocks();
+            let beacons = vec![Beacon {
+                name: self.identity.name().clone(),
+                replica: self.replica,
+                sent: now,
+                wall: own.millis(now),
+                leading: urgent.desk.is_leading(),
+                progress: urgent.progress,
+            }];
+            self.clock.lock().handle_beacons(now, own, &beacons);
+            for relay in urgent.relays.values() {
+                self.count_drop(relay.push(Down::Pulse(beacons.clone()), 1));
+                if round.is_multiple_of(BEACONS_PER_MEMBER_LIST) {
+                    self.count_drop(relay.push(Down::Members(urgent.members.clone()), 1));
+                }
+            }
+            if round.is_multiple_of(BEACONS_PER_SWEEP) {
+                urgent.desk.sweep(now);
+            }
+        }
+    }
+
+    async fn settle(self: Arc<Self>) {
+        let mut timer = every(SETTLE_INTERVAL);
+        loop {
+            timer.tick().await;
+            let (second, peers) = (self.second(), std::mem::take(&mut *self.peer_beacons.lock()));
+            let (orders, progress) = {
+                let mut history = self.history.lock();
+                history.handle_beacons(&peers);
+                (history.poll(second), history.progress())
+            };
+            self.urgent.lock().progress = progress;
+            for (host, order) in orders {
+                self.at_desk(|desk| desk.send(&host, None, ToHost::Floor(order)));
+            }
+        }
+    }
+}

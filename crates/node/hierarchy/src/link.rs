@@ -1,0 +1,116 @@
+//! What every connection of the hierarchy shares.
+
+use std::{convert::Infallible, io, mem, time::Duration};
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+use tailbound_feed::{FleetTime, Lane};
+use tailbound_model::{Mono, UnixMillis};
+use tailbound_transport::{Sender, clock};
+use tokio::{
+    sync::Notify,
+    time::{Interval, MissedTickBehavior},
+};
+
+/// A writer sends what it has encoded once there is this much.
+const WRITE_BYTES: usize = 256 << 10;
+/// The pause after a write on a link that many hosts share, so that their messages share the next.
+pub const SHARED_LINGER: Duration = Duration::from_millis(1);
+
+/// The end of a connection's reader or writer, which only an error brings about.
+pub type Broken = io::Result<Infallible>;
+
+/// The first message of a relay or a server on a connection that it opened. Hosts send none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Opening {
+    /// One of a relay's lanes.
+    Lane(Lane),
+    /// A replica wants a copy of the latency history.
+    History,
+}
+
+/// The messages that wait for one connection.
+#[derive(Debug)]
+pub struct Outlet<T> {
+    /// With their total weight.
+    queue: Mutex<(Vec<T>, usize)>,
+    limit: usize,
+    filled: Notify,
+}
+
+impl<T: Serialize> Outlet<T> {
+    /// It holds messages up to a total weight of `limit`.
+    pub fn new(limit: usize) -> Self {
+        Self { queue: Mutex::new((Vec::new(), 0)), limit, filled: Notify::new() }
+    }
+
+    /// Queues a message, unless the outlet is full.
+    #[must_use]
+    pub fn push(&self, message: T, weight: usize) -> bool {
+        let mut queue = self.queue.lock();
+        if queue.1 >= self.limit {
+            return false;
+        }
+        queue.0.push(message);
+        queue.1 += weight;
+        if queue.0.len() == 1 {
+            self.filled.notify_one();
+        }
+        true
+    }
+
+    /// Writes messages as they come, and pauses for `linger` after each batch.
+    pub async fn drain(&self, sender: &mut Sender, linger: Duration) -> Broken {
+        loop {
+            let (batch, _) = mem::take(&mut *self.queue.lock());
+            if batch.is_empty() {
+                self.filled.notified().await;
+                continue;
+            }
+            for message in batch {
+                sender.queue(&message)?;
+                if sender.queued_bytes() >= WRITE_BYTES {
+                    sender.flush().await?;
+                }
+            }
+            sender.flush().await?;
+            if !linger.is_zero() {
+                tokio::time::sleep(linger).await;
+            }
+        }
+    }
+}
+
+/// The time, and this machine's own wall clock as a mapping from it.
+pub fn read_clocks() -> (Mono, FleetTime) {
+    let (now, wall) = (clock::now(), clock::wall_nanos());
+    let whole_milli = Mono(now.0.saturating_sub(wall % 1_000_000));
+    (now, FleetTime::at(whole_milli, UnixMillis(wall / 1_000_000)))
+}
+
+/// A timer that does not make up for ticks that it missed.
+pub fn every(period: Duration) -> Interval {
+    let mut interval = tokio::time::interval(period);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    interval
+}
+
+/// Lifts the limit on open files to its ceiling: the usual 1,024 is too few for a fleet's sockets.
+pub fn raise_file_limit() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+/// Checks a `host:port` from the command line. The name is resolved at each connection.
+pub fn parse_address(text: &str) -> Result<String, String> {
+    let text = text.trim();
+    match text.rsplit_once(':') {
+        Some((host, port))
+            if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() =>
+        {
+            Ok(text.into())
+        }
+        _ => Err("write a host and port with no scheme, such as 10.0.0.5:7404".into()),
+    }
+}

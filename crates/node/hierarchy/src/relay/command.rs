@@ -1,0 +1,74 @@
+//! `tailbound relay`.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
+use axum::{Router, http::header::CONTENT_TYPE, routing::get};
+use tailbound_transport::{Listener, Role, enrol::NodeArgs};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+
+use super::{Above, Relay};
+use crate::{link::parse_address, raise_file_limit};
+
+const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The relay's command line.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    node: NodeArgs,
+
+    /// Where hosts and lower relays connect
+    #[arg(long, value_name = "IP:PORT", env = "TAILBOUND_LISTEN", default_value = "0.0.0.0:7404")]
+    listen: SocketAddr,
+
+    /// The feed addresses of some servers, separated by commas. The relay finds the rest
+    #[arg(long, visible_alias = "servers", value_name = "HOST:PORT", env = "TAILBOUND_SERVERS")]
+    #[arg(value_delimiter = ',', value_parser = parse_address, required_unless_present = "parent")]
+    server: Vec<String>,
+
+    /// Send to one of these relays instead of to the servers
+    #[arg(long, visible_alias = "parents", value_name = "HOST:PORT", env = "TAILBOUND_PARENTS")]
+    #[arg(value_delimiter = ',', value_parser = parse_address, conflicts_with = "server")]
+    parent: Vec<String>,
+
+    /// Serve /metrics here, over plain HTTP
+    #[arg(long, alias = "metrics", value_name = "IP:PORT", env = "TAILBOUND_METRICS_LISTEN")]
+    metrics_listen: Option<SocketAddr>,
+}
+
+#[tokio::main]
+pub(crate) async fn run(args: Args) -> Result<()> {
+    raise_file_limit().context("cannot raise the limit on open files")?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = serve(args) => result,
+        result = tokio::signal::ctrl_c() => Ok(result?),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+async fn serve(args: Args) -> Result<()> {
+    let node = args.node.enrol(Role::Relay).await?;
+    let listener = Listener::bind(args.listen, &node.identity, Relay::CALLERS)
+        .with_context(|| format!("cannot listen on {}", args.listen))?;
+    tracing::info!("relay {} listens on {}", node.identity.name(), listener.local_addr());
+    let relay = Relay::new(node.identity.clone());
+
+    if let Some(address) = args.metrics_listen {
+        let socket = TcpListener::bind(address).await;
+        let socket = socket.with_context(|| format!("cannot serve metrics on {address}"))?;
+        let relay = relay.clone();
+        let page = get(async move || ([(CONTENT_TYPE, OPENMETRICS)], relay.metrics()));
+        tokio::spawn(axum::serve(socket, Router::new().route("/metrics", page)).into_future());
+    }
+    let above = match args.parent.is_empty() {
+        true => Above::Servers(args.server),
+        false => Above::Relays(args.parent),
+    };
+    relay.serve(listener, above).await;
+    Ok(())
+}

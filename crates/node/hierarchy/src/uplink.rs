@@ -1,0 +1,212 @@
+//! A host's connection to the servers, through whichever of its relays works.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tailbound_feed::{
+    Down, FleetTime, FloorOrder, HOST_PATIENCE, HostEvent, HostFeed, JobWindow, LogChunk, LogQuery,
+    Up,
+};
+use tailbound_model::{HostName, Incarnation, Mono};
+use tailbound_transport::{Identity, Role, Sender, clock};
+use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
+use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    link::{Broken, read_clocks},
+    parent::{Parents, Session},
+};
+
+/// Log queries that may wait, and answers likewise. Any more are refused or dropped.
+const MAX_LOG_QUERIES: usize = 16;
+/// Any one order puts the whole host on the floor, so a reader that lags loses nothing that matters.
+const MAX_FLOOR_ORDERS: usize = 8;
+
+/// A replica's request for a task's output.
+#[derive(Debug)]
+pub struct LogRequest {
+    /// What is wanted.
+    pub query: LogQuery,
+    /// For the output, or the reason why there is none.
+    pub reply: oneshot::Sender<Result<LogChunk, String>>,
+}
+
+/// Figures about an [`Uplink`], for metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UplinkStats {
+    /// When a relay last sent anything; `Mono(0)` if none has.
+    pub heard: Mono,
+    /// How often it has attached to a relay.
+    pub attachments: u64,
+    /// Sketch deltas that some replica has not confirmed.
+    pub backlog: usize,
+    /// Sketch deltas dropped for waiting too long.
+    pub dropped: u64,
+}
+
+/// A host's end of the feed. No method blocks, and it disconnects when the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct Uplink {
+    shared: Arc<Shared>,
+    _task: Arc<AbortOnDropHandle<()>>,
+}
+
+#[derive(Debug)]
+struct State {
+    feed: HostFeed,
+    answers: Vec<Up>,
+    heard: Mono,
+    attachments: u64,
+}
+
+#[derive(Debug)]
+struct Shared {
+    host: HostName,
+    state: Mutex<State>,
+    changed: Notify,
+    assignments: watch::Sender<Option<Arc<Assignment>>>,
+    refusal: watch::Sender<Option<String>>,
+    floors: broadcast::Sender<FloorOrder>,
+    logs: mpsc::Sender<LogRequest>,
+}
+
+impl Uplink {
+    /// Starts introducing the host through one of `relays`, each a `host:port`. Needs a runtime.
+    pub fn start(
+        identity: Identity,
+        relays: Vec<String>,
+        hello: Hello,
+    ) -> (Self, mpsc::Receiver<LogRequest>) {
+        let (logs, requests) = mpsc::channel(MAX_LOG_QUERIES);
+        let host = hello.host.clone();
+        let feed = HostFeed::new(hello, read_clocks().1);
+        let shared = Arc::new(Shared {
+            host,
+            state: Mutex::new(State { feed, answers: Vec::new(), heard: Mono(0), attachments: 0 }),
+            changed: Notify::new(),
+            assignments: watch::Sender::new(None),
+            refusal: watch::Sender::new(None),
+            floors: broadcast::Sender::new(MAX_FLOOR_ORDERS),
+            logs,
+        });
+        let parents = Parents::new(identity, relays, Role::Relay, HOST_PATIENCE);
+        let session = shared.clone();
+        let task = tokio::spawn(async move { parents.follow(&session).await });
+        (Self { shared, _task: Arc::new(AbortOnDropHandle::new(task)) }, requests)
+    }
+
+    /// Reports a task's new status. It is repeated until it is committed or replaced.
+    pub fn status(&self, status: TaskStatus) {
+        self.shared.change(|state| state.feed.push_status(status));
+    }
+
+    /// Reports something for `tailbound why`.
+    pub fn notice(&self, notice: Notice) {
+        self.shared.change(|state| state.feed.push_notice(notice));
+    }
+
+    /// Sends a digest whose oldest ingredient was measured at `oldest`.
+    pub fn digest(&self, digest: Digest, oldest: Mono) {
+        self.shared.change(|state| state.feed.push_digest(digest, oldest));
+    }
+
+    /// Sends requests that were not handed over before. `closed` names a fleet second for which
+    /// `windows` lists every guaranteed task; close each second once, even if it is empty.
+    pub fn sketches(&self, closed: Option<u64>, windows: Vec<JobWindow>) {
+        self.shared.change(|state| state.feed.push_sketches(clock::now(), closed, windows));
+    }
+
+    /// The present mapping from this host's clock to fleet seconds.
+    pub fn clock(&self) -> FleetTime {
+        self.shared.state.lock().feed.time()
+    }
+
+    /// The host's assignment: `None` until the leader has registered this start, then ever newer.
+    pub fn assignments(&self) -> watch::Receiver<Option<Arc<Assignment>>> {
+        self.shared.assignments.subscribe()
+    }
+
+    /// Why the leader refuses the host, while it does.
+    pub fn refusal(&self) -> watch::Receiver<Option<String>> {
+        self.shared.refusal.subscribe()
+    }
+
+    /// Orders to hold best-effort work to the floor, each given once.
+    pub fn floors(&self) -> broadcast::Receiver<FloorOrder> {
+        self.shared.floors.subscribe()
+    }
+
+    /// For metrics.
+    pub fn stats(&self) -> UplinkStats {
+        let state = self.shared.state.lock();
+        let (backlog, dropped) = state.feed.backlog();
+        UplinkStats { heard: state.heard, attachments: state.attachments, backlog, dropped }
+    }
+}
+
+impl Shared {
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let result = change(&mut self.state.lock());
+        self.changed.notify_one();
+        result
+    }
+
+    fn ask_for_logs(self: Arc<Self>, replica: Incarnation, number: u64, query: LogQuery) {
+        let (reply, answer) = oneshot::channel();
+        // If the queue is full, the reply is dropped with the request.
+        drop(self.logs.try_send(LogRequest { query, reply }));
+        tokio::spawn(async move {
+            let answer = answer.await.unwrap_or_else(|_| Err("the host is busy; try again".into()));
+            let answer = Up::Logs { host: self.host.clone(), replica, query: number, answer };
+            self.change(|state| {
+                state.answers.truncate(MAX_LOG_QUERIES - 1);
+                state.answers.push(answer);
+            });
+        });
+    }
+}
+
+impl Session for Arc<Shared> {
+    fn handle_down(&self, down: Down) {
+        let (now, own) = read_clocks();
+        let event = self.change(|state| {
+            state.heard = now;
+            state.feed.handle_down(now, own, down)
+        });
+        match event {
+            Some(HostEvent::Assignment(assignment)) => {
+                self.refusal.send_if_modified(|reason| reason.take().is_some());
+                self.assignments.send_replace(Some(assignment));
+            }
+            Some(HostEvent::Refused(reason)) => {
+                self.refusal.send_if_modified(|old| old.replace(reason.clone()) != Some(reason));
+            }
+            Some(HostEvent::Floor(order)) => drop(self.floors.send(order)),
+            Some(HostEvent::Logs { replica, number, query }) => {
+                self.clone().ask_for_logs(replica, number, query);
+            }
+            None => {}
+        }
+    }
+
+    async fn send(&self, _: &str, sender: &mut Sender) -> Broken {
+        self.change(|state| {
+            state.attachments += 1;
+            state.feed.handle_attached();
+        });
+        loop {
+            self.changed.notified().await;
+            let due = {
+                let mut state = self.state.lock();
+                let mut due = state.feed.poll(clock::now());
+                due.append(&mut state.answers);
+                due
+            };
+            due.into_iter().try_for_each(|up| sender.queue(&up))?;
+            if sender.queued_bytes() > 0 {
+                sender.flush().await?;
+            }
+        }
+    }
+}
