@@ -78,6 +78,7 @@ inputs! {
         /// What the joining node becomes.
         pub role: NodeRole,
         /// Binds the token to one node, which can then also use it to rejoin with an empty disk.
+        /// With a final `*`, it is for every name that starts like this.
         pub name: Option<String>,
         /// How long it works; by default an hour.
         pub ttl_seconds: Option<u64>,
@@ -88,5 +89,15 @@ inputs! {
         /// The value that tasks get.
         #[schemars(with = "String")]
         pub value: tailbound_model::Secret,
+    }
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Self::Reader => "reader",
+            Self::Deployer => "deployer",
+            Self::Admin => "admin",
+        })
     }
 }

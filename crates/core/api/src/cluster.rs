@@ -35,6 +35,8 @@ bodies! {
         pub server: String,
         /// The version of its program.
         pub version: String,
+        /// Where other servers reach it.
+        pub peer_address: String,
         /// The leader that it last heard from.
         pub leader: Option<String>,
         /// The last log position that it has applied.

@@ -7,6 +7,17 @@ use tailbound_model::{Class, HostName, JobName, PromiseState, TaskId, TaskState}
 use crate::{Error, Event};
 
 inputs! {
+    /// The query of `GET /v1/jobs`.
+    #[derive(Default)]
+    pub struct JobQuery {
+        /// Also list the jobs that were stopped in the last ten minutes.
+        pub all: Option<bool>,
+        /// The `next` of the previous answer.
+        pub page: Option<String>,
+        /// The most jobs to return.
+        pub limit: Option<usize>,
+    }
+
     /// The body of `POST /v1/jobs/NAME/scale`.
     pub struct Scale {
         /// The new number of replicas.
@@ -164,7 +175,7 @@ bodies! {
         pub spec: serde_json::Value,
         /// The latest change of version, if there was one.
         pub rollout: Option<Rollout>,
-        /// One page of tasks, the live ones first.
+        /// One page of tasks, in order of id.
         pub tasks: Vec<Task>,
         /// Pass this as `page` for the rest.
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -195,12 +206,12 @@ bodies! {
 
     /// One replica or batch task.
     pub struct Task {
-        /// Unique in the cluster. A queued task gets its id when it is placed.
-        pub id: Option<TaskId>,
+        /// Unique in the cluster.
+        pub id: TaskId,
         /// Its position in the job, from 0.
         pub index: u32,
-        /// The job version that it runs.
-        pub version: u64,
+        /// Whether it is live and runs something other than the job's present version.
+        pub outdated: bool,
         /// Absent while it is queued.
         pub host: Option<HostName>,
         /// Where it is in its life.
