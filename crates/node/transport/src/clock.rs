@@ -1,6 +1,6 @@
 //! The only place where Tailbound reads the time.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 use tailbound_model::{Mono, UnixMillis};
@@ -20,4 +20,10 @@ pub fn wall() -> UnixMillis {
 /// The wall clock in nanoseconds since 1970, as spans give it.
 pub fn wall_nanos() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as u64)
+}
+
+/// The CPU time that the calling thread has used. It stands still while the thread waits or is paused.
+pub fn thread_cpu() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

@@ -4,7 +4,8 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rustls::{
-    ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
+    ClientConfig, ConfigBuilder, DigitallySignedStruct, RootCertStore, ServerConfig,
+    SignatureScheme, WantsVerifier,
     client::{
         WebPkiServerVerifier,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -74,9 +75,16 @@ pub fn client(authority_pem: Option<&str>) -> Result<reqwest::ClientBuilder> {
     client_trusting(roots)
 }
 
+/// The start of an HTTP client that trusts the machine's own authorities, for services outside the
+/// cluster. `SSL_CERT_FILE` and `SSL_CERT_DIR` name others.
+pub fn public_client() -> Result<reqwest::ClientBuilder> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    Ok(client_with(tls_client()?.with_root_certificates(roots).with_no_client_auth()))
+}
+
 pub(crate) fn client_trusting(roots: RootCertStore) -> Result<reqwest::ClientBuilder> {
-    let builder =
-        ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    let builder = tls_client()?;
     let builder = if roots.is_empty() {
         builder.with_root_certificates(roots)
     } else {
@@ -84,11 +92,19 @@ pub(crate) fn client_trusting(roots: RootCertStore) -> Result<reqwest::ClientBui
             WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build()?;
         builder.dangerous().with_custom_certificate_verifier(Arc::new(AnyServer(webpki)))
     };
+    Ok(client_with(builder.with_no_client_auth()))
+}
+
+fn tls_client() -> Result<ConfigBuilder<ClientConfig, WantsVerifier>> {
+    Ok(ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?)
+}
+
+fn client_with(tls: ClientConfig) -> reqwest::ClientBuilder {
     // A proxy from the environment, or a redirect, would carry tokens to somewhere unchosen.
-    Ok(reqwest::Client::builder()
-        .tls_backend_preconfigured(builder.with_no_client_auth())
+    reqwest::Client::builder()
+        .tls_backend_preconfigured(tls)
         .redirect(reqwest::redirect::Policy::none())
-        .no_proxy())
+        .no_proxy()
 }
 
 /// Accepts a certificate for the address dialled, or that of any of the cluster's servers, which

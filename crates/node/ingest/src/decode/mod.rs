@@ -1,0 +1,49 @@
+//! Reading the few fields of a span that measurement needs, and skipping the rest.
+//!
+//! Spans are handed over one at a time and borrow from the body, so the memory that an export needs
+//! does not depend on what is in it.
+
+pub(crate) mod json;
+pub(crate) mod protobuf;
+#[cfg(test)]
+mod tests;
+
+use crate::request::{Encoding, Signal};
+
+/// `STATUS_CODE_ERROR` in OTLP's `Status.code`.
+const STATUS_ERROR: i32 = 2;
+
+/// The fields of one span, before any check.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct RawSpan<'a> {
+    pub name: &'a [u8],
+    pub trace_state: &'a [u8],
+    pub kind: i32,
+    pub start_unix_nanos: u64,
+    pub end_unix_nanos: u64,
+    pub failed: bool,
+}
+
+/// Why a body is not an OTLP export.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Malformed(pub String);
+
+/// Calls `visit` with each span of a trace export. On an error, some may have been visited.
+pub(crate) fn spans(
+    encoding: Encoding,
+    body: &bytes::Bytes,
+    visit: impl FnMut(RawSpan<'_>),
+) -> Result<(), Malformed> {
+    match encoding {
+        Encoding::Protobuf => protobuf::spans(body, visit),
+        Encoding::Json => json::spans(body, visit),
+    }
+}
+
+/// Checks the outline of an export whose items are not read.
+pub(crate) fn check(encoding: Encoding, signal: Signal, body: &[u8]) -> Result<(), Malformed> {
+    match encoding {
+        Encoding::Protobuf => protobuf::items(body, |_| Ok(())),
+        Encoding::Json => json::check(signal, body),
+    }
+}

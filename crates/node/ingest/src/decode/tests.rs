@@ -1,0 +1,1 @@
+//! The decoders against the full ones of the `opentelemetry-proto` crate.

@@ -1,0 +1,100 @@
+//! The path of one export, from its head to its answer.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use http::{Request, Version, request::Parts};
+use hyper::body::Incoming;
+use parking_lot::RwLock;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    TOKEN_HEADER,
+    batch::Batch,
+    body,
+    budget::{Held, Lease},
+    connections::Connection,
+    decode,
+    forward::Forwarder,
+    reply::{self, Rejection, Reply},
+    request::{Encoding, Envelope, Signal, Transport},
+    task::Task,
+};
+
+/// What all connections share.
+#[derive(Default)]
+pub(crate) struct Intake {
+    pub tasks: RwLock<HashMap<String, Arc<Task>>>,
+    pub all_registered: AtomicBool,
+    pub forwarder: Option<Forwarder>,
+    pub waiting_bytes: Held,
+}
+
+impl Intake {
+    pub async fn answer(&self, request: Request<Incoming>, connection: &Connection) -> Reply {
+        let (head, mut body) = request.into_parts();
+        let transport = Transport::of(&head).unwrap_or(Transport::Http(Encoding::Protobuf));
+        let token = head.headers.get(TOKEN_HEADER).and_then(|token| token.to_str().ok());
+        let task = token.and_then(|token| self.tasks.read().get(token).cloned());
+        let outcome = match &task {
+            Some(task) => {
+                connection.claim(&task.connections);
+                self.receive(task, &head, &mut body).await
+            }
+            None if self.all_registered.load(Relaxed) => Err(Rejection::UnknownToken),
+            None => Err(Rejection::Starting),
+        };
+        match outcome {
+            Ok(reversed) => reply::accepted(transport, reversed),
+            Err(rejection) => {
+                if let Some(task) = task {
+                    let mut stats = task.stats.lock();
+                    stats.rejected_exports += 1;
+                    stats.last_rejection = Some(rejection.to_string());
+                }
+                if head.version < Version::HTTP_2 {
+                    tokio::spawn(body::discard(body));
+                }
+                reply::rejected(transport, &rejection)
+            }
+        }
+    }
+
+    /// Takes in one export, and gives the number of its spans that were rejected.
+    async fn receive(
+        &self,
+        task: &Arc<Task>,
+        head: &Parts,
+        body: &mut Incoming,
+    ) -> Result<u64, Rejection> {
+        let envelope = Envelope::of(head)?;
+        let mut lease = Lease::new(body::WAITING, &task.waiting_bytes, &self.waiting_bytes);
+        let body = body::read(body, envelope.transport, &mut lease).await?;
+        task.in_turn(|| self.digest(task, envelope, body)).await
+    }
+
+    /// Nothing is counted until the whole export has been read, and nothing fails after that, so
+    /// a client is never told to retry what was counted.
+    fn digest(&self, task: &Arc<Task>, envelope: Envelope, body: Bytes) -> Result<u64, Rejection> {
+        let (signal, encoding) = (envelope.signal, envelope.transport.encoding());
+        let message = body::unpack(body, envelope)?;
+        let mut batch = Batch::default();
+        let is_new = if signal == Signal::Traces {
+            decode::spans(encoding, &message, |span| batch.add(&task.filter, span))?;
+            task.count(xxh3_64(&message), &batch)
+        } else {
+            decode::check(encoding, signal, &message)?;
+            true
+        };
+        if is_new && let Some(forwarder) = &self.forwarder {
+            forwarder.offer(task, signal, encoding, message);
+        }
+        Ok(batch.reversed)
+    }
+}

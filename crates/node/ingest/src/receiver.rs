@@ -1,0 +1,184 @@
+//! The receiver's thread and port, and the registration of tasks.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use hyper::service::service_fn;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto,
+};
+use tailbound_model::SpanFilter;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::oneshot,
+};
+
+use crate::{
+    Forward, Span, Stats,
+    connections::{Connection, Roster},
+    export::Intake,
+    forward::Forwarder,
+    task::Task,
+};
+
+/// Connections that have shown no token yet. An exporter shows one within milliseconds.
+const MAX_STRANGERS: usize = 512;
+
+/// The most that one read takes from a socket, and so about what a busy connection keeps allocated.
+const READ_BYTES: usize = 64 << 10;
+
+/// Lets a usual batch cross HTTP/2 without waiting for a window update.
+const HTTP2_WINDOW_BYTES: u32 = 1 << 20;
+
+const HTTP2_STREAMS: u32 = 64;
+
+/// Gives connections time to close when the process is out of file descriptors.
+const ACCEPT_ERROR_PAUSE: Duration = Duration::from_millis(100);
+
+/// How to run a [`Receiver`].
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where to listen. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// Where to pass telemetry on to, if anywhere.
+    pub forward: Option<Forward>,
+}
+
+/// A running OTLP receiver. Dropping it closes the port and waits for its thread.
+pub struct Receiver {
+    address: SocketAddr,
+    intake: Arc<Intake>,
+    running: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+}
+
+impl Receiver {
+    /// Opens the port, and serves it on a new thread.
+    pub fn start(config: Config) -> io::Result<Self> {
+        let port = std::net::TcpListener::bind(config.listen).map_err(|error| {
+            let message = format!("cannot listen for OTLP on {}: {error}", config.listen);
+            io::Error::new(error.kind(), message)
+        })?;
+        port.set_nonblocking(true)?;
+        let address = port.local_addr()?;
+        let forwarder = config.forward.map(Forwarder::new).transpose().map_err(io::Error::other)?;
+        let intake = Arc::new(Intake { forwarder, ..Intake::default() });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let port = {
+            let _inside = runtime.enter();
+            TcpListener::from_std(port)
+        };
+        let (stop, stopped) = oneshot::channel();
+        let shared = intake.clone();
+        let thread = thread::Builder::new().name("otlp".into()).spawn(move || {
+            runtime.spawn(accept(port.expect("a new runtime takes a socket"), shared));
+            let _ = runtime.block_on(stopped);
+        })?;
+        Ok(Self { address, intake, running: Some((stop, thread)) })
+    }
+
+    /// The address that was bound.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Accepts exports that carry `token`, until the result is dropped. `sink` gets the spans that
+    /// pass `filter`, each once, before their export is answered. It runs on the receiver's thread,
+    /// so it must not wait.
+    pub fn register(
+        &self,
+        token: &str,
+        filter: SpanFilter,
+        sink: impl Fn(&[Span]) + Send + Sync + 'static,
+    ) -> Registration {
+        let task = Arc::new(Task::new(token, filter, Box::new(sink)));
+        self.intake.tasks.write().insert(token.into(), task.clone());
+        Registration { task, intake: self.intake.clone() }
+    }
+
+    /// Says that every running task is registered. Until then an unknown token is told to retry,
+    /// so that tasks lose no spans while a restarted agent adopts them.
+    pub fn all_registered(&self) {
+        self.intake.all_registered.store(true, Relaxed);
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+/// A task's right to export.
+pub struct Registration {
+    task: Arc<Task>,
+    intake: Arc<Intake>,
+}
+
+impl Registration {
+    /// What the task has sent so far.
+    pub fn stats(&self) -> Stats {
+        self.task.stats.lock().clone()
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let mut tasks = self.intake.tasks.write();
+        // The token may have been registered again since.
+        if tasks.get(&self.task.token).is_some_and(|task| Arc::ptr_eq(task, &self.task)) {
+            tasks.remove(&self.task.token);
+        }
+    }
+}
+
+async fn accept(port: TcpListener, intake: Arc<Intake>) {
+    let mut strangers = Roster::new(MAX_STRANGERS);
+    loop {
+        match port.accept().await {
+            Ok((socket, _)) => {
+                let connection = Arc::new(Connection::default());
+                strangers.add(&connection);
+                tokio::spawn(serve(socket, connection, intake.clone()));
+                // A burst of callers must not displace those that have yet to be read.
+                tokio::task::yield_now().await;
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept an OTLP connection: {error}");
+                tokio::time::sleep(ACCEPT_ERROR_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn serve(socket: TcpStream, connection: Arc<Connection>, intake: Arc<Intake>) {
+    if socket.set_nodelay(true).is_err() {
+        return;
+    }
+    let mut server = auto::Builder::new(TokioExecutor::new());
+    server.http1().max_buf_size(READ_BYTES);
+    server
+        .http2()
+        .initial_stream_window_size(HTTP2_WINDOW_BYTES)
+        .initial_connection_window_size(HTTP2_WINDOW_BYTES)
+        .max_frame_size(READ_BYTES as u32)
+        .max_concurrent_streams(HTTP2_STREAMS);
+    let service = service_fn(|request| {
+        let (intake, connection) = (intake.clone(), connection.clone());
+        async move { Ok::<_, Infallible>(intake.answer(request, &connection).await) }
+    });
+    tokio::select! {
+        // A connection that breaks is its client's to retry.
+        _ = server.serve_connection(TokioIo::new(socket), service) => {}
+        () = connection.displaced() => {}
+    }
+}

@@ -1,0 +1,152 @@
+//! What the receiver keeps for each task.
+
+use std::{collections::HashSet, mem, time::Duration};
+
+use parking_lot::Mutex;
+use tailbound_model::{Mono, SpanFilter};
+use tailbound_transport::clock;
+
+use crate::{Span, batch::Batch, budget::Held, connections::Roster, reply::REVERSED};
+
+/// At least this many of a task's latest batches are recognised if they come again: over 10
+/// minutes of one exporter's, and 20 s of 32 workers'. It fills a table of 4,096 slots.
+const REMEMBERED_BATCHES: usize = 3584;
+
+/// A task's exports get at most one part in this many of the receiver's thread.
+const CPU_PARTS: u32 = 4;
+
+/// How far a task may run ahead of its share, so that a backlog is taken without pauses.
+const CPU_BURST: Duration = Duration::from_millis(400);
+
+/// Room for a service with a process on each of 256 cores, which exports all three signals.
+const MAX_CONNECTIONS: usize = 768;
+
+/// What has come from one task since it was registered.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Trace exports that were counted.
+    pub exports: u64,
+    /// Spans that went to the sink.
+    pub spans: u64,
+    /// Spans that the filter left out.
+    pub ignored_spans: u64,
+    /// Spans that were rejected for ending before they start, or for having no start.
+    pub reversed_spans: u64,
+    /// An estimate of the requests that the task's sampler kept back, from the thresholds in the
+    /// spans that it sent. A sampler that writes no threshold goes unnoticed.
+    pub unsampled_spans: u64,
+    /// Trace exports that had been counted before.
+    pub duplicate_exports: u64,
+    /// Exports that were turned away whole.
+    pub rejected_exports: u64,
+    /// Why an export or a span was last rejected.
+    pub last_rejection: Option<String>,
+    /// Exports that the user's collector has accepted.
+    pub forwarded_exports: u64,
+    /// Exports that were meant for the user's collector and never got there.
+    pub unforwarded_exports: u64,
+}
+
+pub(crate) type Sink = Box<dyn Fn(&[Span]) + Send + Sync>;
+
+pub(crate) struct Task {
+    pub token: String,
+    pub filter: SpanFilter,
+    pub stats: Mutex<Stats>,
+    pub connections: Mutex<Roster>,
+    pub waiting_bytes: Held,
+    pub forwarding_bytes: Held,
+    sink: Sink,
+    history: Mutex<History>,
+    /// When the CPU time that the task has used will have been earned. Its exports queue here.
+    paid_up: tokio::sync::Mutex<Mono>,
+}
+
+#[derive(Default)]
+struct History {
+    newer: HashSet<u64>,
+    older: HashSet<u64>,
+    /// The part of a span that `Stats::unsampled_spans` is still owed.
+    unsampled: f64,
+}
+
+impl History {
+    fn is_new(&mut self, fingerprint: u64) -> bool {
+        if self.newer.len() == REMEMBERED_BATCHES {
+            self.older = mem::take(&mut self.newer);
+        }
+        !self.older.contains(&fingerprint) && self.newer.insert(fingerprint)
+    }
+}
+
+impl Task {
+    pub fn new(token: &str, filter: SpanFilter, sink: Sink) -> Self {
+        Self {
+            token: token.into(),
+            filter,
+            stats: Mutex::default(),
+            connections: Mutex::new(Roster::new(MAX_CONNECTIONS)),
+            waiting_bytes: Held::default(),
+            forwarding_bytes: Held::default(),
+            sink,
+            history: Mutex::default(),
+            paid_up: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Runs `work` when it is this task's turn. However many connections a task opens, it has one
+    /// export at a time among the runnable ones, and it waits once it is over its share of CPU.
+    pub async fn in_turn<T>(&self, work: impl FnOnce() -> T) -> T {
+        let mut paid_up = self.paid_up.lock().await;
+        let early = paid_up.since(clock::now() + CPU_BURST);
+        if !early.is_zero() {
+            tokio::time::sleep(early).await;
+        }
+        // CPU time, so that a task is not charged for a pause of the agent.
+        let (started, cpu_before) = (clock::now(), clock::thread_cpu());
+        let outcome = work();
+        *paid_up = started.max(*paid_up) + (clock::thread_cpu() - cpu_before) * CPU_PARTS;
+        outcome
+    }
+
+    /// Hands `batch` to the sink and says so, unless the same `fingerprint` came before.
+    pub fn count(&self, fingerprint: u64, batch: &Batch) -> bool {
+        let (mut history, mut stats) = (self.history.lock(), self.stats.lock());
+        let empty = batch.requests.is_empty() && batch.ignored + batch.reversed == 0;
+        if !empty && !history.is_new(fingerprint) {
+            stats.duplicate_exports += 1;
+            return false;
+        }
+        stats.exports += 1;
+        stats.spans += batch.requests.len() as u64;
+        stats.ignored_spans += batch.ignored;
+        stats.reversed_spans += batch.reversed;
+        if batch.reversed > 0 {
+            stats.last_rejection = Some(REVERSED.into());
+        }
+        let unsampled = history.unsampled + batch.unsampled;
+        stats.unsampled_spans = stats.unsampled_spans.saturating_add(unsampled as u64);
+        history.unsampled = unsampled.fract();
+        // The sink's owner may read the stats while it holds the lock that the sink needs.
+        drop((history, stats));
+        if !batch.requests.is_empty() {
+            (self.sink)(&batch.requests);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recent_batches_are_remembered_in_bounded_memory() {
+        let (mut history, remembered) = (History::default(), REMEMBERED_BATCHES as u64);
+        for batch in 0..5 * remembered {
+            assert!(history.is_new(batch));
+            assert!(!history.is_new(batch.saturating_sub(remembered - 1)));
+        }
+        assert!(history.newer.len() + history.older.len() <= 2 * REMEMBERED_BATCHES);
+    }
+}
