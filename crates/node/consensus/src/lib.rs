@@ -1,1 +1,34 @@
-//! Raft replication behind a restart gate.
+//! A state machine replicated by Raft, behind a restart gate.
+//!
+//! [`Consensus`] is the whole interface; openraft and redb stay inside. A replica runs on threads
+//! of its own, so that a busy server cannot delay its heartbeats:
+//!
+//! - `lifecycle` opens the data folder and runs a `session` on it, again after a storage failure.
+//! - `admission` takes each session through the restart gate before Raft starts.
+//! - `upkeep` and `membership` then schedule snapshots and seat or unseat servers.
+//! - `reads` turns concurrent reads into one quorum check.
+//! - `peers` carries all of it between servers, and `disk` stores it.
+
+mod admission;
+mod disk;
+mod handle;
+mod history;
+mod lifecycle;
+mod machine;
+mod member;
+mod membership;
+mod outcome;
+mod peers;
+mod raft_types;
+mod reads;
+mod replica;
+mod session;
+mod status;
+mod upkeep;
+
+pub use handle::{Config, Consensus};
+pub use history::{Source, restore};
+pub use machine::{Applied, StateMachine};
+pub use member::{Leader, Member, Seat};
+pub use outcome::{BackupError, Committed, Hold, ProposeError, Refusal, StartError, StorageError};
+pub use status::Status;

@@ -1,0 +1,143 @@
+//! The one current snapshot. A backup is a file of the same kind.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tempfile::NamedTempFile;
+
+use super::sealed;
+use crate::{StorageError, raft_types::SnapshotMeta};
+
+/// The body of a snapshot file. `Image<()>` decodes the header alone.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Image<S> {
+    pub epoch: u64,
+    pub meta: SnapshotMeta,
+    pub state: S,
+}
+
+impl<S: Serialize + DeserializeOwned> Image<S> {
+    /// Checks and decodes the contents of the file at `path`.
+    pub fn decode(path: &Path, bytes: &[u8]) -> Result<Self, StorageError> {
+        sealed::decode(path, sealed::unseal(path, bytes)?)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), StorageError> {
+        let file = sealed::stage(path, self).and_then(|staged| sealed::publish(staged, path));
+        file.map(drop).map_err(StorageError::io(path))
+    }
+}
+
+/// A snapshot's contents, as openraft passes them around.
+#[derive(Clone, Debug)]
+pub(crate) enum SnapshotData {
+    /// An open file, which stays readable after a newer snapshot takes its name.
+    Stored(Arc<File>),
+    Received(Bytes),
+}
+
+struct Current {
+    meta: SnapshotMeta,
+    file: Arc<File>,
+    bytes: u64,
+}
+
+/// Every method but `current`, `size_bytes` and `needs_rewrite` blocks on the disk.
+pub(crate) struct Snapshots {
+    path: PathBuf,
+    current: Mutex<Option<Current>>,
+    /// Held while the file is replaced, since building and installing can overlap.
+    replacing: Mutex<()>,
+    rotten: AtomicBool,
+}
+
+impl Snapshots {
+    /// Opens and checks the snapshot at `path`, if there is one.
+    pub(super) fn open(path: PathBuf) -> Result<Self, StorageError> {
+        let file = File::open(&path);
+        let snapshots = Self {
+            path,
+            current: Mutex::new(None),
+            replacing: Mutex::new(()),
+            rotten: false.into(),
+        };
+        let file = match file {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(snapshots),
+            file => Arc::new(file.map_err(StorageError::io(&snapshots.path))?),
+        };
+        let bytes = snapshots.read(&SnapshotData::Stored(file.clone()))?;
+        let Image { meta, .. } = Image::<()>::decode(&snapshots.path, &bytes)?;
+        *snapshots.current.lock() = Some(Current { meta, file, bytes: bytes.len() as u64 });
+        Ok(snapshots)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn current(&self) -> Option<(SnapshotMeta, SnapshotData)> {
+        let current = self.current.lock();
+        current.as_ref().map(|held| (held.meta.clone(), SnapshotData::Stored(held.file.clone())))
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.current.lock().as_ref().map_or(0, |held| held.bytes)
+    }
+
+    /// Whether the file has failed its checksum since it was written.
+    pub fn needs_rewrite(&self) -> bool {
+        self.rotten.load(Ordering::Relaxed)
+    }
+
+    /// Reads a snapshot into memory, and checks it.
+    pub fn read(&self, data: &SnapshotData) -> Result<Bytes, StorageError> {
+        let bytes = match data {
+            SnapshotData::Stored(file) => read_all(file).map_err(StorageError::io(&self.path))?,
+            SnapshotData::Received(bytes) => bytes.clone(),
+        };
+        sealed::unseal(&self.path, &bytes).inspect_err(|_| {
+            self.rotten.fetch_or(matches!(data, SnapshotData::Stored(_)), Ordering::Relaxed);
+        })?;
+        Ok(bytes)
+    }
+
+    pub fn write(&self, image: &Image<impl Serialize>) -> io::Result<SnapshotData> {
+        self.replace(&image.meta, sealed::stage(&self.path, image)?)
+    }
+
+    pub fn write_copy(&self, meta: &SnapshotMeta, bytes: &[u8]) -> io::Result<SnapshotData> {
+        self.replace(meta, sealed::stage_copy(&self.path, bytes)?)
+    }
+
+    /// Makes `staged` the current snapshot, unless a newer one got there first.
+    fn replace(&self, meta: &SnapshotMeta, staged: NamedTempFile) -> io::Result<SnapshotData> {
+        let _replacing = self.replacing.lock();
+        if self.current().is_some_and(|(held, _)| held.last_log_id > meta.last_log_id) {
+            return Ok(SnapshotData::Stored(Arc::new(staged.into_file())));
+        }
+        let file = Arc::new(sealed::publish(staged, &self.path)?);
+        let bytes = file.metadata()?.len();
+        // Closing the old file frees its blocks, which is too slow to do under the lock.
+        let _old =
+            self.current.lock().replace(Current { meta: meta.clone(), file: file.clone(), bytes });
+        self.rotten.store(false, Ordering::Relaxed);
+        Ok(SnapshotData::Stored(file))
+    }
+}
+
+fn read_all(file: &File) -> io::Result<Bytes> {
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    file.read_exact_at(&mut bytes, 0)?;
+    Ok(bytes.into())
+}

@@ -1,0 +1,178 @@
+//! The interface that a server uses.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use tailbound_transport::{Identity, MAX_FRAME_BYTES};
+use tokio::{
+    sync::{Semaphore, watch},
+    task::spawn_blocking,
+    time::timeout,
+};
+
+use crate::{
+    Applied, BackupError, Committed, Hold, Leader, Member, ProposeError, Refusal, Seat, StartError,
+    StateMachine, Status, history,
+    lifecycle::{self, Running},
+    machine, membership,
+    raft_types::{Command, write_outcome},
+    reads::Reads,
+    replica::Replica,
+};
+
+/// Spans several elections, and leaves the API time to refuse within its five seconds.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// A write still uncommitted after this has lost its quorum.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_PENDING_WRITES: usize = 4096;
+/// Leaves room in a frame for the rest of a batch.
+const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 2;
+
+/// How to run a replica.
+#[derive(Clone)]
+pub struct Config {
+    /// A folder for this crate alone.
+    pub dir: PathBuf,
+    /// This server. Its name must be the one in `identity`.
+    pub me: Member,
+    /// Where to listen for other servers.
+    pub listen: SocketAddr,
+    /// This server's certificate.
+    pub identity: Identity,
+    /// Peer addresses of other servers. Only a server that was never a member depends on them.
+    pub seeds: Vec<String>,
+    /// Starts a new cluster of one, if `dir` has never been part of a cluster.
+    pub init: bool,
+}
+
+/// One replica of `S`. Clones are cheap, and the replica stops when the last is dropped.
+pub struct Consensus<S>(Arc<Shared<S>>);
+
+struct Shared<S> {
+    replica: Arc<Replica>,
+    applied: watch::Receiver<Applied<S>>,
+    reads: Reads,
+    pending_writes: Semaphore,
+    running: Running,
+}
+
+impl<S> Clone for Consensus<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<S: StateMachine> Consensus<S> {
+    /// Loads the data folder and returns. Passing the restart gate and joining the cluster go on
+    /// in the background, and requests are refused meanwhile.
+    pub async fn start(config: Config) -> Result<Self, StartError> {
+        let (empty, applied) = machine::watched::<S>();
+        let replica = Arc::new(Replica::new(&config));
+        let (reads, read_queue) = Reads::new();
+        let running = lifecycle::spawn::<S>(config, replica.clone(), empty, read_queue).await?;
+        let pending_writes = Semaphore::new(MAX_PENDING_WRITES);
+        Ok(Self(Arc::new(Shared { replica, applied, reads, pending_writes, running })))
+    }
+
+    /// Replicates `command` and applies it. Only the leader accepts one. Dropping the future leaves
+    /// the outcome unknown.
+    pub async fn propose(
+        &self,
+        command: &S::Command,
+    ) -> Result<Committed<S::Output>, ProposeError> {
+        let encoded = postcard::to_stdvec(command)
+            .map_err(|error| Refusal::Invalid(format!("the write cannot be encoded: {error}")))?;
+        if encoded.len() > MAX_COMMAND_BYTES {
+            let (size, most) = (encoded.len() >> 20, MAX_COMMAND_BYTES >> 20);
+            let reason = format!("the write takes {size} MiB, and the limit is {most} MiB");
+            return Err(Refusal::Invalid(reason).into());
+        }
+        let _permit = self.0.pending_writes.try_acquire().map_err(|_| Refusal::Overloaded)?;
+        let (session, raft) = self.0.replica.running().map_err(Refusal::Held)?;
+        if !raft.is_leader() {
+            return Err(Refusal::NotLeader.into());
+        }
+        session.check_room()?;
+        let write = timeout(COMMIT_TIMEOUT, raft.client_write(Command(encoded.into())));
+        let response = write_outcome(write.await.map_err(|_| ProposeError::Unknown)?)?;
+        let output = response.data.value.and_then(|output| output.downcast().ok());
+        let output = *output.expect("a command's output has the state machine's type");
+        Ok(Committed { index: response.log_id.index, output })
+    }
+
+    /// Confirms that a leader has a quorum now, and returns a state that includes every write
+    /// committed before the call. It works on any replica, and waits through an election.
+    pub async fn read(&self) -> Result<Applied<S>, Refusal> {
+        let read = async {
+            let index = self.0.reads.confirmed_index().await?;
+            let mut applied = self.applied();
+            let state = applied.wait_for(|applied| applied.version.index >= index).await;
+            Ok(state.map_err(|_| Hold::Stopped)?.clone())
+        };
+        let refusal = || self.0.replica.hold().map_or(Refusal::NoQuorum, Refusal::Held);
+        timeout(READ_TIMEOUT, read).await.unwrap_or_else(|_| Err(refusal()))
+    }
+
+    /// This replica's own state, which is committed but may be old. It is there with no quorum.
+    pub fn applied(&self) -> watch::Receiver<Applied<S>> {
+        self.0.applied.clone()
+    }
+
+    /// The leader, as far as this replica knows.
+    pub fn leader(&self) -> watch::Receiver<Option<Leader>> {
+        self.0.replica.leader.subscribe()
+    }
+
+    /// The members in this replica's log, by name.
+    pub fn members(&self) -> Vec<Seat> {
+        self.0.replica.seats()
+    }
+
+    /// This replica's view of itself.
+    pub fn status(&self) -> Status {
+        let replica = &self.0.replica;
+        let version = self.0.applied.borrow().version;
+        Status {
+            hold: replica.hold(),
+            is_leader: replica.leader.borrow().as_ref().is_some_and(|leader| leader.is_me),
+            epoch: version.epoch,
+            applied_index: version.index,
+            elections: replica.elections(),
+            ..replica.session().map(|session| session.status()).unwrap_or_default()
+        }
+    }
+
+    /// Removes a server from the cluster. It works on any replica.
+    pub async fn remove(&self, name: &str) -> Result<(), ProposeError> {
+        self.read().await?;
+        membership::ask_to_remove(&self.0.replica, name).await
+    }
+
+    /// Writes a backup, for [`crate::restore`], that includes every write committed before the call.
+    pub async fn backup(&self, path: &Path) -> Result<(), BackupError> {
+        let Applied { version, state } = self.read().await?;
+        let members = self.members().into_iter().map(|seat| seat.member).collect();
+        let (image, path) = (history::image(version, members, state), path.to_owned());
+        let saved = spawn_blocking(move || image.save(&path)).await;
+        Ok(saved.map_err(|_| Refusal::Held(Hold::Stopped))??)
+    }
+
+    /// Takes a snapshot now, and drops the log that it covers. This also happens unasked.
+    pub async fn compact(&self) -> Result<(), Refusal> {
+        let (_, raft) = self.0.replica.running()?;
+        let index = self.0.applied.borrow().version.index;
+        crate::upkeep::compact(&raft, index).await.map_err(|_| Hold::Stopped.into())
+    }
+
+    /// Hands over the leadership, if it can, then stops and releases the port and the folder.
+    pub async fn shutdown(&self) {
+        if let Ok((_, raft)) = self.0.replica.running() {
+            membership::hand_over(&raft).await;
+        }
+        self.0.running.stop().await;
+    }
+}

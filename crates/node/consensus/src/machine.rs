@@ -1,0 +1,205 @@
+//! The caller's state machine, and its adapter to openraft.
+
+use std::{any::Any, io, path::Path, sync::Arc};
+
+use futures::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder,
+    storage::{EntryResponder, RaftStateMachine},
+    type_config::alias::SnapshotOf,
+};
+use serde::{Serialize, de::DeserializeOwned};
+use tailbound_model::Version;
+use tokio::{sync::watch, task::spawn_blocking};
+
+use crate::{
+    StorageError,
+    disk::{Image, SnapshotData, Snapshots},
+    raft_types::{Entry, LogId, Output, SnapshotMeta, StoredMembership, Types},
+};
+
+/// What the cluster replicates. It is cloned after every batch of entries, so cloning must be cheap.
+pub trait StateMachine:
+    Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static
+{
+    /// A change to the state.
+    type Command: Serialize + DeserializeOwned;
+    /// What the proposer of a command learns.
+    type Output: Send + Sync + 'static;
+
+    /// Applies the command at `index`, identically on every replica. Indexes rise, with gaps.
+    fn apply(&mut self, index: u64, command: &Self::Command) -> Self::Output;
+
+    /// Tells a restored state its new epoch. A new cluster is in epoch 0.
+    fn begin_epoch(&mut self, epoch: u64);
+}
+
+/// The state after some prefix of the log.
+#[derive(Clone, Debug, Default)]
+pub struct Applied<S> {
+    /// The last entry that it reflects.
+    pub version: Version,
+    /// The state.
+    pub state: S,
+}
+
+/// A state machine and its watchers, with the type erased so that openraft is compiled once.
+pub(crate) trait Replicated: Send + Sync {
+    fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>>;
+    fn publish(&self, version: Version);
+    fn duplicate(&self) -> Box<dyn Replicated>;
+    fn save(&self, to: &Snapshots, epoch: u64, meta: SnapshotMeta) -> io::Result<SnapshotData>;
+    /// Returns the snapshot's state and epoch.
+    fn load(&self, path: &Path, bytes: &[u8]) -> Result<(Box<dyn Replicated>, u64), StorageError>;
+}
+
+#[derive(Clone)]
+struct Watched<S> {
+    state: S,
+    watchers: watch::Sender<Applied<S>>,
+}
+
+/// An empty state, and a watch of what it and its duplicates go on to apply.
+pub(crate) fn watched<S: StateMachine>() -> (Box<dyn Replicated>, watch::Receiver<Applied<S>>) {
+    let (watchers, applied) = watch::channel(Applied::default());
+    (Box::new(Watched { state: S::default(), watchers }), applied)
+}
+
+impl<S: StateMachine> Replicated for Watched<S> {
+    fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>> {
+        let command = postcard::from_bytes(command).map_err(|error| {
+            io::Error::other(format!("entry {index} is from another version of Tailbound: {error}"))
+        })?;
+        Ok(Box::new(self.state.apply(index, &command)))
+    }
+
+    fn publish(&self, version: Version) {
+        // Storage that is reopened after a failure replays entries that watchers have seen.
+        if version > self.watchers.borrow().version {
+            self.watchers.send_replace(Applied { version, state: self.state.clone() });
+        }
+    }
+
+    fn duplicate(&self) -> Box<dyn Replicated> {
+        Box::new(self.clone())
+    }
+
+    fn save(&self, to: &Snapshots, epoch: u64, meta: SnapshotMeta) -> io::Result<SnapshotData> {
+        to.write(&Image { epoch, meta, state: &self.state })
+    }
+
+    fn load(&self, path: &Path, bytes: &[u8]) -> Result<(Box<dyn Replicated>, u64), StorageError> {
+        let Image { epoch, state, .. } = Image::<S>::decode(path, bytes)?;
+        Ok((Box::new(Self { state, watchers: self.watchers.clone() }), epoch))
+    }
+}
+
+/// The state lives in memory. A restart loads the snapshot and replays the log after it.
+pub(crate) struct Machine {
+    state: Box<dyn Replicated>,
+    epoch: u64,
+    meta: SnapshotMeta,
+    snapshots: Arc<Snapshots>,
+}
+
+impl Machine {
+    pub fn new(empty: Box<dyn Replicated>, snapshots: Arc<Snapshots>) -> Self {
+        Self { state: empty, epoch: 0, meta: SnapshotMeta::default(), snapshots }
+    }
+
+    pub fn apply_entry(&mut self, entry: Entry) -> io::Result<Output> {
+        self.meta.last_log_id = Some(entry.log_id);
+        let value = match entry.payload {
+            EntryPayload::Blank => None,
+            EntryPayload::Normal(command) => {
+                Some(self.state.apply(entry.log_id.index, &command.0)?)
+            }
+            EntryPayload::Membership(membership) => {
+                self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                None
+            }
+        };
+        Ok(Output { value })
+    }
+
+    pub fn publish(&self) {
+        if let Some(last) = self.meta.last_log_id {
+            self.state.publish(Version { epoch: self.epoch, index: last.index });
+        }
+    }
+
+    fn duplicate(&self) -> Self {
+        let (meta, snapshots) = (self.meta.clone(), self.snapshots.clone());
+        Self { state: self.state.duplicate(), epoch: self.epoch, meta, snapshots }
+    }
+}
+
+type Snapshot = SnapshotOf<Types, SnapshotData>;
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<Entries>(&mut self, mut entries: Entries) -> io::Result<()>
+    where
+        Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut replies = Vec::new();
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let output = self.apply_entry(entry)?;
+            replies.extend(responder.map(|responder| (responder, output)));
+            // A long replay must not keep heartbeats from this thread.
+            tokio::task::consume_budget().await;
+        }
+        // A proposer that hears back must find its write in the watched state.
+        self.publish();
+        for (responder, output) in replies {
+            responder.send(output);
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.duplicate()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        data: SnapshotData,
+    ) -> io::Result<()> {
+        let mut next = self.duplicate();
+        next.meta = meta.clone();
+        *self = spawn_blocking(move || -> io::Result<_> {
+            let bytes = next.snapshots.read(&data)?;
+            (next.state, next.epoch) = next.state.load(next.snapshots.path(), &bytes)?;
+            if next.snapshots.current().is_none_or(|(held, _)| held != next.meta) {
+                next.snapshots.write_copy(&next.meta, &bytes)?;
+            }
+            Ok(next)
+        })
+        .await??;
+        self.publish();
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.snapshots.current().map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let Self { state, epoch, meta, snapshots } = self.duplicate();
+        spawn_blocking(move || {
+            Ok(Snapshot { snapshot: state.save(&snapshots, epoch, meta.clone())?, meta })
+        })
+        .await?
+    }
+}

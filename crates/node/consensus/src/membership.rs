@@ -1,0 +1,218 @@
+//! Adding, readdressing and removing servers.
+//!
+//! A server asks for its own seat until it has it. The leader takes one step per request: add it as
+//! a learner, then make it a voter once it has caught up. So a leader can die at any step.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
+
+use openraft::{ChangeMembers, Instant as _, RaftMetrics, async_runtime::WatchReceiver};
+use serde::{Deserialize, Serialize};
+use tailbound_gate::ServerId;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Member, ProposeError, Refusal, admission,
+    member::server_id,
+    peers::{self, Request, Response},
+    raft_types::{Raft, Types},
+    reads::confirm_as_leader,
+    replica::Replica,
+    session::Session,
+};
+
+const ASKING_PAUSE: Duration = Duration::from_millis(50);
+const CHECK_PAUSE: Duration = Duration::from_millis(500);
+/// A server that was last heard from longer ago than this is taken to be out of touch.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A learner that stops asking for its seat is dropped after this, since roll calls wait for it.
+const APPLICANT_PATIENCE: Duration = Duration::from_secs(15);
+/// A learner this near the end of the log will not hold up commits as a voter.
+const PROMOTION_LAG_ENTRIES: u64 = 1024;
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(4);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// When each learner last asked the leader for its seat. Its lock orders membership changes.
+pub(crate) type Applicants = BTreeMap<ServerId, Instant>;
+
+/// The leader's answer to a server that asks for its seat.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Seated,
+    Pending,
+    Removed,
+}
+
+fn metrics(raft: &Raft) -> RaftMetrics<Types> {
+    raft.metrics().borrow_watched().clone()
+}
+
+/// Gets this server its seat, and returns if it turns out to have been removed.
+pub(crate) async fn keep_seat(replica: &Replica, raft: &Raft) {
+    let mut seated = false;
+    loop {
+        sleep(if seated { CHECK_PAUSE } else { ASKING_PAUSE }).await;
+        let now = metrics(raft);
+        let listed = now.membership_config.get_node(&now.id) == Some(&replica.me);
+        // The leader may drop a server without being able to tell it.
+        let heard =
+            if now.state.is_leader() { now.last_quorum_acked } else { now.last_leader_contact };
+        let in_touch = heard.is_some_and(|at| at.elapsed() < SILENCE);
+        if seated && listed && in_touch {
+            continue;
+        }
+        let known = replica.leader.borrow().clone().filter(|_| in_touch);
+        let leader = match known {
+            Some(leader) => Some(leader.member),
+            None => admission::call_roll(replica).await.leader,
+        };
+        let Some(leader) = leader.or(now.state.is_leader().then(|| replica.me.clone())) else {
+            continue;
+        };
+        let request = Request::Seat { may_add: !replica.record.borrow().joined };
+        match peers::call(replica, &leader.peer_address, &request).await {
+            Ok(Response::Standing(Standing::Removed)) => return,
+            Ok(Response::Standing(Standing::Seated)) => {
+                seated = true;
+                replica.record.send_modify(|record| record.joined = true);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The leader's next step towards seating `member`.
+pub(crate) async fn seat(
+    session: &Session,
+    raft: &Raft,
+    member: Member,
+    may_add: bool,
+) -> Standing {
+    let id = member.id();
+    let mut applicants = session.applicants.lock().await;
+    applicants.insert(id, Instant::now());
+    let Some(now) = settled(raft).await else { return Standing::Pending };
+    let step = match now.membership_config.get_node(&id) {
+        None if !may_add => return Standing::Removed,
+        listed if listed != Some(&member) => ChangeMembers::SetNodes([(id, member)].into()),
+        _ if now.membership_config.voter_ids().any(|voter| voter == id) => return Standing::Seated,
+        _ if has_caught_up(&now, id) => {
+            tracing::info!("making {} a voter", member.name);
+            ChangeMembers::AddVoterIds([id].into())
+        }
+        _ => return Standing::Pending,
+    };
+    // The server asks again, and learns the outcome then.
+    let _ = change(raft, step).await;
+    Standing::Pending
+}
+
+/// Raft's state, if this replica leads a quorum and its latest membership is committed.
+async fn settled(raft: &Raft) -> Option<RaftMetrics<Types>> {
+    let index = confirm_as_leader(raft).await?;
+    let wait = raft.wait(Some(SILENCE));
+    let committed = |now: &RaftMetrics<Types>| {
+        now.last_applied.is_some_and(|applied| applied.index >= index)
+            && now.membership_config == now.committed_membership_config
+    };
+    wait.metrics(committed, "membership committed").await.ok()
+}
+
+fn matched_index(now: &RaftMetrics<Types>, id: ServerId) -> Option<u64> {
+    Some(now.replication.as_ref()?.get(&id)?.as_ref()?.index)
+}
+
+fn is_reachable(now: &RaftMetrics<Types>, id: ServerId) -> bool {
+    let acknowledged = now.heartbeat.as_ref().and_then(|all| *all.get(&id)?);
+    id == now.id || acknowledged.is_some_and(|at| at.elapsed() < SILENCE)
+}
+
+fn has_caught_up(now: &RaftMetrics<Types>, id: ServerId) -> bool {
+    let added = now.membership_config.log_id().map_or(0, |log_id| log_id.index);
+    let near_end = now.last_log_index.unwrap_or(0).saturating_sub(PROMOTION_LAG_ENTRIES);
+    is_reachable(now, id) && matched_index(now, id) >= Some(added.max(near_end))
+}
+
+/// A change can take two entries, so any failure may leave it half made.
+async fn change(raft: &Raft, step: ChangeMembers<ServerId, Member>) -> Result<(), ProposeError> {
+    let changed = timeout(CHANGE_TIMEOUT, raft.change_membership(step, false)).await;
+    changed.ok().and_then(Result::ok).map(drop).ok_or(ProposeError::Unknown)
+}
+
+/// On the leader, finishes a change that was left half made, and drops learners that went away.
+pub(crate) async fn tidy(session: &Session, raft: &Raft) -> Infallible {
+    loop {
+        sleep(CHECK_PAUSE).await;
+        let mut applicants = session.applicants.lock().await;
+        let now = metrics(raft);
+        if !now.state.is_leader() {
+            applicants.clear();
+            continue;
+        }
+        let membership = now.membership_config.membership();
+        let mut gone = |id: &ServerId| {
+            applicants.entry(*id).or_insert_with(Instant::now).elapsed() > APPLICANT_PATIENCE
+        };
+        let gone: BTreeSet<_> = membership.non_write_voter_ids().filter(&mut gone).collect();
+        if membership.get_joint_config().len() > 1 {
+            let _ = change(raft, ChangeMembers::AddVoterIds(BTreeSet::new())).await;
+        } else if !gone.is_empty() {
+            let _ = change(raft, ChangeMembers::RemoveNodes(gone)).await;
+        }
+    }
+}
+
+/// Asks the leader to remove the server called `name`.
+pub(crate) async fn ask_to_remove(replica: &Replica, name: &str) -> Result<(), ProposeError> {
+    let leader = replica.leader.borrow().clone().ok_or(Refusal::NoQuorum)?;
+    let link = peers::Link::to_address(replica, &leader.member.peer_address).await;
+    let mut link = link.map_err(|_| Refusal::NoQuorum)?;
+    let request = Request::Remove(name.into());
+    match link.call_within(replica, &request, 2 * CHANGE_TIMEOUT).await {
+        Ok(Response::Removal(outcome)) => outcome,
+        _ => Err(ProposeError::Unknown),
+    }
+}
+
+/// The leader's side of [`ask_to_remove`].
+pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result<(), ProposeError> {
+    let id = server_id(name);
+    let _one_change_at_a_time = session.applicants.lock().await;
+    let now = settled(raft).await.ok_or(Refusal::NoQuorum)?;
+    let invalid = |reason: String| Err(Refusal::Invalid(reason).into());
+    if now.membership_config.get_node(&id).is_none() {
+        return invalid(format!("no server of this cluster is named {name}"));
+    }
+    let mut voters: BTreeSet<_> = now.membership_config.voter_ids().collect();
+    if !voters.remove(&id) {
+        return change(raft, ChangeMembers::RemoveNodes([id].into())).await;
+    }
+    if voters.is_empty() {
+        return invalid(format!("{name} is the only server; add another first"));
+    }
+    let reachable = voters.iter().filter(|&&voter| is_reachable(&now, voter)).count();
+    if reachable * 2 <= voters.len() {
+        return invalid(format!(
+            "without {name} only {reachable} of {} servers would be up, which is no majority; \
+             start or remove the ones that are down first",
+            voters.len()
+        ));
+    }
+    tracing::info!("removing {name}");
+    change(raft, ChangeMembers::RemoveVoters([id].into())).await
+}
+
+/// Spares the cluster an election timeout when its leader is about to stop.
+pub(crate) async fn hand_over(raft: &Raft) {
+    let now = metrics(raft);
+    let others = now.membership_config.voter_ids().filter(|&id| id != now.id);
+    let heir =
+        others.filter(|&id| is_reachable(&now, id)).max_by_key(|&id| matched_index(&now, id));
+    if let Some(heir) = heir {
+        let _ = raft.trigger().transfer_leader(heir).await;
+        let _ = raft.wait(Some(HAND_OVER_TIMEOUT)).current_leader(heir, "hand over").await;
+    }
+}

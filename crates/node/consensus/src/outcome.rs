@@ -1,0 +1,194 @@
+//! How reads, writes and starts can end.
+
+use std::{io, path::PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// A command that a quorum has stored and this replica has applied.
+#[derive(Debug)]
+pub struct Committed<T> {
+    /// Its place in the log.
+    pub index: u64,
+    /// What the state machine made of it.
+    pub output: T,
+}
+
+/// Why a write is not known to have committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ProposeError {
+    /// It never entered any log, and will never take effect.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// It entered the log, and may or may not take effect.
+    #[error("the leader lost its quorum during the write, which may or may not take effect")]
+    Unknown,
+}
+
+/// Why a request was turned away untried.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Only the leader takes writes.
+    #[error("this server is not the leader, or has lost touch with its followers")]
+    NotLeader,
+    /// No leader could confirm its majority in time.
+    #[error("this server cannot reach a majority of the servers")]
+    NoQuorum,
+    /// This replica is not taking part in the cluster at present.
+    #[error(transparent)]
+    Held(#[from] Hold),
+    /// The leader's disk is nearly full.
+    #[error(
+        "the leader's disk has only {} MiB free; writes resume when it has {} MiB",
+        free_bytes >> 20,
+        needed_bytes >> 20
+    )]
+    DiskFull {
+        /// The space left.
+        free_bytes: u64,
+        /// The least at which writes are taken.
+        needed_bytes: u64,
+    },
+    /// Too many writes are waiting to commit.
+    #[error("too many writes are waiting to commit; try again shortly")]
+    Overloaded,
+    /// The request can never succeed as it stands.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// Why a replica is standing aside. Each message says what an operator can do about it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Hold {
+    /// It has only just started.
+    #[error("this server is starting")]
+    Starting,
+    /// It cannot rule out that its disk is out of date.
+    #[error(
+        "this server has restarted and must hear from {} before it can trust its disk; start \
+         them, or {RECOVER}",
+        .0.join(", ")
+    )]
+    WaitingFor(Vec<String>),
+    /// It has no data and has found nobody who does.
+    #[error(
+        "this server has no data and has not reached a server that does; check its --join \
+         address, or run `tailbound server --restore FILE` if every server has lost its data"
+    )]
+    NoCluster,
+    /// A majority of the voters have empty disks.
+    #[error(
+        "a majority of the servers ({}) have lost their data, so acknowledged writes may be \
+         missing; put their folders back, or {RECOVER}",
+        .0.join(", ")
+    )]
+    QuorumLost(Vec<String>),
+    /// An operator removed it.
+    #[error(
+        "this server was removed from the cluster; to add it again, empty its data folder and \
+         start it with --join"
+    )]
+    Removed,
+    /// Its cluster was replaced by one restored from a backup.
+    #[error(
+        "this server's cluster was replaced by a restore; to join the new one, empty its data \
+         folder and start it with --join"
+    )]
+    Superseded,
+    /// Its disk failed or filled. It keeps retrying.
+    #[error("this server cannot use its data folder, and will rejoin when it can: {0}")]
+    Storage(String),
+    /// It was shut down.
+    #[error("this server is shutting down")]
+    Stopped,
+}
+
+const RECOVER: &str = "if they are gone for good, stop the surviving servers, run `tailbound \
+    server --recover` on the one with the highest log index, start it, and join the others to it \
+    with emptied data folders";
+
+/// Why a data folder or a backup cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// A checksum or a consistency check failed.
+    #[error("{} is damaged: {problem}", path.display())]
+    Damaged {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        problem: String,
+    },
+    /// The only copy of the data is damaged.
+    #[error(
+        "{0}, and no other server has a copy; restore a backup with `tailbound server --restore \
+         FILE`"
+    )]
+    OnlyCopyDamaged(Box<StorageError>),
+    /// The file is intact, but this build does not understand it.
+    #[error("{} was written by another version of Tailbound: {problem}", path.display())]
+    Unsupported {
+        /// The file.
+        path: PathBuf,
+        /// What was not understood.
+        problem: String,
+    },
+    /// Another process has the folder open.
+    #[error("{} is in use by a running server; stop that first", .0.display())]
+    Locked(PathBuf),
+    /// The folder holds another server's votes and log.
+    #[error("{} belongs to the server named {owner}", path.display())]
+    WrongOwner {
+        /// The folder.
+        path: PathBuf,
+        /// The name that it was created under.
+        owner: String,
+    },
+    /// There is nothing to recover from.
+    #[error("{} holds no cluster data", .0.display())]
+    Empty(PathBuf),
+    /// The operating system refused.
+    #[error("{}: {error}", path.display())]
+    Io {
+        /// The file or folder.
+        path: PathBuf,
+        /// The system's reason.
+        error: io::Error,
+    },
+}
+
+impl StorageError {
+    pub(crate) fn damaged(path: impl Into<PathBuf>, problem: impl ToString) -> Self {
+        Self::Damaged { path: path.into(), problem: problem.to_string() }
+    }
+
+    pub(crate) fn io(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
+        |error| Self::Io { path: path.into(), error }
+    }
+}
+
+impl From<StorageError> for io::Error {
+    fn from(error: StorageError) -> Self {
+        io::Error::other(error)
+    }
+}
+
+/// Why a replica could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Its data folder is unusable.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// It could not have its port or its threads.
+    #[error(transparent)]
+    System(#[from] io::Error),
+}
+
+/// Why no backup was written.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// The state could not be read.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The file could not be written.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}

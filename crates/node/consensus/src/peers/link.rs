@@ -1,0 +1,69 @@
+//! The calling end of a connection.
+
+use std::{io, time::Duration};
+
+use tailbound_gate::ServerId;
+use tailbound_transport::{Connection, Role, connect};
+use tokio::time::timeout;
+
+use super::{Request, Response, message::Stamped};
+use crate::{member::server_id, replica::Replica};
+
+/// The limit on connecting, and on a small request. A healed link is back in use after at most two.
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A connection to a server. It must be dropped after an error or a cancelled call.
+pub(crate) struct Link(pub(super) Connection);
+
+/// Makes one request on a connection of its own.
+pub(crate) async fn call(
+    replica: &Replica,
+    address: &str,
+    request: &Request,
+) -> io::Result<Response> {
+    Link::to_address(replica, address).await?.call(replica, request).await
+}
+
+impl Link {
+    pub async fn to_address(replica: &Replica, address: &str) -> io::Result<Self> {
+        let connecting = connect(address, &replica.identity, &[Role::Server]);
+        let mut connection = timeout(CALL_TIMEOUT, connecting).await??;
+        connection.sender.queue(&replica.me)?;
+        Ok(Self(connection))
+    }
+
+    /// Checks who answers, so that a reused address cannot make one server count as two.
+    pub async fn to_member(replica: &Replica, id: ServerId) -> io::Result<Self> {
+        let member =
+            replica.locate(id).ok_or_else(|| io::Error::other("its address is unknown"))?;
+        let link = Self::to_address(replica, &member.peer_address).await?;
+        if link.server() != id {
+            let (address, found) = (member.peer_address, &link.0.peer.name);
+            return Err(io::Error::other(format!("{address} is {found}, not {}", member.name)));
+        }
+        Ok(link)
+    }
+
+    pub fn server(&self) -> ServerId {
+        server_id(self.0.peer.name.as_str())
+    }
+
+    pub async fn call(&mut self, replica: &Replica, request: &Request) -> io::Result<Response> {
+        self.call_within(replica, request, CALL_TIMEOUT).await
+    }
+
+    pub async fn call_within(
+        &mut self,
+        replica: &Replica,
+        request: &Request,
+        limit: Duration,
+    ) -> io::Result<Response> {
+        timeout(limit, async {
+            self.0.send(&(replica.cluster(), request)).await?;
+            let (cluster, response): Stamped<Response> = self.0.recv().await?;
+            replica.meet(cluster);
+            Ok(response)
+        })
+        .await?
+    }
+}

@@ -1,0 +1,168 @@
+//! The answering end of a connection. Nothing reaches Raft except through the gate's checks here.
+
+use std::{io, path::Path, pin::pin, sync::Arc};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use openraft::{
+    Snapshot,
+    raft::{AppendEntriesRequest, VoteRequest},
+};
+use tailbound_transport::{Connection, Listener, Receiver};
+use tokio::task::spawn_blocking;
+use tracing::Instrument;
+
+use super::{
+    Request, Response,
+    message::{Present, Stamped},
+};
+use crate::{
+    Member,
+    disk::{Image, SnapshotData},
+    member::ClusterId,
+    membership,
+    raft_types::{Raft, Types, Vote, position},
+    reads::confirm_as_leader,
+    replica::Replica,
+    session::Session,
+};
+
+pub(crate) async fn serve(replica: Arc<Replica>, mut listener: Listener) {
+    loop {
+        let (replica, connection) = (replica.clone(), listener.accept().await);
+        let conversation = async move {
+            let peer = connection.peer.name.clone();
+            if let Err(error) = converse(&replica, connection).await {
+                tracing::trace!("the connection from {peer} ended: {error}");
+            }
+        };
+        tokio::spawn(conversation.in_current_span());
+    }
+}
+
+async fn converse(replica: &Replica, mut connection: Connection) -> io::Result<()> {
+    let caller: Member = connection.recv().await?;
+    if caller.name != connection.peer.name.as_str() {
+        return Err(io::Error::other("it gave a name that is not in its certificate"));
+    }
+    let mut snapshot = Vec::new();
+    loop {
+        let (cluster, request): Stamped<Request> = connection.recv().await?;
+        replica.meet(cluster);
+        // A server of a replaced cluster may share its name with one of ours.
+        if cluster.is_none() || cluster >= replica.cluster() {
+            replica.learn(caller.clone());
+        }
+        let response = match (admit(replica, cluster, &request), request) {
+            (_, Request::RollCall) => present(replica).await,
+            (Err(refusal), _) => *refusal,
+            (Ok((_, raft)), Request::Append(first)) => {
+                return append_all(cluster, raft, first, connection).await;
+            }
+            (Ok((session, raft)), request) => {
+                respond(&session, &raft, &caller, request, &mut snapshot)
+                    .await
+                    .unwrap_or_else(|error| Response::Declined(error.to_string()))
+            }
+        };
+        connection.send(&(replica.cluster(), response)).await?;
+    }
+}
+
+/// Raft, if the gate is open and the caller is of this cluster.
+fn admit(
+    replica: &Replica,
+    cluster: Option<ClusterId>,
+    request: &Request,
+) -> Result<(Arc<Session>, Raft), Box<Response>> {
+    let running = replica.running().map_err(Response::Held)?;
+    let cluster = if let Request::Rejoin(wanted) = request { Some(*wanted) } else { cluster };
+    if cluster != replica.cluster() {
+        return Err(Response::Declined("it belongs to another cluster".into()).into());
+    }
+    Ok(running)
+}
+
+async fn present(replica: &Replica) -> Response {
+    let reply = async {
+        let session = replica.session()?;
+        let answer = session.answer().await?;
+        Ok(Response::Present(Box::new(Present {
+            member: replica.me.clone(),
+            cluster: replica.cluster(),
+            answer,
+            acquaintances: replica.acquaintances(),
+            leads: session.raft.get().is_some_and(Raft::is_leader),
+            could_lead: session.check_room().is_ok() && session.gate.lock().is_caught_up(),
+        })))
+    };
+    reply.await.unwrap_or_else(Response::Held)
+}
+
+async fn respond(
+    session: &Session,
+    raft: &Raft,
+    caller: &Member,
+    request: Request,
+    snapshot: &mut Vec<u8>,
+) -> Result<Response, Box<dyn std::error::Error>> {
+    let supported = |request: &VoteRequest<Types>| {
+        session.gate.lock().supports(request.last_log_id.as_ref().map(position))
+    };
+    Ok(match request {
+        Request::PreVote(request) if supported(&request) => {
+            Response::Vote(raft.pre_vote(request).await?)
+        }
+        Request::Vote(request) if supported(&request) => Response::Vote(raft.vote(request).await?),
+        Request::TransferLeader(request) if session.gate.lock().is_caught_up() => {
+            Response::TransferLeader(raft.handle_transfer_leader(request).await?)
+        }
+        Request::PreVote(_) | Request::Vote(_) | Request::TransferLeader(_) => {
+            return Err("it is still catching up after a restart".into());
+        }
+        Request::Rejoin(_) => Response::Rejoined(position(&raft.write_blank().await?.log_id)),
+        Request::SnapshotPiece(piece) => {
+            snapshot.extend_from_slice(&piece);
+            Response::PieceAccepted
+        }
+        Request::InstallSnapshot(vote) => {
+            install(raft, vote, std::mem::take(snapshot).into()).await?
+        }
+        Request::ReadIndex => Response::ReadIndex(confirm_as_leader(raft).await),
+        Request::Seat { may_add } => {
+            Response::Standing(membership::seat(session, raft, caller.clone(), may_add).await)
+        }
+        Request::Remove(name) => Response::Removal(membership::remove(session, raft, &name).await),
+        Request::RollCall | Request::Append(_) => unreachable!("`converse` handles these"),
+    })
+}
+
+async fn install(raft: &Raft, vote: Vote, bytes: Bytes) -> io::Result<Response> {
+    let received = bytes.clone();
+    let check = move || Image::<()>::decode(Path::new("the leader's snapshot"), &received);
+    let Image { meta, .. } = spawn_blocking(check).await??;
+    let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(bytes) };
+    let installed = raft.install_full_snapshot(vote, snapshot).await;
+    installed.map(Response::Installed).map_err(io::Error::other)
+}
+
+/// Feeds Raft each batch as it arrives, and acknowledges each once it is on the disk.
+async fn append_all(
+    cluster: Option<ClusterId>,
+    raft: Raft,
+    first: AppendEntriesRequest<Types>,
+    connection: Connection,
+) -> io::Result<()> {
+    let (mut sender, receiver) = connection.split();
+    let rest = stream::unfold(receiver, async |mut receiver: Receiver| {
+        match receiver.recv::<Stamped<Request>>().await {
+            Ok((_, Request::Append(batch))) => Some((batch, receiver)),
+            _ => None,
+        }
+    });
+    let mut results = pin!(raft.stream_append(stream::iter([first]).chain(rest)));
+    while let Some(result) = results.next().await {
+        sender.send(&(cluster, Response::Append(result.map_err(io::Error::other)?.into()))).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! What a replica's tasks share for as long as the process runs.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use parking_lot::Mutex;
+use tailbound_gate::ServerId;
+use tailbound_transport::Identity;
+use tokio::sync::watch;
+
+use crate::{
+    Config, Hold, Leader, Member, Seat,
+    disk::Record,
+    member::ClusterId,
+    raft_types::{Membership, Raft},
+    session::Session,
+};
+
+pub(crate) struct Replica {
+    pub me: Member,
+    pub identity: Identity,
+    pub seeds: Vec<String>,
+    pub leader: watch::Sender<Option<Leader>>,
+    /// The record as it should be. The session writes it to the disk.
+    pub record: watch::Sender<Record>,
+    state: Mutex<State>,
+    elections: AtomicU64,
+}
+
+struct State {
+    hold: Option<Hold>,
+    session: Option<Arc<Session>>,
+    membership: Membership,
+    /// Where each server was last heard to be. The log may be out of date on that, and cannot be
+    /// corrected until the servers have found each other.
+    directory: BTreeMap<ServerId, Member>,
+}
+
+impl Replica {
+    pub fn new(config: &Config) -> Self {
+        let state = State {
+            hold: Some(Hold::Starting),
+            session: None,
+            membership: Membership::default(),
+            directory: BTreeMap::new(),
+        };
+        Self {
+            me: config.me.clone(),
+            identity: config.identity.clone(),
+            seeds: config.seeds.clone(),
+            leader: watch::Sender::default(),
+            record: watch::Sender::default(),
+            state: Mutex::new(state),
+            elections: AtomicU64::new(0),
+        }
+    }
+
+    pub fn hold(&self) -> Option<Hold> {
+        self.state.lock().hold.clone()
+    }
+
+    pub fn set_hold(&self, hold: Option<Hold>) {
+        let before = std::mem::replace(&mut self.state.lock().hold, hold.clone());
+        match hold {
+            _ if before == hold => {}
+            None => tracing::info!("passed the restart gate"),
+            Some(Hold::Starting | Hold::Stopped) => {}
+            Some(hold) => tracing::warn!("{hold}"),
+        }
+    }
+
+    pub fn set_session(&self, session: Option<Arc<Session>>) {
+        self.state.lock().session = session;
+    }
+
+    /// The open data folder, whether or not the gate has been passed.
+    pub fn session(&self) -> Result<Arc<Session>, Hold> {
+        let state = self.state.lock();
+        state.session.clone().ok_or_else(|| state.hold.clone().unwrap_or(Hold::Starting))
+    }
+
+    /// Raft, once the gate has been passed.
+    pub fn running(&self) -> Result<(Arc<Session>, Raft), Hold> {
+        let session = self.session()?;
+        let raft = session.raft.get().cloned();
+        Ok((session, raft.ok_or_else(|| self.hold().unwrap_or(Hold::Starting))?))
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.record.borrow().cluster
+    }
+
+    /// Notes a peer's cluster. Meeting a later one ends this replica's for good.
+    pub fn meet(&self, theirs: Option<ClusterId>) {
+        if self.cluster().is_some_and(|ours| Some(ours) < theirs) {
+            self.record.send_modify(|record| record.superseded = true);
+        }
+    }
+
+    pub fn set_leader(&self, leader: Option<Leader>) {
+        self.leader.send_if_modified(|known| {
+            let term = |leader: &Option<Leader>| leader.as_ref().map(|leader| leader.term);
+            if let Some(new) = leader.as_ref().filter(|_| term(known) != term(&leader)) {
+                tracing::info!(term = new.term, "{} leads", new.member.name);
+                self.elections.fetch_add(1, Ordering::Relaxed);
+            }
+            std::mem::replace(known, leader) != *known
+        });
+    }
+
+    pub fn elections(&self) -> u64 {
+        self.elections.load(Ordering::Relaxed)
+    }
+
+    pub fn seats(&self) -> Vec<Seat> {
+        let membership = self.state.lock().membership.clone();
+        let seat = |(id, member): (&ServerId, &Member)| Seat {
+            member: member.clone(),
+            voter: membership.voter_ids().any(|voter| voter == *id),
+        };
+        let mut seats: Vec<_> = membership.nodes().map(seat).collect();
+        seats.sort_by(|a, b| a.member.name.cmp(&b.member.name));
+        seats
+    }
+
+    /// Follows the log's membership, leaving alone the addresses that it has no news of.
+    pub fn set_membership(&self, membership: &Membership) {
+        let state = &mut *self.state.lock();
+        let before = std::mem::replace(&mut state.membership, membership.clone());
+        state
+            .directory
+            .retain(|id, _| before.get_node(id).is_none() || membership.get_node(id).is_some());
+        for (&id, member) in membership.nodes() {
+            let moved = before.get_node(&id).is_some_and(|known| known != member);
+            if moved || !state.directory.contains_key(&id) {
+                state.directory.insert(id, member.clone());
+            }
+        }
+    }
+
+    pub fn learn(&self, member: Member) {
+        self.state.lock().directory.insert(member.id(), member);
+    }
+
+    pub fn locate(&self, id: ServerId) -> Option<Member> {
+        self.state.lock().directory.get(&id).cloned()
+    }
+
+    /// Every other server that this one has heard of.
+    pub fn acquaintances(&self) -> Vec<Member> {
+        let state = self.state.lock();
+        state.directory.values().filter(|member| member.name != self.me.name).cloned().collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! The chores of a running replica: publishing what Raft knows, snapshots and disk space.
+
+use std::{convert::Infallible, io, time::Duration};
+
+use openraft::{ServerState, async_runtime::WatchReceiver};
+use tokio::time::sleep;
+
+use crate::{
+    Leader,
+    peers::{self, Request, Response},
+    raft_types::Raft,
+    replica::Replica,
+    session::Session,
+};
+
+const TICK: Duration = Duration::from_millis(100);
+/// A snapshot is due when the log has grown by this, or by the size of the last snapshot if that is
+/// more. So snapshots at most double the writing, and a restart has a bounded amount to replay.
+const SNAPSHOT_AFTER_BYTES: u64 = 32 << 20;
+const SNAPSHOT_AFTER_ENTRIES: u64 = 100_000;
+const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
+
+/// Returns the storage failure that stopped it.
+pub(crate) async fn run(replica: &Replica, session: &Session, raft: &Raft) -> io::Error {
+    tokio::select! {
+        error = follow_raft(replica, session, raft) => error,
+        Err(error) = tend_disk(replica, session, raft) => error,
+        never = step_aside_when_full(replica, session, raft) => match never {},
+    }
+}
+
+async fn follow_raft(replica: &Replica, session: &Session, raft: &Raft) -> io::Error {
+    let mut changes = raft.server_metrics();
+    loop {
+        let view = changes.borrow_and_update().clone();
+        let membership = view.membership_config.membership();
+        // Raft's first report, before it has read its log, is empty.
+        if membership.nodes().next().is_some() {
+            replica.set_membership(membership);
+            session.log.set_only_copy(membership.voter_ids().count() == 1);
+            let others = membership.nodes().filter(|(id, _)| **id != view.id);
+            let peers = others.map(|(_, member)| member.clone()).collect();
+            replica.record.send_modify(|record| record.peers = peers);
+        }
+        let is_me = view.state == ServerState::Leader;
+        let leader = view.current_leader.filter(|&id| is_me == (id == view.id));
+        replica.set_leader(leader.and_then(|id| {
+            let member = if is_me { replica.me.clone() } else { replica.locate(id)? };
+            Some(Leader { member, term: view.vote.leader_id.term, is_me })
+        }));
+        if changes.changed().await.is_err() {
+            let stopped = raft.metrics().borrow_watched().running_state.clone();
+            return stopped
+                .err()
+                .map_or_else(|| io::Error::other("Raft stopped"), io::Error::other);
+        }
+    }
+}
+
+async fn tend_disk(replica: &Replica, session: &Session, raft: &Raft) -> io::Result<Infallible> {
+    let mut appended_at_snapshot = 0;
+    loop {
+        session.measure_room();
+        // The record holds nothing here that cannot wait for room.
+        if session.check_room().is_ok() {
+            session.save_record(replica).await?;
+            let status = session.status();
+            let grown_bytes = session.log.stored_bytes() - appended_at_snapshot;
+            if grown_bytes >= SNAPSHOT_AFTER_BYTES.max(status.snapshot_bytes)
+                || status.committed_index >= status.snapshot_index + SNAPSHOT_AFTER_ENTRIES
+                || session.snapshots.needs_rewrite()
+            {
+                appended_at_snapshot += grown_bytes;
+                raft.trigger().snapshot().await.map_err(io::Error::other)?;
+            }
+        }
+        sleep(TICK).await;
+    }
+}
+
+/// Moves the leadership from a full disk to a voter that has room.
+async fn step_aside_when_full(replica: &Replica, session: &Session, raft: &Raft) -> Infallible {
+    loop {
+        sleep(FULL_DISK_PAUSE).await;
+        if !raft.is_leader() || session.check_room().is_ok() {
+            continue;
+        }
+        let others = raft.voter_ids().filter(|&id| id != replica.me.id());
+        for voter in others.filter_map(|id| replica.locate(id)).collect::<Vec<_>>() {
+            let response = peers::call(replica, &voter.peer_address, &Request::RollCall).await;
+            if matches!(response, Ok(Response::Present(reply)) if reply.could_lead) {
+                tracing::warn!("the disk is nearly full; asking {} to lead", voter.name);
+                let _ = raft.trigger().transfer_leader(voter.id()).await;
+                break;
+            }
+        }
+    }
+}
+
+/// Snapshots the entries up to `index`, and drops them.
+pub(crate) async fn compact(raft: &Raft, index: u64) -> io::Result<()> {
+    let mut metrics = raft.metrics();
+    loop {
+        let (snapshot, purged) = {
+            let now = metrics.borrow_and_update();
+            (now.snapshot.map(|last| last.index), now.purged.map(|last| last.index))
+        };
+        let asked = if snapshot < Some(index) {
+            raft.trigger().snapshot().await
+        } else if purged < Some(index) {
+            raft.trigger().purge_log(index).await
+        } else {
+            return Ok(());
+        };
+        asked.map_err(io::Error::other)?;
+        sleep(TICK).await;
+    }
+}
