@@ -39,7 +39,7 @@ impl FromStr for TraceShare {
 
 impl TraceShare {
     /// `export` with only the spans of this share of traces. Empty if there are none.
-    pub(super) fn of(self, encoding: Encoding, export: Bytes) -> Result<Bytes, Malformed> {
+    pub(crate) fn of(self, encoding: Encoding, export: Bytes) -> Result<Bytes, Malformed> {
         if self.threshold == 0 {
             return Ok(export);
         }
