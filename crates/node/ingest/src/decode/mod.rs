@@ -31,7 +31,7 @@ pub(crate) struct Malformed(pub String);
 /// Calls `visit` with each span of a trace export. On an error, some may have been visited.
 pub(crate) fn spans(
     encoding: Encoding,
-    body: &bytes::Bytes,
+    body: &[u8],
     visit: impl FnMut(RawSpan<'_>),
 ) -> Result<(), Malformed> {
     match encoding {

@@ -1,4 +1,7 @@
-//! OTLP's binary encoding.
+//! OTLP's binary encoding, scanned in place.
+//!
+//! A generated decoder builds every span before any can be looked at, and a span can be two bytes
+//! long, so one legal export could make it allocate a gigabyte.
 
 use super::{Malformed, RawSpan, STATUS_ERROR};
 
@@ -9,11 +12,17 @@ pub(crate) const PATH_TO_ITEMS: [u64; 3] = [1, 2, 2];
 /// Field numbers in OTLP's `Span` and `Status`.
 pub(crate) mod number {
     pub const TRACE_ID: u64 = 1;
+    pub const TRACE_STATE: u64 = 3;
+    pub const NAME: u64 = 5;
+    pub const KIND: u64 = 6;
+    pub const START_TIME: u64 = 7;
+    pub const END_TIME: u64 = 8;
+    pub const STATUS: u64 = 15;
+    pub const STATUS_CODE: u64 = 3;
 }
 
 /// What follows a field's key.
 #[derive(Clone, Copy)]
-#[allow(dead_code, reason = "prost reads the numbers")]
 pub(crate) enum Value<'a> {
     Varint(u64),
     Fixed64(u64),
@@ -24,6 +33,14 @@ pub(crate) enum Value<'a> {
 impl<'a> Value<'a> {
     pub fn bytes(self) -> Result<&'a [u8], Malformed> {
         if let Value::Bytes(bytes) = self { Ok(bytes) } else { Err(wrong_type()) }
+    }
+
+    fn enumeration(self) -> Result<i32, Malformed> {
+        if let Value::Varint(value) = self { Ok(value as i32) } else { Err(wrong_type()) }
+    }
+
+    fn fixed64(self) -> Result<u64, Malformed> {
+        if let Value::Fixed64(value) = self { Ok(value) } else { Err(wrong_type()) }
     }
 }
 
@@ -105,62 +122,31 @@ pub(crate) fn items<'a>(
     })
 }
 
-#[derive(prost::Message)]
-struct Export {
-    #[prost(message, repeated, tag = "1")]
-    resources: Vec<Resource>,
+pub(super) fn spans(export: &[u8], mut visit: impl FnMut(RawSpan<'_>)) -> Result<(), Malformed> {
+    items(export, |message| span(message).map(&mut visit))
 }
 
-#[derive(prost::Message)]
-struct Resource {
-    #[prost(message, repeated, tag = "2")]
-    scopes: Vec<Scope>,
-}
-
-#[derive(prost::Message)]
-struct Scope {
-    #[prost(message, repeated, tag = "2")]
-    spans: Vec<Span>,
-}
-
-#[derive(prost::Message)]
-struct Span {
-    #[prost(bytes = "bytes", tag = "3")]
-    trace_state: bytes::Bytes,
-    #[prost(bytes = "bytes", tag = "5")]
-    name: bytes::Bytes,
-    #[prost(int32, tag = "6")]
-    kind: i32,
-    #[prost(fixed64, tag = "7")]
-    start: u64,
-    #[prost(fixed64, tag = "8")]
-    end: u64,
-    #[prost(message, optional, tag = "15")]
-    status: Option<Status>,
-}
-
-#[derive(prost::Message)]
-struct Status {
-    #[prost(int32, tag = "3")]
-    code: i32,
-}
-
-pub(super) fn spans(
-    export: &bytes::Bytes,
-    mut visit: impl FnMut(RawSpan<'_>),
-) -> Result<(), Malformed> {
-    let export: Export =
-        prost::Message::decode(export.clone()).map_err(|error| malformed(&error.to_string()))?;
-    let scopes = export.resources.iter().flat_map(|resource| &resource.scopes);
-    for span in scopes.flat_map(|scope| &scope.spans) {
-        visit(RawSpan {
-            name: &span.name,
-            trace_state: &span.trace_state,
-            kind: span.kind,
-            start_unix_nanos: span.start,
-            end_unix_nanos: span.end,
-            failed: span.status.as_ref().is_some_and(|status| status.code == STATUS_ERROR),
-        });
+/// Fields may come in any order, and the last of a repeated one wins.
+fn span(mut message: &[u8]) -> Result<RawSpan<'_>, Malformed> {
+    let mut span = RawSpan::default();
+    while !message.is_empty() {
+        let (field, value) = take_field(&mut message)?;
+        match field {
+            number::TRACE_STATE => span.trace_state = value.bytes()?,
+            number::NAME => span.name = value.bytes()?,
+            number::KIND => span.kind = value.enumeration()?,
+            number::START_TIME => span.start_unix_nanos = value.fixed64()?,
+            number::END_TIME => span.end_unix_nanos = value.fixed64()?,
+            number::STATUS => {
+                let mut status = value.bytes()?;
+                while !status.is_empty() {
+                    if let (number::STATUS_CODE, code) = take_field(&mut status)? {
+                        span.failed = code.enumeration()? == STATUS_ERROR;
+                    }
+                }
+            }
+            _ => {}
+        }
     }
-    Ok(())
+    Ok(span)
 }

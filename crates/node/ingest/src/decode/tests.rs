@@ -17,7 +17,7 @@ type Fields = (Vec<u8>, Vec<u8>, i32, u64, u64, bool);
 
 fn scanned(encoding: Encoding, body: &[u8]) -> Result<Vec<Fields>, Malformed> {
     let (mut found, mut batch) = (Vec::new(), Batch::default());
-    spans(encoding, &body.to_vec().into(), |span| {
+    spans(encoding, body, |span| {
         batch.add(&SpanFilter::default(), span);
         let RawSpan { name, trace_state, kind, start_unix_nanos, end_unix_nanos, failed } = span;
         found.push((
