@@ -1,10 +1,21 @@
 //! Hollow hosts and fleet-scale benchmarks.
 
+mod hollow;
+
+use std::process::ExitCode;
+
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Runs many hosts in one process. They speak the real protocol but start no processes.
+    Hollow(hollow::Args),
+}
 
 /// Runs one of this crate's subcommands.
-pub fn run(command: Command) -> anyhow::Result<std::process::ExitCode> {
-    match command {}
+#[tokio::main]
+pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
+    tailbound_hierarchy::raise_file_limit()?;
+    match command {
+        Command::Hollow(args) => hollow::run(args).await,
+    }
 }

@@ -1,0 +1,229 @@
+//! The pretended tasks of one hollow host.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use tailbound_hierarchy::JobWindow;
+use tailbound_model::{
+    Class, HostName, Incarnation, JobId, Memory, Millicores, Mono, Resources, TaskId, Version,
+};
+use tailbound_wire::{
+    Assignment, BatchUse, Desired, Digest, Ending, Phase, Resident, Tail, TaskAssignment,
+    TaskStatus, Throttle,
+};
+
+use super::traffic::{Catalogue, TAIL, Traffic};
+
+/// The share of its first reservation that a service uses.
+const BUSY: f64 = 0.4;
+/// A digest names this many best-effort jobs.
+const BATCH_JOBS_NAMED: usize = 8;
+/// Nothing listens there; it is the discard port.
+const PORT: u16 = 9;
+
+struct Task {
+    job: JobId,
+    index: u32,
+    class: Class,
+    cpu: Millicores,
+    memory: Memory,
+    started: Mono,
+    warm: Mono,
+    ends: Option<Mono>,
+    count: u32,
+    traffic: Option<Arc<Traffic>>,
+}
+
+pub(super) struct Tasks {
+    host: HostName,
+    incarnation: Incarnation,
+    capacity: Resources,
+    catalogue: Arc<Catalogue>,
+    /// `None` for a task that has ended but is still listed, and must not start again.
+    tasks: BTreeMap<TaskId, Option<Task>>,
+    /// When each recent assignment arrived.
+    versions: VecDeque<(Mono, Version)>,
+}
+
+/// How long `["sleep", "S"]` takes. Any other command runs until it is stopped.
+fn run_time(command: &[String]) -> Option<Duration> {
+    let [program, seconds] = command else { return None };
+    let seconds = seconds.strip_suffix('s').unwrap_or(seconds).parse().ok()?;
+    let is_sleep = program.rsplit('/').next() == Some("sleep");
+    Duration::try_from_secs_f64(seconds).ok().filter(|_| is_sleep)
+}
+
+fn status(task: TaskId, phase: Phase) -> TaskStatus {
+    TaskStatus { task, phase, restarts: 0 }
+}
+
+impl Tasks {
+    pub fn new(
+        host: HostName,
+        incarnation: Incarnation,
+        capacity: Resources,
+        catalogue: Arc<Catalogue>,
+    ) -> Self {
+        let (tasks, versions) = (BTreeMap::new(), VecDeque::new());
+        Self { host, incarnation, capacity, catalogue, tasks, versions }
+    }
+
+    /// Starts and stops tasks, and gives the statuses to report.
+    pub fn assign(&mut self, now: Mono, assignment: &Assignment) -> Vec<TaskStatus> {
+        self.versions.push_back((now, assignment.version));
+        self.tasks.retain(|id, _| assignment.tasks.contains_key(id));
+        let mut changes = Vec::new();
+        for (&id, wanted) in &assignment.tasks {
+            match (self.tasks.get_mut(&id), wanted.desired) {
+                (Some(None), _) => {}
+                (_, Desired::Stop) => {
+                    self.tasks.insert(id, None);
+                    changes.push(status(id, Phase::Ended(Ending::Stopped)));
+                }
+                (Some(Some(task)), Desired::Run) if task.count == wanted.count => {}
+                (Some(Some(task)), Desired::Run) => {
+                    (task.count, task.traffic) = (wanted.count, self.catalogue.traffic(wanted));
+                }
+                (None, Desired::Run) => {
+                    self.tasks.insert(id, Some(self.start(now, wanted)));
+                    let ports = wanted.template.ports.keys().map(|name| (name.clone(), PORT));
+                    let ports = ports.collect();
+                    let running = Phase::Running { pid: None, port: PORT, ports, ready: true };
+                    changes.push(status(id, running));
+                }
+            }
+        }
+        changes
+    }
+
+    fn start(&self, now: Mono, wanted: &TaskAssignment) -> Task {
+        let template = &wanted.template;
+        let busy = if template.class.is_committed() { BUSY } else { 1.0 };
+        Task {
+            job: wanted.job,
+            index: wanted.index,
+            class: template.class,
+            cpu: Millicores::from_cores(wanted.cpu.cores() * busy),
+            memory: Memory(template.memory.0 / 2),
+            started: now,
+            warm: now + template.warmup,
+            ends: run_time(&template.command).filter(|_| wanted.batch).map(|time| now + time),
+            count: wanted.count,
+            traffic: self.catalogue.traffic(wanted),
+        }
+    }
+
+    pub fn next_end(&self) -> Option<Mono> {
+        self.tasks.values().flatten().filter_map(|task| task.ends).min()
+    }
+
+    /// Ends the batch tasks whose time is up, and gives the statuses to report.
+    pub fn finish_due(&mut self, now: Mono) -> Vec<TaskStatus> {
+        let finish = |(id, task): (&TaskId, &mut Option<Task>)| {
+            task.take_if(|task| task.ends.is_some_and(|end| end <= now))?;
+            Some(status(*id, Phase::Ended(Ending::Succeeded)))
+        };
+        self.tasks.iter_mut().filter_map(finish).collect()
+    }
+
+    /// The measurements of the window that began at `start`, over the tasks that ran all through it.
+    pub fn measure(&mut self, second: u64, start: Mono) -> (Digest, Vec<JobWindow>) {
+        while self.versions.get(1).is_some_and(|(arrived, _)| *arrived <= start) {
+            self.versions.pop_front();
+        }
+        let held = self.versions.front().filter(|(arrived, _)| *arrived <= start);
+        let mut digest = Digest {
+            host: self.host.clone(),
+            incarnation: self.incarnation,
+            reflects: held.map(|(_, version)| *version).unwrap_or_default(),
+            committed_cpu: Millicores(0),
+            best_effort_cpu: Millicores(0),
+            other_cpu: Millicores(0),
+            memory_used: Memory(0),
+            throttle: Throttle::None,
+            residents: Vec::new(),
+            batch: Vec::new(),
+        };
+        let (mut sketches, mut batch) = (Vec::new(), BTreeMap::<JobId, Millicores>::new());
+        for (&id, task) in &self.tasks {
+            let Some(task) = task.as_ref().filter(|task| task.started <= start) else { continue };
+            digest.memory_used += task.memory;
+            if !task.class.is_committed() {
+                *batch.entry(task.job).or_default() += task.cpu;
+                continue;
+            }
+            digest.committed_cpu += task.cpu;
+            let Some(traffic) = &task.traffic else { continue };
+            let sketch = traffic.window(task.index, second).clone();
+            digest.residents.push(Resident {
+                task: id,
+                job: task.job,
+                warming: start < task.warm,
+                cpu: task.cpu,
+                requests: sketch.count() as u32,
+                bad_windows: 0,
+                tail: Tail::Measured { recent: TAIL, worst: TAIL },
+            });
+            sketches.push(JobWindow { job: task.job, second, sketch, tasks: 1, measured: 1.0 });
+        }
+        let wanted: Millicores = batch.values().copied().sum();
+        digest.best_effort_cpu = wanted.min(self.capacity.cpu - digest.committed_cpu);
+        let free =
+            |(job, cpu)| BatchUse { job, cpu, disk_bytes: 0, network_bytes: 0, allowed: 1.0 };
+        digest.batch = batch.into_iter().map(free).collect();
+        digest.batch.sort_by_key(|job| std::cmp::Reverse(job.cpu));
+        digest.batch.truncate(BATCH_JOBS_NAMED);
+        (digest, sketches)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailbound_model::Template;
+
+    use super::*;
+
+    fn assignment(index: u64, command: &[&str], desired: Desired) -> Assignment {
+        let task = TaskAssignment {
+            job: JobId(1),
+            job_name: "job".parse().unwrap(),
+            index: 0,
+            count: 1,
+            batch: true,
+            cpu: Millicores(1000),
+            template: Arc::new(Template::new(
+                command.iter().map(|word| word.to_string()).collect(),
+            )),
+            secrets: BTreeMap::new(),
+            desired,
+        };
+        let (version, tasks) = (Version { epoch: 0, index }, BTreeMap::from([(TaskId(7), task)]));
+        Assignment { version, incarnation: Incarnation(1), tasks }
+    }
+
+    fn idle_host() -> Tasks {
+        Tasks::new("h".parse().unwrap(), Incarnation(1), super::super::CAPACITY, Arc::default())
+    }
+
+    #[test]
+    fn sleep_succeeds_once_on_time_and_does_not_start_again() {
+        let (mut tasks, sleep) = (idle_host(), ["/bin/sleep", "1.5"]);
+        assert_eq!(tasks.assign(Mono(0), &assignment(1, &sleep, Desired::Run)).len(), 1);
+        assert_eq!(tasks.finish_due(Mono(1_499_999_999)), []);
+        let ended = status(TaskId(7), Phase::Ended(Ending::Succeeded));
+        assert_eq!(tasks.finish_due(Mono(1_500_000_000)), [ended]);
+        assert_eq!(tasks.assign(Mono(2_000_000_000), &assignment(2, &sleep, Desired::Run)), []);
+    }
+
+    #[test]
+    fn any_other_command_runs_until_it_is_stopped() {
+        let (mut tasks, echo) = (idle_host(), ["echo", "1"]);
+        tasks.assign(Mono(0), &assignment(1, &echo, Desired::Run));
+        assert_eq!(tasks.next_end(), None);
+        let stopped = status(TaskId(7), Phase::Ended(Ending::Stopped));
+        assert_eq!(tasks.assign(Mono(1), &assignment(2, &echo, Desired::Stop)), [stopped]);
+    }
+}

@@ -1,0 +1,77 @@
+//! The requests that a hollow task pretends to serve.
+//!
+//! They depend only on the promise, the number of replicas, the task's index and the second, so a
+//! checker can work out what the cluster should report.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+};
+
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailbound_model::{JobId, Promise};
+use tailbound_sketch::{Recorder, Summary};
+use tailbound_wire::TaskAssignment;
+
+/// No request takes more than this share of the tightest target.
+pub(super) const TAIL: f32 = 0.5;
+/// A task's windows repeat after this many seconds. Making each anew would cost more than all the
+/// rest of a hollow host.
+const VARIANTS: u64 = 8;
+/// Enough distinct durations to fill as many buckets as a real service does.
+const MAX_SAMPLES: u64 = 1000;
+
+/// The windows of one service's tasks.
+#[derive(Debug)]
+pub(crate) struct Traffic {
+    promise: Promise,
+    windows: Vec<Summary>,
+}
+
+impl Traffic {
+    /// Each task gets 60% to 95% of its share of the promised rate.
+    pub fn new(promise: &Promise, replicas: u32) -> Self {
+        let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
+        let share = promise.rate as f64 / f64::from(replicas.max(1));
+        let window = |variant: u64| {
+            let mut random = Xoshiro256PlusPlus::seed_from_u64(variant);
+            let mut recorder = Recorder::new(&promise.targets);
+            let requests = (share * (0.6 + 0.05 * variant as f64)).ceil().min(1e9) as u64;
+            let samples = requests.min(MAX_SAMPLES);
+            for sample in 0..samples {
+                let octaves_below = 2.5 * (random.random::<f32>() + random.random::<f32>());
+                let duration = target.mul_f32(TAIL * (-octaves_below).exp2());
+                recorder.record_many(duration, false, (requests + sample) / samples);
+            }
+            recorder.summary()
+        };
+        Self { promise: promise.clone(), windows: (0..VARIANTS).map(window).collect() }
+    }
+
+    /// What the task with this index serves in a fleet second.
+    pub fn window(&self, index: u32, second: u64) -> &Summary {
+        &self.windows[((u64::from(index) + second) % VARIANTS) as usize]
+    }
+}
+
+/// Shares each service's [`Traffic`] among the hosts of one process.
+#[derive(Debug, Default)]
+pub(super) struct Catalogue(Mutex<HashMap<(JobId, u32), Weak<Traffic>>>);
+
+impl Catalogue {
+    /// `None` for a task with no promise.
+    pub fn traffic(&self, task: &TaskAssignment) -> Option<Arc<Traffic>> {
+        let (promise, key) = (task.template.promise.as_ref()?, (task.job, task.count));
+        let mut known = self.0.lock();
+        let found = known.get(&key).and_then(Weak::upgrade);
+        Some(found.filter(|traffic| traffic.promise == *promise).unwrap_or_else(|| {
+            let traffic = Arc::new(Traffic::new(promise, task.count));
+            if known.len() == known.capacity() {
+                known.retain(|_, traffic| traffic.strong_count() > 0);
+            }
+            known.insert(key, Arc::downgrade(&traffic));
+            traffic
+        }))
+    }
+}
