@@ -1,0 +1,134 @@
+//! Decides, after each failed attempt, whether to try again and what to tell the caller.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::Error;
+
+/// Long enough for an election, on top of the time that a server itself waits for one.
+const QUORUM_PATIENCE: Duration = Duration::from_secs(4);
+/// An unknown outcome is worth more effort: it leaves the caller with work to do.
+const UNKNOWN_PATIENCE: Duration = Duration::from_secs(20);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+
+/// How one attempt failed.
+pub(crate) enum Failure {
+    /// No connection was made.
+    Unreachable(String),
+    /// The server said that this attempt will never be applied, but another might be.
+    Declined(String),
+    /// The request may have arrived, and nothing says what became of it.
+    Unanswered(String),
+    /// The request itself is at fault, or admission refused it.
+    Rejected { status: u16, error: Box<tailbound_api::Error> },
+}
+
+/// The attempts made at one request.
+pub(crate) struct Attempts {
+    /// Present for a write.
+    key: Option<String>,
+    /// How many attempts reach every server once.
+    round: usize,
+    single: bool,
+    made: usize,
+    reached_any: bool,
+    in_doubt: bool,
+    causes: BTreeMap<String, String>,
+}
+
+impl Attempts {
+    pub fn new(key: Option<String>, servers: usize, single: bool) -> Self {
+        let causes = BTreeMap::new();
+        Self { key, round: servers, single, made: 0, reached_any: false, in_doubt: false, causes }
+    }
+
+    /// Gives the pause before the next attempt, or the request's final error.
+    pub fn record(
+        &mut self,
+        server: &str,
+        failure: Failure,
+        elapsed: Duration,
+    ) -> Result<Duration, Error> {
+        self.made += 1;
+        self.reached_any |= !matches!(failure, Failure::Unreachable(_));
+        self.in_doubt |= matches!(failure, Failure::Unanswered(_)) && self.key.is_some();
+        let is_final = self.single || matches!(failure, Failure::Rejected { .. });
+        let cause = match failure {
+            Failure::Rejected { status, error } if !self.in_doubt => {
+                return Err(Error::Rejected { status, error });
+            }
+            Failure::Rejected { error, .. } => {
+                format!("an attempt went unanswered, and its repeat got: {}", error.message)
+            }
+            Failure::Unreachable(cause) | Failure::Declined(cause) | Failure::Unanswered(cause) => {
+                cause
+            }
+        };
+        self.causes.insert(server.to_owned(), cause);
+
+        let patience = match (self.in_doubt, self.reached_any) {
+            (true, _) => UNKNOWN_PATIENCE,
+            (false, true) => QUORUM_PATIENCE,
+            (false, false) => Duration::ZERO,
+        };
+        if is_final || (self.made >= self.round && elapsed >= patience) {
+            return Err(self.give_up());
+        }
+        Ok(if self.made.is_multiple_of(self.round) { PAUSE_BETWEEN_ROUNDS } else { Duration::ZERO })
+    }
+
+    fn give_up(&self) -> Error {
+        let causes: String =
+            self.causes.iter().map(|(server, cause)| format!("\n  {server}: {cause}")).collect();
+        match &self.key {
+            Some(key) if self.in_doubt => Error::Unknown {
+                key: key.clone(),
+                cause: format!("no server confirmed it{causes}"),
+            },
+            Some(_) => Error::Unavailable(format!("no server took it, so nothing changed{causes}")),
+            None => Error::Unavailable(format!("no server could answer{causes}")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATE: Duration = Duration::from_secs(60);
+
+    fn write(servers: usize) -> Attempts {
+        Attempts::new(Some("key".into()), servers, false)
+    }
+
+    fn declined() -> Failure {
+        Failure::Declined("no quorum".into())
+    }
+
+    #[test]
+    fn every_server_is_tried_however_slow_the_first_was() {
+        let mut attempts = write(2);
+        assert!(attempts.record("a", declined(), LATE).is_ok());
+        assert!(matches!(attempts.record("b", declined(), LATE), Err(Error::Unavailable(_))));
+    }
+
+    #[test]
+    fn a_later_refusal_does_not_settle_an_unanswered_write() {
+        let mut attempts = write(2);
+        assert!(attempts.record("a", Failure::Unanswered("reset".into()), Duration::ZERO).is_ok());
+        assert!(attempts.record("b", declined(), QUORUM_PATIENCE).is_ok());
+        assert!(matches!(attempts.record("a", declined(), LATE), Err(Error::Unknown { .. })));
+    }
+
+    #[test]
+    fn an_unanswered_read_leaves_nothing_in_doubt() {
+        let outcome =
+            Attempts::new(None, 1, false).record("a", Failure::Unanswered("".into()), LATE);
+        assert!(matches!(outcome, Err(Error::Unavailable(_))));
+    }
+
+    #[test]
+    fn a_cluster_that_is_not_there_fails_at_once() {
+        let outcome = write(1).record("a", Failure::Unreachable("refused".into()), Duration::ZERO);
+        assert!(matches!(outcome, Err(Error::Unavailable(_))));
+    }
+}

@@ -1,0 +1,269 @@
+//! One method for each route of the API. Lists are read to their last page.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::{Method, RequestBuilder, header::IF_MATCH};
+use serde::de::DeserializeOwned;
+use tailbound_api::{
+    Applied, Cluster, Committed, Endpoints, EventList, EventQuery, Fleet, Health, Host, HostList,
+    IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery, Logs, NewJoinToken,
+    NewSecret, NewToken, PageQuery, Plan, Rollback, Scale, SecretList, TokenList, WatchQuery, Why,
+    WhyQuery, Window,
+};
+use tailbound_model::{JobSpec, Secret};
+
+use crate::{Client, Error, send::ANSWER_TIMEOUT};
+
+const NO_QUERY: &[(); 0] = &[];
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Jobs.
+impl Client {
+    /// Submits a job. With `if_version`, only if that is its present version; 0 means none.
+    pub async fn apply(&self, spec: &JobSpec, if_version: Option<u64>) -> Result<Applied, Error> {
+        let body = tailbound_jobfile::to_json(spec);
+        self.write(Method::PUT, &["jobs", spec.name.as_str()], |request| match if_version {
+            Some(version) => request.json(&body).header(IF_MATCH, format!("\"{version}\"")),
+            None => request.json(&body),
+        })
+        .await
+    }
+
+    /// What applying the job would do.
+    pub async fn plan(&self, spec: &JobSpec) -> Result<Plan, Error> {
+        let body = tailbound_jobfile::to_json(spec);
+        let path = ["jobs", spec.name.as_str(), "plan"];
+        self.read(Method::POST, &path, |request| request.json(&body)).await
+    }
+
+    /// Starts a new run of a batch job, even if it is unchanged.
+    pub async fn run(&self, spec: &JobSpec) -> Result<Applied, Error> {
+        let body = tailbound_jobfile::to_json(spec);
+        let path = ["jobs", spec.name.as_str(), "run"];
+        self.write(Method::POST, &path, |request| request.json(&body)).await
+    }
+
+    /// Stops a job.
+    pub async fn stop(&self, job: &str) -> Result<Committed, Error> {
+        self.delete(&["jobs", job]).await
+    }
+
+    /// Changes a service's number of replicas.
+    pub async fn scale(&self, job: &str, replicas: u32) -> Result<Applied, Error> {
+        let body = Scale { replicas };
+        self.write(Method::POST, &["jobs", job, "scale"], |request| request.json(&body)).await
+    }
+
+    /// Replaces a service's replicas, as a deploy does.
+    pub async fn restart(&self, job: &str) -> Result<Applied, Error> {
+        self.post(&["jobs", job, "restart"]).await
+    }
+
+    /// Deploys an earlier version again; by default the previous one.
+    pub async fn rollback(&self, job: &str, version: Option<u64>) -> Result<Applied, Error> {
+        let body = Rollback { version };
+        self.write(Method::POST, &["jobs", job, "rollback"], |request| request.json(&body)).await
+    }
+
+    /// Every job.
+    pub async fn jobs(&self) -> Result<Vec<JobSummary>, Error> {
+        let list: JobList = self
+            .pages(
+                &["jobs"],
+                |list: &mut JobList| &mut list.next,
+                |list, more| list.jobs.extend(more.jobs),
+            )
+            .await?;
+        Ok(list.jobs)
+    }
+
+    /// A job with all its tasks.
+    pub async fn job(&self, job: &str) -> Result<Job, Error> {
+        self.pages(
+            &["jobs", job],
+            |job: &mut Job| &mut job.next,
+            |job, more| job.tasks.extend(more.tasks),
+        )
+        .await
+    }
+
+    /// A job with at most `tasks` of its tasks, the live ones first.
+    pub async fn job_head(&self, job: &str, tasks: usize) -> Result<Job, Error> {
+        self.get(&["jobs", job], &PageQuery { page: None, limit: Some(tasks) }).await
+    }
+
+    /// The reasons for a job's state.
+    pub async fn why(&self, job: &str, query: WhyQuery) -> Result<Why, Error> {
+        self.get(&["jobs", job, "why"], &query).await
+    }
+
+    /// A service's merged latency, oldest window first.
+    pub async fn latency(&self, job: &str, mut query: LatencyQuery) -> Result<Vec<Window>, Error> {
+        let mut windows = Vec::new();
+        loop {
+            let page: Latency = self.get(&["jobs", job, "latency"], &query).await?;
+            windows.extend(page.windows);
+            query.page = page.next;
+            if query.page.is_none() {
+                return Ok(windows);
+            }
+        }
+    }
+
+    /// Some of the output of a job's tasks.
+    pub async fn logs(&self, job: &str, query: LogQuery) -> Result<Logs, Error> {
+        self.get(&["jobs", job, "logs"], &query).await
+    }
+
+    /// The tasks that may get traffic; with a tag, once they differ from it.
+    pub async fn endpoints(&self, job: &str, query: WatchQuery) -> Result<Endpoints, Error> {
+        let wait = query.tag.as_ref().map(|_| query.wait.unwrap_or(30));
+        let path = ["jobs", job, "endpoints"];
+        self.read(Method::GET, &path, |request| held(request, wait).query(&query)).await
+    }
+}
+
+/// Hosts, servers and history.
+impl Client {
+    /// Every host.
+    pub async fn hosts(&self) -> Result<HostList, Error> {
+        self.pages(
+            &["hosts"],
+            |list: &mut HostList| &mut list.next,
+            |list, more| list.hosts.extend(more.hosts),
+        )
+        .await
+    }
+
+    /// One host, with whatever blocks its drain.
+    pub async fn host(&self, host: &str) -> Result<Host, Error> {
+        self.get(&["hosts", host], NO_QUERY).await
+    }
+
+    /// Moves a host's tasks away, replacements first.
+    pub async fn drain(&self, host: &str) -> Result<Committed, Error> {
+        self.post(&["hosts", host, "drain"]).await
+    }
+
+    /// Lets a host take work again.
+    pub async fn undrain(&self, host: &str) -> Result<Committed, Error> {
+        self.post(&["hosts", host, "undrain"]).await
+    }
+
+    /// Removes a host that is gone for good, and frees its commitments.
+    pub async fn forget(&self, host: &str) -> Result<Committed, Error> {
+        self.post(&["hosts", host, "forget"]).await
+    }
+
+    /// The events that `query` selects. With a `limit`, only the first page of them.
+    pub async fn events(&self, mut query: EventQuery) -> Result<EventList, Error> {
+        let mut events = Vec::new();
+        loop {
+            let complete = |request| held(request, query.wait).query(&query);
+            let page: EventList = self.read(Method::GET, &["events"], complete).await?;
+            events.extend(page.events);
+            if page.next.is_none() || query.limit.is_some() {
+                return Ok(EventList { events, ..page });
+            }
+            query = EventQuery { page: page.next, after: None, last: None, wait: None, ..query };
+        }
+    }
+
+    /// The leader, the servers and the task counts.
+    pub async fn cluster(&self) -> Result<Cluster, Error> {
+        self.get(&["cluster"], NO_QUERY).await
+    }
+
+    /// One screen's worth of the whole cluster.
+    pub async fn fleet(&self) -> Result<Fleet, Error> {
+        self.get(&["fleet"], NO_QUERY).await
+    }
+
+    /// One server's own view, which needs no quorum.
+    pub async fn health(&self) -> Result<Health, Error> {
+        self.get(&["health"], NO_QUERY).await
+    }
+
+    /// Removes a server from the cluster.
+    pub async fn remove_member(&self, server: &str) -> Result<Committed, Error> {
+        self.delete(&["cluster", "members", server]).await
+    }
+
+    /// A backup of the replicated state.
+    pub async fn snapshot(&self) -> Result<Bytes, Error> {
+        let complete = |request: RequestBuilder| request.timeout(SNAPSHOT_TIMEOUT);
+        self.send(Method::GET, &["cluster", "snapshot"], None, complete, Ok).await
+    }
+}
+
+/// Tokens and secrets.
+impl Client {
+    /// The API tokens, without their secrets.
+    pub async fn tokens(&self) -> Result<TokenList, Error> {
+        self.get(&["tokens"], NO_QUERY).await
+    }
+
+    /// Issues an API token.
+    pub async fn create_token(&self, token: &NewToken) -> Result<IssuedToken, Error> {
+        self.write(Method::POST, &["tokens"], |request| request.json(token)).await
+    }
+
+    /// Revokes an API token.
+    pub async fn revoke_token(&self, name: &str) -> Result<Committed, Error> {
+        self.delete(&["tokens", name]).await
+    }
+
+    /// Issues a token with which a node joins.
+    pub async fn create_join_token(&self, token: &NewJoinToken) -> Result<IssuedToken, Error> {
+        self.write(Method::POST, &["join-tokens"], |request| request.json(token)).await
+    }
+
+    /// The secrets' names.
+    pub async fn secrets(&self) -> Result<SecretList, Error> {
+        self.get(&["secrets"], NO_QUERY).await
+    }
+
+    /// Stores a secret.
+    pub async fn set_secret(&self, name: &str, value: Secret) -> Result<Committed, Error> {
+        let body = NewSecret { value };
+        self.write(Method::PUT, &["secrets", name], |request| request.json(&body)).await
+    }
+
+    /// Deletes a secret.
+    pub async fn delete_secret(&self, name: &str) -> Result<Committed, Error> {
+        self.delete(&["secrets", name]).await
+    }
+}
+
+impl Client {
+    async fn post<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
+        self.write(Method::POST, path, |request| request).await
+    }
+
+    async fn delete(&self, path: &[&str]) -> Result<Committed, Error> {
+        self.write(Method::DELETE, path, |request| request).await
+    }
+
+    /// Reads the first page, and `append`s each later one to it.
+    async fn pages<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        next: fn(&mut T) -> &mut Option<String>,
+        append: fn(&mut T, T),
+    ) -> Result<T, Error> {
+        let mut whole: T = self.get(path, NO_QUERY).await?;
+        let mut page = next(&mut whole).take();
+        while page.is_some() {
+            let mut more: T = self.get(path, &PageQuery { page, limit: None }).await?;
+            page = next(&mut more).take();
+            append(&mut whole, more);
+        }
+        Ok(whole)
+    }
+}
+
+/// Allows for the time that the server was asked to hold its answer back.
+fn held(request: RequestBuilder, wait_seconds: Option<u64>) -> RequestBuilder {
+    request.timeout(ANSWER_TIMEOUT.saturating_add(Duration::from_secs(wait_seconds.unwrap_or(0))))
+}

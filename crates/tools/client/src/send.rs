@@ -1,0 +1,172 @@
+//! Sends one request to whichever server takes it.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use reqwest::{
+    Method, RequestBuilder, StatusCode, Url,
+    header::{AUTHORIZATION, HeaderMap, HeaderValue},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use tailbound_api::{ErrorBody, IDEMPOTENCY_KEY};
+
+use crate::{
+    CA_VARIABLE, Error, TOKEN_VARIABLE, Target,
+    retry::{Attempts, Failure},
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server answers within 5 s even without a quorum, so a longer silence means that it is stuck.
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(7);
+
+/// A handle on one cluster. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    servers: Arc<[Url]>,
+    /// The server that answered last, which is asked first.
+    preferred: Arc<AtomicUsize>,
+    key: Option<String>,
+    single_attempt: bool,
+}
+
+impl Client {
+    /// Checks the settings. Connections are made when they are needed.
+    pub fn new(target: Target) -> Result<Self, Error> {
+        let mut bearer = HeaderValue::try_from(format!("Bearer {}", target.token.expose()))
+            .map_err(|_| Error::Invalid(format!("{TOKEN_VARIABLE} must hold one token")))?;
+        bearer.set_sensitive(true);
+        let http = tailbound_transport::https::client(target.ca_pem.as_deref())
+            .map_err(|cause| Error::Invalid(format!("{CA_VARIABLE}: {cause:#}")))?
+            .default_headers(HeaderMap::from_iter([(AUTHORIZATION, bearer)]))
+            .connect_timeout(CONNECT_TIMEOUT)
+            .build()
+            .map_err(|cause| Error::Invalid(root_cause(&cause)))?;
+        let servers = target.urls()?.into();
+        Ok(Self { http, servers, preferred: Arc::default(), key: None, single_attempt: false })
+    }
+
+    /// A client whose writes carry `key` in place of a fresh one, to repeat an earlier write.
+    pub fn with_key(&self, key: impl Into<String>) -> Self {
+        Self { key: Some(key.into()), ..self.clone() }
+    }
+
+    /// A client that reports the first failure. Its next request goes to the next server.
+    pub fn single_attempt(&self) -> Self {
+        Self { single_attempt: true, ..self.clone() }
+    }
+
+    /// The server that answered last.
+    pub fn server(&self) -> String {
+        origin(&self.servers[self.preferred.load(Ordering::Relaxed)])
+    }
+
+    pub(crate) async fn get<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        query: &(impl Serialize + Sync),
+    ) -> Result<T, Error> {
+        self.read(Method::GET, path, |request| request.query(query)).await
+    }
+
+    pub(crate) async fn read<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, Error> {
+        self.send(method, path, None, complete, |body| serde_json::from_slice(&body)).await
+    }
+
+    pub(crate) async fn write<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, Error> {
+        let key = self.key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let complete = |request: RequestBuilder| complete(request.header(IDEMPOTENCY_KEY, &key));
+        self.send(method, path, Some(&key), complete, |body| serde_json::from_slice(&body)).await
+    }
+
+    pub(crate) async fn send<T>(
+        &self,
+        method: Method,
+        path: &[&str],
+        key: Option<&str>,
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+        decode: impl Fn(Bytes) -> serde_json::Result<T>,
+    ) -> Result<T, Error> {
+        let started = Instant::now();
+        let mut attempts =
+            Attempts::new(key.map(Into::into), self.servers.len(), self.single_attempt);
+        let mut position = self.preferred.load(Ordering::Relaxed);
+        loop {
+            let mut url = self.servers[position].clone();
+            url.path_segments_mut().expect("an HTTP URL").pop_if_empty().push("v1").extend(path);
+            let request = self.http.request(method.clone(), url).timeout(ANSWER_TIMEOUT);
+            let request =
+                complete(request).build().map_err(|cause| Error::Invalid(root_cause(&cause)))?;
+            let outcome = self.attempt(request).await.and_then(|body| {
+                decode(body).map_err(|cause| Failure::Unanswered(format!("bad answer: {cause}")))
+            });
+            let server = origin(&self.servers[position]);
+            if !matches!(outcome, Ok(_) | Err(Failure::Rejected { .. })) {
+                position = (position + 1) % self.servers.len();
+            }
+            self.preferred.store(position, Ordering::Relaxed);
+            let failure = match outcome {
+                Ok(answer) => return Ok(answer),
+                Err(failure) => failure,
+            };
+            tokio::time::sleep(attempts.record(&server, failure, started.elapsed())?).await;
+        }
+    }
+
+    async fn attempt(&self, request: reqwest::Request) -> Result<Bytes, Failure> {
+        let response = self.http.execute(request).await.map_err(|cause| broken(&cause))?;
+        let status = response.status();
+        let body = response.bytes().await.map_err(|cause| broken(&cause))?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let Ok(ErrorBody { error }) = serde_json::from_slice(&body) else {
+            // A proxy's 503 promises nothing about what the server behind it did.
+            return Err(Failure::Unanswered(format!("{status}, not from Tailbound's API")));
+        };
+        Err(match status {
+            StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => {
+                Failure::Declined(error.message)
+            }
+            _ if status.is_client_error() => {
+                Failure::Rejected { status: status.as_u16(), error: Box::new(error) }
+            }
+            _ => Failure::Unanswered(error.message),
+        })
+    }
+}
+
+fn broken(error: &reqwest::Error) -> Failure {
+    let cause = root_cause(error);
+    match error.is_connect() {
+        true if cause.contains("certificate") => {
+            Failure::Unreachable(format!("{cause}; is {CA_VARIABLE} this cluster's ca.pem?"))
+        }
+        true => Failure::Unreachable(cause),
+        false => Failure::Unanswered(cause),
+    }
+}
+
+fn root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}
+
+fn origin(url: &Url) -> String {
+    url.origin().ascii_serialization()
+}
