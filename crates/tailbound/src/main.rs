@@ -24,6 +24,8 @@ enum Command {
     Relay(tailbound_hierarchy::Command),
     #[command(flatten)]
     Agent(tailbound_agent::Command),
+    #[command(flatten)]
+    Janitor(tailbound_devcluster::Command),
     /// Synthetic services, batch jobs, load, benchmarks and fault runs.
     #[command(subcommand)]
     Lab(Lab),
@@ -51,6 +53,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Server(command) => tailbound_server::run(command),
         Command::Relay(command) => tailbound_hierarchy::run(command),
         Command::Agent(command) => tailbound_agent::run(command),
+        Command::Janitor(command) => tailbound_devcluster::run(command),
         Command::Lab(Lab::Workloads(command)) => tailbound_workloads::run(command),
         Command::Lab(Lab::Bench(command)) => tailbound_bench::run(command),
         Command::Lab(Lab::Scale(command)) => tailbound_scale::run(command),

@@ -1,0 +1,69 @@
+//! Starts real clusters for the tests, and waits for what they do.
+
+#![allow(dead_code, reason = "each test program uses a part of this")]
+
+use std::time::{Duration, Instant};
+
+use tailbound_client::api::{Applied, Task};
+use tailbound_devcluster::{Cluster, Config};
+use tailbound_model::JobSpec;
+
+/// The program under test.
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tailbound");
+
+/// Only a failing test waits this long, so it can allow for a very busy machine.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Three servers, two relays and three hosts in a temporary folder.
+pub fn config() -> Config {
+    Config::new(PROGRAM)
+}
+
+/// One server, one relay and `hosts` hosts.
+pub fn small_config(hosts: usize) -> Config {
+    Config { servers: 1, relays: 1, hosts, ..config() }
+}
+
+/// Starts a cluster. If the test panics, the end of each node's log is printed.
+pub async fn start(config: Config) -> Cluster {
+    Cluster::start(config).await.unwrap_or_else(|error| panic!("starting a cluster: {error:#}"))
+}
+
+/// The text of a job file, with `$TAILBOUND` standing for a program that tasks can run.
+pub fn job_text(cluster: &Cluster, toml: &str) -> String {
+    toml.replace("$TAILBOUND", &cluster.task_program().display().to_string())
+}
+
+/// Reads a job file, as [`job_text`] completes it.
+pub fn job(cluster: &Cluster, toml: &str) -> JobSpec {
+    tailbound_jobfile::from_toml(&job_text(cluster, toml)).unwrap_or_else(|error| panic!("{error}"))
+}
+
+/// Submits a job that must be accepted.
+pub async fn submit(cluster: &Cluster, toml: &str) -> Applied {
+    let spec = job(cluster, toml);
+    let outcome = cluster.client().apply(&spec, None).await;
+    outcome.unwrap_or_else(|error| panic!("submitting {}: {error}", spec.name))
+}
+
+/// Waits until exactly `count` of a job's tasks are ready, and gives them.
+pub async fn ready_tasks(cluster: &Cluster, job: &str, count: usize) -> Vec<Task> {
+    eventually(&format!("{count} ready tasks of {job}"), async || {
+        let mut tasks = cluster.client().job(job).await.ok()?.tasks;
+        tasks.retain(|task| task.ready);
+        (tasks.len() == count).then_some(tasks)
+    })
+    .await
+}
+
+/// Repeats `check` until it gives something.
+pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = check().await {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}

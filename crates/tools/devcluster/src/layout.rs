@@ -1,0 +1,210 @@
+//! Works out each node's addresses, CPUs and command line.
+
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tailbound_isolation::CpuSet;
+
+use crate::{Config, Node, Role, ports::Ports};
+
+/// With fewer cores than this each, hosts could not admit an ordinary job, so they overlap instead.
+const MIN_HOST_CPUS: usize = 4;
+const MAX_SERVERS: usize = 7;
+const MAX_PROCESSES: usize = 500;
+
+/// What the names of hollow hosts start with.
+pub(crate) const HOLLOW: &str = "hollow";
+
+/// Outside the node's own folder, so that a node whose folder was emptied can rejoin.
+pub(crate) fn join_token_file(dir: &Path, node: &str) -> PathBuf {
+    dir.join("join-tokens").join(node)
+}
+
+pub(crate) fn check(config: &Config) -> Result<()> {
+    ensure!((1..=MAX_SERVERS).contains(&config.servers), "--servers must be 1 to {MAX_SERVERS}");
+    ensure!(config.relays > 0, "--relays must be at least 1, since hosts connect through relays");
+    ensure!(
+        config.relays.max(config.top_relays).max(config.hosts) <= MAX_PROCESSES,
+        "one machine runs at most {MAX_PROCESSES} hosts or relays; use --hollow for more hosts"
+    );
+    ensure!(
+        config.host_cpus.len() <= config.hosts,
+        "--host-cpus is given {} times, for {} hosts; raise --hosts",
+        config.host_cpus.len(),
+        config.hosts
+    );
+    host_cpus(config).map(drop)
+}
+
+pub(crate) fn nodes(config: &Config, dir: &Path, ports: &mut Ports) -> Result<Vec<Node>> {
+    ensure!(
+        !ports.is_assigned(&format!("server-{}", config.servers + 1), "api"),
+        "the cluster in {} has more than {} servers; give the same --servers, or another folder",
+        dir.display(),
+        config.servers
+    );
+    let mut layout = Layout { config, dir, ports, join: String::new() };
+    let servers = names("server", config.servers);
+    let apis = layout.addresses(&servers, "api")?;
+    layout.join = list(apis.iter().map(api_url));
+    let feeds = layout.addresses(&servers, "feed")?;
+
+    let mut nodes = Vec::new();
+    for ((name, api), feed) in servers.iter().zip(apis).zip(&feeds) {
+        let peer = layout.address(name, "peer")?;
+        let listens = [("--api", api), ("--peer", peer), ("--feed", *feed)];
+        let mut flags = Vec::from(listens.map(|(flag, address)| (flag, address.to_string())));
+        if !api.ip().is_loopback() {
+            flags.push(("--advertise", api.ip().to_string()));
+        }
+        let node = layout.node(name, Role::Server, flags)?;
+        let metrics = Some(format!("{}/metrics", api_url(&api)));
+        nodes.push(Node { api: Some(api_url(&api)), metrics, ..node });
+    }
+
+    let mut upstream = ("--server", list(feeds));
+    for level in [names("top-relay", config.top_relays), names("relay", config.relays)] {
+        let listens = layout.addresses(&level, "listen")?;
+        for (name, listen) in level.iter().zip(&listens) {
+            let flags = vec![("--listen", listen.to_string()), upstream.clone()];
+            nodes.push(layout.node_with_metrics(name, Role::Relay, flags)?);
+        }
+        if !level.is_empty() {
+            upstream = ("--parent", list(listens));
+        }
+    }
+
+    let relays = upstream.1;
+    for (name, cpus) in names("host", config.hosts).iter().zip(host_cpus(config)?) {
+        let advertise = layout.ip(name).to_string();
+        let flags =
+            vec![("--relays", relays.clone()), ("--cpus", cpus), ("--advertise", advertise)];
+        nodes.push(layout.node_with_metrics(name, Role::Agent, flags)?);
+    }
+    if config.hollow > 0 {
+        let flags = vec![("--relay", relays), ("--hosts", config.hollow.to_string())];
+        nodes.push(layout.node(HOLLOW, Role::Hollow, flags)?);
+    }
+    Ok(nodes)
+}
+
+struct Layout<'a> {
+    config: &'a Config,
+    dir: &'a Path,
+    ports: &'a mut Ports,
+    join: String,
+}
+
+impl Layout<'_> {
+    fn ip(&self, node: &str) -> IpAddr {
+        let chosen = self.config.nodes.get(node).and_then(|options| options.ip);
+        chosen.unwrap_or(Ipv4Addr::LOCALHOST.into())
+    }
+
+    fn address(&mut self, node: &str, purpose: &str) -> Result<SocketAddr> {
+        Ok(SocketAddr::new(self.ip(node), self.ports.claim(node, purpose)?))
+    }
+
+    fn addresses(&mut self, nodes: &[String], purpose: &str) -> Result<Vec<SocketAddr>> {
+        nodes.iter().map(|node| self.address(node, purpose)).collect()
+    }
+
+    fn node_with_metrics(
+        &mut self,
+        name: &str,
+        role: Role,
+        mut flags: Vec<(&str, String)>,
+    ) -> Result<Node> {
+        let address = self.address(name, "metrics")?;
+        let flag = if role == Role::Agent { "--metrics-listen" } else { "--metrics" };
+        flags.push((flag, address.to_string()));
+        Ok(Node {
+            metrics: Some(format!("http://{address}/metrics")),
+            ..self.node(name, role, flags)?
+        })
+    }
+
+    fn node(&self, name: &str, role: Role, flags: Vec<(&str, String)>) -> Result<Node> {
+        let options = self.config.nodes.get(name).cloned().unwrap_or_default();
+        let data_dir = self.dir.join(name);
+        let command: &[&str] = match role {
+            Role::Server => &["server"],
+            Role::Relay => &["relay"],
+            Role::Agent => &["agent"],
+            Role::Hollow => &["lab", "hollow"],
+        };
+        let common = [
+            ("--name", name.to_owned()),
+            ("--data-dir", text(&data_dir)?),
+            ("--join", self.join.clone()),
+            ("--join-token-file", text(&join_token_file(self.dir, name))?),
+        ];
+        let mut argv = options.prefix;
+        argv.push(text(&self.config.program)?);
+        argv.extend(command.iter().map(|word| word.to_string()));
+        argv.extend(common.into_iter().chain(flags).flat_map(|(flag, value)| [flag.into(), value]));
+        if role == Role::Agent {
+            argv.extend(self.config.agent_args.iter().cloned());
+        }
+        argv.extend(options.args);
+        let log = self.dir.join(format!("{name}.log"));
+        Ok(Node { name: name.into(), role, pid: 0, argv, data_dir, log, api: None, metrics: None })
+    }
+}
+
+fn names(kind: &str, count: usize) -> Vec<String> {
+    (1..=count).map(|number| format!("{kind}-{number}")).collect()
+}
+
+fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(",")
+}
+
+fn text(path: &Path) -> Result<String> {
+    Ok(path.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?.to_owned())
+}
+
+fn api_url(address: &SocketAddr) -> String {
+    format!("{}://{address}", if address.ip().is_loopback() { "http" } else { "https" })
+}
+
+fn host_cpus(config: &Config) -> Result<Vec<String>> {
+    let allowed = CpuSet::allowed()?;
+    let mut spare: Vec<usize> = allowed.iter().collect();
+    for cpus in &config.host_cpus {
+        let chosen: CpuSet =
+            cpus.parse().map_err(|cause| anyhow!("--host-cpus {cpus}: {cause}"))?;
+        ensure!(
+            chosen.iter().all(|cpu| allowed.iter().any(|ours| ours == cpu)),
+            "--host-cpus {cpus} names a CPU that is not available; choose from {allowed}"
+        );
+        spare.retain(|cpu| chosen.iter().all(|taken| taken != *cpu));
+    }
+    if spare.is_empty() {
+        spare = allowed.iter().collect();
+    }
+    let shares = share_out(&spare, config.hosts - config.host_cpus.len());
+    Ok(config.host_cpus.iter().cloned().chain(shares.into_iter().map(list)).collect())
+}
+
+fn share_out(cpus: &[usize], hosts: usize) -> Vec<Vec<usize>> {
+    let each = (cpus.len() / hosts.max(1)).max(MIN_HOST_CPUS).min(cpus.len());
+    let share = |host: usize| cpus.iter().copied().cycle().skip(host * each).take(each).collect();
+    (0..hosts).map(share).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_overlap_only_on_a_small_machine() {
+        let cpus: Vec<usize> = (0..10).collect();
+        assert_eq!(share_out(&cpus, 2), [[0, 1, 2, 3, 4], [5, 6, 7, 8, 9]]);
+        assert_eq!(share_out(&cpus[..6], 2), [[0, 1, 2, 3], [4, 5, 0, 1]]);
+        assert_eq!(share_out(&cpus[..2], 2), [[0, 1], [0, 1]]);
+    }
+}

@@ -1,0 +1,123 @@
+//! Brings a laid-out cluster to the point where jobs can be placed.
+
+use std::{
+    fs,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tailbound_client::{
+    Client,
+    api::{NewJoinToken, NodeRole},
+};
+use tailbound_model::{MAX_MEASUREMENT_AGE, Secret};
+use tailbound_transport::write_private;
+
+use crate::{
+    Cluster, Config, Node, Role,
+    layout::{HOLLOW, join_token_file},
+    process,
+};
+
+/// Generous, since thousands of hollow hosts may be enrolling on a busy machine.
+const READY_TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A node may have to rejoin at any time in the cluster's life. Each start renews the tokens.
+const JOIN_TOKEN_LIFE: Duration = Duration::from_secs(30 * 86_400);
+
+pub(crate) const CA_FILE: &str = "ca.pem";
+const TOKEN_FILE: &str = "admin.token";
+
+/// Founds the cluster on its first server unless that was done before, and gives the admin token.
+pub(crate) async fn found(dir: &Path, first: &Node) -> Result<Secret> {
+    if !dir.join(TOKEN_FILE).exists() {
+        let mut argv = first.argv.clone();
+        let join = argv.iter().position(|word| word == "--join").expect("every node has it");
+        argv.splice(join..join + 4, ["--init-only".to_owned()]);
+        let mut command = tokio::process::Command::from(process::command(first, &argv)?);
+        let status = command.kill_on_drop(true).status().await?;
+        ensure!(status.success(), "founding the cluster failed:\n{}", process::log_tail(first));
+        for file in [CA_FILE, TOKEN_FILE] {
+            let contents = fs::read(first.data_dir.join(file))
+                .with_context(|| format!("reading the first server's {file}"))?;
+            write_private(&dir.join(file), &contents)?;
+        }
+    }
+    Ok(Secret::new(fs::read_to_string(dir.join(TOKEN_FILE))?.trim()))
+}
+
+pub(crate) async fn start_nodes(cluster: &mut Cluster, config: &Config) -> Result<()> {
+    let dir = cluster.dir().to_owned();
+    let nodes = cluster.nodes().to_vec();
+    let client = cluster.client().single_attempt();
+
+    // Tokens need a quorum of the servers that are members already.
+    let (members, others): (Vec<&Node>, Vec<&Node>) = nodes.iter().partition(|node| {
+        node.role == Role::Server
+            && (node.name == nodes[0].name || join_token_file(&dir, &node.name).exists())
+    });
+    for node in members {
+        cluster.spawn(&node.name)?;
+    }
+    wait(cluster, "a leader", async || Ok(client.cluster().await.map(drop)?)).await?;
+    for node in &nodes {
+        issue_join_token(cluster.client(), &dir, node).await?;
+    }
+    for node in others {
+        cluster.spawn(&node.name)?;
+    }
+    wait(cluster, "the servers to join", async || servers_vote(&client, config.servers).await)
+        .await?;
+    let leader = cluster.client_of(&cluster.leader().await?);
+    wait(cluster, "the hosts to report", async || hosts_report(&leader, config).await).await
+}
+
+async fn issue_join_token(client: &Client, dir: &Path, node: &Node) -> Result<()> {
+    let (role, name) = match node.role {
+        Role::Server => (NodeRole::Server, node.name.clone()),
+        Role::Relay => (NodeRole::Relay, node.name.clone()),
+        Role::Agent => (NodeRole::Agent, node.name.clone()),
+        Role::Hollow => (NodeRole::Agent, format!("{HOLLOW}-*")),
+    };
+    let ttl_seconds = Some(JOIN_TOKEN_LIFE.as_secs());
+    let issued =
+        client.create_join_token(&NewJoinToken { role, name: Some(name), ttl_seconds }).await?;
+    let file = join_token_file(dir, &node.name);
+    fs::create_dir_all(file.parent().expect("it is in a folder"))?;
+    Ok(write_private(&file, issued.token.as_bytes())?)
+}
+
+async fn servers_vote(client: &Client, servers: usize) -> Result<()> {
+    let voters = client.cluster().await?.members.iter().filter(|member| member.voter).count();
+    ensure!(voters >= servers, "{voters} of {servers} servers vote");
+    Ok(())
+}
+
+/// Asks the leader, since its view of the measurements is the one that admission uses.
+async fn hosts_report(leader: &Client, config: &Config) -> Result<()> {
+    let hosts = leader.hosts().await?.hosts;
+    // With time to spare, so that a job submitted at once still finds them fresh.
+    let fresh_ms = MAX_MEASUREMENT_AGE.as_millis() as u64 - 500;
+    let is_fresh = |age: Option<u64>| age.is_some_and(|age| age <= fresh_ms);
+    let fresh = hosts.iter().filter(|host| is_fresh(host.measurement_age_ms)).count();
+    let wanted = config.hosts + config.hollow;
+    ensure!(fresh >= wanted, "the leader has fresh measurements of {fresh} of {wanted} hosts");
+    Ok(())
+}
+
+async fn wait(
+    cluster: &mut Cluster,
+    what: &str,
+    check: impl AsyncFn() -> Result<()>,
+) -> Result<()> {
+    let deadline = Instant::now() + READY_TIMEOUT;
+    while let Err(cause) = check().await {
+        if let Some((node, status)) = cluster.reap().pop() {
+            bail!("{} ended ({status}); its log ends:\n{}", node.name, process::log_tail(&node));
+        }
+        ensure!(Instant::now() < deadline, "gave up waiting for {what}: {cause:#}");
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
