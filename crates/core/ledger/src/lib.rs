@@ -1,1 +1,41 @@
-//! The replicated state machine.
+//! The replicated state machine: jobs, hosts, tasks and what each host has committed.
+//!
+//! The planner proposes and the ledger decides. [`Ledger::apply`] checks every grant against its
+//! host's budget and measurement age when the entry is applied, in log order, on every replica, so
+//! no failover can hand out the same room twice.
+//!
+//! A [`Ledger`] is built on persistent collections. A clone costs a few reference counts, which is
+//! how readers, snapshots, a [`Draft`] and all-or-none commands each get a view of their own.
+
+mod access;
+mod apply;
+mod assignment;
+mod audit;
+mod change;
+mod draft;
+mod events;
+mod history;
+mod host;
+mod job;
+mod keys;
+mod outcome;
+mod queue;
+mod state;
+mod task;
+mod time;
+
+pub use access::{Access, AccessChange, Role, Token};
+pub use change::{Cause, Change, Command, Declaration, Entry, Grant, TaskRef};
+pub use draft::{Draft, Transaction};
+pub use events::{Event, EventKind, Expired};
+pub use history::{FINISHED_RETENTION, Finished, Listed};
+pub use host::{Host, HostId, Standing};
+pub use job::{FailedVersion, Job, JobState, KnownHarm, Release, Rollout};
+pub use keys::RequestKey;
+pub use outcome::{
+    Conflict, Displaced, Exclusion, NoRoom, Obstacle, Outcome, Placement, Receipt, Refusal,
+};
+pub use queue::Queued;
+pub use state::{Ledger, TaskCounts};
+pub use task::{Afterwards, Intent, Task};
+pub use time::{Stamp, Steady};

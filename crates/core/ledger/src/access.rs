@@ -1,0 +1,111 @@
+//! Who may do what, and the secrets that jobs use.
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+use tailbound_model::{Secret, UnixMillis};
+
+use crate::Refusal;
+
+/// What an API token allows. Each role includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    /// Reads.
+    Reader,
+    /// Also changes jobs.
+    Deployer,
+    /// Also changes hosts, servers and tokens.
+    Admin,
+}
+
+/// An API token, without its text.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Token {
+    /// Unique among tokens.
+    pub name: String,
+    /// What it allows.
+    pub role: Role,
+    /// When it was made.
+    pub created: UnixMillis,
+}
+
+/// The cluster's credentials.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    /// The certificate authority, in the transport's own text form.
+    pub authority: Option<Secret>,
+    /// API tokens, by the SHA-256 of their text.
+    pub tokens: OrdMap<[u8; 32], Token>,
+    /// The nodes that have been given a certificate.
+    pub enrolled: OrdSet<String>,
+    /// Secrets, by name.
+    pub secrets: OrdMap<String, Secret>,
+}
+
+/// A change to [`Access`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccessChange {
+    /// Sets the certificate authority.
+    SetAuthority(Secret),
+    /// Adds a token under the SHA-256 of its text.
+    AddToken([u8; 32], Token),
+    /// Removes the token of this name.
+    RevokeToken(String),
+    /// Claims a node name; refused if it is taken.
+    Enrol(String),
+    /// Frees a node name.
+    Unenrol(String),
+    /// Creates or changes a secret. Tasks see a change at their next start.
+    SetSecret(String, Secret),
+    /// Removes a secret that no job uses.
+    RemoveSecret(String),
+}
+
+impl Access {
+    pub(crate) fn apply(&mut self, change: &AccessChange) -> Result<(), Refusal> {
+        let invalid = |text: String| Err(Refusal::Invalid(text));
+        match change {
+            AccessChange::SetAuthority(authority) => self.authority = Some(authority.clone()),
+            AccessChange::AddToken(hash, token) => {
+                if self.tokens.values().any(|held| held.name == token.name) {
+                    return invalid(format!(
+                        "a token named {} exists; pick another name",
+                        token.name
+                    ));
+                }
+                self.tokens.insert(*hash, token.clone());
+            }
+            AccessChange::RevokeToken(name) => self.revoke(name)?,
+            AccessChange::Enrol(node) => {
+                if self.enrolled.insert(node.clone()).is_some() {
+                    return invalid(format!(
+                        "{node} is already enrolled; use a join token made for that name"
+                    ));
+                }
+            }
+            AccessChange::Unenrol(node) => drop(self.enrolled.remove(node)),
+            AccessChange::SetSecret(name, value) => {
+                self.secrets.insert(name.clone(), value.clone());
+            }
+            AccessChange::RemoveSecret(name) => {
+                if self.secrets.remove(name).is_none() {
+                    return invalid(format!("there is no secret named {name}"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn revoke(&mut self, name: &str) -> Result<(), Refusal> {
+        let Some((&hash, token)) = self.tokens.iter().find(|(_, token)| token.name == name) else {
+            return Err(Refusal::Invalid(format!("there is no token named {name}")));
+        };
+        let admins = self.tokens.values().filter(|token| token.role == Role::Admin).count();
+        if token.role == Role::Admin && admins == 1 {
+            return Err(Refusal::Invalid(format!(
+                "{name} is the last admin token; create another one first"
+            )));
+        }
+        self.tokens.remove(&hash);
+        Ok(())
+    }
+}

@@ -1,0 +1,212 @@
+//! Versions of jobs, and their ends.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tailbound_model::{JobId, Millicores};
+
+use crate::{
+    Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Intent, Job, Ledger,
+    Refusal, Release, Rollout, Task, events::bounded, outcome::Rejection, queue::Queue,
+};
+
+/// Ended jobs count until they expire, so this also allows 1,500 short jobs a second.
+const MAX_JOBS: usize = 1_000_000;
+
+impl Job {
+    /// The revision that `declaration` runs: an existing one if its tasks can be kept.
+    fn revision_for(&self, declaration: &Declaration) -> u32 {
+        let runs_the_same = |release: &&Release| {
+            release.spec.template == declaration.spec.template
+                && release.spec.shape.is_batch() == declaration.spec.shape.is_batch()
+        };
+        let kept = match declaration.cause {
+            Cause::Restart => None,
+            Cause::Submit => std::iter::once(&self.current).chain(&self.stable).find(runs_the_same),
+            Cause::Rollback => self.stable.iter().find(runs_the_same),
+        };
+        kept.map_or(self.current.version + 1, |release| release.revision)
+    }
+}
+
+impl Ledger {
+    pub(super) fn declare(&mut self, declaration: &Declaration) -> Result<JobId, Rejection> {
+        let Declaration { spec, parent, cpu, replicas, cause } = declaration;
+        let before = self.job_named(spec.name.as_str());
+        if before.map_or(0, |job| job.current.version) != *parent {
+            return Err(Conflict::Job.into());
+        }
+        let mut secrets = spec.template.secrets.iter();
+        if let Some((key, name)) =
+            secrets.find(|(_, name)| !self.access.secrets.contains_key(*name))
+        {
+            return Err(Refusal::Invalid(format!(
+                "secrets.{key}: there is no secret named {name}; run `tailbound secret set {name}`"
+            ))
+            .into());
+        }
+        if before.is_none() && self.jobs.len() >= MAX_JOBS {
+            let text = format!("the cluster holds its limit of {MAX_JOBS} jobs; try again later");
+            return Err(Refusal::Limit(text).into());
+        }
+        self.check_queue_room(*replicas)?;
+
+        let release = Release {
+            version: parent + 1,
+            revision: before.map_or(1, |job| job.revision_for(declaration)),
+            spec: spec.clone(),
+            cpu: *cpu,
+            replicas: *replicas,
+        };
+        let id = match before {
+            Some(job) => self.supersede(job.id, release),
+            None => self.create(release),
+        };
+        let (index, stamp) = (self.version.index, self.stamp);
+        let job = self.job_mut(id);
+        job.templates.insert(job.current.revision, spec.template.clone());
+        (job.declared_index, job.declared, job.scheduled) = (index, stamp.steady, stamp.wall);
+        job.rollout = match cause {
+            _ if spec.shape.is_batch() => Rollout::Complete,
+            Cause::Rollback => Rollout::RollingBack,
+            Cause::Submit | Cause::Restart => Rollout::Rolling,
+        };
+        let note = match cause {
+            Cause::Submit => "",
+            Cause::Restart => ", a restart",
+            Cause::Rollback => ", a rollback",
+        };
+        let reason = format!("version {}{note}", parent + 1);
+        self.record(Event::new(EventKind::Submitted).job(&spec.name).because(&*reason));
+        self.fill_queue(id);
+        self.index_job(id);
+        Ok(id)
+    }
+
+    fn create(&mut self, current: Release) -> JobId {
+        self.last_job += 1;
+        let id = JobId(self.last_job);
+        self.job_ids.insert(current.spec.name.clone(), id);
+        let job = Job {
+            id,
+            current,
+            stable: None,
+            declared_index: 0,
+            declared: self.stamp.steady,
+            rollout: Rollout::Rolling,
+            failed_version: None,
+            stopped: false,
+            blocked: None,
+            moved: None,
+            live: imbl::OrdMap::new(),
+            queued_since: self.stamp.steady,
+            succeeded: 0,
+            failed: 0,
+            scheduled: self.stamp.wall,
+            harms: BTreeMap::new(),
+            sensitive_to: Vec::new(),
+            templates: BTreeMap::new(),
+            queue: Queue::default(),
+            last_finished: 0,
+            ended: None,
+        };
+        self.jobs.insert(id, Arc::new(job));
+        id
+    }
+
+    /// Makes `release` the job's present version. Outdated replicas run on until the planner has
+    /// replaced them; outdated batch tasks, and heirs that never started, end now.
+    fn supersede(&mut self, id: JobId, release: Release) -> JobId {
+        let to_batch = release.spec.shape.is_batch();
+        self.clear_queue(id);
+        self.stop_tasks(id, |task| {
+            to_batch || task.batch || task.is_stopping() || matches!(task.intent, Intent::Wait(_))
+        });
+        let job = self.jobs[&id].clone();
+        let mut in_use: Vec<u32> = self.tasks_of(&job).map(|(task, _)| task.revision).collect();
+        job.live.values().for_each(|host| self.reassign(*host));
+
+        let job = self.job_mut(id);
+        let before = std::mem::replace(&mut job.current, release);
+        if job.stopped || before.spec.shape.is_batch() != to_batch {
+            job.stable = None;
+        } else if job.rollout == Rollout::Complete {
+            job.stable = Some(before);
+        }
+        in_use.extend(job.stable.as_ref().map(|stable| stable.revision));
+        job.templates.retain(|revision, _| in_use.contains(revision));
+        (job.stopped, job.blocked, job.succeeded, job.failed) = (false, None, 0, 0);
+        id
+    }
+
+    fn stop_tasks(&mut self, id: JobId, chosen: impl Fn(&Task) -> bool) {
+        let tasks = self.tasks_of(&self.jobs[&id]).filter(|(task, _)| chosen(task));
+        for task in tasks.map(|(task, _)| task.reference()).collect::<Vec<_>>() {
+            self.stop_task(task, Afterwards::Nothing, None);
+        }
+    }
+
+    /// Returns whether the job was still running.
+    pub(super) fn stop_job(&mut self, id: JobId) -> Result<bool, Conflict> {
+        let job = self.job(id).ok_or(Conflict::Job)?;
+        if job.stopped {
+            return Ok(false);
+        }
+        self.record(Event::new(EventKind::JobStopped).job(job.name()));
+        let job = self.job_mut(id);
+        (job.stopped, job.blocked) = (true, None);
+        self.clear_queue(id);
+        self.stop_tasks(id, |_| true);
+        self.index_job(id);
+        Ok(true)
+    }
+
+    pub(super) fn settle(
+        &mut self,
+        id: JobId,
+        version: u32,
+        failure: Option<&str>,
+    ) -> Result<(), Conflict> {
+        if self.active_job(id)?.current.version != version {
+            return Err(Conflict::Job);
+        }
+        let job = self.job_mut(id);
+        let (kind, reason) = if let Some(reason) = failure {
+            job.rollout = Rollout::Failed;
+            job.failed_version = Some(FailedVersion { version, reason: bounded(reason).into() });
+            (EventKind::RolloutFailed, format!("version {version}: {reason}"))
+        } else {
+            job.rollout = Rollout::Complete;
+            (EventKind::RolledOut, format!("version {version}"))
+        };
+        let event = Event::new(kind).job(job.name()).because(&*reason);
+        self.record(event);
+        Ok(())
+    }
+
+    pub(super) fn size(
+        &mut self,
+        id: JobId,
+        cpu: Millicores,
+        replicas: u32,
+        reason: &str,
+    ) -> Result<(), Conflict> {
+        if !self.active_job(id)?.class().is_committed() {
+            return Err(Conflict::Job);
+        }
+        let job = self.job_mut(id);
+        (job.current.cpu, job.current.replicas) = (cpu, replicas);
+        let (event, live) = (Event::new(EventKind::Sized).job(job.name()), job.live.clone());
+        live.values().for_each(|host| self.reassign(*host));
+        self.record(event.because(reason));
+        Ok(())
+    }
+
+    pub(super) fn block(&mut self, id: JobId, reason: Option<&str>) -> Result<(), Conflict> {
+        let name = self.active_job(id)?.name().clone();
+        self.job_mut(id).blocked = reason.map(|text| bounded(text).into());
+        if reason.is_some() {
+            self.record(Event::new(EventKind::Blocked).job(&name).because(reason));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! What each host is told.
+
+use tailbound_model::Version;
+use tailbound_wire::{Assignment, Desired, TaskAssignment};
+
+use crate::{Host, HostId, Intent, Ledger, Task};
+
+impl Ledger {
+    /// The hosts whose assignment changed at or after log index `first`. A forgotten host is among
+    /// them once, with nothing assigned, so that its agent drops what it runs.
+    pub fn assignments_changed_from(&self, first: u64) -> impl Iterator<Item = &Host> {
+        self.assignment_order.range((first, HostId(0))..).map(|(_, host)| self.host(*host))
+    }
+
+    /// The host's whole desired state.
+    pub fn assignment(&self, host: &Host) -> Assignment {
+        let tasks = host.tasks.values().filter_map(|task| Some((task.id, self.assign(task)?)));
+        Assignment {
+            version: Version { epoch: self.version.epoch, index: host.assignment_index },
+            incarnation: host.hello.incarnation,
+            tasks: tasks.collect(),
+        }
+    }
+
+    fn assign(&self, task: &Task) -> Option<TaskAssignment> {
+        let desired = match task.intent {
+            Intent::Wait(_) => return None,
+            Intent::Run => Desired::Run,
+            Intent::Stop(_) => Desired::Stop,
+        };
+        let job = &self.jobs[&task.job];
+        let template = job.template_of(task).clone();
+        let secrets = template.secrets.iter().filter_map(|(variable, name)| {
+            Some((variable.clone(), self.access.secrets.get(name)?.clone()))
+        });
+        Some(TaskAssignment {
+            job: job.id,
+            job_name: job.name().clone(),
+            index: task.index,
+            count: job.current.replicas,
+            batch: task.batch,
+            cpu: task.size.cpu,
+            secrets: secrets.collect(),
+            template,
+            desired,
+        })
+    }
+}

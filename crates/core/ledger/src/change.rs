@@ -1,0 +1,130 @@
+//! What the log holds.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{JobId, JobName, JobSpec, Millicores, TaskId};
+use tailbound_wire::{Hello, Report};
+
+use crate::{AccessChange, Afterwards, HostId, Refusal, RequestKey, Stamp};
+
+/// One log entry. Its commands succeed or fail one by one. An empty entry only advances the clock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// When it was drafted.
+    pub stamp: Stamp,
+    /// Applied in order.
+    pub commands: Vec<Command>,
+}
+
+/// Changes that are applied all together or not at all.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Command {
+    /// Makes a repeat return the first outcome.
+    pub key: Option<RequestKey>,
+    /// Applied in order.
+    pub changes: Vec<Change>,
+}
+
+impl From<Change> for Command {
+    fn from(change: Change) -> Self {
+        Self { key: None, changes: vec![change] }
+    }
+}
+
+/// Names a live task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskRef {
+    /// Where it is.
+    pub host: HostId,
+    /// Which it is.
+    pub task: TaskId,
+}
+
+/// One step of a [`Command`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant's text explains its fields")]
+pub enum Change {
+    /// Creates a job or a new version of one. For a committed class, the same command must grant
+    /// every replica that is missing.
+    Declare(Declaration),
+    /// Changes nothing, and answers with the job's present version and placements.
+    Confirm(JobId),
+    /// Records that a client's request was refused.
+    Refuse { job: Option<JobName>, refusal: Refusal },
+    /// Stops all of a job's tasks and empties its queue.
+    StopJob(JobId),
+    /// Queues another run of a batch job.
+    Run { job: JobId, scheduled: bool },
+    /// Ends the rollout of `version`, with the reason if it failed.
+    Settle { job: JobId, version: u32, failure: Option<String> },
+    /// Sets what new replicas reserve, and how many there should be.
+    Size { job: JobId, cpu: Millicores, replicas: u32, reason: String },
+    /// Records, or clears, why a job cannot have the room that it needs.
+    Block { job: JobId, reason: Option<String> },
+    /// Commits room on a host to one replica.
+    Grant(Grant),
+    /// Changes a running replica's reservation. Growth needs a fresh measurement.
+    Resize { task: TaskRef, cpu: Millicores, measurement_age_ms: u32, reason: String },
+    /// Asks a task's host to end it.
+    StopTask { task: TaskRef, afterwards: Afterwards, reason: String },
+    /// Places the job's next queued tasks, one on each listed host that still has the memory.
+    Dispatch { job: JobId, hosts: Vec<HostId> },
+    /// Adds a host, or a new start of its agent.
+    Register(Hello),
+    /// Records what a host reported.
+    Report(Report),
+    /// Marks a host as silent for too long, or as back.
+    SetLost { host: HostId, lost: bool },
+    /// Starts or ends the emptying of a host.
+    SetDraining { host: HostId, draining: bool },
+    /// Frees everything on a host, and fences its agent.
+    Forget(HostId),
+    /// Changes tokens, secrets or the certificate authority.
+    Access(AccessChange),
+}
+
+/// A new version of a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Declaration {
+    /// What the job should be.
+    pub spec: Arc<JobSpec>,
+    /// The version that this one follows, or 0 for a new job.
+    pub parent: u32,
+    /// What each new replica reserves, which may have been learned from an earlier version.
+    pub cpu: Millicores,
+    /// How many replicas or tasks there should be.
+    pub replicas: u32,
+    /// Why there is a new version.
+    pub cause: Cause,
+}
+
+/// Why a job gets a new version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// A client submitted or scaled it.
+    Submit,
+    /// A client asked for every task to be replaced.
+    Restart,
+    /// It returns to its last good version, keeping any tasks of that version.
+    Rollback,
+}
+
+/// Room on a host for one replica of a job's present version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The job.
+    pub job: JobId,
+    /// Which replica.
+    pub index: u32,
+    /// Where.
+    pub host: HostId,
+    /// An upper bound on the age of the host's measurements at the decision.
+    pub measurement_age_ms: u32,
+    /// An outgoing replica on the same host. The new one takes over its room once it has ended.
+    pub inherits: Option<TaskId>,
+    /// A replica that leaves once the new one is ready.
+    pub replaces: Option<TaskRef>,
+    /// Why, unless it is part of a client's request.
+    pub reason: Option<String>,
+}

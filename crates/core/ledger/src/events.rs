@@ -1,0 +1,177 @@
+//! The record of decisions, in log order.
+
+use std::sync::Arc;
+
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, JobName, Resources, TaskId, UnixMillis};
+
+/// Enough to hold the placement of every service task in the largest cell.
+const MAX_EVENTS: usize = 500_000;
+/// Reasons quote users' programs and hosts, so their size needs a bound here.
+const MAX_REASON_BYTES: usize = 2000;
+
+/// Something that happened.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Counts events from 1, without gaps.
+    pub sequence: u64,
+    /// The log entry that caused it.
+    pub index: u64,
+    /// The leader's wall clock.
+    pub time: UnixMillis,
+    /// What happened.
+    pub kind: EventKind,
+    /// To which job.
+    pub job: Option<JobName>,
+    /// To which task.
+    pub task: Option<TaskId>,
+    /// On which host.
+    pub host: Option<HostName>,
+    /// See [`EventKind`].
+    pub amount: Option<Resources>,
+    /// Why, with the measurements behind it.
+    pub reason: Option<Arc<str>>,
+}
+
+macro_rules! kinds {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
+        /// The kinds of [`Event`]. The first four replay every host's budget and commitments.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        pub enum EventKind {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl EventKind {
+            /// The name in the API.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+kinds! {
+    /// The host's budget is now `amount`.
+    Budget = "budget",
+    /// The task now holds `amount` of its host's budget.
+    Reserved = "reserved",
+    /// The task now holds `amount` in place of what it held.
+    Resized = "resized",
+    /// The task no longer holds `amount`.
+    Released = "released",
+    /// A job has a new version.
+    Submitted = "submitted",
+    /// Admission refused a job or a new version.
+    Refused = "refused",
+    /// A version's tasks are all ready.
+    RolledOut = "rolled_out",
+    /// A version's rollout failed.
+    RolloutFailed = "rollout_failed",
+    /// A job's reservation per replica, or its number of replicas, was learned.
+    Sized = "sized",
+    /// A job cannot have the room that it needs.
+    Blocked = "blocked",
+    /// A batch job began another run.
+    RunStarted = "run_started",
+    /// A job was stopped.
+    JobStopped = "job_stopped",
+    /// A replica is being stopped.
+    Stopping = "stopping",
+    /// A best-effort task is removed from its host, and queued again.
+    Evicted = "evicted",
+    /// A task exited, or could not start.
+    TaskFailed = "task_failed",
+    /// A host would not start a task on its own measurements.
+    Declined = "declined",
+    /// A host cut best-effort work.
+    Throttled = "throttled",
+    /// A host lifted a cut.
+    Restored = "restored",
+    /// A host found that best-effort work is not the cause of a breach.
+    NotBatch = "not_batch",
+    /// A host showed that a best-effort job hurts a service.
+    Harm = "harm",
+    /// A task's spans were rejected, or look sampled.
+    BadSpans = "bad_spans",
+    /// An agent started.
+    HostJoined = "host_joined",
+    /// A host has been silent for too long.
+    HostLost = "host_lost",
+    /// A lost host reports again.
+    HostReturned = "host_returned",
+    /// A drain began.
+    HostDraining = "host_draining",
+    /// A drain was ended.
+    HostUndrained = "host_undrained",
+    /// An operator removed a host.
+    HostForgotten = "host_forgotten",
+}
+
+impl Event {
+    pub(crate) fn new(kind: EventKind) -> Self {
+        Self {
+            sequence: 0,
+            index: 0,
+            time: UnixMillis(0),
+            kind,
+            job: None,
+            task: None,
+            host: None,
+            amount: None,
+            reason: None,
+        }
+    }
+
+    pub(crate) fn job(self, job: &JobName) -> Self {
+        Self { job: Some(job.clone()), ..self }
+    }
+
+    pub(crate) fn host(self, host: &HostName) -> Self {
+        Self { host: Some(host.clone()), ..self }
+    }
+
+    pub(crate) fn amount(self, amount: Resources) -> Self {
+        Self { amount: Some(amount), ..self }
+    }
+
+    pub(crate) fn because<'a>(self, reason: impl Into<Option<&'a str>>) -> Self {
+        Self { reason: reason.into().map(|text| bounded(text).into()), ..self }
+    }
+}
+
+pub(crate) fn bounded(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_REASON_BYTES)]
+}
+
+/// The events after a cursor are no longer all kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Expired {
+    /// The oldest sequence number that is.
+    pub oldest: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Events {
+    dropped: u64,
+    pub(crate) kept: Vector<Arc<Event>>,
+}
+
+impl Events {
+    pub(crate) fn push(&mut self, mut event: Event) {
+        event.sequence = self.dropped + self.kept.len() as u64 + 1;
+        self.kept.push_back(Arc::new(event));
+        if self.kept.len() > MAX_EVENTS {
+            self.kept.pop_front();
+            self.dropped += 1;
+        }
+    }
+
+    pub(crate) fn after(&self, sequence: u64) -> Result<impl Iterator<Item = &Event>, Expired> {
+        let start =
+            sequence.checked_sub(self.dropped).ok_or(Expired { oldest: self.dropped + 1 })?;
+        Ok((start as usize..self.kept.len()).map(|position| &*self.kept[position]))
+    }
+}

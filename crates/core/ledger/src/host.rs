@@ -1,0 +1,81 @@
+//! A host and its books.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, Memory, Resources, TaskId};
+use tailbound_wire::Hello;
+
+use crate::Task;
+
+/// A host's position in the ledger, which stays with its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostId(pub u32);
+
+/// Whether a host is heard from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It reports, or fell silent only a short while ago.
+    Present,
+    /// Silent for too long. Its commitments stay on the books, and its replicas are replaced.
+    Lost,
+    /// Removed by an operator.
+    Forgotten,
+}
+
+/// A registered host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Host {
+    /// Its position.
+    pub id: HostId,
+    /// How its present agent introduced itself. The labels include `host`.
+    pub hello: Arc<Hello>,
+    /// The log index of that introduction.
+    pub registered_index: u64,
+    /// Whether it is heard from.
+    pub standing: Standing,
+    /// Whether it is being emptied.
+    pub draining: bool,
+    /// The most that may be committed: its capacity, or what is committed if that is more.
+    pub budget: Resources,
+    /// The sum of its tasks' charges.
+    pub committed: Resources,
+    /// The sum of its best-effort tasks' sizes.
+    pub best_effort: Resources,
+    /// Its tasks.
+    pub tasks: BTreeMap<TaskId, Arc<Task>>,
+    /// The log index at which its assignment last changed.
+    pub assignment_index: u64,
+    /// The last report applied.
+    pub report_sequence: u64,
+}
+
+impl Host {
+    /// Its name.
+    pub fn name(&self) -> &HostName {
+        &self.hello.host
+    }
+
+    /// What can still be committed.
+    pub fn free(&self) -> Resources {
+        self.budget - self.committed
+    }
+
+    /// Memory that is neither committed nor given to best-effort tasks.
+    pub fn spare_memory(&self) -> Memory {
+        self.free().memory - self.best_effort.memory
+    }
+
+    /// Whether new tasks may be placed on it.
+    pub fn is_open(&self) -> bool {
+        self.standing == Standing::Present && !self.draining
+    }
+
+    /// The first of the `required` labels that it lacks.
+    pub fn missing_label<'a>(
+        &self,
+        required: &'a BTreeMap<String, String>,
+    ) -> Option<(&'a String, &'a String)> {
+        required.iter().find(|&(key, value)| self.hello.labels.get(key) != Some(value))
+    }
+}

@@ -1,0 +1,200 @@
+//! A job across its versions.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use tailbound_model::{
+    Class, JobId, JobName, JobSpec, Millicores, Resource, Resources, Shape, TaskId, Template,
+    UnixMillis,
+};
+
+use crate::{HostId, Queued, Steady, Task, queue::Queue};
+
+/// A job that is running, or ended recently.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    /// The job.
+    pub id: JobId,
+    /// Its present version.
+    pub current: Release,
+    /// The last version before it whose rollout completed.
+    pub stable: Option<Release>,
+    /// The log index that declared the present version.
+    pub declared_index: u64,
+    /// When that was.
+    pub declared: Steady,
+    /// How far the present version has come.
+    pub rollout: Rollout,
+    /// The latest version whose rollout failed.
+    pub failed_version: Option<FailedVersion>,
+    /// Whether a client has stopped it.
+    pub stopped: bool,
+    /// Why it cannot have the room that it needs.
+    pub blocked: Option<String>,
+    /// When a replica was last granted so that another could leave its host.
+    pub moved: Option<Steady>,
+    /// The hosts of its placed tasks.
+    pub live: OrdMap<TaskId, HostId>,
+    /// When its queue last became non-empty.
+    pub queued_since: Steady,
+    /// Tasks that succeeded since it last had nothing to do.
+    pub succeeded: u64,
+    /// Tasks that failed, with no retry left, in the same time.
+    pub failed: u64,
+    /// When its schedule last came due, or was set.
+    pub scheduled: UnixMillis,
+    /// The services that it was shown to hurt.
+    pub harms: BTreeMap<JobId, KnownHarm>,
+    /// The resources through which it was shown to be hurt.
+    pub sensitive_to: Vec<Resource>,
+    pub(crate) templates: BTreeMap<u32, Arc<Template>>,
+    pub(crate) queue: Queue,
+    /// The head of its chain in the history of finished tasks.
+    pub(crate) last_finished: u64,
+    /// When it ran out of tasks for good.
+    pub(crate) ended: Option<Steady>,
+}
+
+/// One version of a job, with what has been learned about its size.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    /// Counts from 1.
+    pub version: u32,
+    /// Tasks of one revision are interchangeable. A new template or a restart makes a new one.
+    pub revision: u32,
+    /// As declared.
+    pub spec: Arc<JobSpec>,
+    /// What a new replica reserves.
+    pub cpu: Millicores,
+    /// How many replicas there should be.
+    pub replicas: u32,
+}
+
+/// How far a version has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rollout {
+    /// Its tasks are starting, or older ones remain.
+    Rolling,
+    /// As `Rolling`, for a version that undoes another. It is never undone in turn.
+    RollingBack,
+    /// Its tasks have all been ready, and no others run.
+    Complete,
+    /// Its tasks did not become ready and healthy.
+    Failed,
+}
+
+/// A version whose rollout failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailedVersion {
+    /// The version.
+    pub version: u32,
+    /// The evidence.
+    pub reason: String,
+}
+
+/// What a best-effort job does to one service.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KnownHarm {
+    /// What they contend for.
+    pub resource: Resource,
+    /// The share of its use that the job keeps beside that service.
+    pub kept: f32,
+    /// When a host last showed it.
+    pub seen: Steady,
+}
+
+/// A job's state in one word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// All its tasks wait for a host.
+    Queued,
+    /// A version is rolling out.
+    Deploying,
+    /// It has tasks on hosts.
+    Running,
+    /// It waits for its next scheduled run.
+    Scheduled,
+    /// Every task of its run succeeded.
+    Succeeded,
+    /// Its run is over and a task failed, or its rollout failed with nothing to go back to.
+    Failed,
+    /// It was stopped, and some tasks are still ending.
+    Stopping,
+    /// It was stopped.
+    Stopped,
+}
+
+impl Job {
+    /// Its name.
+    pub fn name(&self) -> &JobName {
+        &self.current.spec.name
+    }
+
+    /// Its present specification.
+    pub fn spec(&self) -> &JobSpec {
+        &self.current.spec
+    }
+
+    /// Its present class.
+    pub fn class(&self) -> Class {
+        self.spec().template.class
+    }
+
+    /// What a new task of it gets.
+    pub fn size(&self) -> Resources {
+        Resources { cpu: self.current.cpu, memory: self.spec().template.memory }
+    }
+
+    /// The template that one of its live tasks runs.
+    pub fn template_of(&self, task: &Task) -> &Arc<Template> {
+        &self.templates[&task.revision]
+    }
+
+    /// Its cron expression.
+    pub fn schedule(&self) -> Option<&str> {
+        match &self.spec().shape {
+            Shape::Batch { schedule, .. } => schedule.as_deref(),
+            Shape::Service { .. } => None,
+        }
+    }
+
+    /// How many of its tasks wait for a host.
+    pub fn queued(&self) -> u64 {
+        self.queue.len()
+    }
+
+    /// Those tasks, in the order of dispatch.
+    pub fn queue(&self) -> impl Iterator<Item = Queued> {
+        self.queue.iter(TaskId(0), usize::MAX)
+    }
+
+    /// Whether it has no task, placed or queued.
+    pub fn is_idle(&self) -> bool {
+        self.live.is_empty() && self.queued() == 0
+    }
+
+    /// Whether `task` fills one of the present version's places.
+    pub fn is_current(&self, task: &Task) -> bool {
+        task.revision == self.current.revision
+            && task.index < self.current.replicas
+            && !task.is_stopping()
+            && !task.leaving
+    }
+
+    /// Its state in one word.
+    pub fn state(&self) -> JobState {
+        match self.rollout {
+            _ if self.stopped && self.is_idle() => JobState::Stopped,
+            _ if self.stopped => JobState::Stopping,
+            _ if self.live.is_empty() && self.queued() > 0 => JobState::Queued,
+            Rollout::Rolling | Rollout::RollingBack => JobState::Deploying,
+            Rollout::Failed => JobState::Failed,
+            _ if !self.is_idle() || !self.spec().shape.is_batch() => JobState::Running,
+            _ if self.schedule().is_some() => JobState::Scheduled,
+            _ if self.failed > 0 => JobState::Failed,
+            _ => JobState::Succeeded,
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! What becomes of a command.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, JobId, JobName, Resources, TaskId};
+
+/// The result of applying one command.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Applied.
+    Accepted(Receipt),
+    /// Not applied, and that is the answer.
+    Refused(Refusal),
+    /// Not applied, because the ledger had changed since the draft. Plan the request again.
+    Conflict(Conflict),
+}
+
+/// What an accepted command did.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The log index at which it took effect.
+    pub index: u64,
+    /// The job that it declared, confirmed, ran or stopped.
+    pub job: Option<JobId>,
+    /// That job's version.
+    pub version: u32,
+    /// Whether the job was already as requested.
+    pub unchanged: bool,
+    /// One for each replica of a guaranteed or reserved job.
+    pub placements: Vec<Placement>,
+    /// Best-effort tasks that give up their memory for it.
+    pub displaced: Vec<Displaced>,
+}
+
+/// Where one replica is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The task.
+    pub task: TaskId,
+    /// Its host.
+    pub host: HostName,
+    /// The age of the host's measurements when it was placed.
+    pub measurement_age_ms: u32,
+}
+
+/// A best-effort task that makes way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Displaced {
+    /// Its job.
+    pub job: JobName,
+    /// The task.
+    pub task: TaskId,
+    /// Its host.
+    pub host: HostName,
+}
+
+/// Why a request is not carried out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Admission found too little room.
+    #[error("{0}")]
+    NoRoom(Box<NoRoom>),
+    /// Measurements show that no placement could keep the promise.
+    #[error("{0}")]
+    Impossible(String),
+    /// No such job.
+    #[error("there is no job named {0}; `tailbound status` lists the jobs")]
+    UnknownJob(JobName),
+    /// No such host.
+    #[error("there is no host named {0}; `tailbound hosts` lists the hosts")]
+    UnknownHost(HostName),
+    /// The job is not at the version that the client required.
+    #[error(
+        "the job is at version {actual}, not {expected}; read it again, then repeat the change"
+    )]
+    VersionMismatch {
+        /// What the client required; 0 for no job.
+        expected: u32,
+        /// The present version; 0 for no job.
+        actual: u32,
+    },
+    /// The idempotency key belongs to another request.
+    #[error("this Idempotency-Key was used for a different request; use a new key")]
+    KeyReused,
+    /// The request makes no sense for the present state; the text gives the fix.
+    #[error("{0}")]
+    Invalid(String),
+    /// A stated limit of the cluster was reached.
+    #[error("{0}")]
+    Limit(String),
+    /// The sender is not the host's registered agent.
+    #[error("this start of the agent was replaced or forgotten; restart the agent to rejoin")]
+    Fenced,
+}
+
+/// Why not every replica fits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NoRoom {
+    /// Replicas that needed a place.
+    pub wanted: u32,
+    /// How many of them fit.
+    pub fitting: u32,
+    /// What each needs.
+    pub size: Resources,
+    /// The hosts that could take no more, by obstacle.
+    pub exclusions: Vec<Exclusion>,
+    /// What would fit, as a sentence.
+    pub advice: String,
+}
+
+/// The hosts that one obstacle ruled out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// The obstacle.
+    pub obstacle: Obstacle,
+    /// How many hosts it ruled out.
+    pub hosts: u32,
+    /// The one that came closest.
+    pub closest: HostName,
+    /// That host's numbers.
+    pub detail: String,
+}
+
+/// Why a host cannot take a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    /// Too little uncommitted CPU.
+    Cpu,
+    /// Too little uncommitted memory.
+    Memory,
+    /// Its tasks use, or will use at their promised rates, more than they reserved.
+    Load,
+    /// A service on it has no tail slack.
+    Tail,
+    /// A service on it recently had a spike.
+    Spike,
+    /// A service on it is busy but sends no spans.
+    Unmeasured,
+    /// Its measurements are over 3 s old.
+    Stale,
+    /// A fixed port is taken.
+    Port,
+    /// It is being drained or left.
+    Draining,
+    /// It lacks a required label.
+    Labels,
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Cpu => "short of CPU",
+            Self::Memory => "short of memory",
+            Self::Load => "short of measured headroom",
+            Self::Tail => "without tail slack",
+            Self::Spike => "with a recent latency spike",
+            Self::Unmeasured => "with an unmeasured service",
+            Self::Stale => "with stale measurements",
+            Self::Port => "with the port taken",
+            Self::Draining => "being emptied",
+            Self::Labels => "without the required labels",
+        })
+    }
+}
+
+impl fmt::Display for Exclusion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { obstacle, hosts, closest, detail } = self;
+        match hosts {
+            1 => write!(f, "1 host {obstacle} ({closest}: {detail})"),
+            _ => write!(f, "{hosts} hosts {obstacle} (closest is {closest}: {detail})"),
+        }
+    }
+}
+
+impl fmt::Display for NoRoom {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} of {} replicas fit, at {} each", self.fitting, self.wanted, self.size)?;
+        for (position, exclusion) in self.exclusions.iter().enumerate() {
+            write!(f, "{} {exclusion}", if position == 0 { ":" } else { ";" })?;
+        }
+        write!(f, ". {}", self.advice)
+    }
+}
+
+/// How a drafted change no longer fits the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Conflict {
+    /// The grant would pass the host's budget.
+    #[error("the host's budget would be exceeded")]
+    OverBudget,
+    /// The grant rests on measurements that are too old.
+    #[error("the host's measurements are too old")]
+    StaleMeasurement,
+    /// The host is lost, forgotten or unknown.
+    #[error("the host is not available")]
+    Host,
+    /// The job is gone, stopped or at another version.
+    #[error("the job has changed")]
+    Job,
+    /// The task has ended or changed.
+    #[error("the task has changed")]
+    Task,
+    /// A committed job was declared without all its replicas.
+    #[error("not every replica was granted")]
+    Incomplete,
+    /// The refusal counted on an earlier command of its entry, which was not applied.
+    #[error("an earlier command was not applied")]
+    Premise,
+}
+
+/// Why a change stopped.
+#[derive(Debug)]
+pub(crate) enum Rejection {
+    Refused(Refusal),
+    Conflict(Conflict),
+}
+
+impl From<Refusal> for Rejection {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<Conflict> for Rejection {
+    fn from(conflict: Conflict) -> Self {
+        Self::Conflict(conflict)
+    }
+}
+
+impl From<Rejection> for Outcome {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::Refused(refusal) => Self::Refused(refusal),
+            Rejection::Conflict(conflict) => Self::Conflict(conflict),
+        }
+    }
+}

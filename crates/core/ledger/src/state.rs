@@ -1,0 +1,171 @@
+//! The ledger's contents, and the ways to read them.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet, Vector};
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, JobId, JobName, Version};
+
+use crate::{
+    Access, Event, Expired, Host, HostId, Job, Outcome, RequestKey, Stamp, Standing, Steady, Task,
+    TaskRef, events::Events, history::History, keys::Keys,
+};
+
+/// Each epoch numbers jobs and tasks from its own range, below the 2^53 that JSON readers keep exact.
+const EPOCH_ID_BITS: u32 = 44;
+
+/// The cluster's replicated state. Cloning it is O(1).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub(crate) version: Version,
+    pub(crate) stamp: Stamp,
+    pub(crate) last_job: u64,
+    pub(crate) last_task: u64,
+    pub(crate) counts: TaskCounts,
+    pub(crate) jobs: OrdMap<JobId, Arc<Job>>,
+    pub(crate) job_ids: OrdMap<JobName, JobId>,
+    /// Jobs that the planner keeps an eye on: services and schedules.
+    pub(crate) tended: OrdSet<JobId>,
+    /// Jobs with queued tasks.
+    pub(crate) waiting: OrdSet<JobId>,
+    /// Jobs that ran out of tasks, oldest first.
+    pub(crate) ended: Vector<(Steady, JobId)>,
+    pub(crate) hosts: Vector<Arc<Host>>,
+    pub(crate) host_ids: OrdMap<HostName, HostId>,
+    /// Every host, under the index of its latest assignment.
+    pub(crate) assignment_order: OrdSet<(u64, HostId)>,
+    pub(crate) history: History,
+    pub(crate) events: Events,
+    pub(crate) keys: Keys,
+    pub(crate) access: Access,
+}
+
+/// Tasks by state. The last two count from the cluster's start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are task states")]
+pub struct TaskCounts {
+    pub queued: u64,
+    pub placed: u64,
+    pub running: u64,
+    pub succeeded: u64,
+    pub failed: u64,
+}
+
+impl Ledger {
+    /// The epoch, and the index of the last entry applied.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// The time of the last entry applied.
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    /// Makes a restored backup the start of a new log, whose indexes begin again.
+    pub fn begin_epoch(&mut self, epoch: u64) {
+        self.version = Version { epoch, index: 0 };
+        // The old cluster may have handed out ids after the backup, and hosts may still hold them.
+        let next_range = |last: u64| ((last >> EPOCH_ID_BITS) + 1) << EPOCH_ID_BITS;
+        self.last_job = next_range(self.last_job);
+        self.last_task = next_range(self.last_task);
+        self.assignment_order = self.hosts.iter().map(|host| (0, host.id)).collect();
+        for host in self.hosts.iter_mut().map(Arc::make_mut) {
+            host.assignment_index = 0;
+            host.registered_index = 0;
+            host.tasks.values_mut().for_each(|task| Arc::make_mut(task).assigned_index = 0);
+        }
+    }
+
+    /// Tasks by state.
+    pub fn counts(&self) -> TaskCounts {
+        self.counts
+    }
+
+    /// Tokens, secrets and the certificate authority.
+    pub fn access(&self) -> &Access {
+        &self.access
+    }
+
+    /// The outcome already recorded under `key`.
+    pub fn recall(&self, key: RequestKey) -> Option<Outcome> {
+        self.keys.recall(key)
+    }
+
+    /// A job by id.
+    pub fn job(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id).map(|job| &**job)
+    }
+
+    /// A job by name, even one that was stopped recently.
+    pub fn job_named(&self, name: &str) -> Option<&Job> {
+        self.job(*self.job_ids.get(name)?)
+    }
+
+    /// How many jobs are kept, ended ones included.
+    pub fn job_count(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// The jobs whose names sort after `name`, in that order. Pass `""` for all.
+    pub fn jobs_after<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Job> {
+        let range = (std::ops::Bound::Excluded(name), std::ops::Bound::Unbounded);
+        self.job_ids.range::<_, str>(range).map(|(_, id)| &*self.jobs[id])
+    }
+
+    /// The services and schedules that are not stopped, from `first` on, in order of id.
+    pub fn tended_from(&self, first: JobId) -> impl Iterator<Item = &Job> {
+        self.tended.range(first..).map(|id| &*self.jobs[id])
+    }
+
+    /// The jobs that have queued tasks.
+    pub fn waiting(&self) -> &OrdSet<JobId> {
+        &self.waiting
+    }
+
+    /// A host by an id that this ledger gave out.
+    pub fn host(&self, id: HostId) -> &Host {
+        &self.hosts[id.0 as usize]
+    }
+
+    /// A host by name, unless it was forgotten.
+    pub fn host_named(&self, name: &str) -> Option<&Host> {
+        Some(self.host(*self.host_ids.get(name)?))
+            .filter(|host| host.standing != Standing::Forgotten)
+    }
+
+    /// How many host ids have been given out.
+    pub fn host_slots(&self) -> u32 {
+        self.hosts.len() as u32
+    }
+
+    /// The hosts whose names sort after `name`, in that order, without forgotten ones.
+    pub fn hosts_after<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Host> {
+        let range = (std::ops::Bound::Excluded(name), std::ops::Bound::Unbounded);
+        let hosts = self.host_ids.range::<_, str>(range).map(|(_, id)| self.host(*id));
+        hosts.filter(|host| host.standing != Standing::Forgotten)
+    }
+
+    /// A live task.
+    pub fn task(&self, task: TaskRef) -> Option<&Task> {
+        self.hosts.get(task.host.0 as usize)?.tasks.get(&task.task).map(|task| &**task)
+    }
+
+    /// A job's live tasks with their hosts, oldest first.
+    pub fn tasks_of<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = (&'a Task, &'a Host)> {
+        job.live.iter().map(|(task, host)| {
+            let host = self.host(*host);
+            (&*host.tasks[task], host)
+        })
+    }
+
+    /// The events after `sequence`, oldest first.
+    pub fn events_after(&self, sequence: u64) -> Result<impl Iterator<Item = &Event>, Expired> {
+        self.events.after(sequence)
+    }
+
+    /// The kept events, newest first.
+    pub fn recent_events(&self) -> impl Iterator<Item = &Event> {
+        self.events.kept.iter().rev().map(|event| &**event)
+    }
+}

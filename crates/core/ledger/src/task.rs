@@ -1,0 +1,105 @@
+//! A task that has a host.
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{Class, JobId, Resources, TaskId, TaskState};
+use tailbound_wire::Phase;
+
+use crate::{Host, HostId, Standing, Steady, TaskRef};
+
+/// A task from its placement until its end is committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Task {
+    /// The task.
+    pub id: TaskId,
+    /// Its job.
+    pub job: JobId,
+    /// Its host.
+    pub host: HostId,
+    /// Its position in the job.
+    pub index: u32,
+    /// Which of the job's templates it runs.
+    pub revision: u32,
+    /// That template's class.
+    pub class: Class,
+    /// Whether it runs to completion.
+    pub batch: bool,
+    /// What it runs with.
+    pub size: Resources,
+    /// What it holds of the host's budget: nothing for best-effort work, and only the excess over
+    /// its predecessor while it waits.
+    pub charge: Resources,
+    /// What the servers want of it.
+    pub intent: Intent,
+    /// Whether a replacement was granted so that it can leave its host.
+    pub leaving: bool,
+    /// What its host last reported, if anything.
+    pub phase: Option<Phase>,
+    /// How often its host has restarted it.
+    pub restarts: u32,
+    /// The retries used by earlier tasks at this position.
+    pub failures: u32,
+    /// The log index at which its host was told to run it.
+    pub assigned_index: u64,
+    /// When that was.
+    pub assigned: Steady,
+    /// When its phase last changed.
+    pub since: Steady,
+    /// The age of the host's measurements at the grant.
+    pub measurement_age_ms: u32,
+}
+
+/// What the servers want of a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    /// Start when this task on the same host has ended. The host is not told until then.
+    Wait(TaskId),
+    /// Run.
+    Run,
+    /// End.
+    Stop(Afterwards),
+}
+
+/// What follows the end of a stopped task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Afterwards {
+    /// Nothing.
+    Nothing,
+    /// Best-effort work is queued again, for the given host if there is one.
+    Requeue(Option<HostId>),
+}
+
+impl Task {
+    /// Names this task in a change.
+    pub fn reference(&self) -> TaskRef {
+        TaskRef { host: self.host, task: self.id }
+    }
+
+    /// Its state, given its host.
+    pub fn state(&self, host: &Host) -> TaskState {
+        match self.phase {
+            _ if host.standing != Standing::Present => TaskState::Lost,
+            Some(Phase::Running { .. }) => TaskState::Running,
+            _ => TaskState::Placed,
+        }
+    }
+
+    /// Whether it may get traffic. This ends at the commit of a stop, before the host acts.
+    pub fn is_ready(&self, host: &Host) -> bool {
+        host.standing == Standing::Present
+            && self.intent == Intent::Run
+            && matches!(self.phase, Some(Phase::Running { ready: true, .. }))
+    }
+
+    /// Whether it has been asked to end.
+    pub fn is_stopping(&self) -> bool {
+        matches!(self.intent, Intent::Stop(_))
+    }
+
+    /// What keeps it from running, if its host has said.
+    pub fn trouble(&self) -> Option<&str> {
+        match &self.phase {
+            Some(Phase::Backoff { reason } | Phase::Declined { reason }) => Some(reason),
+            _ => None,
+        }
+    }
+}
