@@ -212,7 +212,8 @@ pub(crate) fn parse_cpu(text: &str) -> Result<Millicores, String> {
     Ok(Millicores(millicores as u32))
 }
 
-pub(crate) fn parse_memory(text: &str) -> Result<Memory, String> {
+/// Reads an amount such as `512MiB` or `1 GB`. The error gives the cause and the fix.
+pub fn parse_memory(text: &str) -> Result<Memory, String> {
     const WHAT: &str = "an amount such as \"512MiB\" or \"1GiB\"";
     const UNITS: [(&[&str], u64); 9] = [
         (&["b", "byte", "bytes"], 1),

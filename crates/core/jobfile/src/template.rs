@@ -143,7 +143,8 @@ fn image(text: &str) -> Result<String, String> {
     Ok(text.to_owned())
 }
 
-fn port_variable(name: &str) -> String {
+/// The environment variable that holds the port called `name`.
+pub fn port_variable(name: &str) -> String {
     format!("PORT_{}", name.to_ascii_uppercase().replace('-', "_"))
 }
 

@@ -2,8 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File, Permissions},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    fs::{self, File},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus},
     time::{Duration, Instant},
@@ -29,7 +28,6 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Cluster {
     dir: PathBuf,
     program: PathBuf,
-    task_program: PathBuf,
     manifest: Manifest,
     target: Target,
     client: Client,
@@ -42,16 +40,14 @@ impl Cluster {
     /// Starts the cluster, or the one that its folder holds, and waits until jobs can be placed.
     pub async fn start(mut config: Config) -> Result<Self> {
         config.check()?;
-        config.program = std::path::absolute(&config.program)?;
-        let mut temporary = Vec::new();
-        let dir = open_dir(config.dir.as_deref(), &mut temporary)?;
+        config.program = config.program.canonicalize().context("finding the program")?;
+        let (dir, temporary) = open_dir(config.dir.as_deref())?;
         let lock = lock(&dir).await?;
-        let task_program = runnable_by_anyone(&config.program, &mut temporary)?;
         let mut ports = Ports::load(dir.join("ports.json"))?;
         let nodes = layout::nodes(&config, &dir, &mut ports)?;
         ports.save()?;
 
-        let temporary = temporary.into_iter().map(TempDir::keep).collect();
+        let temporary = temporary.map(TempDir::keep).is_some();
         let orders = Orders { program: config.program.clone(), dir, nodes, temporary };
         let janitor = Janitor::hire(&orders, lock)?;
         if Manifest::path(&orders.dir).exists() {
@@ -65,7 +61,6 @@ impl Cluster {
         let mut cluster = Self {
             dir,
             program,
-            task_program,
             manifest,
             client: Client::new(target.clone())?,
             target,
@@ -83,9 +78,9 @@ impl Cluster {
         &self.dir
     }
 
-    /// A path to `tailbound` for jobs to run. Under root, tasks have uids of their own.
+    /// A path to `tailbound` for jobs to run. An agent can start its own program under any uid.
     pub fn task_program(&self) -> &Path {
-        &self.task_program
+        &self.program
     }
 
     /// The servers' addresses and an admin token.
@@ -227,15 +222,13 @@ impl Drop for Cluster {
     }
 }
 
-fn open_dir(chosen: Option<&Path>, temporary: &mut Vec<TempDir>) -> Result<PathBuf> {
+fn open_dir(chosen: Option<&Path>) -> Result<(PathBuf, Option<TempDir>)> {
     let Some(dir) = chosen else {
         let folder = TempDir::with_prefix("tailbound-")?;
-        let dir = folder.path().canonicalize()?;
-        temporary.push(folder);
-        return Ok(dir);
+        return Ok((folder.path().canonicalize()?, Some(folder)));
     };
-    let created = fs::DirBuilder::new().recursive(true).mode(0o755).create(dir);
-    created.and_then(|()| dir.canonicalize()).with_context(|| format!("creating {}", dir.display()))
+    fs::create_dir_all(dir).with_context(|| format!("creating {}", dir.display()))?;
+    Ok((dir.canonicalize()?, None))
 }
 
 async fn lock(dir: &Path) -> Result<File> {
@@ -247,24 +240,4 @@ async fn lock(dir: &Path) -> Result<File> {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     Ok(file)
-}
-
-/// The program itself, or a copy if it lies where other uids cannot reach, as in a private home.
-fn runnable_by_anyone(program: &Path, temporary: &mut Vec<TempDir>) -> Result<PathBuf> {
-    let program =
-        program.canonicalize().with_context(|| format!("finding {}", program.display()))?;
-    let is_open =
-        |path: &Path| path.metadata().is_ok_and(|file| file.permissions().mode() & 1 == 1);
-    if !rustix::process::geteuid().is_root() || program.ancestors().all(is_open) {
-        return Ok(program);
-    }
-    // Not TMPDIR, which may be private too.
-    let folder = TempDir::with_prefix_in("tailbound-program-", "/var/tmp")?;
-    fs::set_permissions(folder.path(), Permissions::from_mode(0o755))?;
-    let copy = folder.path().join("tailbound");
-    // Written by another process: a file that one of our forks holds open could not be executed.
-    let status = Command::new("install").arg("-m755").args([&program, &copy]).status()?;
-    ensure!(status.success(), "copying the program to {} failed", copy.display());
-    temporary.push(folder);
-    Ok(copy)
 }

@@ -30,7 +30,8 @@ pub(crate) struct Orders {
     pub program: PathBuf,
     pub dir: PathBuf,
     pub nodes: Vec<Node>,
-    pub temporary: Vec<PathBuf>,
+    /// Whether the folder goes too.
+    pub temporary: bool,
 }
 
 /// Runs a subcommand of this crate.
@@ -42,7 +43,8 @@ pub fn run(Command::DevJanitor: Command) -> Result<ExitCode> {
 
     let orders: Orders = serde_json::from_str(&io::read_to_string(io::stdin())?)?;
     let swept = orders.sweep();
-    for folder in &orders.temporary {
+    if orders.temporary {
+        let folder = &orders.dir;
         fs::remove_dir_all(folder).with_context(|| format!("removing {}", folder.display()))?;
     }
     swept.map(|()| ExitCode::SUCCESS)

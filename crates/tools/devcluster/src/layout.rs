@@ -85,7 +85,7 @@ pub(crate) fn nodes(config: &Config, dir: &Path, ports: &mut Ports) -> Result<Ve
         nodes.push(layout.node_with_metrics(name, Role::Agent, flags)?);
     }
     if config.hollow > 0 {
-        let flags = vec![("--relay", relays), ("--hosts", config.hollow.to_string())];
+        let flags = vec![("--relays", relays), ("--hosts", config.hollow.to_string())];
         nodes.push(layout.node(HOLLOW, Role::Hollow, flags)?);
     }
     Ok(nodes)
@@ -119,8 +119,7 @@ impl Layout<'_> {
         mut flags: Vec<(&str, String)>,
     ) -> Result<Node> {
         let address = self.address(name, "metrics")?;
-        let flag = if role == Role::Agent { "--metrics-listen" } else { "--metrics" };
-        flags.push((flag, address.to_string()));
+        flags.push(("--metrics-listen", address.to_string()));
         Ok(Node {
             metrics: Some(format!("http://{address}/metrics")),
             ..self.node(name, role, flags)?
