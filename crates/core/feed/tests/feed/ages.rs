@@ -1,0 +1,86 @@
+//! Ages and window labels do not depend on any one wall clock.
+
+use std::time::Duration;
+
+use tailbound_feed::{DeskEvent, FromHost, Measured, Up};
+use tailbound_model::Millicores;
+
+use crate::fleet::{Fleet, digest};
+
+fn digests(fleet: &Fleet, replica: usize) -> Vec<Measured> {
+    let measured = |event: &DeskEvent| match event {
+        DeskEvent::Measured(measured) => Some(measured.clone()),
+        DeskEvent::Request(_) => None,
+    };
+    fleet.replicas[replica].events.iter().filter_map(measured).collect()
+}
+
+#[test]
+fn no_digest_looks_younger_than_it_is_or_overtakes_a_newer_one() {
+    for seed in 0..50 {
+        let mut fleet = Fleet::new(seed, 1);
+        (fleet.trouble, fleet.hosts[0].skew_seconds) = (0.2, 300);
+        let mut measured_at = Vec::new();
+        for number in 0..40 {
+            // The host measures, and is then held up for as long as five seconds.
+            measured_at.push(fleet.now);
+            fleet.run(250 * (1 + u64::from(number) % 20));
+            let mut digest = digest(&fleet.hosts[0].hello);
+            digest.other_cpu = Millicores(number);
+            fleet.hosts[0].feed.push_digest(digest, measured_at[number as usize]);
+        }
+        for seen in (0..3).map(|replica| digests(&fleet, replica)) {
+            assert!(
+                seen.len() > 10
+                    && seen.is_sorted_by(|a, b| a.digest.other_cpu < b.digest.other_cpu)
+            );
+            for Measured { digest, not_before } in seen {
+                assert!(not_before <= measured_at[digest.other_cpu.0 as usize], "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn on_a_sound_network_the_bound_is_close_at_every_replica() {
+    let mut fleet = Fleet::new(1, 1);
+    fleet.run(2000);
+    let (digest, measured) = (digest(&fleet.hosts[0].hello), fleet.now);
+    fleet.hosts[0].feed.push_digest(digest, measured);
+    fleet.run(500);
+    for replica in 0..3 {
+        assert!(
+            measured.since(digests(&fleet, replica)[0].not_before) <= Duration::from_millis(400)
+        );
+    }
+}
+
+#[test]
+fn fleet_time_ignores_any_one_wrong_clock_even_after_the_others_fall_silent() {
+    for (wrong, skew) in (0..4).flat_map(|wrong| [(wrong, 300), (wrong, -300)]) {
+        let mut fleet = Fleet::new(1, 1);
+        match fleet.replicas.get_mut(wrong) {
+            Some(replica) => replica.skew_seconds = skew,
+            None => fleet.hosts[0].skew_seconds = skew,
+        }
+        for silent in 0..3 {
+            fleet.run(10_500);
+            let middle = fleet.now - Duration::from_millis(fleet.now.0 / 1_000_000 % 1000)
+                + Duration::from_millis(500);
+            assert_eq!(fleet.hosts[0].feed.time().second(middle), fleet.second(), "{wrong} {skew}");
+            fleet.replicas[silent].reachable = silent == wrong;
+        }
+    }
+}
+
+#[test]
+fn a_host_cannot_put_another_name_inside_its_own_envelope() {
+    let fleet = Fleet::new(1, 2);
+    let (ours, theirs) = (&fleet.hosts[0].hello, &fleet.hosts[1].hello);
+    let hello = |outer: &tailbound_wire::Hello, inner: &tailbound_wire::Hello| {
+        Up::Host(outer.host.clone(), outer.incarnation, FromHost::Hello(inner.clone()))
+    };
+    assert!(hello(ours, ours).speaks_only_for(&ours.host));
+    assert!(!hello(ours, theirs).speaks_only_for(&ours.host));
+    assert!(!hello(theirs, theirs).speaks_only_for(&ours.host));
+}

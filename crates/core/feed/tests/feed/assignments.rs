@@ -1,0 +1,160 @@
+//! Hosts converge on their assignments, and the leader on their reports.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use rand::RngExt;
+use tailbound_feed::{DeskEvent, HostEvent, Request, ToHost};
+use tailbound_model::{Incarnation, JobId, Millicores, TaskId, Template, Version};
+use tailbound_wire::{Assignment, Desired, Phase, TaskAssignment, TaskStatus};
+
+use crate::fleet::Fleet;
+
+/// As much of a ledger as one host needs.
+#[derive(Default)]
+struct Ledger {
+    leader: usize,
+    assignment: Option<Assignment>,
+    published: Vec<Assignment>,
+    last_report: u64,
+    restarts: BTreeMap<TaskId, u32>,
+}
+
+impl Ledger {
+    fn change(&mut self, fleet: &mut Fleet, change: impl FnOnce(&mut Assignment)) {
+        let (version, incarnation, tasks) = (Version::default(), Incarnation(0), BTreeMap::new());
+        let assignment = self.assignment.get_or_insert(Assignment { version, incarnation, tasks });
+        assignment.version.index = self.published.len() as u64 + 1;
+        change(assignment);
+        self.published.push(assignment.clone());
+        self.publish(fleet);
+    }
+
+    fn publish(&self, fleet: &mut Fleet) {
+        let (desk, host) = (&mut fleet.replicas[self.leader].desk, &fleet.hosts[0].hello.host);
+        self.assignment.iter().for_each(|latest| desk.publish(fleet.now, host, latest.clone()));
+    }
+
+    fn run(&mut self, fleet: &mut Fleet, millis: u64) {
+        for _ in 0..millis / 50 {
+            fleet.run(50);
+            for event in mem::take(&mut fleet.replicas[self.leader].events) {
+                let registered = self.assignment.as_ref().map(|latest| latest.incarnation);
+                match event {
+                    DeskEvent::Request(Request::Hello(hello))
+                        if registered != Some(hello.incarnation) =>
+                    {
+                        self.change(fleet, |next| next.incarnation = hello.incarnation);
+                    }
+                    DeskEvent::Request(Request::Report(report)) => {
+                        if report.sequence > self.last_report {
+                            self.last_report = report.sequence;
+                            self.restarts.extend(report.tasks.iter().map(|t| (t.task, t.restarts)));
+                        }
+                        let (desk, start) =
+                            (&mut fleet.replicas[self.leader].desk, Some(report.incarnation));
+                        desk.send(&report.host, start, ToHost::Confirmed(report.sequence));
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+fn task(cpu: u32) -> TaskAssignment {
+    TaskAssignment {
+        job: JobId(1),
+        job_name: "job".parse().unwrap(),
+        index: 0,
+        count: 1,
+        batch: false,
+        cpu: Millicores(cpu),
+        template: Arc::new(Template::new(Vec::new())),
+        secrets: BTreeMap::new(),
+        desired: Desired::Run,
+    }
+}
+
+fn held(fleet: &Fleet) -> Vec<Assignment> {
+    let assignment = |event: &HostEvent| match event {
+        HostEvent::Assignment(assignment) => Some((**assignment).clone()),
+        _ => None,
+    };
+    fleet.hosts[0].events.iter().filter_map(assignment).collect()
+}
+
+#[test]
+fn through_loss_and_failovers_a_host_sees_only_published_assignments_in_order() {
+    for seed in 0..100 {
+        let (mut fleet, mut ledger, mut said) =
+            (Fleet::new(seed, 1), Ledger::default(), BTreeMap::new());
+        fleet.trouble = 0.15;
+        for round in 0..100 {
+            let id = TaskId(fleet.random.random_range(0..8));
+            match fleet.random.random_range(0..10) {
+                0 => {
+                    fleet.replicas[ledger.leader].desk.set_leading(fleet.now, false);
+                    ledger.leader = (ledger.leader + 1) % 3;
+                    fleet.replicas[ledger.leader].desk.set_leading(fleet.now, true);
+                    ledger.publish(&mut fleet);
+                }
+                1 => fleet.restart_relay(fleet.hosts[0].relay),
+                2..5 => ledger.change(&mut fleet, |next| drop(next.tasks.insert(id, task(round)))),
+                5 => ledger.change(&mut fleet, |next| drop(next.tasks.remove(&id))),
+                _ => {
+                    let phase = Phase::Backoff { reason: String::new() };
+                    fleet.hosts[0].feed.push_status(TaskStatus {
+                        task: id,
+                        phase,
+                        restarts: round,
+                    });
+                    said.insert(id, round);
+                }
+            }
+            ledger.run(&mut fleet, 200);
+        }
+        fleet.trouble = 0.0;
+        ledger.run(&mut fleet, 8000);
+
+        let held = held(&fleet);
+        assert!(held.is_sorted_by(|a, b| a.version < b.version), "seed {seed}");
+        assert!(held.iter().all(|one| ledger.published.contains(one)), "seed {seed}");
+        assert_eq!(held.last(), ledger.assignment.as_ref(), "seed {seed}");
+        assert_eq!(ledger.restarts, said, "seed {seed}");
+        fleet.run(3000);
+        assert_eq!(fleet.replicas[ledger.leader].events, [], "seed {seed}: the host still repeats");
+    }
+}
+
+#[test]
+fn a_host_that_was_displaced_or_forgotten_introduces_itself_again() {
+    let (mut fleet, mut ledger) = (Fleet::new(1, 1), Ledger::default());
+    let hello = fleet.hosts[0].hello.clone();
+    ledger.run(&mut fleet, 5000);
+
+    ledger.change(&mut fleet, |next| next.incarnation = Incarnation(99));
+    ledger.run(&mut fleet, 3000);
+    ledger.assignment = None;
+    fleet.replicas[0].desk.forget(&hello.host);
+    ledger.run(&mut fleet, 3000);
+
+    let seen: Vec<_> =
+        held(&fleet).iter().map(|one| (one.version.index, one.incarnation)).collect();
+    assert_eq!(seen, [1, 3, 4].map(|index| (index, hello.incarnation)));
+}
+
+#[test]
+fn a_leader_of_an_older_epoch_is_ignored_however_long_its_log() {
+    let (mut fleet, mut ledger) = (Fleet::new(1, 1), Ledger::default());
+    ledger.run(&mut fleet, 2000);
+    let mut old = ledger.assignment.clone().unwrap();
+    ledger.change(&mut fleet, |next| next.version.epoch = 1);
+    ledger.run(&mut fleet, 1000);
+
+    old.version.index = 1000;
+    let (desk, host) = (&mut fleet.replicas[1].desk, &fleet.hosts[0].hello.host);
+    desk.set_leading(fleet.now, true);
+    desk.publish(fleet.now, host, old);
+    ledger.run(&mut fleet, 3000);
+    assert_eq!(held(&fleet).last(), ledger.assignment.as_ref());
+}

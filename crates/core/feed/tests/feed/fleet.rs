@@ -1,0 +1,280 @@
+//! A small fleet in simulated time.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailbound_feed::*;
+use tailbound_model::*;
+use tailbound_sketch::{Recorder, Summary};
+use tailbound_wire::{Digest, Hello, Throttle};
+
+pub const JOB: JobId = JobId(1);
+pub const TARGET: Target = Target { quantile: Quantile::P99, latency: Duration::from_millis(25) };
+/// Fleet time when a simulation begins; a whole minute.
+pub const EPOCH: u64 = 1_800_000_000;
+pub const RELAYS: usize = 2;
+
+pub fn name(text: String) -> HostName {
+    text.parse().unwrap()
+}
+
+/// `count` requests, of which `late` miss [`TARGET`].
+pub fn requests(count: u64, late: u64) -> Summary {
+    let mut recorder = Recorder::new(&[TARGET]);
+    recorder.record_many(Duration::from_millis(2), false, count - late);
+    recorder.record_many(Duration::from_millis(80), false, late);
+    recorder.summary()
+}
+
+pub fn digest(hello: &Hello) -> Digest {
+    Digest {
+        host: hello.host.clone(),
+        incarnation: hello.incarnation,
+        reflects: Version::default(),
+        committed_cpu: Millicores(0),
+        best_effort_cpu: Millicores(0),
+        other_cpu: Millicores(0),
+        memory_used: Memory(0),
+        throttle: Throttle::None,
+        residents: Vec::new(),
+        batch: Vec::new(),
+    }
+}
+
+pub struct Host {
+    pub hello: Hello,
+    pub feed: HostFeed,
+    pub relay: usize,
+    pub reachable: bool,
+    pub skew_seconds: i64,
+    pub events: Vec<HostEvent>,
+}
+
+pub struct Replica {
+    pub id: Incarnation,
+    pub desk: Desk,
+    pub history: History,
+    pub reachable: bool,
+    pub skew_seconds: i64,
+    pub events: Vec<DeskEvent>,
+    /// When it will ask a peer for its history.
+    refill: Option<(Mono, usize)>,
+}
+
+#[derive(Clone)]
+enum Packet {
+    FromHost(usize, usize, Up),
+    ToReplica(usize, usize, Up),
+    ToRelay(usize, Down),
+    ToHost(usize, Down),
+}
+
+pub struct Fleet {
+    pub now: Mono,
+    pub hosts: Vec<Host>,
+    pub replicas: Vec<Replica>,
+    /// The chance that a message is lost, and again that it is repeated or held up for seconds.
+    pub trouble: f64,
+    pub random: Xoshiro256PlusPlus,
+    relays: Vec<(Router, Merger)>,
+    in_flight: BTreeMap<(Mono, u64), Packet>,
+    packets: u64,
+}
+
+fn wall(now: Mono, skew_seconds: i64) -> UnixMillis {
+    UnixMillis(EPOCH.saturating_add_signed(skew_seconds) * 1000 + now.0 / 1_000_000)
+}
+
+impl Fleet {
+    /// Three replicas, of which the first leads.
+    pub fn new(seed: u64, hosts: usize) -> Self {
+        let mut fleet = Self {
+            now: Mono(0),
+            hosts: Vec::new(),
+            replicas: Vec::new(),
+            trouble: 0.0,
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            relays: (0..RELAYS).map(|_| Default::default()).collect(),
+            in_flight: BTreeMap::new(),
+            packets: 0,
+        };
+        fleet.replicas = (0..3).map(|_| fleet.new_replica()).collect();
+        fleet.hosts = (0..hosts).map(|index| fleet.new_host(index)).collect();
+        fleet.replicas[0].desk.set_leading(fleet.now, true);
+        (0..RELAYS).for_each(|relay| fleet.restart_relay(relay));
+        fleet
+    }
+
+    pub fn new_replica(&mut self) -> Replica {
+        let id = Incarnation(self.random.random());
+        let (desk, history) = (Desk::new(id), History::new(id, self.second()));
+        let events = Vec::new();
+        Replica { id, desk, history, reachable: true, skew_seconds: 0, events, refill: None }
+    }
+
+    pub fn new_host(&mut self, index: usize) -> Host {
+        let hello = Hello {
+            host: name(format!("host-{index}")),
+            incarnation: Incarnation(self.random.random()),
+            address: String::new(),
+            capacity: Resources::default(),
+            labels: BTreeMap::new(),
+            missing_controls: Vec::new(),
+        };
+        let feed = HostFeed::new(hello.clone(), FleetTime::at(self.now, wall(self.now, 0)));
+        let relay = index % RELAYS;
+        Host { hello, feed, relay, reachable: true, skew_seconds: 0, events: Vec::new() }
+    }
+
+    /// The relay loses all that it held, and its hosts move to the other.
+    pub fn restart_relay(&mut self, relay: usize) {
+        self.relays[relay] = Default::default();
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            if host.relay == relay && self.now > Mono(0) {
+                host.relay = (relay + 1) % RELAYS;
+                host.feed.handle_attached();
+            }
+            let child = Child::Host(host.hello.host.clone());
+            self.relays[host.relay].0.handle_opened(self.now, LinkId(index as u64), child);
+        }
+    }
+
+    pub fn second(&self) -> u64 {
+        wall(self.now, 0).0 / 1000
+    }
+
+    /// Has a host close the second before this one, with one task of [`JOB`].
+    pub fn close(&mut self, host: usize, sketch: Summary) {
+        let second = self.second() - 1;
+        let window = JobWindow { job: JOB, second, sketch, tasks: 1, measured: 1.0 };
+        self.hosts[host].feed.push_sketches(self.now, Some(second), vec![window]);
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        for _ in 0..millis / 50 {
+            self.now = self.now + BEACON_INTERVAL;
+            while let Some(next) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now) {
+                let packet = next.remove();
+                self.deliver(packet);
+            }
+            (0..self.replicas.len()).for_each(|index| self.step_replica(index));
+            (0..RELAYS).for_each(|index| self.step_relay(index));
+            for index in 0..self.hosts.len() {
+                for up in self.hosts[index].feed.poll(self.now) {
+                    if self.hosts[index].reachable {
+                        self.send(Packet::FromHost(index, self.hosts[index].relay, up));
+                    }
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, packet: Packet) {
+        let copies = [0, 2].into_iter().find(|_| self.random.random_bool(self.trouble));
+        for _ in 0..copies.unwrap_or(1) {
+            let held = self.random.random_bool(self.trouble);
+            let delay =
+                Duration::from_millis(if held { self.random.random_range(0..4000) } else { 0 });
+            self.packets += 1;
+            self.in_flight.insert((self.now + delay, self.packets), packet.clone());
+        }
+    }
+
+    fn send_up(&mut self, relay: usize, up: &Up) {
+        for index in 0..self.replicas.len() {
+            if up.addressee().is_none_or(|id| id == self.replicas[index].id) {
+                self.send(Packet::ToReplica(relay, index, up.clone()));
+            }
+        }
+    }
+
+    fn deliver(&mut self, packet: Packet) {
+        let (now, second) = (self.now, self.second());
+        match packet {
+            Packet::FromHost(host, relay, up) => {
+                let (router, merger) = &mut self.relays[relay];
+                match (router.handle_up(now, LinkId(host as u64), &up), up) {
+                    (false, _) => {}
+                    (true, Up::Bundle(bundle)) => assert_eq!(merger.push(bundle), None),
+                    (true, up) => self.send_up(relay, &up),
+                }
+            }
+            Packet::ToReplica(relay, index, up) if self.replicas[index].reachable => {
+                let replica = &mut self.replicas[index];
+                match up {
+                    Up::Host(host, start, message) => {
+                        let link = LinkId(relay as u64);
+                        replica.events.extend(replica.desk.handle_host(
+                            now,
+                            link,
+                            (host, start),
+                            message,
+                        ));
+                    }
+                    Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+                        for receipt in replica.history.handle_bundle(second, bundle) {
+                            self.send(Packet::ToRelay(relay, receipt));
+                        }
+                    }
+                    Up::Beacons(beacons) => replica.history.handle_beacons(&beacons),
+                    Up::Logs { .. } => {}
+                }
+            }
+            Packet::ToRelay(relay, down) => {
+                if let Some((link, down)) = self.relays[relay].0.handle_down(now, down) {
+                    self.send(Packet::ToHost(link.0 as usize, down));
+                }
+            }
+            Packet::ToHost(index, down) if self.hosts[index].reachable => {
+                let host = &mut self.hosts[index];
+                let own = FleetTime::at(now, wall(now, host.skew_seconds));
+                host.events.extend(host.feed.handle_down(now, own, down));
+            }
+            Packet::ToReplica(..) | Packet::ToHost(..) => {}
+        }
+    }
+
+    fn step_replica(&mut self, index: usize) {
+        let (now, second) = (self.now, self.second());
+        if let Some((_, peer)) = self.replicas[index].refill.take_if(|(at, _)| *at <= now) {
+            let mut copy = Snapshot::default();
+            let whole = self.replicas[peer].history.snapshot().into_pieces().any(|p| copy.push(p));
+            self.replicas[index].history.finish_refill(whole.then_some(copy));
+        }
+        let replica = &mut self.replicas[index];
+        if let Some(peer) = replica.history.poll_refill(now) {
+            let peer = peer.as_str()["server-".len()..].parse().unwrap();
+            replica.refill = Some((now + Duration::from_secs(1), peer));
+        }
+        for (host, order) in replica.history.poll(second) {
+            replica.desk.send(&host, None, ToHost::Floor(order));
+        }
+        let pulse = Down::Pulse(vec![Beacon {
+            name: name(format!("server-{index}")),
+            replica: replica.id,
+            sent: now,
+            wall: wall(now, replica.skew_seconds),
+            leading: replica.desk.is_leading(),
+            progress: replica.history.progress(),
+        }]);
+        let pulses = (0..RELAYS).map(|relay| (LinkId(relay as u64), pulse.clone()));
+        for (link, down) in replica.desk.poll().into_iter().chain(pulses) {
+            if self.replicas[index].reachable {
+                self.send(Packet::ToRelay(link.0 as usize, down));
+            }
+        }
+    }
+
+    fn step_relay(&mut self, index: usize) {
+        let (router, merger) = &mut self.relays[index];
+        let (pulses, beacons) = (router.poll(self.now), router.beacons(self.now));
+        for up in merger.take().map(Up::Bundle).into_iter().chain([Up::Beacons(beacons)]) {
+            self.send_up(index, &up);
+        }
+        for (link, frame) in pulses {
+            if self.hosts[link.0 as usize].relay == index {
+                frame.into_iter().for_each(|down| self.send(Packet::ToHost(link.0 as usize, down)));
+            }
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! Hosts, relays and replicas, joined by a seeded network that loses, repeats and reorders.
+
+mod ages;
+mod assignments;
+mod fleet;
+mod windows;

@@ -1,0 +1,167 @@
+//! No window is lost or counted twice, and coverage tells the truth meanwhile.
+
+use rand::RngExt;
+use tailbound_feed::{FloorOrder, HostEvent, JobWindow, Window};
+use tailbound_model::Quantile;
+
+use crate::fleet::{EPOCH, Fleet, JOB, RELAYS, requests};
+
+const HOSTS: usize = 6;
+const PER_HOST: u64 = 1000;
+
+fn steady(fleet: &mut Fleet, seconds: u64) {
+    for _ in 0..seconds {
+        fleet.run(1000);
+        (0..fleet.hosts.len()).for_each(|host| fleet.close(host, requests(PER_HOST, 0)));
+    }
+}
+
+fn seconds(fleet: &Fleet, replica: usize, until: u64) -> Vec<Window> {
+    fleet.replicas[replica].history.latency(JOB, EPOCH..until, 1)
+}
+
+fn assert_exact(fleet: &Fleet, until: u64, context: &str) {
+    let whole: Vec<_> = (EPOCH..until).map(|at| (at, HOSTS as u64 * PER_HOST, 1.0)).collect();
+    for replica in 0..fleet.replicas.len() {
+        let windows = seconds(fleet, replica, until);
+        let seen: Vec<_> =
+            windows.iter().map(|w| (w.start, w.sketch.count(), w.coverage)).collect();
+        assert_eq!(seen, whole, "replica {replica}, {context}");
+    }
+}
+
+#[test]
+fn every_replica_ends_up_exact_after_loss_repeats_and_restarts() {
+    for seed in 0..100 {
+        let mut fleet = Fleet::new(seed, HOSTS);
+        steady(&mut fleet, 5);
+        fleet.trouble = 0.1;
+        let victim = fleet.random.random_range(0..3);
+        for _ in 0..30 {
+            let (host, relay) = (fleet.random.random_range(0..HOSTS), seed as usize % RELAYS);
+            match fleet.random.random_range(0..5) {
+                0 => fleet.restart_relay(relay),
+                1 => fleet.hosts[host].reachable ^= true,
+                2 => fleet.replicas[victim] = fleet.new_replica(),
+                3 => fleet.replicas[victim].reachable ^= true,
+                _ => {}
+            }
+            let pause = fleet.random.random_range(1..6);
+            steady(&mut fleet, pause);
+            for replica in (0..3).filter(|replica| *replica != victim) {
+                for window in seconds(&fleet, replica, fleet.second()) {
+                    let share = window.sketch.count() as f64 / (HOSTS as u64 * PER_HOST) as f64;
+                    assert!(share <= 1.0 && window.coverage <= share, "seed {seed}: {window:?}");
+                }
+            }
+        }
+        fleet.trouble = 0.0;
+        fleet.hosts.iter_mut().for_each(|host| host.reachable = true);
+        fleet.replicas[victim].reachable = true;
+        steady(&mut fleet, 40);
+        assert_exact(&fleet, fleet.second() - 2, &format!("seed {seed}"));
+        assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_silent_host_lowers_coverage_until_its_windows_arrive() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    steady(&mut fleet, 5);
+    fleet.hosts[0].reachable = false;
+    steady(&mut fleet, 100);
+    let partial = &seconds(&fleet, 0, fleet.second() - 1)[5..];
+    assert!(partial.len() > 90 && partial.iter().all(|window| window.coverage == 5.0 / 6.0));
+
+    fleet.hosts[0].reachable = true;
+    steady(&mut fleet, 20);
+    assert_exact(&fleet, fleet.second() - 2, "after healing");
+}
+
+#[test]
+fn each_replica_in_turn_restarts_and_the_history_survives() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    for replica in 0..3 {
+        steady(&mut fleet, 15);
+        fleet.replicas[replica] = fleet.new_replica();
+    }
+    steady(&mut fleet, 15);
+    assert_exact(&fleet, fleet.second() - 2, "after a rolling restart");
+    let refills = fleet.replicas.iter().map(|replica| replica.history.counts().refills);
+    assert_eq!(refills.collect::<Vec<_>>(), [1, 1, 1]);
+}
+
+#[test]
+fn late_spans_join_their_own_window_and_the_totals() {
+    let mut fleet = Fleet::new(1, 1);
+    steady(&mut fleet, 20);
+    let sketch = requests(7, 7);
+    let late = JobWindow { job: JOB, second: EPOCH + 3, sketch, tasks: 0, measured: 0.0 };
+    fleet.hosts[0].feed.push_sketches(fleet.now, None, vec![late]);
+    fleet.run(6000);
+
+    let window = &seconds(&fleet, 1, EPOCH + 4)[3];
+    assert_eq!((window.sketch.count(), window.coverage), (PER_HOST + 7, 1.0));
+    assert_eq!(fleet.replicas[1].history.totals()[0].1.count(), 20 * PER_HOST + 7);
+}
+
+#[test]
+fn a_spike_outlives_the_rollup_and_memory_stops_growing() {
+    let mut fleet = Fleet::new(1, 1);
+    steady(&mut fleet, 70);
+    fleet.run(1000);
+    fleet.close(0, requests(PER_HOST, 900));
+    steady(&mut fleet, 2 * 3600 + 200);
+    let history = &fleet.replicas[0].history;
+    assert!(history.counts().cells < 2 * 3600 + 70);
+
+    let [before, spike] = &history.latency(JOB, EPOCH + 7..EPOCH + 100, 1)[..] else { panic!() };
+    assert_eq!((before.start, before.seconds, before.bad_seconds), (EPOCH, 60, 0));
+    assert_eq!((spike.start, spike.seconds, spike.bad_seconds), (EPOCH + 60, 60, 1));
+    assert_eq!(spike.worst.unwrap().second, EPOCH + 70);
+    assert!(spike.sketch.quantile(Quantile::P999).unwrap().as_millis() >= 79);
+
+    // Whatever the step, the windows tile the range and hold every request once.
+    for step in [1, 7, 60, 90, 3600, u64::MAX] {
+        let windows = history.latency(JOB, EPOCH..EPOCH + 7000, step);
+        assert!(windows.windows(2).all(|w| w[0].start + w[0].seconds == w[1].start), "{step}");
+        assert!(windows.iter().all(|w| w.sketch.count() == w.seconds * PER_HOST), "{step}");
+        assert_eq!(windows.iter().map(|window| window.seconds).sum::<u64>(), 7000, "{step}");
+    }
+}
+
+fn floors(fleet: &Fleet, host: usize) -> Vec<FloorOrder> {
+    let order = |event: &HostEvent| match event {
+        HostEvent::Floor(order) => Some(*order),
+        _ => None,
+    };
+    fleet.hosts[host].events.iter().filter_map(order).collect()
+}
+
+/// Host 0 has `late` requests in one second, and host 1 in the next.
+fn hop(late: u64) -> (Fleet, u64) {
+    let mut fleet = Fleet::new(1, 3);
+    fleet.replicas[0].desk.set_leading(fleet.now, false);
+    steady(&mut fleet, 5);
+    for bad in [0, 1] {
+        fleet.run(1000);
+        (0..3)
+            .for_each(|host| fleet.close(host, requests(PER_HOST, late * u64::from(host == bad))));
+    }
+    let second = fleet.second() - 1;
+    steady(&mut fleet, 2);
+    (fleet, second)
+}
+
+#[test]
+fn a_breach_that_hops_floors_both_hosts_once_even_with_no_leader() {
+    let (fleet, second) = hop(100);
+    let order = FloorOrder { second, job: JOB };
+    assert_eq!([0, 1, 2].map(|host| floors(&fleet, host)), [vec![order], vec![order], vec![]]);
+}
+
+#[test]
+fn single_bad_windows_that_the_service_absorbs_floor_nobody() {
+    let (fleet, _) = hop(20);
+    assert!((0..3).all(|host| floors(&fleet, host).is_empty()));
+}

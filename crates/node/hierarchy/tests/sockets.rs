@@ -1,0 +1,213 @@
+//! Uplinks, two levels of relays and hubs, over real TLS connections on loopback.
+
+use std::{collections::BTreeMap, sync::mpsc, time::Duration};
+
+use tailbound_feed::{Down, FromHost, Up};
+use tailbound_hierarchy::{
+    Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, Member, Request, Uplink,
+    relay::{Above, Relay},
+};
+use tailbound_model::{Incarnation, JobId, Resources, TaskId, Version};
+use tailbound_sketch::Recorder;
+use tailbound_transport::{Listener, Role, connect, testing::TestAuthority};
+use tailbound_wire::{Assignment, Hello};
+use tokio::{runtime::Runtime, time::sleep};
+
+const JOB: JobId = JobId(1);
+
+async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait).await.expect(what);
+}
+
+struct Server {
+    hub: Hub,
+    events: HubEvents,
+    member: Member,
+}
+
+fn server(authority: &TestAuthority, name: &str) -> Server {
+    let identity = authority.identity(Role::Server, name);
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &identity, Hub::CALLERS).unwrap();
+    let member = Member { name: name.parse().unwrap(), address: listener.local_addr().to_string() };
+    let (hub, events) = Hub::start(identity, listener);
+    Server { hub, events, member }
+}
+
+fn introduce(servers: &[Server]) {
+    let members: Vec<_> = servers.iter().map(|server| server.member.clone()).collect();
+    servers.iter().for_each(|server| server.hub.set_members(members.clone()));
+}
+
+/// A relay on a thread of its own, so that it can be paused. Dropping it kills it.
+struct RelayNode {
+    address: String,
+    runtime: Option<Runtime>,
+}
+
+impl RelayNode {
+    fn start(authority: &TestAuthority, above: Above) -> Self {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let (runtime, identity) = (runtime.unwrap(), authority.identity(Role::Relay, "relay"));
+        let _inside = runtime.enter();
+        let listener =
+            Listener::bind(([127, 0, 0, 1], 0).into(), &identity, Relay::CALLERS).unwrap();
+        let address = listener.local_addr().to_string();
+        runtime.spawn(Relay::new(identity).serve(listener, above));
+        Self { address, runtime: Some(runtime) }
+    }
+
+    /// Until the result is dropped.
+    fn pause(&self) -> mpsc::Sender<()> {
+        let (resume, resumed) = mpsc::channel();
+        self.runtime.as_ref().unwrap().spawn(async move { resumed.recv() });
+        resume
+    }
+}
+
+impl Drop for RelayNode {
+    fn drop(&mut self) {
+        self.runtime.take().unwrap().shutdown_background();
+    }
+}
+
+fn addresses(relays: &[RelayNode]) -> Vec<String> {
+    relays.iter().map(|relay| relay.address.clone()).collect()
+}
+
+fn hello(name: &str) -> Hello {
+    Hello {
+        host: name.parse().unwrap(),
+        incarnation: Incarnation(1),
+        address: String::new(),
+        capacity: Resources::default(),
+        labels: BTreeMap::new(),
+        missing_controls: Vec::new(),
+    }
+}
+
+/// Every host reports 100 requests for `second`.
+fn close(hosts: &[Uplink], second: u64) {
+    let mut recorder = Recorder::default();
+    recorder.record_many(Duration::from_millis(3), false, 100);
+    let window =
+        JobWindow { job: JOB, second, sketch: recorder.summary(), tasks: 1, measured: 1.0 };
+    hosts.iter().for_each(|host| host.sketches(Some(second), vec![window.clone()]));
+}
+
+fn counted(server: &Server) -> u64 {
+    server.hub.latency(JOB, 0, u64::MAX, 1).iter().map(|window| window.sketch.count()).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn counts_stay_exact_while_relays_pause_and_die_and_a_server_is_replaced() {
+    let authority = TestAuthority::default();
+    let mut servers: Vec<_> = ["a", "b", "c"].map(|name| server(&authority, name)).into();
+    introduce(&servers);
+    servers[0].hub.set_leading(true);
+    let two = |above: Above| -> Vec<_> {
+        (0..2).map(|_| RelayNode::start(&authority, above.clone())).collect()
+    };
+    let mut top = two(Above::Servers(vec![servers[2].member.address.clone()]));
+    let leaves = two(Above::Relays(addresses(&top)));
+    let start = |name: String| {
+        Uplink::start(authority.identity(Role::Agent, &name), addresses(&leaves), hello(&name)).0
+    };
+    let hosts: Vec<_> = (0..12).map(|index| start(format!("host-{index}"))).collect();
+    let first = servers[0].hub.now().0 / 1000 - 10;
+    let all_have = async |servers: &[Server], seconds: u64| {
+        let exact = || servers.iter().all(|server| counted(server) == seconds * 1200);
+        eventually(&format!("{seconds} seconds are exact on every replica"), exact).await;
+    };
+
+    close(&hosts, first);
+    all_have(&servers, 1).await;
+
+    // What the paused relay was sent comes out late, after the hosts have sent it another way.
+    let paused = leaves[0].pause();
+    close(&hosts, first + 1);
+    all_have(&servers, 2).await;
+    drop(paused);
+
+    top.pop();
+    close(&hosts, first + 2);
+    all_have(&servers, 3).await;
+
+    // The newcomer has an address that no relay was given, and the only seed is gone.
+    servers[2] = server(&authority, "d");
+    introduce(&servers);
+    close(&hosts, first + 3);
+    all_have(&servers, 4).await;
+    eventually("all deltas are released", || hosts.iter().all(|h| h.stats().backlog == 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_hears_its_refusal_then_its_assignment_and_answers_a_follower() {
+    let authority = TestAuthority::default();
+    let mut servers: Vec<_> = ["a", "b"].map(|name| server(&authority, name)).into();
+    introduce(&servers);
+    servers[0].hub.set_leading(true);
+    let relay =
+        RelayNode::start(&authority, Above::Servers(vec![servers[0].member.address.clone()]));
+    let (identity, sent) = (authority.identity(Role::Agent, "host"), hello("host"));
+    let (uplink, mut log_requests) =
+        Uplink::start(identity, vec![relay.address.clone()], sent.clone());
+
+    assert_eq!(servers[0].events.requests.recv().await, Some(Request::Hello(sent.clone())));
+    servers[0].hub.refuse(&sent.host, sent.incarnation, "too small".into());
+    eventually("the refusal", || uplink.refusal().borrow().as_deref() == Some("too small")).await;
+
+    let version = Version { epoch: 0, index: 5 };
+    let assignment = Assignment { version, incarnation: sent.incarnation, tasks: BTreeMap::new() };
+    servers[0].hub.publish(&sent.host, assignment.clone());
+    eventually("the assignment", || uplink.assignments().borrow().as_deref() == Some(&assignment))
+        .await;
+    assert_eq!(*uplink.refusal().borrow(), None);
+
+    let chunk = LogChunk { from: 3, bytes: b"output".to_vec() };
+    let answer = chunk.clone();
+    tokio::spawn(async move {
+        while let Some(request) = log_requests.recv().await {
+            drop(request.reply.send(Ok(answer.clone())));
+        }
+    });
+    let query = LogQuery { task: TaskId(1), from: None, limit: 100 };
+    let stranger = "stranger".parse().unwrap();
+    assert_eq!(servers[1].hub.logs(&stranger, query).await, Err(LogError::Unreachable(stranger)));
+    let mut tries = 0;
+    while servers[1].hub.logs(&sent.host, query).await != Ok(chunk.clone()) {
+        tries += 1;
+        assert!(tries < 300, "the follower never got the log");
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(servers[1].events.requests.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_that_speaks_for_another_is_cut_off_and_cannot_go_round_the_relay() {
+    let authority = TestAuthority::default();
+    let mut server = server(&authority, "a");
+    server.hub.set_leading(true);
+    let relay = RelayNode::start(&authority, Above::Servers(vec![server.member.address.clone()]));
+    let identity = authority.identity(Role::Agent, "ours");
+    let say_hello = async |name: &str| {
+        let mut connection = connect(&relay.address, &identity, &[Role::Relay]).await.unwrap();
+        connection.recv::<Down>().await.unwrap();
+        let hello = hello(name);
+        let up = Up::Host(hello.host.clone(), hello.incarnation, FromHost::Hello(hello));
+        connection.send(&up).await.unwrap();
+        connection
+    };
+
+    let mut forger = say_hello("theirs").await;
+    let cut_off = async { while forger.recv::<Down>().await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(60), cut_off).await.unwrap();
+    let _honest = say_hello("ours").await;
+    assert_eq!(server.events.requests.recv().await, Some(Request::Hello(hello("ours"))));
+    assert!(connect(&server.member.address, &identity, &[Role::Server]).await.is_err());
+}
