@@ -1,16 +1,30 @@
 //! The `tailbound` program: every node, client command and lab tool.
 
-use std::process::ExitCode;
+mod cli;
+mod dev;
+mod doctor;
+mod failure;
+mod files;
+mod terminal;
 
-use clap::{Parser, Subcommand};
+use std::{io::IsTerminal, process::ExitCode};
+
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
+
+use crate::failure::{Outcome, conclude};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const AFTER_HELP: &str = "\
+Client commands find the cluster in TAILBOUND_ADDR (URLs, comma-separated), TAILBOUND_TOKEN and
+TAILBOUND_CACERT, or else use the running `dev` cluster. They exit with 0 when done, 1 when
+refused, 2 on bad input, 3 when the outcome is unknown and 4 when an awaited rollout or run fails.";
+
 /// A cluster scheduler that sells latency.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, after_help = AFTER_HELP)]
 struct Program {
     #[command(subcommand)]
     command: Command,
@@ -18,6 +32,19 @@ struct Program {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a local cluster in the foreground
+    Dev(dev::Options),
+    #[command(flatten)]
+    Files(files::Command),
+    #[command(flatten)]
+    Client(cli::Command),
+    /// Check this machine, and the cluster if there is one
+    Doctor(doctor::Options),
+    /// Print a shell's completion script
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
     #[command(flatten)]
     Server(tailbound_server::Command),
     #[command(flatten)]
@@ -26,7 +53,7 @@ enum Command {
     Agent(tailbound_agent::Command),
     #[command(flatten)]
     Janitor(tailbound_devcluster::Command),
-    /// Synthetic services, batch jobs, load, benchmarks and fault runs.
+    /// Synthetic services, batch jobs, load, benchmarks and fault runs
     #[command(subcommand)]
     Lab(Lab),
 }
@@ -48,8 +75,17 @@ enum Lab {
 fn main() -> anyhow::Result<ExitCode> {
     let filter =
         EnvFilter::try_from_env("TAILBOUND_LOG").unwrap_or_else(|_| "info,openraft=error".into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
-    match Program::parse().command {
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    logs.with_ansi(std::io::stderr().is_terminal()).init();
+
+    let matches = Program::command().get_matches();
+    let json = wants_json(&matches);
+    match Program::from_arg_matches(&matches)?.command {
+        Command::Dev(options) => Ok(conclude(block_on(dev::run(options)), json)),
+        Command::Files(command) => Ok(conclude(files::run(command), json)),
+        Command::Client(command) => Ok(conclude(block_on(cli::run(command)), json)),
+        Command::Doctor(options) => Ok(conclude(block_on(doctor::run(options)), json)),
+        Command::Completions { shell } => Ok(conclude(print_completions(shell), json)),
         Command::Server(command) => tailbound_server::run(command),
         Command::Relay(command) => tailbound_hierarchy::run(command),
         Command::Agent(command) => tailbound_agent::run(command),
@@ -60,4 +96,28 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Lab(Lab::Chaos(command)) => tailbound_chaos::run(command),
         Command::Lab(Lab::Sim(command)) => tailbound_sim::run(command),
     }
+}
+
+/// Whether the chosen subcommand has a `--json` flag that is set.
+fn wants_json(matches: &ArgMatches) -> bool {
+    match matches.subcommand() {
+        Some((_, inner)) => wants_json(inner),
+        None => matches!(matches.try_get_one("json"), Ok(Some(true))),
+    }
+}
+
+fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Outcome {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Program::command(), "tailbound", &mut script);
+    terminal::say(String::from_utf8_lossy(&script).trim_end());
+    Ok(())
+}
+
+#[test]
+fn no_two_flags_or_commands_clash() {
+    Program::command().debug_assert();
 }

@@ -1,0 +1,200 @@
+//! `token`, `join-token` and `secret`.
+
+use std::{
+    io::{self, IsTerminal, Read},
+    time::Duration,
+};
+
+use clap::ValueEnum;
+use tailbound_client::api::{IssuedToken, NewJoinToken, NewToken, NodeRole, Role};
+use tailbound_jobfile::{limits::MAX_ENV_BYTES, parse_duration};
+use tailbound_model::{JobName, Secret};
+
+use super::{Reading, Session, Writing};
+use crate::{
+    failure::{Failure, Outcome},
+    row,
+    terminal::{BOLD, Table, Text, note, say, words},
+};
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum TokenRole {
+    /// Reads jobs, hosts, events, logs and metrics
+    Reader,
+    /// Also submits and stops jobs, and sets secrets
+    Deployer,
+    /// Also manages hosts, servers, tokens and backups
+    Admin,
+}
+
+#[derive(clap::Subcommand)]
+pub enum TokenCommand {
+    /// Issue a token, and print it. It cannot be shown again
+    Create {
+        /// Names the token in lists and events
+        name: JobName,
+        /// What it may do
+        #[arg(long)]
+        role: TokenRole,
+        /// How long it works, such as 90d [default: until it is revoked]
+        #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+        ttl: Option<Duration>,
+        #[command(flatten)]
+        writing: Writing,
+    },
+    /// List the tokens
+    List(Reading),
+    /// Revoke a token
+    Revoke {
+        /// Its name
+        name: JobName,
+        #[command(flatten)]
+        writing: Writing,
+    },
+}
+
+impl TokenCommand {
+    pub async fn run(self) -> Outcome {
+        match self {
+            Self::Create { name, role, ttl, writing } => {
+                let role = match role {
+                    TokenRole::Reader => Role::Reader,
+                    TokenRole::Deployer => Role::Deployer,
+                    TokenRole::Admin => Role::Admin,
+                };
+                let session = writing.connect()?;
+                let token = NewToken { name: name.to_string(), role, ttl_seconds: seconds(ttl) };
+                let issued = session.client.create_token(&token).await?;
+                hand_over(&session, issued, &format!("the {} token {name}", words::name(role)));
+            }
+            Self::List(reading) => {
+                let session = reading.connect()?;
+                session.show(session.client.tokens().await?, |list| {
+                    let rows = list.tokens.into_iter().map(|token| {
+                        let expires = token.expires.map_or("never".into(), words::time);
+                        row![token.name, words::name(token.role), expires]
+                    });
+                    Table::new(&["TOKEN", "ROLE", "EXPIRES"], rows).print();
+                });
+            }
+            Self::Revoke { name, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.revoke_token(name.as_str()).await?;
+                session
+                    .confirm(&committed, Text::styled(BOLD, format!("Revoked the token {name}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum JoinRole {
+    Server,
+    Relay,
+    Agent,
+}
+
+#[derive(clap::Args)]
+pub struct JoinToken {
+    /// What the joining node becomes
+    role: JoinRole,
+    /// Bind the token to this node, which can then also rejoin with an empty disk
+    #[arg(long)]
+    name: Option<String>,
+    /// How long it works [default: 1h]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    ttl: Option<Duration>,
+    #[command(flatten)]
+    writing: Writing,
+}
+
+impl JoinToken {
+    pub async fn run(self) -> Outcome {
+        let role = match self.role {
+            JoinRole::Server => NodeRole::Server,
+            JoinRole::Relay => NodeRole::Relay,
+            JoinRole::Agent => NodeRole::Agent,
+        };
+        let session = self.writing.connect()?;
+        let holder = self.name.clone().unwrap_or_else(|| format!("new {}s", words::name(role)));
+        let token = NewJoinToken { role, name: self.name, ttl_seconds: seconds(self.ttl) };
+        let issued = session.client.create_join_token(&token).await?;
+        hand_over(&session, issued, &format!("a join token for {holder}"));
+        Ok(())
+    }
+}
+
+fn seconds(ttl: Option<Duration>) -> Option<u64> {
+    ttl.map(|ttl| ttl.as_secs_f64().ceil() as u64)
+}
+
+/// Only the token goes to standard output, so that it can be sent to a file.
+fn hand_over(session: &Session, issued: IssuedToken, what: &str) {
+    let until =
+        words::or_blank(issued.expires.map(|at| format!(", valid until {},", words::time(at))));
+    note(session.receipt(format!("Issued {what}{until}")));
+    session.show(issued, |issued| say(issued.token));
+}
+
+#[derive(clap::Subcommand)]
+pub enum SecretCommand {
+    /// Store a secret, read from standard input. One final newline is dropped
+    Set {
+        /// The name that job files use
+        name: JobName,
+        #[command(flatten)]
+        writing: Writing,
+    },
+    /// List the secrets' names. No command shows a value
+    List(Reading),
+    /// Delete a secret
+    Delete {
+        /// Its name
+        name: JobName,
+        #[command(flatten)]
+        writing: Writing,
+    },
+}
+
+impl SecretCommand {
+    pub async fn run(self) -> Outcome {
+        match self {
+            Self::Set { name, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.set_secret(name.as_str(), read_secret()?).await?;
+                session
+                    .confirm(&committed, Text::styled(BOLD, format!("Stored the secret {name}")));
+            }
+            Self::List(reading) => {
+                let session = reading.connect()?;
+                let list = session.client.secrets().await?;
+                session.show(list, |list| list.secrets.into_iter().for_each(|it| say(it.name)));
+            }
+            Self::Delete { name, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.delete_secret(name.as_str()).await?;
+                session
+                    .confirm(&committed, Text::styled(BOLD, format!("Deleted the secret {name}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Never from an argument or the keyboard, where the process list or the screen would show it.
+fn read_secret() -> Outcome<Secret> {
+    const FIX: &str = "pipe the value in: tailbound secret set NAME < FILE";
+    if io::stdin().is_terminal() {
+        return Err(Failure::bad_input(FIX));
+    }
+    let text = io::read_to_string(io::stdin().take(MAX_ENV_BYTES as u64 + 1))
+        .map_err(|cause| Failure::bad_input(format!("cannot read the secret: {cause}")))?;
+    match text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(&text) {
+        "" => Err(Failure::bad_input(format!("the secret is empty; {FIX}"))),
+        _ if text.len() > MAX_ENV_BYTES => {
+            Err(Failure::bad_input(format!("a secret has at most {MAX_ENV_BYTES} bytes")))
+        }
+        value => Ok(Secret::new(value)),
+    }
+}

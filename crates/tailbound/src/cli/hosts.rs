@@ -1,0 +1,156 @@
+//! `hosts` and `host`.
+
+use tailbound_client::api::{Host, HostList, HostState};
+use tailbound_model::{HostName, MAX_MEASUREMENT_AGE, Memory};
+
+use super::{
+    Reading, Session, Waiting, Writing,
+    wait::{Step, poll},
+};
+use crate::{
+    failure::Outcome,
+    row,
+    terminal::{
+        BAD, BOLD, GOOD, Table, Text, WARN, say,
+        words::{self, cores, counted, or_blank},
+    },
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show one host, with the controls that it lacks and whatever blocks its drain
+    Show {
+        /// The host
+        host: HostName,
+        #[command(flatten)]
+        reading: Reading,
+    },
+    /// Move a host's tasks away, replacements first, and place no more on it
+    Drain {
+        /// The host
+        host: HostName,
+        #[command(flatten)]
+        waiting: Waiting,
+        #[command(flatten)]
+        writing: Writing,
+    },
+    /// Let a drained host take work again
+    Undrain {
+        /// The host
+        host: HostName,
+        #[command(flatten)]
+        writing: Writing,
+    },
+    /// Remove a host that is gone for good, and free what was committed on it
+    Forget {
+        /// The host
+        host: HostName,
+        #[command(flatten)]
+        writing: Writing,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Outcome {
+        match self {
+            Command::Show { host, reading } => {
+                let session = reading.connect()?;
+                session.show(session.client.host(host.as_str()).await?, print_host);
+            }
+            Command::Drain { host, waiting, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.drain(host.as_str()).await?;
+                session.confirm(&committed, Text::styled(BOLD, format!("Draining {host}")));
+                let look = async || session.client.host(host.as_str()).await.map(drain_step);
+                waiting.then(poll(&session, look)).await?;
+            }
+            Command::Undrain { host, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.undrain(host.as_str()).await?;
+                session.confirm(&committed, Text::styled(BOLD, format!("{host} takes work again")));
+            }
+            Command::Forget { host, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.forget(host.as_str()).await?;
+                session.confirm(&committed, Text::styled(BOLD, format!("Forgot {host}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn drain_step(host: Host) -> Step {
+    let name = &host.name;
+    match host.state {
+        HostState::Drained => Step::Done(format!("{name} is drained")),
+        HostState::Ready => Step::Failed(format!("the drain of {name} was called off")),
+        HostState::Lost => Step::Failed(format!(
+            "{name} is silent, so its tasks cannot be confirmed stopped; \
+             if it is gone for good, run `tailbound host forget {name}`"
+        )),
+        HostState::Draining => {
+            let blockers: String = host.drain_blockers.iter().map(|it| format!("; {it}")).collect();
+            Step::Going(format!("{} left{blockers}", counted(host.tasks, "task")))
+        }
+    }
+}
+
+pub async fn list(session: &Session) -> Outcome {
+    session.show(session.client.hosts().await?, |HostList { hosts, .. }| match hosts.is_empty() {
+        true => say("No hosts. Start one with `tailbound agent`."),
+        false => table(&hosts).print(),
+    });
+    Ok(())
+}
+
+fn print_host(host: Host) {
+    table(std::slice::from_ref(&host)).print();
+    for control in &host.missing_controls {
+        say(Text::styled(WARN, "Lacks: ").then(control));
+    }
+    for blocker in &host.drain_blockers {
+        say(Text::styled(WARN, "Drain blocked: ").then(blocker));
+    }
+}
+
+fn table(hosts: &[Host]) -> Table {
+    const HEADINGS: &[&str] = &[
+        "HOST",
+        "STATE",
+        "TASKS",
+        "COMMITTED CPU",
+        "COMMITTED MEMORY",
+        "BATCH CPU",
+        "DATA AGE",
+        "LABELS",
+    ];
+    Table::new(HEADINGS, hosts.iter().map(host_row))
+}
+
+fn host_row(host: &Host) -> Vec<Text> {
+    let style = match host.state {
+        HostState::Ready => GOOD,
+        HostState::Draining | HostState::Drained => WARN,
+        HostState::Lost => BAD,
+    };
+    let age = match host.measurement_age_ms {
+        Some(age) if u128::from(age) <= MAX_MEASUREMENT_AGE.as_millis() => {
+            Text::from(format!("{:.1} s", age as f64 / 1e3))
+        }
+        Some(age) => Text::styled(BAD, format!("{:.1} s, stale", age as f64 / 1e3)),
+        None => Text::styled(BAD, "no data"),
+    };
+    let batch = Text::from(or_blank(host.usage.map(|usage| cores(usage.best_effort_cpu))));
+    let labels = host.labels.iter().filter(|(key, _)| *key != "host");
+    let labels: Vec<String> = labels.map(|(key, value)| format!("{key}={value}")).collect();
+    row![
+        &host.name,
+        Text::styled(style, words::name(host.state)),
+        host.tasks,
+        format!("{} of {}", cores(host.committed.cpu), cores(host.budget.cpu)),
+        format!("{} of {}", Memory(host.committed.memory), Memory(host.budget.memory)),
+        batch.then(Text::styled(WARN, if host.throttled { " throttled" } else { "" })),
+        age,
+        labels.join(" "),
+    ]
+}

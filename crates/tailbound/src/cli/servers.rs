@@ -1,0 +1,99 @@
+//! `cluster` and `snapshot`.
+
+use std::{ffi::OsString, os::unix::process::CommandExt, path::PathBuf, process};
+
+use serde_json::json;
+use tailbound_client::api::Cluster;
+use tailbound_model::{HostName, Memory};
+
+use super::{Reading, Writing};
+use crate::{
+    failure::{Failure, Outcome},
+    row,
+    terminal::{BOLD, GOOD, Table, Text, WARN},
+};
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// List the servers. A server adds itself when it joins
+    Members(Reading),
+    /// Remove a server, so that it no longer counts towards the quorum
+    Remove {
+        /// The server's name
+        server: HostName,
+        #[command(flatten)]
+        writing: Writing,
+    },
+}
+
+impl ClusterCommand {
+    pub async fn run(self) -> Outcome {
+        match self {
+            Self::Members(reading) => {
+                let session = reading.connect()?;
+                session.show(session.client.cluster().await?, print_members);
+            }
+            Self::Remove { server, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.remove_member(server.as_str()).await?;
+                session.confirm(&committed, Text::styled(BOLD, format!("Removed {server}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn print_members(cluster: Cluster) {
+    let rows = cluster.members.iter().map(|member| {
+        let role = match member.voter {
+            true if member.name == cluster.leader => Text::styled(GOOD, "leader"),
+            true => Text::from("voter"),
+            false => Text::styled(WARN, "catching up"),
+        };
+        row![&member.name, role, &member.address]
+    });
+    Table::new(&["SERVER", "ROLE", "ADDRESS"], rows).print();
+}
+
+#[derive(clap::Subcommand)]
+pub enum SnapshotCommand {
+    /// Save the cluster's state to a file. It holds the cluster's keys and secrets
+    Save {
+        /// The file to write
+        file: PathBuf,
+        #[command(flatten)]
+        reading: Reading,
+    },
+    /// Found a cluster from a backup, in an empty data folder, and fence the old one
+    Restore {
+        /// A file from `snapshot save`
+        file: PathBuf,
+        /// The flags that the server will run with, such as --data-dir and --advertise
+        #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
+        server_flags: Vec<OsString>,
+    },
+}
+
+impl SnapshotCommand {
+    pub async fn run(self) -> Outcome {
+        match self {
+            Self::Save { file, reading } => {
+                let session = reading.connect()?;
+                let bytes = session.client.snapshot().await?;
+                tailbound_transport::write_private(&file, &bytes).map_err(|cause| {
+                    Failure::bad_input(format!("cannot write {}: {cause:#}", file.display()))
+                })?;
+                let (file, size) = (file.display().to_string(), Memory(bytes.len() as u64));
+                let saved = format!("Saved {size} to {file}, from {}", session.place());
+                session.show(json!({"file": file, "bytes": size.0}), drop);
+                session.remark(saved);
+                Ok(())
+            }
+            Self::Restore { file, server_flags } => {
+                let mut server = process::Command::new("/proc/self/exe");
+                server.arg0("tailbound").args(["server", "--restore"]).arg(file).args(server_flags);
+                Err(Failure::bad_input(format!("cannot run the server: {}", server.exec())))
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Finds the cluster that a command is meant for.
+
+use std::path::PathBuf;
+
+use serde::Serialize;
+use tailbound_client::{ADDRESS_VARIABLE, Client, TOKEN_VARIABLE, Target};
+use tailbound_devcluster::{Manifest, registry};
+use tailbound_model::Secret;
+
+use crate::{
+    failure::{Failure, Outcome},
+    terminal::{self, DIM, Text, note, say, say_json},
+};
+
+/// The flags of every command that reads from a cluster.
+#[derive(clap::Args)]
+pub struct Reading {
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// The flags of every command that changes a cluster.
+#[derive(clap::Args)]
+pub struct Writing {
+    /// Repeat an earlier write whose outcome was unknown: it is applied at most once
+    #[arg(long, value_name = "KEY", visible_alias = "idempotency-key")]
+    key: Option<String>,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+impl Reading {
+    pub fn connect(&self) -> Outcome<Session> {
+        Session::open(self.json)
+    }
+}
+
+impl Writing {
+    pub fn connect(&self) -> Outcome<Session> {
+        let mut session = self.reading.connect()?;
+        if let Some(key) = &self.key {
+            session.client = session.client.with_key(key);
+        }
+        Ok(session)
+    }
+}
+
+pub struct Session {
+    pub client: Client,
+    pub target: Target,
+    pub json: bool,
+    /// Present if the environment names no cluster.
+    dev_dir: Option<PathBuf>,
+}
+
+impl Session {
+    pub fn open(json: bool) -> Outcome<Self> {
+        let (target, dev_dir) = match Target::from_env()? {
+            Some(target) => (target, None),
+            None => dev_cluster().map(|(target, dir)| (target, Some(dir)))?,
+        };
+        Ok(Self { client: Client::new(target.clone())?, target, json, dev_dir })
+    }
+
+    /// The cluster, as a phrase.
+    pub fn place(&self) -> String {
+        let server = self.client.server();
+        match &self.dev_dir {
+            Some(dir) => format!("the dev cluster in {} ({server})", dir.display()),
+            None => format!("the cluster at {server}"),
+        }
+    }
+
+    /// Prints an answer as JSON, or else with `for_people`.
+    pub fn show<T: Serialize>(&self, answer: T, for_people: impl FnOnce(T)) {
+        if self.json { say_json(&answer) } else { for_people(answer) }
+    }
+
+    /// Prints what a write did, and to which cluster.
+    pub fn confirm(&self, answer: &impl Serialize, what: impl Into<Text>) {
+        let line = self.receipt(what);
+        if self.json {
+            say_json(answer);
+            note(line);
+        } else {
+            say(line);
+        }
+    }
+
+    pub fn receipt(&self, what: impl Into<Text>) -> Text {
+        what.into().then(Text::styled(DIM, format!(" on {}", self.place())))
+    }
+
+    /// Prints a remark that `--json` keeps off standard output.
+    pub fn remark(&self, text: impl Into<Text>) {
+        if self.json { note(text) } else { say(text) }
+    }
+}
+
+fn dev_cluster() -> Outcome<(Target, PathBuf)> {
+    let running = registry::running();
+    let Some(dir) = running.first() else {
+        return Err(Failure::bad_input(format!(
+            "no cluster to talk to; set {ADDRESS_VARIABLE} and {TOKEN_VARIABLE}, \
+             or start a local one with `tailbound dev --dir DIR`"
+        )));
+    };
+    if running.len() > 1 {
+        let (count, dir) = (running.len(), dir.display());
+        let text = format!("{count} dev clusters are running; using the newest, in {dir}");
+        terminal::note(Text::styled(DIM, text));
+    }
+    let target = Manifest::read(dir).and_then(|manifest| manifest.target());
+    let mut target = target.map_err(|cause| Failure::bad_input(format!("{cause:#}")))?;
+    // A token with fewer rights must not silently become the admin's.
+    if let Some(token) = std::env::var(TOKEN_VARIABLE).ok().filter(|token| !token.is_empty()) {
+        target.token = Secret::new(token.trim());
+    }
+    Ok((target, dir.clone()))
+}

@@ -1,0 +1,199 @@
+//! `status` and `why`.
+
+use tailbound_client::api::{
+    Job, JobList, JobSummary, LatencyQuery, RolloutState, Task, Why, WhyQuery, Window,
+};
+use tailbound_model::{HostName, JobName, Memory, TaskState};
+
+use super::{Reading, Session, streams::event_line};
+use crate::{
+    failure::Outcome,
+    row,
+    terminal::{
+        BAD, BOLD, DIM, GOOD, Table, Text, WARN, say,
+        words::{self, grouped, or_blank},
+    },
+};
+
+/// About a screenful.
+const TASKS_SHOWN: usize = 30;
+/// The stretch of time that the measured line covers.
+const RECENT_SECONDS: u64 = 10;
+/// The newest windows are still on their way up the relays.
+const SETTLING_SECONDS: u64 = 2;
+
+#[derive(clap::Args)]
+pub struct Status {
+    /// The job to show [default: list them all]
+    job: Option<JobName>,
+    /// Show every task, not only the first 30
+    #[arg(long, requires = "job")]
+    all: bool,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+impl Status {
+    pub async fn run(self) -> Outcome {
+        let session = self.reading.connect()?;
+        let client = &session.client;
+        let Some(name) = &self.job else {
+            session.show(JobList { jobs: client.jobs().await?, next: None }, print_jobs);
+            return Ok(());
+        };
+        let job = match self.all || session.json {
+            true => client.job(name.as_str()).await?,
+            false => client.job_head(name.as_str(), TASKS_SHOWN).await?,
+        };
+        let recent = match job.summary.promise.is_some() && !session.json {
+            true => recent_window(&session, name).await?,
+            false => None,
+        };
+        session.show(job, |job| print_job(&job, recent));
+        Ok(())
+    }
+}
+
+async fn recent_window(session: &Session, job: &JobName) -> Outcome<Option<Window>> {
+    let to = tailbound_transport::clock::wall().0 / 1000 - SETTLING_SECONDS;
+    let (from, to) = (Some((to - RECENT_SECONDS) as f64), Some(to as f64));
+    let query = LatencyQuery { from, to, step: Some(RECENT_SECONDS), page: None };
+    Ok(session.client.latency(job.as_str(), query).await?.into_iter().next())
+}
+
+/// "2 of 3 ready", or "10 of 12 succeeded, 2 running".
+pub fn progress(job: &JobSummary) -> String {
+    let (counts, wanted) = (job.counts, grouped(job.wanted.into()));
+    let (done, rest) = match job.batch {
+        true => (
+            format!("{} of {wanted} succeeded", grouped(counts.succeeded)),
+            vec![
+                (counts.failed, "failed"),
+                (counts.running + counts.placed, "running"),
+                (counts.queued, "queued"),
+            ],
+        ),
+        false => (format!("{} of {wanted} ready", job.ready), vec![(counts.queued, "queued")]),
+    };
+    let rest = rest.into_iter().filter(|(count, _)| *count > 0);
+    rest.fold(done, |text, (count, state)| format!("{text}, {} {state}", grouped(count)))
+}
+
+fn print_jobs(list: JobList) {
+    if list.jobs.is_empty() {
+        return say(
+            "No jobs. `tailbound init` writes a job file, and `tailbound apply` submits it.",
+        );
+    }
+    let rows = list.jobs.iter().map(|job| {
+        let promise = job.promise_state.map(|state| {
+            words::promise_state(state).then(format!(": {}", or_blank(job.promise.as_ref())))
+        });
+        let state = words::name(job.state);
+        row![&job.name, job.class, job.version, state, progress(job), promise.unwrap_or_default()]
+    });
+    Table::new(&["JOB", "CLASS", "VERSION", "STATE", "TASKS", "PROMISE"], rows).print();
+}
+
+fn print_job(job: &Job, recent: Option<Window>) {
+    let summary = &job.summary;
+    let fact = |label: &str, text: Text| say(Text::styled(DIM, label).padded(10).then(text));
+    let kind = format!("  version {}, {}", summary.version, summary.class);
+    say(Text::styled(BOLD, &summary.name).then(kind));
+    fact("State", format!("{}: {}", words::name(summary.state), progress(summary)).into());
+    if let (Some(promise), Some(state)) = (&summary.promise, summary.promise_state) {
+        fact("Promise", words::promise_state(state).then(format!(": {promise}")));
+        fact("Measured", measured(recent));
+    }
+    if let Some(schedule) = job.spec["schedule"].as_str() {
+        fact("Schedule", format!("{schedule} (UTC)").into());
+    }
+    if let Some(rollout) = job.rollout.as_ref().filter(|it| it.state != RolloutState::Complete) {
+        let (style, state) = match rollout.state {
+            RolloutState::Failed => (BAD, "failed"),
+            _ => (WARN, "is in progress"),
+        };
+        let reason = or_blank(rollout.reason.as_ref().map(|reason| format!(": {reason}")));
+        fact(
+            "Rollout",
+            Text::styled(style, format!("version {} {state}", rollout.version)).then(reason),
+        );
+    }
+    if !job.tasks.is_empty() {
+        const HEADINGS: &[&str] =
+            &["TASK", "INDEX", "HOST", "STATE", "ADDRESS", "CPU", "MEMORY", "RESTARTS", "NOTE"];
+        say("");
+        Table::new(HEADINGS, job.tasks.iter().map(|task| task_row(task, summary.batch))).print();
+    }
+    if job.next.is_some() {
+        say(Text::styled(DIM, "There are more tasks; --all shows them."));
+    }
+}
+
+fn measured(recent: Option<Window>) -> Text {
+    let Some(window) = recent.filter(|window| window.count > 0) else {
+        return format!("no spans in the last {RECENT_SECONDS} s").into();
+    };
+    let mut text = Text::default();
+    for target in &window.targets {
+        let Some(measured) = target.measured_ms else { continue };
+        let style = if measured > target.target_ms { BAD } else { GOOD };
+        let quantile = words::quantile(target.quantile);
+        text = text
+            .then(Text::styled(style, format!("{quantile} {}", words::millis(measured))))
+            .then(", ");
+    }
+    let rate = grouped(window.count.div_ceil(RECENT_SECONDS));
+    text = text.then(format!("{rate} requests per second over the last {RECENT_SECONDS} s"));
+    if window.errors > 0 {
+        text = text.then(Text::styled(BAD, format!(", {} failed", grouped(window.errors))));
+    }
+    if window.coverage < 1.0 {
+        let share = (window.coverage * 100.0).floor();
+        text = text.then(Text::styled(WARN, format!(" ({share}% coverage)")));
+    }
+    text
+}
+
+fn task_row(task: &Task, batch: bool) -> Vec<Text> {
+    let state = match task.state {
+        TaskState::Running if batch => Text::from(task.state),
+        TaskState::Running if task.ready => Text::styled(GOOD, "ready"),
+        TaskState::Running => Text::styled(WARN, "not ready"),
+        TaskState::Failed | TaskState::Lost => Text::styled(BAD, task.state),
+        state => Text::styled(DIM, state),
+    };
+    row![
+        task.id,
+        task.index,
+        or_blank(task.host.as_ref()),
+        state.then(Text::styled(DIM, if task.outdated { " (old version)" } else { "" })),
+        or_blank(task.address.as_ref().filter(|_| !batch && task.state == TaskState::Running)),
+        words::cores(task.cpu),
+        Memory(task.memory),
+        or_blank((task.restarts > 0).then_some(task.restarts)),
+        or_blank(task.reason.as_ref()),
+    ]
+}
+
+pub async fn why(session: &Session, job: &JobName, host: Option<HostName>) -> Outcome {
+    session.show(session.client.why(job.as_str(), WhyQuery { host }).await?, print_why);
+    Ok(())
+}
+
+fn print_why(why: Why) {
+    say(Text::styled(BOLD, why.summary));
+    if !why.findings.is_empty() {
+        say(Text::styled(DIM, "\nNow"));
+    }
+    for finding in why.findings {
+        let host = finding.host.filter(|host| !finding.message.contains(host.as_str()));
+        say(format!("  {}{}", or_blank(host.map(|host| format!("{host}: "))), finding.message));
+    }
+    if !why.events.is_empty() {
+        say(Text::styled(DIM, "\nRecently"));
+    }
+    for event in &why.events {
+        say(Text::from("  ").then(event_line(event)));
+    }
+}

@@ -1,0 +1,117 @@
+//! `top`: the fleet on one screen.
+
+use std::time::Duration;
+
+use tailbound_client::{
+    Error,
+    api::{Fleet, PromiseStatus},
+};
+use tailbound_model::Memory;
+
+use super::{Session, streams::event_line};
+use crate::{
+    failure::Outcome,
+    row,
+    terminal::{
+        self, BAD, BOLD, DIM, Live, Table, Text, WARN, say,
+        words::{self, cores, grouped},
+    },
+};
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const REFUSALS_SHOWN: usize = 3;
+
+/// Prints once if the output is not a terminal.
+pub async fn run(session: &Session) -> Outcome {
+    let fleet = session.client.fleet().await?;
+    let Some(mut live) = Live::open().filter(|_| !session.json) else {
+        session.show(fleet, |fleet| screen(&fleet, usize::MAX).into_iter().for_each(say));
+        return Ok(());
+    };
+    live.draw(screen(&fleet, Live::size().1));
+    while !terminal::is_closed() {
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+        match session.client.fleet().await {
+            Ok(fleet) => live.draw(screen(&fleet, Live::size().1)),
+            // Old figures would pass for current ones.
+            Err(Error::Unavailable(cause)) => {
+                live.draw(cause.lines().map(|line| Text::styled(BAD, line)).collect());
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn screen(fleet: &Fleet, rows: usize) -> Vec<Text> {
+    let mut lines = summary(fleet);
+    let mut refusals: Vec<Text> = fleet
+        .refusals
+        .iter()
+        .take(REFUSALS_SHOWN)
+        .map(|it| event_line(it).one_line(usize::MAX))
+        .collect();
+    if !refusals.is_empty() {
+        refusals.insert(0, Text::default());
+    }
+    if !fleet.promises.is_empty() {
+        const HEADINGS: &[&str] = &["JOB", "PROMISE", "TAIL", "TARGET", "RATE", "READY", "WHY"];
+        let room = rows.saturating_sub(lines.len() + refusals.len() + 2);
+        lines.push(Text::default());
+        lines.extend(
+            Table::new(HEADINGS, fleet.promises.iter().take(room).map(promise_row)).lines(),
+        );
+    }
+    lines.extend(refusals);
+    lines
+}
+
+fn summary(fleet: &Fleet) -> Vec<Text> {
+    let Fleet { hosts, tasks, budget, committed, harvest, .. } = fleet;
+    let fact = |label: &str, text: Text| Text::styled(DIM, label).padded(11).then(text);
+    let troubles = [
+        (hosts.lost, "lost", BAD),
+        (hosts.stale, "stale", BAD),
+        (hosts.draining, "draining", WARN),
+        (hosts.throttled, "throttling", WARN),
+    ];
+    let troubles = troubles.into_iter().filter(|(count, ..)| *count > 0);
+    let hosts =
+        troubles.fold(Text::from(grouped(hosts.total.into())), |text, (count, state, style)| {
+            text.then(", ").then(Text::styled(style, format!("{count} {state}")))
+        });
+    let tasks = [
+        (tasks.running, "running"),
+        (tasks.placed, "placed"),
+        (tasks.queued, "queued"),
+        (tasks.succeeded, "succeeded"),
+        (tasks.failed, "failed"),
+    ];
+    let tasks = tasks.map(|(count, state)| format!("{} {state}", grouped(count))).join(", ");
+    let (cpu, memory) = (cores(committed.cpu), Memory(committed.memory));
+    let committed =
+        format!("{cpu} of {} cores, {memory} of {}", cores(budget.cpu), Memory(budget.memory));
+    let (used, leftover) = (cores(harvest.best_effort_cpu), cores(harvest.leftover_cpu));
+    vec![
+        Text::styled(BOLD, words::time(fleet.time)).then(format!("  led by {}", fleet.leader)),
+        fact("Hosts", hosts),
+        fact("Tasks", tasks.into()),
+        fact("Committed", committed.into()),
+        fact(
+            "Harvest",
+            format!("best-effort work uses {used} of {leftover} leftover cores").into(),
+        ),
+    ]
+}
+
+fn promise_row(promise: &PromiseStatus) -> Vec<Text> {
+    row![
+        &promise.job,
+        words::promise_state(promise.state),
+        promise.tail_ms.map_or("no spans".into(), words::millis),
+        format!("{} < {} ms", words::quantile(promise.quantile), promise.target_ms),
+        format!("{} of {}/s", grouped(promise.rate.round() as u64), grouped(promise.promised_rate)),
+        format!("{} of {}", promise.ready, promise.wanted),
+        &promise.reason,
+    ]
+}

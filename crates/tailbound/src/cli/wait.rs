@@ -1,0 +1,171 @@
+//! Waits for a rollout, a batch run or a drain, and shows its progress.
+
+use std::time::{Duration, Instant};
+
+use tailbound_client::{
+    Error,
+    api::{Job, JobState, RolloutState},
+};
+use tailbound_model::JobName;
+
+use super::{Reading, Session, status::progress};
+use crate::{
+    failure::{Exit, Failure, Outcome},
+    terminal::{DIM, GOOD, Text, note},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A large batch job changes at every poll, which must not fill a CI log.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Outlasts an election or a restart of the servers.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(60);
+/// Enough to find one task's reason for failing.
+const TASKS_READ: usize = 20;
+
+/// The flags of a write that takes time to have its effect.
+#[derive(clap::Args)]
+pub struct Waiting {
+    /// Wait until it is done, and exit with 4 if it fails
+    #[arg(long)]
+    wait: bool,
+    /// Stop waiting after this long, such as 5m, and exit with 3
+    #[arg(long, value_name = "TIME", requires = "wait", value_parser = tailbound_jobfile::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+impl Waiting {
+    pub async fn then(self, wait: impl Future<Output = Outcome>) -> Outcome {
+        if self.wait { within(self.timeout, wait).await } else { Ok(()) }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Wait {
+    /// The job
+    job: JobName,
+    /// Stop waiting after this long, such as 5m, and exit with 3
+    #[arg(long, value_name = "TIME", value_parser = tailbound_jobfile::parse_duration)]
+    timeout: Option<Duration>,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+impl Wait {
+    pub async fn run(self) -> Outcome {
+        let session = self.reading.connect()?;
+        let name = self.job.as_str();
+        session.client.job_head(name, 1).await?;
+        let outcome = within(self.timeout, for_version(&session, &self.job, None)).await;
+        if let (true, Ok(job)) = (session.json, session.client.job_head(name, 1).await) {
+            session.show(job.summary, drop);
+        }
+        outcome
+    }
+}
+
+async fn within(timeout: Option<Duration>, wait: impl Future<Output = Outcome>) -> Outcome {
+    let Some(timeout) = timeout else { return wait.await };
+    tokio::time::timeout(timeout, wait).await.unwrap_or_else(|_| {
+        let message = format!("it is still going on after {}", humantime::format_duration(timeout));
+        Err(Failure::new(Exit::Unknown, "timeout", message))
+    })
+}
+
+/// What one look at the cluster showed.
+#[derive(Debug, PartialEq)]
+pub enum Step {
+    Going(String),
+    Done(String),
+    Failed(String),
+}
+
+/// Repeats `look` until the work ends. An error here says nothing about the work itself.
+pub async fn poll(session: &Session, look: impl AsyncFn() -> Result<Step, Error>) -> Outcome {
+    let started = Instant::now();
+    let (mut answered, mut reported) = (started, None::<(Instant, String)>);
+    loop {
+        let progress = match look().await.inspect(|_| answered = Instant::now()) {
+            Ok(Step::Done(summary)) => {
+                session.remark(Text::styled(GOOD, summary));
+                return Ok(());
+            }
+            Ok(Step::Failed(cause)) => return Err(Failure::new(Exit::Failed, "failed", cause)),
+            Ok(Step::Going(progress)) => progress,
+            Err(Error::Unavailable(_)) if answered.elapsed() < OUTAGE_PATIENCE => {
+                "the cluster does not answer; still trying".to_owned()
+            }
+            Err(error) => {
+                return Err(Failure::new(Exit::Unknown, "unknown", format!("lost track: {error}")));
+            }
+        };
+        let is_news =
+            |(at, text): &(Instant, String)| *text != progress && at.elapsed() >= REPORT_INTERVAL;
+        if reported.as_ref().is_none_or(is_news) {
+            note(
+                Text::styled(DIM, format!("{:>5}s  ", started.elapsed().as_secs())).then(&progress),
+            );
+            reported = Some((Instant::now(), progress));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Without a `version`, waits for whichever is the latest.
+pub async fn for_version(session: &Session, job: &JobName, version: Option<u64>) -> Outcome {
+    poll(session, async || {
+        Ok(judge(&session.client.job_head(job.as_str(), TASKS_READ).await?, version))
+    })
+    .await
+}
+
+pub async fn for_stop(session: &Session, job: &JobName) -> Outcome {
+    poll(session, async || match session.client.job_head(job.as_str(), 1).await {
+        Ok(Job { summary, .. }) if summary.state == JobState::Stopping => {
+            Ok(Step::Going(format!("{} still running", summary.counts.running)))
+        }
+        Ok(Job { summary, .. }) if summary.state != JobState::Stopped => {
+            Ok(Step::Failed(format!("{job} was submitted again, as version {}", summary.version)))
+        }
+        Err(error) if error.status() != Some(404) => Err(error),
+        _ => Ok(Step::Done(format!("{job} has stopped"))),
+    })
+    .await
+}
+
+fn judge(job: &Job, awaited: Option<u64>) -> Step {
+    let Job { summary, .. } = job;
+    let name = &summary.name;
+    let rollout = job.rollout.as_ref().filter(|_| !summary.batch);
+    let rollout =
+        rollout.filter(|rollout| awaited.is_none_or(|version| rollout.version == version));
+    let version = awaited.or(rollout.map(|rollout| rollout.version)).unwrap_or(summary.version);
+    let task_reason =
+        job.tasks.iter().filter(|task| !task.ready).find_map(|task| task.reason.as_ref());
+    let reason = rollout.and_then(|rollout| rollout.reason.as_ref()).or(task_reason);
+    let because = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
+    let progress = progress(summary);
+
+    match (summary.state, rollout.map(|rollout| rollout.state)) {
+        (_, Some(RolloutState::Failed)) => {
+            Step::Failed(format!("{name} version {version} was not rolled out{because}"))
+        }
+        (JobState::Stopping | JobState::Stopped, _) => Step::Failed(format!("{name} was stopped")),
+        _ if summary.version > version => Step::Failed(format!(
+            "version {} of {name} has replaced version {version}; see `tailbound why {name}`",
+            summary.version
+        )),
+        (JobState::Succeeded, _) => Step::Done(format!("{name} has finished: {progress}")),
+        (JobState::Scheduled, _) if summary.counts.failed == 0 => {
+            Step::Done(format!("{name} waits for its next scheduled run"))
+        }
+        (JobState::Failed | JobState::Scheduled, _) => {
+            Step::Failed(format!("{name} has finished: {progress}; see `tailbound status {name}`"))
+        }
+        (JobState::Running, None | Some(RolloutState::Complete))
+            if !summary.batch && summary.ready >= summary.wanted =>
+        {
+            Step::Done(format!("{name} version {version} is rolled out: {progress}"))
+        }
+        _ => Step::Going(format!("{progress}{because}")),
+    }
+}

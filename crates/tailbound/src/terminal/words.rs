@@ -1,0 +1,70 @@
+//! Numbers, times and states as people read them.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Serialize;
+use tailbound_model::{PromiseState, Quantile};
+
+use super::{BAD, DIM, GOOD, Text, WARN};
+
+/// "1 host", "4,000 hosts".
+pub fn counted(count: impl TryInto<u64>, noun: &str) -> String {
+    match count.try_into().unwrap_or(u64::MAX) {
+        1 => format!("1 {noun}"),
+        count => format!("{} {noun}s", grouped(count)),
+    }
+}
+
+pub fn grouped(number: u64) -> String {
+    let mut digits = number.to_string();
+    for comma in (1..digits.len()).rev().skip(2).step_by(3) {
+        digits.insert(comma, ',');
+    }
+    digits
+}
+
+/// About three digits, which is all that a sketch has.
+pub fn millis(millis: f64) -> String {
+    match millis {
+        ..1.0 => format!("{millis:.2} ms"),
+        ..100.0 => format!("{millis:.1} ms"),
+        ..10_000.0 => format!("{millis:.0} ms"),
+        _ => format!("{:.0} s", millis / 1e3),
+    }
+}
+
+pub fn cores(cores: f64) -> String {
+    ((cores * 100.0).round() / 100.0).to_string()
+}
+
+/// Unix seconds as UTC.
+pub fn time(seconds: f64) -> String {
+    const YEAR_9999: f64 = 253_370_764_800.0;
+    let since_1970 = Duration::from_secs(seconds.min(YEAR_9999) as u64);
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + since_1970).to_string()
+}
+
+/// A state's name in the API.
+pub fn name(state: impl Serialize) -> String {
+    serde_json::json!(state).as_str().unwrap_or_default().to_owned()
+}
+
+/// Nothing, for a value that is absent.
+pub fn or_blank(value: Option<impl ToString>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
+
+pub fn promise_state(state: PromiseState) -> Text {
+    let style = match state {
+        PromiseState::Holding => GOOD,
+        PromiseState::Probation => DIM,
+        PromiseState::Broken => BAD,
+        PromiseState::AtRisk | PromiseState::OverRate | PromiseState::Unmeasured => WARN,
+    };
+    Text::styled(style, state)
+}
+
+/// 0.999 as "p99.9".
+pub fn quantile(share: f64) -> Quantile {
+    Quantile((share * 1e6).round() as u32)
+}
