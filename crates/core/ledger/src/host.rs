@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Memory, Resources, TaskId};
 use tailbound_wire::Hello;
 
-use crate::Task;
+use crate::{Steady, Task};
 
 /// A host's position in the ledger, which stays with its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Host {
     pub hello: Arc<Hello>,
     /// The log index of that introduction.
     pub registered_index: u64,
+    /// When that was.
+    pub registered: Steady,
     /// Whether it is heard from.
     pub standing: Standing,
     /// Whether it is being emptied.

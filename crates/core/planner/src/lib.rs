@@ -1,1 +1,39 @@
-//! Admission, placement and reconciliation.
+//! Admission, placement and reconciliation: everything that the leader decides.
+//!
+//! The leader plans in two lanes, so that batch churn never delays a promise. The [`Planner`] turns
+//! client requests into commands and tends running services; it alone grants committed room. The
+//! [`Dispatcher`] places and moves best-effort work, and notices silent hosts.
+//!
+//! Both read a [`Survey`]: the ledger and the [`Fleet`]'s measurements at one moment. Neither holds
+//! anything that matters across a failover, because charges for unmeasured placements, rollouts and
+//! learned harm all follow from the ledger.
+
+mod admit;
+mod assess;
+mod batch;
+mod measured;
+mod placement;
+mod reconcile;
+mod tenure;
+
+pub use admit::Request;
+pub use assess::Assessment;
+pub use batch::Dispatcher;
+pub use measured::{Fleet, Survey};
+pub use tenure::Tenure;
+
+use rand::{SeedableRng, rngs::SmallRng};
+
+/// Admits requests and tends services. Make a new one for each term as leader.
+#[derive(Clone, Debug)]
+pub struct Planner {
+    rng: SmallRng,
+    sweep: reconcile::Sweep,
+}
+
+impl Planner {
+    /// The same seed and inputs give the same decisions.
+    pub fn new(seed: u64) -> Self {
+        Self { rng: SmallRng::seed_from_u64(seed), sweep: reconcile::Sweep::default() }
+    }
+}

@@ -25,9 +25,10 @@ impl Ledger {
         };
         self.set_standing(id, Standing::Present);
         self.record(Event::new(EventKind::HostJoined).host(&hello.host));
-        let index = self.version.index;
+        let (index, now) = (self.version.index, self.stamp.steady);
         let host = self.host_mut(id);
-        (host.hello, host.registered_index, host.report_sequence) = (hello, index, 0);
+        (host.hello, host.report_sequence) = (hello, 0);
+        (host.registered_index, host.registered) = (index, now);
         self.reassign(id);
         self.fit_budget(id);
         Ok(())
@@ -44,6 +45,7 @@ impl Ledger {
             id,
             hello: hello.clone(),
             registered_index: 0,
+            registered: self.stamp.steady,
             standing: Standing::Present,
             draining: false,
             budget: Resources::default(),

@@ -1,0 +1,289 @@
+//! Turns a client's request into a command, or into a refusal with numbers.
+
+use std::sync::Arc;
+
+use tailbound_ledger::{
+    AccessChange, Cause, Change, Command, Declaration, HostId, Job, Refusal, RequestKey,
+    Transaction,
+};
+use tailbound_model::{HostName, JobName, JobSpec, Millicores, Resources, Shape, Template};
+
+use crate::{
+    Planner, Survey,
+    placement::{Opening, Urgency, grant_openings, staff_version},
+};
+
+/// A tighter target is refused if every replica's measured tail is this many times over it.
+const HOPELESS_TAIL: f64 = 1.5;
+
+/// A client's write.
+#[derive(Clone, Debug, PartialEq)]
+#[expect(missing_docs, reason = "each variant's text explains its fields")]
+pub enum Request {
+    /// Makes the job be as `spec` says.
+    Submit { spec: Arc<JobSpec> },
+    /// As `Submit` for a batch job, and always starts a run.
+    Run { spec: Arc<JobSpec> },
+    /// Changes the number of replicas.
+    Scale { job: JobName, replicas: u32 },
+    /// Replaces every task, in a rolling deploy.
+    Restart { job: JobName },
+    /// Returns to the last version whose rollout completed.
+    Rollback { job: JobName },
+    /// Stops the job.
+    Stop { job: JobName },
+    /// Empties a host, starting replacements first.
+    Drain { host: HostName },
+    /// Opens a drained host again.
+    Undrain { host: HostName },
+    /// Writes off a host and everything on it.
+    Forget { host: HostName },
+    /// Changes tokens or secrets.
+    Access(AccessChange),
+}
+
+impl Request {
+    fn job(&self) -> Option<&JobName> {
+        match self {
+            Self::Submit { spec } | Self::Run { spec } => Some(&spec.name),
+            Self::Scale { job, .. } | Self::Restart { job } => Some(job),
+            Self::Rollback { job } | Self::Stop { job } => Some(job),
+            Self::Drain { .. } | Self::Undrain { .. } | Self::Forget { .. } | Self::Access(_) => {
+                None
+            }
+        }
+    }
+}
+
+impl Planner {
+    /// The command that carries out `request`, or records its refusal. With `if_version`, the job
+    /// must be at that version; 0 stands for a job that is absent or stopped.
+    pub fn admit(
+        &mut self,
+        survey: Survey,
+        request: &Request,
+        if_version: Option<u32>,
+        key: Option<RequestKey>,
+    ) -> Command {
+        let job = request.job().and_then(|name| survey.ledger.job_named(name.as_str()));
+        let actual = job.map_or(0, |job| job.current.version);
+        let absent = job.is_none_or(|job| job.stopped);
+        let planned = match if_version {
+            Some(expected) if expected != actual && !(expected == 0 && absent) => {
+                Err(Refusal::VersionMismatch { expected, actual })
+            }
+            _ => self.plan(&survey, request, job),
+        };
+        let refuse = |refusal| vec![Change::Refuse { job: request.job().cloned(), refusal }];
+        Command { key, changes: planned.unwrap_or_else(refuse) }
+    }
+
+    fn plan(
+        &mut self,
+        survey: &Survey,
+        request: &Request,
+        job: Option<&Job>,
+    ) -> Result<Vec<Change>, Refusal> {
+        let active = job.filter(|job| !job.stopped);
+        let named = |name: &JobName| active.ok_or_else(|| Refusal::UnknownJob(name.clone()));
+        let host = |name: &HostName| -> Result<HostId, Refusal> {
+            let host = survey.ledger.host_named(name.as_str());
+            Ok(host.ok_or_else(|| Refusal::UnknownHost(name.clone()))?.id)
+        };
+        let change = match request {
+            Request::Submit { spec } => return self.submit(survey, spec.clone(), active),
+            Request::Run { spec }
+                if !spec.shape.is_batch() || has_schedule(spec) && active.is_none() =>
+            {
+                return Err(Refusal::Invalid(
+                    "tasks: only a batch job can be run, and one with a schedule must be applied first"
+                        .into(),
+                ));
+            }
+            Request::Run { spec } => {
+                let mut changes = self.submit(survey, spec.clone(), active)?;
+                let again = active.filter(|job| job.spec() == &**spec || has_schedule(spec));
+                changes.retain(|change| !matches!(change, Change::Confirm(_)));
+                changes.extend(again.map(|job| Change::Run { job: job.id, scheduled: false }));
+                return Ok(changes);
+            }
+            Request::Scale { job, replicas } => {
+                return self.submit(survey, scaled(named(job)?.spec(), *replicas)?, active);
+            }
+            Request::Restart { job } => {
+                return self.new_version(survey, named(job)?.current.spec.clone(), Cause::Restart);
+            }
+            Request::Rollback { job } => return self.roll_back(survey, named(job)?),
+            Request::Stop { job: name } => {
+                Change::StopJob(job.ok_or_else(|| Refusal::UnknownJob(name.clone()))?.id)
+            }
+            Request::Drain { host: name } => {
+                Change::SetDraining { host: host(name)?, draining: true }
+            }
+            Request::Undrain { host: name } => {
+                Change::SetDraining { host: host(name)?, draining: false }
+            }
+            Request::Forget { host: name } => Change::Forget(host(name)?),
+            Request::Access(change) => Change::Access(change.clone()),
+        };
+        Ok(vec![change])
+    }
+
+    fn submit(
+        &mut self,
+        survey: &Survey,
+        spec: Arc<JobSpec>,
+        active: Option<&Job>,
+    ) -> Result<Vec<Change>, Refusal> {
+        if let Some(job) = active {
+            if job.current.spec == spec {
+                return Ok(vec![Change::Confirm(job.id)]);
+            }
+            check_possible(survey, job, &spec)?;
+        }
+        self.new_version(survey, spec, Cause::Submit)
+    }
+
+    pub(crate) fn roll_back(&mut self, survey: &Survey, job: &Job) -> Result<Vec<Change>, Refusal> {
+        let stable = job.stable.as_ref().filter(|stable| {
+            stable.spec != job.current.spec || stable.revision != job.current.revision
+        });
+        let stable = stable.ok_or_else(|| {
+            Refusal::Invalid(format!("{} has no earlier good version to return to", job.name()))
+        })?;
+        self.new_version(survey, stable.spec.clone(), Cause::Rollback)
+    }
+
+    fn new_version(
+        &mut self,
+        survey: &Survey,
+        spec: Arc<JobSpec>,
+        cause: Cause,
+    ) -> Result<Vec<Change>, Refusal> {
+        let before = survey.ledger.job_named(spec.name.as_str());
+        let (cpu, replicas) = starting_size(before, &spec);
+        let parent = before.map_or(0, |job| job.current.version);
+        let declare =
+            Change::Declare(Declaration { spec: spec.clone(), parent, cpu, replicas, cause });
+        if !spec.template.class.is_committed() {
+            return Ok(vec![declare]);
+        }
+        let mut transaction = Transaction::new(survey.ledger);
+        let declared = transaction.push(declare.clone()).ok();
+        let job = declared.and(transaction.ledger().job_named(spec.name.as_str()));
+        let Some(job) = job.filter(|job| job.current.version > parent).cloned() else {
+            // The ledger refuses the declaration itself, and will say why.
+            return Ok(vec![declare]);
+        };
+        let urgency = if cause == Cause::Submit { Urgency::New } else { Urgency::Owed };
+        let no_room = |no_room| Refusal::NoRoom(Box::new(no_room));
+        if before.is_some_and(|before| before.current.cpu != cpu) {
+            let moves = resize_kept(survey, &mut transaction, &job);
+            grant_openings(survey, &mut self.rng, &mut transaction, (&job, urgency), &moves)
+                .map_err(no_room)?;
+        }
+        staff_version(survey, &mut self.rng, &mut transaction, &job, urgency).map_err(no_room)?;
+        Ok(transaction.finish(None).changes)
+    }
+}
+
+fn has_schedule(spec: &JobSpec) -> bool {
+    matches!(spec.shape, Shape::Batch { schedule: Some(_), .. })
+}
+
+fn scaled(spec: &JobSpec, count: u32) -> Result<Arc<JobSpec>, Refusal> {
+    let Shape::Service { replicas, max_replicas } = spec.shape else {
+        let text =
+            format!("{} is a batch job; change `tasks` in its file and apply that", spec.name);
+        return Err(Refusal::Invalid(text));
+    };
+    let max_replicas = if max_replicas > replicas { max_replicas.max(count) } else { count };
+    Ok(Arc::new(JobSpec {
+        shape: Shape::Service { replicas: count, max_replicas },
+        ..spec.clone()
+    }))
+}
+
+/// What was learned about a job's size carries over while the figures that it rests on stay the same.
+fn starting_size(before: Option<&Job>, spec: &JobSpec) -> (Millicores, u32) {
+    let rate = |spec: &JobSpec| spec.template.promise.as_ref().map(|promise| promise.rate);
+    let releases = before.filter(|job| !job.stopped).into_iter();
+    let mut releases = releases.flat_map(|job| std::iter::once(&job.current).chain(&job.stable));
+    let learned = releases.find(|release| {
+        let old = &release.spec;
+        (old.cpu, &old.shape, rate(old)) == (spec.cpu, &spec.shape, rate(spec))
+    });
+    learned.map_or((spec.cpu, spec.shape.count()), |release| (release.cpu, release.replicas))
+}
+
+/// Gives the tasks that a new version keeps its CPU, and returns those that must move to get it.
+fn resize_kept(survey: &Survey, transaction: &mut Transaction, job: &Job) -> Vec<Opening> {
+    let declared = transaction.ledger().clone();
+    let reason = format!("version {} reserves {}", job.current.version, job.current.cpu);
+    let kept = declared.tasks_of(job).filter(|(task, host)| {
+        job.is_current(task) && host.missing_label(&job.spec().require).is_none()
+    });
+    let kept = kept.map(|(task, _)| task).filter(|task| task.size.cpu != job.current.cpu);
+    kept.filter(|task| !resize(survey, transaction, job, task, job.current.cpu, &reason))
+        .map(|task| Opening {
+            index: task.index,
+            replaces: Some(task.reference()),
+            reason: Some(format!("{reason}, more than its host can give")),
+        })
+        .collect()
+}
+
+/// Changes one replica's reservation in place, if its host can give that much.
+pub(crate) fn resize(
+    survey: &Survey,
+    transaction: &mut Transaction,
+    job: &Job,
+    task: &tailbound_ledger::Task,
+    cpu: Millicores,
+    reason: &str,
+) -> bool {
+    let survey = survey.of(transaction.ledger());
+    let extra = Resources { cpu: cpu - task.size.cpu, ..Resources::default() };
+    let measurement_age_ms = if extra.cpu.0 == 0 {
+        0
+    } else if let Ok(fit) = survey.fit(survey.ledger.host(task.host), job, extra, Urgency::Owed) {
+        fit.measurement_age_ms
+    } else {
+        return false;
+    };
+    let reason = reason.to_owned();
+    transaction
+        .push(Change::Resize { task: task.reference(), cpu, measurement_age_ms, reason })
+        .is_ok()
+}
+
+/// Refuses a tighter target for the same program, if no replica comes near it today.
+fn check_possible(survey: &Survey, job: &Job, spec: &JobSpec) -> Result<(), Refusal> {
+    let (old, new) = (&job.spec().template, &spec.template);
+    let (Some(held), Some(asked)) = (&old.promise, &new.promise) else { return Ok(()) };
+    let same_program = Template { promise: None, ..(**old).clone() }
+        == Template { promise: None, ..(**new).clone() };
+    let same_room = (job.spec().cpu, &job.spec().shape) == (spec.cpu, &spec.shape);
+    let ([held], true) = (held.targets.as_slice(), same_program && same_room) else {
+        return Ok(());
+    };
+    let replicas = survey.replicas(job);
+    let tails = replicas.iter().filter(|replica| job.is_current(replica.task));
+    let Some(best) = tails.filter_map(|replica| replica.tail()).reduce(f32::min) else {
+        return Ok(());
+    };
+    let best = held.latency.as_secs_f64() * f64::from(best);
+    let hopeless = asked.targets.iter().find(|target| {
+        target.quantile >= held.quantile
+            && target.latency < held.latency
+            && best > target.latency.as_secs_f64() * HOPELESS_TAIL
+    });
+    hopeless.map_or(Ok(()), |target| {
+        Err(Refusal::Impossible(format!(
+            "promise: {target} is out of reach: the best replica of this same program measures {} at {:.1} ms. \
+             Ask for more than that, or make the service faster.",
+            held.quantile,
+            best * 1e3
+        )))
+    })
+}

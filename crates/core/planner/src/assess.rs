@@ -1,0 +1,154 @@
+//! Judges how a promise is doing.
+
+use std::time::Duration;
+
+use tailbound_ledger::Job;
+use tailbound_model::{Promise, PromiseState};
+use tailbound_wire::Tail;
+
+use crate::{
+    Survey,
+    measured::{Replica, bad_of_last},
+};
+
+/// A promise is on probation until a replica has served this many windows after its warm-up.
+const PROBATION_WINDOWS: u32 = 5;
+/// A service with no ready replica is broken, unless its version is younger than this.
+const START_GRACE: Duration = Duration::from_secs(60);
+/// Traffic this many times the promised rate, and three standard deviations more, is over it.
+const RATE_TOLERANCE: f64 = 1.05;
+/// A tail above this share of its target is at risk.
+const RISKY_TAIL: f32 = 0.9;
+/// Below this share of replicas measured, the service as a whole is unmeasured.
+const MIN_COVERAGE: f64 = 0.9;
+/// Breaching replicas that carry this share of the traffic break the promise as a whole.
+const BROKEN_SHARE: f64 = 0.05;
+
+/// How a job's promise is doing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Assessment {
+    /// Absent for a job with no promise, or a stopped one.
+    pub state: Option<PromiseState>,
+    /// The evidence, as a sentence.
+    pub reason: String,
+    /// The worst replica's recent tail, as a share of its target.
+    pub tail: Option<f32>,
+    /// Requests in the latest window, over all measured replicas.
+    pub rate: f64,
+}
+
+fn requests(replica: &Replica) -> f64 {
+    replica.measured.map_or(0.0, |(resident, _)| resident.requests.into())
+}
+
+impl<'a> Survey<'a> {
+    /// Judges the job's promise on the hosts' digests, which include queueing that spans miss.
+    pub fn assess(&self, job: &'a Job) -> Assessment {
+        let Some(promise) = job.spec().template.promise.as_ref().filter(|_| !job.stopped) else {
+            return Assessment::default();
+        };
+        let mut replicas = self.replicas(job);
+        replicas.retain(|replica| replica.is_ready() || replica.is_breaching());
+        let tail = replicas.iter().filter_map(Replica::tail).reduce(f32::max);
+        let rate = replicas.iter().map(requests).sum();
+        let (state, reason) = self.judge(job, promise, &replicas, rate);
+        Assessment { state: Some(state), reason, tail, rate }
+    }
+
+    fn judge(
+        &self,
+        job: &Job,
+        promise: &Promise,
+        replicas: &[Replica],
+        rate: f64,
+    ) -> (PromiseState, String) {
+        let count = replicas.len();
+        if count == 0 {
+            let trouble = self.ledger.tasks_of(job).find_map(|(task, _)| task.trouble());
+            let young = self.since(job.declared) < START_GRACE + job.spec().template.warmup;
+            let state = if young && job.failed_version.is_none() {
+                PromiseState::Probation
+            } else {
+                PromiseState::Broken
+            };
+            let cause = trouble.or(job.blocked.as_deref()).map(|cause| format!(": {cause}"));
+            return (state, format!("no replica is ready{}", cause.unwrap_or_default()));
+        }
+        let promised = promise.rate as f64;
+        if rate > promised * RATE_TOLERANCE + 3.0 * promised.sqrt() {
+            let reason =
+                format!("{rate:.0} requests a second arrive, and {promised} were promised");
+            return (PromiseState::OverRate, reason);
+        }
+        let breaching: Vec<_> = replicas.iter().filter(|replica| replica.is_breaching()).collect();
+        if let Some(example) = breaching.first() {
+            let traffic: f64 = breaching.iter().map(|replica| requests(replica)).sum();
+            let share = (traffic / rate.max(1.0)).max(breaching.len() as f64 / count as f64);
+            let state =
+                if share >= BROKEN_SHARE { PromiseState::Broken } else { PromiseState::AtRisk };
+            let reason = format!(
+                "{} of {count} replicas stay over target; {}",
+                breaching.len(),
+                describe(example)
+            );
+            return (state, reason);
+        }
+        let measured = replicas.iter().filter_map(|replica| replica.measured);
+        let measured: Vec<_> =
+            measured.filter(|(resident, _)| resident.tail != Tail::Unmeasured).collect();
+        let settled = measured.iter().any(|(_, usage)| usage.windows >= PROBATION_WINDOWS);
+        // A replica that has only just become ready is in no digest yet.
+        let due =
+            replicas.iter().filter(|replica| self.since(replica.task.since).as_secs() >= 3).count();
+        if (measured.len() as f64) < MIN_COVERAGE * due as f64 {
+            let reason = format!(
+                "only {} of {count} replicas have fresh measurements and spans",
+                measured.len()
+            );
+            return (PromiseState::Unmeasured, reason);
+        }
+        if !settled {
+            let reason = format!(
+                "it has not yet served {PROBATION_WINDOWS} seconds of traffic after its warm-up"
+            );
+            return (PromiseState::Probation, reason);
+        }
+        self.judge_slack(job, replicas)
+    }
+
+    fn judge_slack(&self, job: &Job, replicas: &[Replica]) -> (PromiseState, String) {
+        let tails = replicas.iter().filter_map(|replica| Some((replica, replica.tail()?)));
+        let Some((worst, tail)) = tails.max_by(|a, b| a.1.total_cmp(&b.1)) else {
+            return (PromiseState::Unmeasured, "no requests arrive".into());
+        };
+        let shaky = replicas.iter().find(|replica| {
+            replica
+                .measured
+                .is_some_and(|(resident, _)| !resident.warming && bad_of_last(resident, 5) >= 2)
+        });
+        let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
+        match (shaky, &job.blocked) {
+            (Some(replica), _) => (PromiseState::AtRisk, describe(replica)),
+            _ if tail > RISKY_TAIL => (PromiseState::AtRisk, describe(worst)),
+            (_, Some(blocked)) if ready < wanted => {
+                (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {blocked}"))
+            }
+            _ => (PromiseState::Holding, describe(worst)),
+        }
+    }
+}
+
+/// One replica's measurements, as a clause.
+pub(crate) fn describe(replica: &Replica) -> String {
+    let place = format!("task {} on {}", replica.task.id, replica.host.name());
+    let Some((resident, _)) = replica.measured else { return format!("{place} is not measured") };
+    let tail = replica.tail().map_or("no measured tail".into(), |tail| {
+        format!("its tail at {:.0}% of its target", tail * 100.0)
+    });
+    format!(
+        "{place} has {tail} and {} of its last 10 windows over, at {} requests a second on {}",
+        bad_of_last(resident, 10),
+        resident.requests,
+        resident.cpu
+    )
+}

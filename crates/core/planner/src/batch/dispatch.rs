@@ -1,0 +1,181 @@
+//! Places queued best-effort tasks. Waiting jobs take turns, so a large one cannot starve a small one.
+
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tailbound_ledger::{Change, HostId, Job};
+use tailbound_model::{JobId, Resources};
+
+use super::{
+    Dispatcher,
+    harm::expected_kept,
+    room::{Room, Sharing},
+};
+use crate::{Survey, placement::eligible_hosts};
+
+/// The most placements in one log entry, which bounds how long it can hold up an admission.
+const MAX_PLACEMENTS: usize = 1000;
+/// The most hosts looked at in one call, so that a full cluster costs no more than an empty one.
+const MAX_LOOKS: usize = 20_000;
+/// The fewest hosts with room that are compared for a job; one for each task if that is more.
+const SAMPLE: usize = 6;
+/// The sample for a job that is known to do harm, for which few hosts may be good.
+const HARMFUL_SAMPLE: usize = 64;
+
+/// One call's view of the hosts, with its own placements charged.
+struct Round<'a> {
+    survey: Survey<'a>,
+    /// Only ever looked up, so its order cannot reach a decision.
+    rooms: HashMap<HostId, Room<'a>>,
+    looks: usize,
+    /// Needs that a walk of every host has failed to meet.
+    hopeless: Vec<(&'a BTreeMap<String, String>, Resources, Sharing)>,
+}
+
+impl Dispatcher {
+    pub(super) fn place_waiting(&mut self, survey: &Survey) -> Vec<Change> {
+        let waiting = survey.ledger.waiting();
+        let mut round =
+            Round { survey: *survey, rooms: HashMap::new(), looks: 0, hopeless: Vec::new() };
+        let (mut changes, mut placed) = (Vec::new(), 0);
+        let turn = (MAX_PLACEMENTS / waiting.len().max(1)).max(32);
+        let first = self.next_job;
+        for &id in waiting.range(first..).chain(waiting.range(..first)) {
+            if placed >= MAX_PLACEMENTS || round.looks >= MAX_LOOKS {
+                break;
+            }
+            let Some(job) = survey.ledger.job(id) else { continue };
+            let hosts = round.place(&mut self.rng, job, turn.min(job.queued() as usize));
+            placed += hosts.len();
+            // A job that found nothing keeps its turn, unless the search had to stop at it.
+            if !hosts.is_empty() || round.looks >= MAX_LOOKS {
+                self.next_job = JobId(id.0 + 1);
+            }
+            if !hosts.is_empty() {
+                changes.push(Change::Dispatch { job: id, hosts });
+            }
+        }
+        changes
+    }
+}
+
+impl<'a> Round<'a> {
+    fn room(&mut self, host: HostId) -> &mut Room<'a> {
+        let survey = self.survey;
+        self.rooms.entry(host).or_insert_with(|| Room::measure(&survey, survey.ledger.host(host)))
+    }
+
+    /// Hosts for up to `count` of the job's next tasks, in the order of its queue.
+    fn place(&mut self, rng: &mut SmallRng, job: &'a Job, count: usize) -> Vec<HostId> {
+        let (survey, size) = (self.survey, job.size());
+        let mut hosts = Vec::new();
+        // A task that is being moved goes where there was found to be room for it.
+        for host in job.queue().take(count).map_while(|task| task.bound_for) {
+            let open = survey.ledger.host(host);
+            if survey.suits(open, job).and_then(|()| survey.port_room(open, job, None)).is_err()
+                || size.memory > self.room(host).memory
+            {
+                break;
+            }
+            self.room(host).charge(size);
+            hosts.push(host);
+        }
+
+        let sharing = Sharing::of(&survey, job);
+        let mut best = self.sample(rng, job, count - hosts.len(), sharing);
+        while hosts.len() < count
+            && let Some((_, host, kept, ports)) = best.pop()
+        {
+            let room = self.room(host);
+            room.charge(size);
+            hosts.push(host);
+            if ports > 1 && room.takes(size, sharing.after_first()) {
+                best.push((rank(room, size, kept, rng), host, kept, ports));
+            }
+        }
+        hosts
+    }
+
+    /// A random sample of the hosts that have room, best first, each with the thousandths of its
+    /// progress that the job keeps there and the tasks that it has ports for.
+    fn sample(
+        &mut self,
+        rng: &mut SmallRng,
+        job: &'a Job,
+        count: usize,
+        sharing: Sharing,
+    ) -> BinaryHeap<(u32, HostId, u32, u32)> {
+        let (survey, size, require) = (self.survey, job.size(), &job.spec().require);
+        let mut best = BinaryHeap::new();
+        self.looks += 1;
+        let hopeless = self.hopeless.iter().any(|(labels, least, shared)| {
+            *labels == require && least.fits(size) && sharing <= *shared
+        });
+        if count == 0 || hopeless {
+            return best;
+        }
+        let wanted = count.max(if job.harms.is_empty() { SAMPLE } else { HARMFUL_SAMPLE });
+        let mut any_room = false;
+        for host in eligible_hosts(survey.ledger, require, rng) {
+            self.looks += 1;
+            if survey.suits(host, job).is_err() || size.memory > host.spare_memory() {
+                continue;
+            }
+            let room = self.room(host.id);
+            if !room.takes(size, sharing) {
+                continue;
+            }
+            any_room = true;
+            if let Ok(ports) = survey.port_room(host, job, None) {
+                let kept = (expected_kept(&survey, job, room) * 1000.0) as u32;
+                best.push((rank(room, size, kept, rng), host.id, kept, ports));
+            }
+            if best.len() >= wanted {
+                break;
+            }
+        }
+        if !any_room {
+            self.hopeless.push((require, size, sharing));
+        }
+        best
+    }
+}
+
+fn rank(room: &Room, size: Resources, kept_thousandths: u32, rng: &mut SmallRng) -> u32 {
+    (room.appeal(size, kept_thousandths as f32 / 1000.0) * 1e6) as u32 + rng.random_range(0..1000)
+}
+
+impl Survey<'_> {
+    /// Why the job's queued tasks have no host yet, with the closest host's numbers.
+    pub fn explain_queue(&self, job: &Job) -> Option<String> {
+        let (queued, size) = (job.queued(), job.size());
+        if queued == 0 {
+            return None;
+        }
+        let hosts =
+            eligible_hosts(self.ledger, &job.spec().require, &mut SmallRng::seed_from_u64(0));
+        let suitable = hosts.filter(|host| {
+            self.suits(host, job).and_then(|()| self.port_room(host, job, None)).is_ok()
+        });
+        let rooms: Vec<_> = suitable.map(|host| Room::measure(self, host)).collect();
+        let short = rooms.iter().filter(|room| size.memory > room.memory).count();
+        let open = rooms.iter().filter(|room| room.takes(size, Sharing::of(self, job))).count();
+        let merit = |room: &Room| (size.memory <= room.memory, room.appeal(size, 1.0));
+        let closest =
+            rooms.iter().reduce(|best, room| if merit(room) > merit(best) { room } else { best });
+        let cause = closest.map_or("no open host has the required labels and ports".into(), |room| {
+            format!(
+                "of {} suitable hosts, {short} lack the memory, {} lack idle CPU, and {open} have room, \
+                 which {} waiting jobs take in turn; the closest, {}",
+                rooms.len(),
+                rooms.len() - short - open,
+                self.ledger.waiting().len(),
+                room.describe()
+            )
+        });
+        let waited = self.since(job.queued_since).as_secs();
+        Some(format!(
+            "{queued} tasks of {size} each have been queued for up to {waited} s: {cause}"
+        ))
+    }
+}

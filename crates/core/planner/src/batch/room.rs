@@ -1,0 +1,145 @@
+//! How much room a host has for best-effort work.
+
+use std::time::Duration;
+
+use tailbound_ledger::{Host, Job};
+use tailbound_model::{Memory, Resources};
+use tailbound_wire::Throttle;
+
+use crate::{Survey, measured::HostView};
+
+/// A task counts at its declared CPU until it is this old and a digest covers it.
+const RAMP_UP: Duration = Duration::from_secs(3);
+/// A task fits in measured idle CPU if that is at least this share of what it declared.
+const MIN_IDLE_SHARE: f32 = 0.25;
+/// A host whose committed tasks use more than this share of its CPU takes no work beyond its idle CPU.
+const HOT: f32 = 0.75;
+/// A job that has waited this long may share CPU that other best-effort work already uses.
+const SHARE_AFTER: Duration = Duration::from_secs(2);
+
+/// A host's CPU, in cores, with charges for what no digest covers yet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Room<'a> {
+    pub(super) host: &'a Host,
+    pub(super) view: Option<&'a HostView>,
+    capacity: f32,
+    /// Used by committed tasks; their whole reservations if the measurements are stale.
+    committed: f32,
+    foreign: f32,
+    /// Used by best-effort tasks.
+    busy: f32,
+    /// Declared by best-effort tasks.
+    declared: f32,
+    pub(super) memory: Memory,
+    floored: bool,
+}
+
+/// How readily a job shares CPU with best-effort work that is already running.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub(super) struct Sharing(f32);
+
+impl Sharing {
+    /// None at first; then up to the host's cores; and twice that for a job that has nothing running,
+    /// so that endless jobs cannot starve it.
+    pub(super) fn of(survey: &Survey, job: &Job) -> Self {
+        match (survey.since(job.queued_since) >= SHARE_AFTER, job.live.is_empty()) {
+            (false, _) => Self(0.0),
+            (true, false) => Self(1.0),
+            (true, true) => Self(2.0),
+        }
+    }
+
+    /// The same, once the job has a task.
+    pub(super) fn after_first(self) -> Self {
+        Self(self.0.min(1.0))
+    }
+}
+
+impl<'a> Room<'a> {
+    pub(super) fn measure(survey: &Survey<'a>, host: &'a Host) -> Self {
+        let cores = |cpu: tailbound_model::Millicores| cpu.cores() as f32;
+        let view = survey.fresh(host).map(|(view, _)| view);
+        let mut room = Self {
+            host,
+            view,
+            capacity: cores(host.budget.cpu).max(0.001),
+            committed: cores(host.committed.cpu),
+            foreign: 0.0,
+            busy: cores(host.best_effort.cpu),
+            declared: cores(host.best_effort.cpu),
+            memory: host.spare_memory(),
+            floored: false,
+        };
+        let Some(HostView { digest, .. }) = view else { return room };
+        (room.committed, room.busy) = (cores(digest.committed_cpu), 0.0);
+        (room.foreign, room.floored) =
+            (cores(digest.other_cpu), digest.throttle == Throttle::Floor);
+        let mut any_measured = false;
+        for task in host.tasks.values() {
+            let covered = task.assigned_index <= digest.reflects.index
+                && survey.since(task.assigned) >= RAMP_UP;
+            match (task.class.is_committed(), covered) {
+                (true, false) => room.committed += cores(task.charge.cpu),
+                (false, false) => room.busy += cores(task.size.cpu),
+                (false, true) => any_measured = true,
+                (true, true) => {}
+            }
+        }
+        if any_measured {
+            room.busy += cores(digest.best_effort_cpu);
+        }
+        room
+    }
+
+    fn idle(&self) -> f32 {
+        self.capacity - self.committed - self.foreign - self.busy
+    }
+
+    /// Whether one more task of `size` may go here.
+    pub(super) fn takes(&self, size: Resources, sharing: Sharing) -> bool {
+        let cpu = (size.cpu.cores() as f32).min(self.capacity);
+        // Under the floor, idle CPU is an effect of the throttle and no sign of room.
+        let has_idle = !self.floored && self.idle() >= MIN_IDLE_SHARE * cpu;
+        let shares = self.committed <= HOT * self.capacity
+            && self.declared + cpu <= sharing.0 * self.capacity;
+        size.memory <= self.memory && (has_idle || shares)
+    }
+
+    /// The share of its declared CPU that one more task of `size` would get.
+    pub(super) fn share(&self, size: Resources) -> f32 {
+        let wanted = self.busy + (size.cpu.cores() as f32).min(self.capacity);
+        ((self.capacity - self.committed - self.foreign) / wanted.max(0.001)).clamp(0.01, 1.0)
+    }
+
+    /// The progress that a task of `size` would make, if it keeps the share `kept` beside the host's
+    /// services. Idle CPU breaks ties.
+    pub(super) fn appeal(&self, size: Resources, kept: f32) -> f32 {
+        let trust = if self.view.is_none() {
+            0.2
+        } else if self.floored {
+            0.5
+        } else {
+            1.0
+        };
+        trust * kept * self.share(size) + 0.05 * (self.idle() / self.capacity).max(0.0)
+    }
+
+    pub(super) fn charge(&mut self, size: Resources) {
+        self.busy += size.cpu.cores() as f32;
+        self.declared += size.cpu.cores() as f32;
+        self.memory -= size.memory;
+    }
+
+    /// The numbers behind [`Room::takes`].
+    pub(super) fn describe(&self) -> String {
+        format!(
+            "{} has {:.2} of {} cores idle, {} declared by best-effort tasks, and {} of memory to spare{}",
+            self.host.name(),
+            self.idle().max(0.0),
+            self.capacity,
+            self.declared,
+            self.memory,
+            if self.floored { ", and is throttling best-effort work" } else { "" }
+        )
+    }
+}

@@ -1,0 +1,10 @@
+//! What the hosts' digests say, and what has been learned from them.
+
+mod fleet;
+mod survey;
+mod usage;
+
+pub use fleet::Fleet;
+pub(crate) use fleet::HostView;
+pub use survey::Survey;
+pub(crate) use survey::{Replica, bad_of_last};

@@ -1,0 +1,113 @@
+//! The ledger and the measurements, read together.
+
+use std::time::Duration;
+
+use tailbound_ledger::{Host, Job, Ledger, Steady, Task};
+use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Version};
+use tailbound_wire::{Digest, Resident, Tail};
+
+use super::{Fleet, HostView, usage::Usage};
+
+/// What is known at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Survey<'a> {
+    /// The committed state, or a draft that follows it.
+    pub ledger: &'a Ledger,
+    /// The measurements.
+    pub fleet: &'a Fleet,
+    /// For a decision, read this after the quorum was confirmed.
+    pub now: Mono,
+}
+
+/// A live task with its fresh measurements, if it has any.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Replica<'a> {
+    pub(crate) task: &'a Task,
+    pub(crate) host: &'a Host,
+    pub(crate) measured: Option<(&'a Resident, &'a Usage)>,
+}
+
+/// How many of the resident's last `windows` windows were over a target.
+pub(crate) fn bad_of_last(resident: &Resident, windows: u32) -> u32 {
+    (resident.bad_windows << (u64::BITS - windows)).count_ones()
+}
+
+impl Replica<'_> {
+    pub(crate) fn is_ready(&self) -> bool {
+        self.task.is_ready(self.host)
+    }
+
+    /// Its recent tail as a share of its target, once it is warm.
+    pub(crate) fn tail(&self) -> Option<f32> {
+        match self.measured? {
+            (Resident { warming: false, tail: Tail::Measured { recent, .. }, .. }, _) => {
+                Some(*recent)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether it was over a target in five of its last eight windows after warm-up. By chance
+    /// alone, a service with one bad window in ten does that about once an hour.
+    pub(crate) fn is_breaching(&self) -> bool {
+        self.measured.is_some_and(|(resident, usage)| {
+            // A task that answers nothing has no windows of its own to count.
+            let judged = if resident.requests == 0 { 8 } else { usage.windows.clamp(1, 8) };
+            !resident.warming && bad_of_last(resident, judged) >= 5
+        })
+    }
+}
+
+impl<'a> Survey<'a> {
+    /// An upper bound on the age of the host's measurements. There is none until its present agent
+    /// has measured a window under an assignment of its own.
+    pub fn age(&self, host: &Host) -> Option<Duration> {
+        self.view(host).map(|view| self.now.since(view.not_before))
+    }
+
+    /// The host's latest digest, however old.
+    pub fn digest(&self, host: &Host) -> Option<&'a Digest> {
+        self.view(host).map(|view| &*view.digest)
+    }
+
+    pub(crate) fn view(&self, host: &Host) -> Option<&'a HostView> {
+        let registered = Version { index: host.registered_index, ..self.ledger.version() };
+        self.fleet.view(host.name()).filter(|view| {
+            view.digest.incarnation == host.hello.incarnation && view.digest.reflects >= registered
+        })
+    }
+
+    /// The host's measurements and their age in milliseconds, if guaranteed work may rest on them.
+    pub(crate) fn fresh(&self, host: &Host) -> Option<(&'a HostView, u32)> {
+        let view = self.view(host)?;
+        let age = self.now.since(view.not_before);
+        (age <= MAX_MEASUREMENT_AGE).then_some((view, age.as_nanos().div_ceil(1_000_000) as u32))
+    }
+
+    /// The job's tasks that have not been asked to end.
+    pub(crate) fn replicas(&self, job: &'a Job) -> Vec<Replica<'a>> {
+        let tasks = self.ledger.tasks_of(job).filter(|(task, _)| !task.is_stopping());
+        let replicas = tasks.map(|(task, host)| {
+            let measured = self.fresh(host).and_then(|(view, _)| view.resident(task.id));
+            Replica { task, host, measured }
+        });
+        replicas.collect()
+    }
+
+    /// The time since `moment` on the cluster's clock.
+    pub(crate) fn since(&self, moment: Steady) -> Duration {
+        self.ledger.stamp().steady.since(moment)
+    }
+
+    pub(crate) fn job_name(&self, id: JobId) -> &'a str {
+        self.ledger.job(id).map_or("a stopped job", |job| job.name().as_str())
+    }
+
+    /// The same measurements beside a later state of the ledger.
+    pub(crate) fn of<'b>(&self, ledger: &'b Ledger) -> Survey<'b>
+    where
+        'a: 'b,
+    {
+        Survey { ledger, ..*self }
+    }
+}

@@ -1,0 +1,64 @@
+//! Learns how much CPU a task needs for a given request rate.
+
+use tailbound_wire::{Resident, Tail};
+
+/// Means follow about this many windows.
+const MEMORY_WINDOWS: u32 = 15;
+/// Below this share of a rate, fixed costs hide the cost per request, unless idle use is known.
+const SHARE_WITHOUT_BASELINE: f32 = 0.25;
+/// With idle use known, the estimate may reach this much further.
+const SHARE_WITH_BASELINE: f32 = 0.02;
+/// Requests get cheaper under load, as wake-ups and cache misses are shared, but rarely below this.
+const CHEAPEST_UNDER_LOAD: f32 = 0.6;
+
+/// One task's recent use, after its warm-up.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Usage {
+    /// Windows with requests.
+    pub(crate) windows: u32,
+    /// Requests per second over those windows.
+    pub(crate) rate: f32,
+    /// Cores used over those windows.
+    pub(crate) cores: f32,
+    /// The least CPU seen in a window without requests.
+    idle_cores: Option<f32>,
+}
+
+/// Bounds on the cores that a task would use.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Estimate {
+    /// Safe to grow a reservation on.
+    pub(crate) low: f32,
+    /// Safe to shrink a reservation on.
+    pub(crate) high: f32,
+}
+
+impl Usage {
+    pub(crate) fn after(mut self, window: &Resident) -> Self {
+        let cores = window.cpu.cores() as f32;
+        if window.warming || window.tail == Tail::Unmeasured {
+            return self;
+        }
+        if window.requests == 0 {
+            self.idle_cores = Some(self.idle_cores.map_or(cores, |least| least.min(cores)));
+            return self;
+        }
+        self.windows = self.windows.saturating_add(1);
+        let weight = 1.0 / self.windows.min(MEMORY_WINDOWS) as f32;
+        self.rate += weight * (window.requests as f32 - self.rate);
+        self.cores += weight * (cores - self.cores);
+        self
+    }
+
+    /// The use at `rate` requests per second, if the traffic so far is enough to tell.
+    pub(crate) fn at(&self, rate: f32) -> Option<Estimate> {
+        let needed = self.idle_cores.map_or(SHARE_WITHOUT_BASELINE, |_| SHARE_WITH_BASELINE);
+        if self.windows == 0 || self.rate < needed * rate {
+            return None;
+        }
+        let fixed = self.idle_cores.unwrap_or(0.0).min(self.cores);
+        let further = (self.cores - fixed) * (rate / self.rate - 1.0);
+        let (one, other) = (self.cores + further, self.cores + further * CHEAPEST_UNDER_LOAD);
+        Some(Estimate { low: one.min(other), high: one.max(other) })
+    }
+}

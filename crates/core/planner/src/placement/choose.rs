@@ -1,0 +1,206 @@
+//! Picks hosts for replicas from a random sample, and explains a shortfall.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+};
+
+use rand::{RngExt, rngs::SmallRng};
+use tailbound_ledger::{Exclusion, Host, HostId, Job, NoRoom, Obstacle};
+use tailbound_model::{Millicores, Resources};
+
+use super::{
+    eligible_hosts,
+    fit::{Fit, Miss, Urgency},
+};
+use crate::Survey;
+
+/// The fewest unused hosts that are compared; twice the number of replicas if that is more.
+const SAMPLE: usize = 16;
+/// The sample when replicas are spread over a label, large enough to meet each of its values.
+const SPREAD_SAMPLE: usize = 256;
+/// Hosts whose pressure differs by less than this are picked between at random.
+const JITTER: f32 = 0.03;
+
+/// What to find.
+#[derive(Clone, Copy)]
+pub(crate) struct Search<'a> {
+    pub(crate) job: &'a Job,
+    pub(crate) count: u32,
+    pub(crate) urgency: Urgency,
+    /// Hosts that the replicas are leaving.
+    pub(crate) avoid: &'a [HostId],
+}
+
+struct Candidate<'a> {
+    host: &'a Host,
+    fit: Fit,
+    /// The job's replicas here, old and new.
+    replicas: u32,
+}
+
+impl Candidate<'_> {
+    /// Emptier of this job first, then less pressed.
+    fn rank(&self, position: usize) -> Reverse<(u32, u32, usize)> {
+        Reverse((self.replicas, (self.fit.pressure * 1e6) as u32, position))
+    }
+}
+
+/// The candidates that share one value of the job's `spread` label.
+#[derive(Default)]
+struct Zone {
+    replicas: u32,
+    best: BinaryHeap<Reverse<(u32, u32, usize)>>,
+}
+
+/// A host and the age of its measurements for as many replicas as fit, and why the rest do not.
+pub(crate) fn choose_hosts(
+    survey: &Survey,
+    rng: &mut SmallRng,
+    search: Search,
+) -> (Vec<(HostId, u32)>, Option<NoRoom>) {
+    let Search { job, count, .. } = search;
+    let zone_of = |host: &Host| host.hello.labels.get(job.spec().spread.as_ref()?).cloned();
+    let mut zones: BTreeMap<Option<String>, Zone> = BTreeMap::new();
+    let mut held: BTreeMap<HostId, u32> = BTreeMap::new();
+    for (_, host) in survey.ledger.tasks_of(job).filter(|(task, _)| job.is_current(task)) {
+        *held.entry(host.id).or_default() += 1;
+        zones.entry(zone_of(host)).or_default().replicas += u32::from(host.is_open());
+    }
+
+    let mut misses = Misses::default();
+    let mut candidates = Vec::new();
+    let least = if job.spec().spread.is_some() { SPREAD_SAMPLE } else { SAMPLE };
+    let mut wanted = least.max(2 * count as usize);
+    for host in eligible_hosts(survey.ledger, &job.spec().require, rng) {
+        match fit_replicas(survey, host, search) {
+            Err(miss) => misses.add(host, miss),
+            Ok(mut fit) => {
+                fit.pressure += rng.random_range(0.0..JITTER);
+                let replicas = held.get(&host.id).copied().unwrap_or(0);
+                let candidate = Candidate { host, fit, replicas };
+                zones.entry(zone_of(host)).or_default().best.push(candidate.rank(candidates.len()));
+                candidates.push(candidate);
+                wanted -= usize::from(replicas == 0);
+                if wanted == 0 {
+                    break;
+                }
+            }
+        }
+    }
+
+    let mut chosen = Vec::new();
+    while chosen.len() < count as usize
+        && let Some(zone) = (zones.values_mut().filter(|zone| !zone.best.is_empty()))
+            .min_by_key(|zone| (zone.replicas, zone.best.peek().map(|rank| rank.0)))
+        && let Some(Reverse((.., position))) = zone.best.pop()
+    {
+        let candidate = &mut candidates[position];
+        chosen.push((candidate.host.id, candidate.fit.measurement_age_ms));
+        zone.replicas += 1;
+        candidate.replicas += 1;
+        candidate.fit.replicas -= 1;
+        if candidate.fit.replicas > 0 {
+            zone.best.push(candidate.rank(position));
+        }
+    }
+    if chosen.len() == count as usize {
+        return (chosen, None);
+    }
+    for Candidate { host, replicas, .. } in candidates {
+        let taken = replicas - held.get(&host.id).copied().unwrap_or(0);
+        misses.add(host, filled(job, host, taken));
+    }
+    let no_room = misses.explain(survey, search, chosen.len() as u32);
+    (chosen, Some(no_room))
+}
+
+fn fit_replicas<'a>(survey: &Survey<'a>, host: &Host, search: Search<'a>) -> Result<Fit, Miss<'a>> {
+    if search.avoid.contains(&host.id) {
+        return Err(Miss::Leaving);
+    }
+    let fit = survey.fit(host, search.job, search.job.size(), search.urgency)?;
+    Ok(Fit { replicas: fit.replicas.min(survey.port_room(host, search.job, None)?), ..fit })
+}
+
+/// What stops a host that has taken `taken` replicas from taking another.
+fn filled<'a>(job: &Job, host: &Host, taken: u32) -> Miss<'a> {
+    let size = job.size();
+    let free = host.free() - std::iter::repeat_n(size, taken as usize).sum();
+    let fixed_port = job.spec().template.ports.values().find(|port| **port != 0);
+    match fixed_port {
+        Some(port) => Miss::Port(*port),
+        None if size.cpu > free.cpu => Miss::Cpu { free: free.cpu },
+        None if size.memory > free.memory => Miss::Memory { free: free.memory },
+        None => Miss::Load { free: Millicores(0) },
+    }
+}
+
+/// For each obstacle: how many hosts it rules out, and the closest of them.
+#[derive(Default)]
+struct Misses<'a>(BTreeMap<Obstacle, (u32, &'a Host, Miss<'a>)>);
+
+impl<'a> Misses<'a> {
+    fn add(&mut self, host: &'a Host, miss: Miss<'a>) {
+        let (count, closest, least) = self.0.entry(miss.obstacle()).or_insert((0, host, miss));
+        *count += 1;
+        if (miss.distance(), host.id) < (least.distance(), closest.id) {
+            (*closest, *least) = (host, miss);
+        }
+    }
+
+    fn explain(&self, survey: &Survey, search: Search, fitting: u32) -> NoRoom {
+        let size = search.job.size();
+        let exclusions = self.0.iter().map(|(&obstacle, (hosts, closest, miss))| Exclusion {
+            obstacle,
+            hosts: *hosts,
+            closest: closest.name().clone(),
+            detail: miss.describe(survey, size),
+        });
+        let advice = self.advise(survey, search, fitting);
+        NoRoom { wanted: search.count, fitting, size, exclusions: exclusions.collect(), advice }
+    }
+
+    fn advise(&self, survey: &Survey, search: Search, fitting: u32) -> String {
+        let Search { job, count, .. } = search;
+        let mut options = Vec::new();
+        let replicas = job.current.replicas;
+        if fitting > 0 && count == replicas {
+            let rate = job.spec().template.promise.as_ref().map(|promise| {
+                format!(
+                    " at {} requests per second",
+                    promise.rate * u64::from(fitting) / u64::from(count)
+                )
+            });
+            options.push(format!("replicas = {fitting}{}", rate.unwrap_or_default()));
+        }
+        for (_, host, miss) in self.0.values().filter(|_| fitting + 1 == count) {
+            let smaller = |size| survey.fit(host, job, size, search.urgency).is_ok();
+            match *miss {
+                Miss::Cpu { free } | Miss::Load { free }
+                    if free.0 > 0 && smaller(Resources { cpu: free, ..job.size() }) =>
+                {
+                    options.push(format!("cpu = {}", free.cores()));
+                }
+                Miss::Memory { free } if free.0 > 0 => options.push(format!("memory under {free}")),
+                _ => {}
+            }
+        }
+        if self.0.contains_key(&Obstacle::Stale) {
+            options.push("again when the stale hosts report".into());
+        }
+        let outgoing = survey.ledger.tasks_of(job).any(|(task, _)| !job.is_current(task));
+        let add = if outgoing {
+            "make room for a new replica beside the old ones, or stop the job first"
+        } else if self.0.keys().all(|obstacle| *obstacle == Obstacle::Labels) && !self.0.is_empty()
+        {
+            "change `require`, or add a host with those labels"
+        } else {
+            "add hosts, or stop other committed work"
+        };
+        match options.as_slice() {
+            [] => format!("To fit it, {add}."),
+            options => format!("Try {}; or {add}.", options.join(", or ")),
+        }
+    }
+}

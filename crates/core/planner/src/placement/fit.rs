@@ -1,0 +1,236 @@
+//! Measured admission for one host. Fitting the budget is necessary, but not sufficient.
+
+use std::time::Duration;
+
+use tailbound_ledger::{Host, Job, Obstacle, Standing};
+use tailbound_model::{Class, JobId, Memory, Millicores, Resources};
+use tailbound_wire::Tail;
+
+use crate::measured::{HostView, Survey};
+
+/// A resident whose tail is above this share of its target has no slack for a newcomer.
+const MAX_RESIDENT_TAIL: f32 = 0.9;
+/// Use up to this multiple of a reservation is noise, and is not held against the host.
+const USE_TOLERANCE: f32 = 1.1;
+
+/// How much a placement is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    /// A new promise: every resident must have had slack, also in its worst recent window.
+    New,
+    /// An accepted promise is at stake, which outweighs a spike that has passed.
+    Owed,
+}
+
+/// A host that can take replicas.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fit {
+    /// How many.
+    pub(crate) replicas: u32,
+    /// The share of its CPU that is spoken for, with penalties. Lower is better.
+    pub(crate) pressure: f32,
+    pub(crate) measurement_age_ms: u32,
+}
+
+/// Why a host can take none, with the numbers.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Miss<'a> {
+    Label(&'a str, &'a str),
+    Leaving,
+    Stale(Option<Duration>),
+    Cpu { free: Millicores },
+    Memory { free: Memory },
+    Port(u16),
+    Unmeasured(JobId),
+    Tail(JobId, f32),
+    Spike(JobId, f32),
+    Load { free: Millicores },
+}
+
+impl Miss<'_> {
+    pub(crate) fn obstacle(&self) -> Obstacle {
+        match self {
+            Self::Label(..) => Obstacle::Labels,
+            Self::Leaving => Obstacle::Draining,
+            Self::Stale(_) => Obstacle::Stale,
+            Self::Cpu { .. } => Obstacle::Cpu,
+            Self::Memory { .. } => Obstacle::Memory,
+            Self::Port(_) => Obstacle::Port,
+            Self::Unmeasured(_) => Obstacle::Unmeasured,
+            Self::Tail(..) => Obstacle::Tail,
+            Self::Spike(..) => Obstacle::Spike,
+            Self::Load { .. } => Obstacle::Load,
+        }
+    }
+
+    /// Orders misses of one obstacle: lower is closer to fitting.
+    pub(crate) fn distance(&self) -> f64 {
+        match *self {
+            Self::Stale(age) => age.map_or(f64::MAX, |age| age.as_secs_f64()),
+            Self::Cpu { free } | Self::Load { free } => -free.cores(),
+            Self::Memory { free } => -(free.0 as f64),
+            Self::Tail(_, share) | Self::Spike(_, share) => share.into(),
+            Self::Label(..) | Self::Leaving | Self::Port(_) | Self::Unmeasured(_) => 0.0,
+        }
+    }
+
+    pub(crate) fn describe(&self, survey: &Survey, need: Resources) -> String {
+        let name = |job| survey.job_name(job);
+        match *self {
+            Self::Label(key, value) => format!("no label {key}={value}"),
+            Self::Leaving => "takes no new replica of this job".into(),
+            Self::Stale(None) => "no measurement yet, and the limit is 3 s".into(),
+            Self::Stale(Some(age)) => {
+                format!("measured {:.1} s ago, and the limit is 3 s", age.as_secs_f64())
+            }
+            Self::Cpu { free } => format!("{free} free, {} short", need.cpu - free),
+            Self::Memory { free } => format!("{free} free, {} short", need.memory - free),
+            Self::Port(port) => format!("another task holds port {port}"),
+            Self::Unmeasured(job) => format!("{} is busy but sends no spans", name(job)),
+            Self::Tail(job, share) => format!(
+                "the tail of {} is at {:.0}% of its target, and the limit is {:.0}%",
+                name(job),
+                share * 100.0,
+                MAX_RESIDENT_TAIL * 100.0
+            ),
+            Self::Spike(job, share) => format!(
+                "the tail of {} reached {:.0}% of its target in the last 15 minutes",
+                name(job),
+                share * 100.0
+            ),
+            Self::Load { free } => {
+                format!("{free} left once its tasks run at their promised rates")
+            }
+        }
+    }
+}
+
+fn fixed_ports(ports: &std::collections::BTreeMap<String, u16>) -> impl Iterator<Item = u16> {
+    ports.values().copied().filter(|port| *port != 0)
+}
+
+impl<'a> Survey<'a> {
+    /// Checks what any task of `job` needs of a host, whatever its class.
+    pub(crate) fn suits(&self, host: &Host, job: &'a Job) -> Result<(), Miss<'a>> {
+        if let Some((key, value)) = host.missing_label(&job.spec().require) {
+            return Err(Miss::Label(key, value));
+        }
+        match host.standing {
+            Standing::Present if host.draining => Err(Miss::Leaving),
+            Standing::Present => Ok(()),
+            Standing::Lost | Standing::Forgotten => Err(Miss::Stale(self.age(host))),
+        }
+    }
+
+    /// How many tasks of `job` the host has ports for, not counting the ports of task `except`.
+    pub(crate) fn port_room(
+        &self,
+        host: &Host,
+        job: &Job,
+        except: Option<tailbound_model::TaskId>,
+    ) -> Result<u32, Miss<'a>> {
+        let mut room = u32::MAX;
+        for port in fixed_ports(&job.spec().template.ports) {
+            let mut others = host.tasks.values().filter(|task| Some(task.id) != except);
+            if others.any(|task| {
+                let owner = self.ledger.job(task.job);
+                owner
+                    .is_some_and(|job| fixed_ports(&job.template_of(task).ports).any(|p| p == port))
+            }) {
+                return Err(Miss::Port(port));
+            }
+            room = 1;
+        }
+        Ok(room)
+    }
+
+    /// Whether the host can give `need` more to `job`, and how many times over.
+    pub(crate) fn fit(
+        &self,
+        host: &Host,
+        job: &'a Job,
+        need: Resources,
+        urgency: Urgency,
+    ) -> Result<Fit, Miss<'a>> {
+        self.suits(host, job)?;
+        let (view, measurement_age_ms) =
+            self.fresh(host).ok_or_else(|| Miss::Stale(self.age(host)))?;
+        let free = host.free();
+        if need.cpu > free.cpu {
+            return Err(Miss::Cpu { free: free.cpu });
+        }
+        if need.memory > free.memory {
+            return Err(Miss::Memory { free: free.memory });
+        }
+        let worst_tail = residents_allow(host, view, job.id, urgency)?;
+        let measured_free = free.cpu - self.overuse(host, view, job.id);
+        if need.cpu > measured_free {
+            return Err(Miss::Load { free: measured_free });
+        }
+        let by_cpu = measured_free.0.checked_div(need.cpu.0).unwrap_or(u32::MAX);
+        let by_memory = free.memory.0.checked_div(need.memory.0).unwrap_or(u64::MAX);
+        let taken = host.budget.cpu - measured_free + view.digest.other_cpu;
+        let harmful = view.digest.batch.iter().any(|batch| {
+            self.ledger.job(batch.job).is_some_and(|batch| batch.harms.contains_key(&job.id))
+        });
+        Ok(Fit {
+            replicas: u64::from(by_cpu).min(by_memory) as u32,
+            pressure: (taken.cores() / host.budget.cpu.cores().max(0.001)) as f32
+                + 0.25 * worst_tail.min(2.0)
+                + if harmful { 0.25 } else { 0.0 },
+            measurement_age_ms,
+        })
+    }
+
+    /// The CPU that other jobs' tasks use beyond their reservations, now or at their promised
+    /// rates. A task that no digest covers yet counts at its whole reservation, which stops herding.
+    fn overuse(&self, host: &Host, view: &HostView, except: JobId) -> Millicores {
+        let beyond = |used: f32, held: Millicores| {
+            let held = held.cores() as f32;
+            if used > held * USE_TOLERANCE { used - held } else { 0.0 }
+        };
+        let reserved = host.tasks.values().filter(|task| task.class == Class::Reserved);
+        let mut cores = beyond(view.reserved_cores, reserved.map(|task| task.charge.cpu).sum());
+        for (resident, usage) in view.residents().filter(|(resident, _)| resident.job != except) {
+            let (Some(task), Some(job)) =
+                (host.tasks.get(&resident.task), self.ledger.job(resident.job))
+            else {
+                continue;
+            };
+            let promised = job.template_of(task).promise.as_ref().map_or(0, |promise| promise.rate);
+            let predicted = usage.at(promised as f32 / job.current.replicas.max(1) as f32);
+            cores +=
+                beyond(usage.cores.max(predicted.map_or(0.0, |cores| cores.low)), task.size.cpu);
+        }
+        Millicores::from_cores(cores.into())
+    }
+}
+
+/// Checks that the host's services have slack, and returns the worst of their recent tails. A job's
+/// own replicas never bar it, or a broken service could not be mended.
+fn residents_allow<'a>(
+    host: &Host,
+    view: &HostView,
+    job: JobId,
+    urgency: Urgency,
+) -> Result<f32, Miss<'a>> {
+    let staying = |task| host.tasks.get(task).is_some_and(|task| !task.is_stopping());
+    let mut worst_tail = 0.0_f32;
+    for resident in &view.digest.residents {
+        if resident.job == job || resident.warming || !staying(&resident.task) {
+            continue;
+        }
+        match resident.tail {
+            Tail::Idle => {}
+            Tail::Unmeasured => return Err(Miss::Unmeasured(resident.job)),
+            Tail::Measured { recent, .. } if recent > MAX_RESIDENT_TAIL => {
+                return Err(Miss::Tail(resident.job, recent));
+            }
+            Tail::Measured { worst, .. } if worst > 1.0 && urgency == Urgency::New => {
+                return Err(Miss::Spike(resident.job, worst));
+            }
+            Tail::Measured { worst, .. } => worst_tail = worst_tail.max(worst),
+        }
+    }
+    Ok(worst_tail)
+}

@@ -1,0 +1,11 @@
+//! Finds committed room: which hosts may take a replica, which of them should, and the grants.
+
+mod choose;
+mod fit;
+mod staff;
+mod walk;
+
+pub(crate) use choose::{Search, choose_hosts};
+pub(crate) use fit::Urgency;
+pub(crate) use staff::{Opening, grant_openings, staff_version};
+pub(crate) use walk::eligible_hosts;

@@ -1,0 +1,92 @@
+//! Tends running services: replaces, rolls out, trims, sizes and separates their replicas.
+//!
+//! Each step compares what a job has with what it should have, so a step that is lost to a failover
+//! or a conflict is simply drafted again.
+
+mod replace;
+mod rollout;
+mod roster;
+mod schedule;
+mod separate;
+mod sizing;
+
+use std::time::Duration;
+
+use tailbound_ledger::{Draft, Job, Transaction};
+use tailbound_model::{JobId, Mono};
+
+use crate::{Fleet, Planner, Survey};
+use roster::Roster;
+
+/// The shortest time between two visits to one job.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
+/// Tasks looked at in one call: about a millisecond, which is what a client's request may wait.
+const TASKS_PER_CALL: usize = 2000;
+/// A visit to a job, or a drafted change, costs about as much as this many tasks.
+const VISIT_COST: usize = 10;
+
+/// How far the planner has come in its round of all jobs.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Sweep {
+    next: Option<JobId>,
+    began: Mono,
+}
+
+impl Planner {
+    /// Visits the next few services and adds what they need to `draft`. Call it every 10 ms or so.
+    pub fn reconcile(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono) {
+        if self.sweep.next.is_none() && now.since(self.sweep.began) >= SWEEP_INTERVAL {
+            self.sweep = Sweep { next: Some(JobId(0)), began: now };
+        }
+        let mut cost = 0;
+        while cost < TASKS_PER_CALL
+            && let Some(next) = self.sweep.next
+        {
+            let survey = Survey { ledger: draft.ledger(), fleet, now };
+            let Some(job) = survey.ledger.tended_from(next).next() else {
+                self.sweep.next = None;
+                return;
+            };
+            self.sweep.next = Some(JobId(job.id.0 + 1));
+            let mut transaction = Transaction::new(survey.ledger);
+            self.tend(&survey, &mut transaction, job);
+            let command = transaction.finish(None);
+            let searched = job.blocked.as_ref().map_or(0, |_| survey.ledger.host_slots() as usize);
+            cost += job.live.len() + searched + VISIT_COST * (1 + command.changes.len());
+            if !command.changes.is_empty() {
+                draft.push(command);
+            }
+        }
+    }
+
+    /// Takes the first step that has anything to do; the next visit sees its result.
+    fn tend(&mut self, survey: &Survey, transaction: &mut Transaction, job: &Job) {
+        if job.spec().shape.is_batch() {
+            return schedule::start_due_run(survey, transaction, job);
+        }
+        let roster = Roster::new(survey, job);
+        self.steer_rollout(survey, transaction, &roster);
+        if transaction.is_empty() {
+            roster.trim(survey, transaction);
+        }
+        if !transaction.is_empty() || !job.class().is_committed() {
+            return;
+        }
+        let mut blocked = self.replace_missing(survey, transaction, &roster).err();
+        if blocked.is_none() && transaction.is_empty() && roster.is_settled() {
+            blocked = self.size(survey, transaction, &roster).err();
+            if transaction.is_empty() {
+                self.separate(survey, transaction, &roster);
+            }
+        }
+        if blocked.is_some() != job.blocked.is_some() {
+            step(transaction, tailbound_ledger::Change::Block { job: job.id, reason: blocked });
+        }
+    }
+}
+
+/// Adds a change that was derived from the transaction's own ledger, and so cannot conflict with it.
+fn step(transaction: &mut Transaction, change: tailbound_ledger::Change) {
+    let pushed = transaction.push(change);
+    debug_assert_eq!(pushed, Ok(()));
+}

@@ -1,0 +1,60 @@
+//! Fills the places that a service has lost, and says which services stand in the way of a drain.
+
+use std::collections::BTreeSet;
+
+use tailbound_ledger::{Change, Host, Transaction};
+use tailbound_model::JobName;
+
+use super::roster::{Roster, Surplus};
+use crate::{
+    Planner, Survey,
+    placement::{Opening, Urgency, grant_openings},
+};
+
+impl Planner {
+    /// Grants a replica for every empty place that has room, and says why any other has none.
+    pub(super) fn replace_missing(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) -> Result<(), String> {
+        let empty = (0..).zip(&roster.keepers).filter(|(_, keeper)| keeper.is_none());
+        let openings = empty.map(|(index, _)| {
+            let before =
+                roster.surplus.iter().rev().find(|(replica, _)| replica.task.index == index);
+            let reason = before.map_or("its place was empty".into(), |(replica, cause)| {
+                format!("replaces task {}: {}", replica.task.id, cause.explain(replica))
+            });
+            let declined = before.filter(|(_, cause)| *cause == Surplus::Declined);
+            let replaces = declined.map(|(replica, _)| replica.task.reference());
+            Opening { index, replaces, reason: Some(reason) }
+        });
+        let openings: Vec<_> = openings.collect();
+        grant_openings(survey, &mut self.rng, transaction, (roster.job, Urgency::Owed), &openings)
+            .map_err(|no_room| format!("no room for a replacement: {no_room}"))
+    }
+}
+
+impl Survey<'_> {
+    /// The services on `host` that could not be replaced elsewhere right now, with the reasons.
+    pub fn drain_blockers(&self, host: &Host) -> Vec<(JobName, String)> {
+        let mut trial = Transaction::new(self.ledger);
+        if trial.push(Change::SetDraining { host: host.id, draining: true }).is_err() {
+            return Vec::new();
+        }
+        let draining = trial.ledger().clone();
+        let survey = self.of(&draining);
+        let committed = host.tasks.values().filter(|task| task.class.is_committed());
+        let jobs: BTreeSet<_> = committed.map(|task| task.job).collect();
+        let jobs = jobs.into_iter().filter_map(|id| draining.job(id));
+        let mut planner = Planner::new(0);
+        jobs.filter(|job| !job.stopped && job.class().is_committed())
+            .filter_map(|job| {
+                let replaced =
+                    planner.replace_missing(&survey, &mut trial, &Roster::new(&survey, job));
+                Some((job.name().clone(), replaced.err()?))
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,115 @@
+//! Decides when a version has rolled out, or has failed and is undone.
+
+use std::time::Duration;
+
+use tailbound_ledger::{Change, Intent, Rollout, Transaction};
+use tailbound_wire::Phase;
+
+use super::{
+    roster::{Roster, Surplus},
+    step,
+};
+use crate::{
+    Planner, Survey,
+    assess::describe,
+    measured::Replica,
+    placement::{Opening, Urgency, grant_openings},
+};
+
+/// A new replica that has been restarted this often has failed.
+const MAX_RESTARTS: u32 = 2;
+/// The time, beyond its warm-up, that a running replica has to become ready and healthy.
+const DEADLINE: Duration = Duration::from_secs(60);
+
+impl Planner {
+    pub(super) fn steer_rollout(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) {
+        let job = roster.job;
+        let settle =
+            |failure| Change::Settle { job: job.id, version: job.current.version, failure };
+        let can_undo =
+            job.stable.as_ref().is_some_and(|stable| stable.revision != job.current.revision);
+        match job.rollout {
+            Rollout::Complete => {}
+            Rollout::Failed if can_undo => {
+                // Without room it is tried again on the next visit, while the old replicas serve on.
+                for change in self.roll_back(survey, job).unwrap_or_default() {
+                    step(transaction, change);
+                }
+            }
+            _ if roster.is_whole() => step(transaction, settle(None)),
+            Rollout::Rolling => {
+                if let Some(failure) = self.find_failure(survey, transaction, roster) {
+                    step(transaction, settle(Some(failure)));
+                }
+            }
+            Rollout::Failed | Rollout::RollingBack => {}
+        }
+    }
+
+    /// The evidence that the version is bad. A lone failure among healthy replicas may be its host's
+    /// fault, so that replica is first tried once on another host.
+    fn find_failure(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) -> Option<String> {
+        let job = roster.job;
+        let started = roster.filled().filter(|replica| {
+            replica.task.intent == Intent::Run && replica.task.assigned_index >= job.declared_index
+        });
+        let started: Vec<_> = started.collect();
+        let mut failures = started.iter().filter_map(|r| Some((*r, failure(survey, roster, r)?)));
+        let (replica, evidence) = failures.next()?;
+        let lone = failures.next().is_none() && started.len() > 2;
+        if !lone
+            || job.moved.is_some_and(|moved| moved >= job.declared)
+            || !job.class().is_committed()
+        {
+            return Some(evidence);
+        }
+        let opening = Opening {
+            index: replica.task.index,
+            replaces: Some(replica.task.reference()),
+            reason: Some(evidence.clone()),
+        };
+        let moved =
+            grant_openings(survey, &mut self.rng, transaction, (job, Urgency::Owed), &[opening]);
+        moved.err().map(|_| evidence)
+    }
+}
+
+fn failure(survey: &Survey, roster: &Roster, replica: &Replica) -> Option<String> {
+    let Replica { task, host, .. } = replica;
+    let place = || format!("task {} on {}", task.id, host.name());
+    let deadline = DEADLINE + roster.job.spec().template.warmup;
+    let overdue =
+        matches!(task.phase, Some(Phase::Running { .. })) && survey.since(task.since) > deadline;
+    // Only a version that replaces another is held to its tail; a first one is marked broken instead.
+    let replaces = roster.surplus.iter().any(|(_, cause)| *cause == Surplus::Outdated);
+    if task.restarts >= MAX_RESTARTS && !replica.is_ready() {
+        let cause = task.trouble().unwrap_or("it keeps exiting");
+        Some(format!("{} failed {} times: {cause}", place(), task.restarts))
+    } else if overdue && !replica.is_ready() {
+        Some(format!("{} was not ready after {} s", place(), deadline.as_secs()))
+    } else if replaces && !roster.was_breaching && replica.is_breaching() {
+        Some(format!("the new version breaks the promise: {}", describe(replica)))
+    } else if replaces && overdue && !roster.is_proven(survey, replica) && awaited(roster, replica)
+    {
+        Some(format!("no run of good windows in {} s: {}", deadline.as_secs(), describe(replica)))
+    } else {
+        None
+    }
+}
+
+/// Whether an older replica is still waiting for this one to take its place.
+fn awaited(roster: &Roster, replica: &Replica) -> bool {
+    let mut surplus = roster.surplus.iter();
+    surplus
+        .any(|(older, cause)| older.task.index == replica.task.index && *cause == Surplus::Outdated)
+}

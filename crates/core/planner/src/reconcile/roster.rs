@@ -1,0 +1,173 @@
+//! Sorts a service's tasks into those that it keeps and those that are surplus, and trims the surplus.
+
+use std::time::Duration;
+
+use tailbound_ledger::{Afterwards, Change, Job, Rollout, Standing, Transaction};
+use tailbound_model::Class;
+use tailbound_wire::{Phase, Tail};
+
+use super::step;
+use crate::{
+    Survey,
+    measured::{Replica, bad_of_last},
+};
+
+/// A host that declines a replica for this long is given up on.
+const DECLINE_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a new replica stays ready before it is trusted, which catches a crash at start-up.
+const SETTLE: Duration = Duration::from_secs(2);
+/// The good windows under traffic that prove a new guaranteed replica.
+const PROOF_WINDOWS: u32 = 4;
+/// How long a new replica is given to attract traffic while older ones have some.
+const TRAFFIC_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a best-effort replacement may queue before an old replica makes way for it.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// One service's tasks, without those that are already ending.
+pub(super) struct Roster<'a> {
+    pub(super) job: &'a Job,
+    /// For each place, the replica that fills it.
+    pub(super) keepers: Vec<Option<Replica<'a>>>,
+    pub(super) surplus: Vec<(Replica<'a>, Surplus)>,
+    /// Whether most serving surplus replicas are over target, so that new ones are no worse.
+    pub(super) was_breaching: bool,
+    had_traffic: bool,
+}
+
+/// Why a replica does not fill its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Surplus {
+    Lost,
+    ScaledDown,
+    Outdated,
+    Draining,
+    Labels,
+    Declined,
+    Moved,
+    Duplicate,
+}
+
+impl Surplus {
+    pub(super) fn explain(self, replica: &Replica) -> String {
+        let host = replica.host.name();
+        match self {
+            Self::Lost => format!("{host} went silent"),
+            Self::ScaledDown => "the job has fewer replicas now".into(),
+            Self::Outdated => "it runs another version".into(),
+            Self::Draining => format!("{host} is being drained"),
+            Self::Labels => format!("{host} lacks a required label"),
+            Self::Declined => {
+                format!("{host} declined it: {}", replica.task.trouble().unwrap_or(""))
+            }
+            Self::Moved => "it was moved to another host".into(),
+            Self::Duplicate => "another task fills its place".into(),
+        }
+    }
+
+    fn of(survey: &Survey, job: &Job, Replica { task, host, .. }: Replica) -> Option<Self> {
+        let declined = matches!(task.phase, Some(Phase::Declined { .. }))
+            && survey.since(task.since) >= DECLINE_PATIENCE;
+        let causes = [
+            (host.standing != Standing::Present, Self::Lost),
+            (task.revision != job.current.revision, Self::Outdated),
+            (task.index >= job.current.replicas, Self::ScaledDown),
+            (host.draining, Self::Draining),
+            (host.missing_label(&job.spec().require).is_some(), Self::Labels),
+            (task.leaving, Self::Moved),
+            (declined, Self::Declined),
+        ];
+        causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
+    }
+}
+
+impl<'a> Roster<'a> {
+    pub(super) fn new(survey: &Survey<'a>, job: &'a Job) -> Self {
+        let mut keepers = vec![None::<Replica>; job.current.replicas as usize];
+        let mut surplus = Vec::new();
+        for replica in survey.replicas(job) {
+            if let Some(cause) = Surplus::of(survey, job, replica) {
+                surplus.push((replica, cause));
+                continue;
+            }
+            // Replicas come oldest first. The newer wins, unless only the older is ready.
+            let place = &mut keepers[replica.task.index as usize];
+            let older_wins = place.is_some_and(|older| older.is_ready() && !replica.is_ready());
+            let loser = if older_wins { Some(replica) } else { place.replace(replica) };
+            surplus.extend(loser.map(|loser| (loser, Surplus::Duplicate)));
+        }
+        let serving = surplus.iter().map(|(replica, _)| replica).filter(|r| r.tail().is_some());
+        let (count, bad) =
+            serving.fold((0, 0), |(n, bad), r| (n + 1, bad + u32::from(r.is_breaching())));
+        Self { job, keepers, surplus, was_breaching: 2 * bad > count, had_traffic: count > 0 }
+    }
+
+    pub(super) fn filled(&self) -> impl Iterator<Item = &Replica<'a>> {
+        self.keepers.iter().flatten()
+    }
+
+    /// Whether every place has a ready replica, and no other replica runs on a reachable host.
+    pub(super) fn is_whole(&self) -> bool {
+        self.keepers.iter().all(|keeper| keeper.is_some_and(|keeper| keeper.is_ready()))
+            && self.surplus.iter().all(|(_, cause)| *cause == Surplus::Lost)
+    }
+
+    /// Whether no rollout or move is under way.
+    pub(super) fn is_settled(&self) -> bool {
+        self.job.rollout == Rollout::Complete
+            && self.surplus.iter().all(|(_, cause)| *cause == Surplus::Lost)
+    }
+
+    /// Whether `keeper` has shown that it can take an older replica's traffic.
+    pub(super) fn is_proven(&self, survey: &Survey, keeper: &Replica) -> bool {
+        let ready_for = survey.since(keeper.task.since);
+        if !keeper.is_ready() || ready_for < SETTLE {
+            return false;
+        }
+        // A version that is being undone, or is already in breach, sets no bar.
+        let lenient = self.was_breaching || self.job.rollout == Rollout::RollingBack;
+        if keeper.task.class != Class::Guaranteed || lenient {
+            return true;
+        }
+        keeper.measured.is_some_and(|(resident, usage)| {
+            let patient = !self.had_traffic || ready_for >= TRAFFIC_PATIENCE;
+            let shown = match resident.tail {
+                Tail::Unmeasured => !self.had_traffic && ready_for >= TRAFFIC_PATIENCE,
+                Tail::Idle | Tail::Measured { .. } => usage.windows >= PROOF_WINDOWS || patient,
+            };
+            !resident.warming && shown && bad_of_last(resident, PROOF_WINDOWS) == 0
+        })
+    }
+
+    /// Stops each surplus replica whose place is safely taken. One on a silent host runs on: it may
+    /// be serving, and its room stays on the books anyway until the host returns.
+    pub(super) fn trim(&self, survey: &Survey, transaction: &mut Transaction) {
+        if self.surplus.is_empty() {
+            return;
+        }
+        let proven = |keeper: &Option<Replica>| keeper.is_some_and(|k| self.is_proven(survey, &k));
+        let all_proven = self.keepers.iter().all(proven);
+        let nothing_ending = self.job.live.len() == self.filled().count() + self.surplus.len();
+        let mut make_way = self.job.queued() > 0
+            && survey.since(self.job.queued_since) >= QUEUE_PATIENCE
+            && nothing_ending
+            && self.filled().all(Replica::is_ready);
+        for (replica, cause) in &self.surplus {
+            let best_effort = !replica.task.class.is_committed();
+            let requeue = best_effort && matches!(cause, Surplus::Labels | Surplus::Draining);
+            let stop = match (cause, self.keepers.get(replica.task.index as usize)) {
+                (Surplus::Lost, _) => false,
+                (Surplus::ScaledDown, _) => true,
+                _ if requeue => true,
+                (_, None) => all_proven || !replica.is_ready(),
+                (_, Some(None)) => std::mem::take(&mut make_way),
+                (_, Some(keeper)) => proven(keeper) || !replica.is_ready(),
+            };
+            if stop {
+                let afterwards =
+                    if requeue { Afterwards::Requeue(None) } else { Afterwards::Nothing };
+                let (task, reason) = (replica.task.reference(), cause.explain(replica));
+                step(transaction, Change::StopTask { task, afterwards, reason });
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Moves a committed replica away from a service that it keeps in breach.
+
+use std::time::Duration;
+
+use tailbound_ledger::Transaction;
+use tailbound_model::Millicores;
+use tailbound_wire::{Resident, Throttle};
+
+use super::roster::Roster;
+use crate::{
+    Planner, Survey,
+    assess::describe,
+    measured::{Replica, bad_of_last},
+    placement::{Opening, Urgency, grant_openings},
+};
+
+/// A breach that fills this many of the last 15 windows has outlasted the host's own controller.
+const LASTING_WINDOWS: u32 = 12;
+/// One job moves at most this often, in case moving does not help.
+const MOVE_INTERVAL: Duration = Duration::from_secs(300);
+/// A host whose committed tasks use this share of its CPU is crowded.
+const CROWDED: f64 = 0.7;
+/// A neighbour that uses less than this is not to blame.
+const BUSY: Millicores = Millicores(100);
+
+impl Planner {
+    /// Of the committed tasks on a host with a lasting breach, the newest moves, replacement first.
+    pub(super) fn separate(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) {
+        let job = roster.job;
+        if job.moved.is_some_and(|moved| survey.since(moved) < MOVE_INTERVAL) {
+            return;
+        }
+        let found =
+            roster.filled().find_map(|replica| Some((replica, victim_beside(survey, replica)?)));
+        if let Some((replica, victim)) = found {
+            let reason = format!(
+                "task {} is the newest committed task on a host where {} stays in breach with no batch work to blame: {}",
+                replica.task.id,
+                survey.job_name(victim.task.job),
+                describe(&victim)
+            );
+            let replaces = Some(replica.task.reference());
+            let opening = Opening { index: replica.task.index, replaces, reason: Some(reason) };
+            // With no better host it stays, and its promise shows as broken.
+            let _ =
+                grant_openings(survey, &mut self.rng, transaction, (job, Urgency::New), &[opening]);
+        }
+    }
+}
+
+/// A replica in lasting breach that the departure of `replica` should relieve: itself or a neighbour.
+fn victim_beside<'a>(survey: &Survey<'a>, replica: &Replica<'a>) -> Option<Replica<'a>> {
+    let host = replica.host;
+    let (view, _) = survey.fresh(host)?;
+    let digest = &view.digest;
+    let lasting =
+        |resident: &Resident| !resident.warming && bad_of_last(resident, 15) >= LASTING_WINDOWS;
+    let measured = view.residents().find(|(resident, _)| lasting(resident))?;
+    let victim =
+        Replica { task: host.tasks.get(&measured.0.task)?, host, measured: Some(measured) };
+
+    // A guaranteed task never moves for the sake of batch work, so that must be out of the picture.
+    let batch_is_clear = digest.best_effort_cpu < BUSY && digest.throttle != Throttle::Selective;
+    let newest = host.tasks.values().rfind(|task| task.class.is_committed())?;
+    let neighbours = digest.committed_cpu - measured.0.cpu;
+    let crowded = digest.committed_cpu.cores() >= CROWDED * host.budget.cpu.cores();
+    if newest.id != replica.task.id || neighbours < BUSY || !(batch_is_clear || crowded) {
+        return None;
+    }
+    // A slow dependency shows on every replica, and no move would mend it.
+    let siblings = survey.replicas(survey.ledger.job(victim.task.job)?);
+    let fine_elsewhere =
+        siblings.iter().any(|sibling| sibling.tail().is_some_and(|tail| tail < 1.0));
+    (crowded || fine_elsewhere).then_some(victim)
+}
