@@ -1,1 +1,40 @@
-//! The host controller: verdicts on windows, and what to throttle.
+//! The host controller: it judges guaranteed tasks and decides how far to hold back batch work.
+//!
+//! Call [`Controller::tick`] every [`TICK`] with what was measured, and apply the [`Limits`] that
+//! it returns. Two mechanisms set them, and the stricter wins:
+//!
+//! - The **floor** (`floor`) is the promise: after two bad windows in a row, every best-effort job
+//!   is held to under half of its unthrottled use. It needs no judgement and has no exceptions.
+//! - The **search** (`search`) acts sooner and more narrowly. On significant harm it freezes the
+//!   suspects, checks that this helped, then lets them back one at a time and step by step. A job
+//!   that brings the harm back keeps a cap on the resource that it hurts through.
+//!
+//! `service` and `windows` turn spans and kernel queues into evidence; `job` and `cap` hold what is
+//! known about each best-effort job; `pacer` enforces a rate by freezing where no knob can.
+
+mod cap;
+mod controller;
+mod deltas;
+mod evidence;
+mod floor;
+mod intake;
+mod job;
+mod notices;
+mod pacer;
+mod reading;
+mod search;
+mod service;
+mod windows;
+
+use std::time::Duration;
+
+pub use controller::{Controller, Decision, Health};
+pub use deltas::{Delta, Deltas};
+pub use intake::{Clocks, Intake, Piece};
+pub use reading::{Guaranteed, Limits, Reading, ServiceReading, Use, Waits};
+
+/// How often the controller is told the counters and decides.
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// How long after its end a window is first judged: an SDK's export delay, and some slack.
+pub const GRACE: Duration = Duration::from_millis(250);

@@ -102,6 +102,10 @@ pub(crate) trait Backend: Debug + Send + Sync {
         Ok(())
     }
 
+    fn memory_limit(&self) -> Option<Memory> {
+        None
+    }
+
     fn oom_kills(&self, _task: TaskKey) -> u64 {
         0
     }

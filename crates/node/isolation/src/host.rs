@@ -3,7 +3,7 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::JobId;
+use tailbound_model::{JobId, Memory};
 
 use crate::{
     CpuSet, Error, JobGroup, Link, Result, TaskGroup, TaskKey,
@@ -35,6 +35,17 @@ pub struct Config {
     pub link: Option<Link>,
 }
 
+/// The cgroups that a process was started in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home(pub(crate) String);
+
+impl Home {
+    /// This process's. Keep it for as long as the host has tasks.
+    pub fn own() -> Self {
+        Self(read("/proc/self/cgroup").unwrap_or_default())
+    }
+}
+
 /// The optional knobs that work on a host. Freezing and choosing cores always do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Knobs {
@@ -57,8 +68,14 @@ pub struct Isolation {
 impl Isolation {
     /// Sets up the host's groups, or finds them again with their tasks and limits as they were.
     pub fn open(config: &Config) -> Result<Self> {
+        Self::open_at(config, &Home::own())
+    }
+
+    /// Like [`Isolation::open`], but first looks for the host's groups beneath `home`, so that a
+    /// process that was started in another cgroup finds them.
+    pub fn open_at(config: &Config, home: &Home) -> Result<Self> {
         let cpus = check(config)?;
-        match Cgroups::open(&config.key, &cpus) {
+        match Cgroups::open(&config.key, &cpus, home) {
             Ok(cgroups) => Self::with(Arc::new(cgroups), cpus, config),
             Err(error) => {
                 tracing::debug!(%error, "no cgroups, so using process controls");
@@ -86,6 +103,13 @@ impl Isolation {
     /// The CPUs that tasks run on.
     pub fn cpus(&self) -> &CpuSet {
         &self.cpus
+    }
+
+    /// The machine's memory, or the limit of a cgroup above the tasks if that is less.
+    pub fn memory(&self) -> Memory {
+        let system = rustix::system::sysinfo();
+        let installed = Memory(system.totalram * u64::from(system.mem_unit));
+        self.backend.memory_limit().map_or(installed, |limit| limit.min(installed))
     }
 
     /// The optional knobs that work here.

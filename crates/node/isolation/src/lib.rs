@@ -31,7 +31,7 @@ pub use counters::{DiskCounter, RunQueue, RunQueueCounter};
 pub use cpuset::CpuSet;
 pub use error::{Error, Result};
 pub use group::{JobGroup, TaskGroup, TaskKey};
-pub use host::{Config, Isolation, Knobs};
+pub use host::{Config, Home, Isolation, Knobs};
 pub use joiner::Joiner;
 pub use link::Link;
 pub use qdisc::{Qdisc, Qdiscs};

@@ -1,6 +1,8 @@
 //! TCP queues, read through `sock_diag`. Offsets follow `linux/inet_diag.h` and `linux/tcp.h`.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::LazyLock, time::Duration};
+
+use rustix::time::{ClockId, clock_getres};
 
 use crate::{
     Result,
@@ -11,13 +13,16 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const INET_DIAG_INFO: u16 = 2;
 const INET_DIAG_SKMEMINFO: u16 = 7;
 const ESTABLISHED: u32 = 1 << 1;
-const CLOSE_WAIT: u32 = 1 << 8;
 const LISTEN: u32 = 1 << 10;
 const ID_BYTES: usize = 48;
 const MESSAGE_BYTES: usize = 72;
 
 /// The most file descriptors of one process that are searched for sockets.
 const MAX_DESCRIPTORS: usize = 256;
+
+/// The kernel times sockets in whole ticks, so an age may be overstated by one.
+static JIFFY: LazyLock<Duration> =
+    LazyLock::new(|| Duration::from_nanos(clock_getres(ClockId::MonotonicCoarse).tv_nsec as u64));
 
 /// Names one socket, for asking about it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +42,7 @@ pub struct Socket {
     pub inode: u32,
     /// Unread bytes; for a listener, connections that wait to be accepted.
     pub unread: u32,
-    /// The time since data last arrived, to the kernel's tick of up to 10 ms.
+    /// At least this long has passed since data last arrived.
     pub since_received: Duration,
     /// Bytes that it has handed to the link and that are still queued on this machine.
     pub queued_for_link: u32,
@@ -62,7 +67,7 @@ impl Sockets {
 
     /// Every connection. The kernel walks its whole hash table, which can take a few milliseconds.
     pub fn connections(&mut self) -> Result<Vec<Socket>> {
-        self.dump(ESTABLISHED | CLOSE_WAIT)
+        self.dump(ESTABLISHED)
     }
 
     /// One socket, in a few microseconds; `None` once it has closed.
@@ -96,7 +101,7 @@ fn parse(message: &[u8]) -> Option<Socket> {
         port: u16::from_be(u16_at(message, 4)?),
         unread: u32_at(message, 56)?,
         inode: u32_at(message, 68)?,
-        since_received: Duration::from_millis(u32_at(info, 52)?.into()),
+        since_received: Duration::from_millis(u32_at(info, 52)?.into()).saturating_sub(*JIFFY),
         sent: u64_at(info, 120)?,
         queued_for_link: u32_at(attribute(attributes, INET_DIAG_SKMEMINFO)?, 8)?,
     })

@@ -234,6 +234,13 @@ impl Backend for Cgroups {
         Ok(Memory(keys.iter().filter_map(|key| field(&stat, key)).sum()))
     }
 
+    fn memory_limit(&self) -> Option<Memory> {
+        let base = self.bases.get(&Controller::Memory)?;
+        let file = if base.v2 { "memory.max" } else { "memory.limit_in_bytes" };
+        let limit = |dir: &Path| read(dir.join(file)).ok()?.trim().parse().ok();
+        base.dir.ancestors().filter_map(limit).min().map(Memory)
+    }
+
     fn oom_kills(&self, task: TaskKey) -> u64 {
         let events =
             self.file(Controller::Memory, Node::Task(task), "memory.oom_control", "memory.events");

@@ -7,7 +7,7 @@ use super::{
     mounts::{self, Base, LEAF},
 };
 use crate::{
-    CpuSet, Error, Result,
+    CpuSet, Error, Home, Result,
     backend::{Backend, Node},
     error::{make_dir, read, unless_gone, write},
 };
@@ -17,9 +17,14 @@ const VACATE_ATTEMPTS: u32 = 20;
 
 impl Cgroups {
     /// Fails if this process may not control CPU and membership beneath its own cgroup.
-    pub fn open(key: &str, cpus: &CpuSet) -> Result<Self> {
-        let (mountinfo, own) = (read("/proc/self/mountinfo")?, read("/proc/self/cgroup")?);
-        let find = |name| mounts::find(&mountinfo, &own, name).filter(|base| writable(&base.dir));
+    pub fn open(key: &str, cpus: &CpuSet, home: &Home) -> Result<Self> {
+        let (mountinfo, own) = (read("/proc/self/mountinfo")?, Home::own());
+        let find = |name| {
+            let in_use = |base: &Base| Node::BATCH.path(&base.dir, key).exists();
+            let earlier = mounts::find(&mountinfo, &home.0, name).filter(in_use);
+            let base = earlier.or_else(|| mounts::find(&mountinfo, &own.0, name));
+            base.filter(|base| writable(&base.dir))
+        };
         let unified = find(None);
         let offered = unified.as_ref().map(|base| read(base.dir.join("cgroup.controllers")));
         let offered = offered.transpose()?.unwrap_or_default();

@@ -1,0 +1,120 @@
+//! Sorting one task's spans by their end time as they arrive.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailbound_model::{Mono, Target};
+use tailbound_sketch::{Recorder, Summary};
+
+/// Fine enough to tell what ended before a cut from what ended after it.
+const SLICE: Duration = Duration::from_millis(50);
+
+/// Past this many slices between two ticks, further ones are sorted by whole windows only.
+const MAX_SLICES: usize = 256;
+
+/// A span that claims to end further from now than this has a clock that cannot be trusted. It counts
+/// as ending on arrival, so that a wrong clock can hide nothing.
+const MAX_AHEAD: Duration = Duration::from_secs(5);
+const MAX_BEHIND: Duration = Duration::from_secs(300);
+
+/// Fleet time is known to the millisecond. A smaller difference from the wall clock is none, so that
+/// a span that ends exactly on a second falls in that second.
+const AGREEMENT: Duration = Duration::from_millis(3);
+
+/// One moment on three clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Clocks {
+    /// The host's monotonic clock.
+    pub now: Mono,
+    /// The host's wall clock, which its tasks stamp their spans with, since 1970.
+    pub wall: Duration,
+    /// The time that the fleet agrees on, since 1970.
+    pub fleet: Duration,
+}
+
+/// Spans that ended close together, within one window.
+#[derive(Clone, Debug)]
+pub struct Piece {
+    /// The fleet-wide number of their window.
+    pub second: u64,
+    /// The middle of the time in which they ended.
+    pub at: Mono,
+    /// Their durations and outcomes.
+    pub spans: Summary,
+}
+
+/// The spans of one task that the controller has not been given yet.
+#[derive(Debug)]
+pub struct Intake {
+    targets: Vec<Target>,
+    /// By their start in fleet time.
+    slices: BTreeMap<Duration, (Mono, Recorder)>,
+}
+
+impl Intake {
+    /// An empty intake that judges spans against `targets`.
+    pub fn new(targets: Vec<Target>) -> Self {
+        Self { targets, slices: BTreeMap::new() }
+    }
+
+    /// Adds spans that have just arrived: each one's end on the wall clock, its duration, and whether
+    /// it failed.
+    pub fn record(
+        &mut self,
+        clocks: Clocks,
+        spans: impl Iterator<Item = (Duration, Duration, bool)>,
+    ) {
+        let Clocks { now, wall, fleet } = clocks;
+        let fleet = if fleet.abs_diff(wall) <= AGREEMENT { wall } else { fleet };
+        let believable = wall.saturating_sub(MAX_BEHIND)..=wall + MAX_AHEAD;
+        for (end, duration, failed) in spans {
+            let end =
+                if believable.contains(&end) { (end + fleet).saturating_sub(wall) } else { fleet };
+            let slice = SLICE.as_nanos() as u32;
+            let mut start = Duration::new(end.as_secs(), end.subsec_nanos() / slice * slice);
+            if self.slices.len() >= MAX_SLICES && !self.slices.contains_key(&start) {
+                start = Duration::from_secs(end.as_secs());
+            }
+            let (_, recorder) = self.slices.entry(start).or_insert_with(|| {
+                let middle = start + SLICE / 2;
+                let at = now + middle.saturating_sub(fleet) - fleet.saturating_sub(middle);
+                (at, Recorder::new(&self.targets))
+            });
+            recorder.record(duration, failed);
+        }
+    }
+
+    /// Everything since the last call, oldest first.
+    pub fn take(&mut self) -> Vec<Piece> {
+        let piece = |(start, (at, spans)): (Duration, (Mono, Recorder))| Piece {
+            second: start.as_secs(),
+            at,
+            spans: spans.summary(),
+        };
+        std::mem::take(&mut self.slices).into_iter().map(piece).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn seconds_of(clocks: Clocks, ends: &[Duration]) -> Vec<(u64, u64)> {
+        let mut intake = Intake::new(Vec::new());
+        intake.record(clocks, ends.iter().map(|&end| (end, MS, false)));
+        intake.take().iter().map(|piece| (piece.second, piece.spans.count())).collect()
+    }
+
+    #[test]
+    fn spans_fall_in_the_window_of_their_end_whatever_the_host_clock_says() {
+        let second = Duration::from_secs(1_000_000);
+        let (now, wall) = (Mono(9_000_000_000), second + 100 * MS);
+        let ends = [second - Duration::from_nanos(1), second];
+        let agreed = Clocks { now, wall, fleet: wall - MS };
+        assert_eq!(seconds_of(agreed, &ends), [(999_999, 1), (1_000_000, 1)]);
+        let skewed = Clocks { now, wall, fleet: wall + Duration::from_secs(600) };
+        assert_eq!(seconds_of(skewed, &ends), [(1_000_599, 1), (1_000_600, 1)]);
+        assert_eq!(seconds_of(agreed, &[Duration::ZERO, second * 2]), [(1_000_000, 2)]);
+    }
+}

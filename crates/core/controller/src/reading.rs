@@ -1,0 +1,118 @@
+//! What goes into the controller, and what comes out.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailbound_model::{JobId, JobName, Millicores, Mono, Resource, Target, TaskId};
+
+use crate::Piece;
+
+/// A guaranteed task to protect.
+#[derive(Clone, Debug)]
+pub struct Guaranteed {
+    /// Its job.
+    pub job: JobId,
+    /// That job's name.
+    pub name: JobName,
+    /// What it was promised.
+    pub targets: Vec<Target>,
+    /// When its process started.
+    pub started: Mono,
+    /// Windows this soon after the start throttle, but teach nothing.
+    pub warmup: Duration,
+}
+
+/// Everything measured since the last tick.
+#[derive(Clone, Debug, Default)]
+pub struct Reading {
+    /// The start of any recent fleet-wide window, to which local windows are aligned.
+    pub window_start: Mono,
+    /// Each guaranteed task.
+    pub services: BTreeMap<TaskId, ServiceReading>,
+    /// Each best-effort job, over all its tasks.
+    pub jobs: BTreeMap<JobId, Use>,
+}
+
+/// One guaranteed task's part of a [`Reading`].
+#[derive(Clone, Debug, Default)]
+pub struct ServiceReading {
+    /// The spans that arrived, whenever they ended.
+    pub pieces: Vec<Piece>,
+    /// What it used.
+    pub used: Use,
+    /// The queues around it.
+    pub waits: Waits,
+}
+
+/// Rates of use.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Use {
+    /// Cores.
+    pub cpu: f64,
+    /// Bytes read and written a second.
+    pub disk: f64,
+    /// Bytes sent a second.
+    pub network: f64,
+}
+
+impl Use {
+    /// Less than this is too little to hurt anyone, or to measure a fall in.
+    pub(crate) const NOTABLE: Self = Self { cpu: 0.05, disk: 1e6, network: 2e5 };
+
+    pub(crate) fn of(self, resource: Resource) -> f64 {
+        match resource {
+            Resource::Cpu | Resource::Cache => self.cpu,
+            Resource::Disk => self.disk,
+            Resource::Network => self.network,
+        }
+    }
+
+    pub(crate) fn is_notable(self, resource: Resource) -> bool {
+        self.of(resource) >= Self::NOTABLE.of(resource)
+    }
+
+    pub(crate) fn zip(self, other: Self, combine: impl Fn(f64, f64) -> f64) -> Self {
+        Self {
+            cpu: combine(self.cpu, other.cpu),
+            disk: combine(self.disk, other.disk),
+            network: combine(self.network, other.network),
+        }
+    }
+
+    /// Moves a running average towards `sample` by `weight`.
+    pub(crate) fn blend(&mut self, sample: Self, weight: f64) {
+        *self = self.zip(sample, |old, new| old + (new - old) * weight.min(1.0));
+    }
+}
+
+/// How long requests wait outside the handler, where spans do not see them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Waits {
+    /// The age of the oldest request that has arrived and has not been read.
+    pub socket: Duration,
+    /// The wait for a CPU, near the tail.
+    pub run_queue: Duration,
+    /// The wait of a reply for the link.
+    pub link: Duration,
+}
+
+impl Waits {
+    /// A request that waits for a CPU is also unread, so those two overlap.
+    pub(crate) fn total(self) -> Duration {
+        self.socket.max(self.run_queue) + self.link
+    }
+}
+
+/// How one best-effort job is held back. The default leaves it free.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Limits {
+    /// Whether it is stopped until the next tick.
+    pub frozen: bool,
+    /// How many CPUs it may run on.
+    pub cores: Option<usize>,
+    /// A cap on its CPU time.
+    pub cpu_quota: Option<Millicores>,
+    /// Bytes a second to and from disk.
+    pub disk_rate: Option<u64>,
+    /// Bytes a second on the link.
+    pub network_rate: Option<u64>,
+}

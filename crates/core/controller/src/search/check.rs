@@ -1,0 +1,216 @@
+//! Freezing the suspects, and checking whether that helped.
+
+use std::time::Duration;
+
+use tailbound_model::{Mono, Resource, TaskId};
+use tailbound_wire::NoticeKind;
+
+use super::{
+    Excuse, Host, LEAST_COMFORT, Phase, SAME, Search,
+    suspects::{Clue, Suspect},
+    trial::Trial,
+    verdict::Finding,
+};
+use crate::{
+    notices::{Topic, describe, notice},
+    service::{Service, View},
+};
+
+/// The shortest and longest look at a service after a cut.
+const LOOK: (Duration, Duration) = (Duration::from_millis(150), Duration::from_secs(2));
+/// How long, beyond that look, the first suspects get to prove guilty before the rest are frozen.
+const WIDEN_AFTER: Duration = Duration::from_millis(300);
+/// How long everything stays frozen without relief before batch work is cleared.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// The same after heavy writing, which the kernel goes on flushing for a while.
+const WRITEBACK_PATIENCE: Duration = Duration::from_secs(6);
+/// The same while the service is catching up on a backlog.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
+/// Freezing is tried again after this long, doubling while the same breach lasts.
+const FIRST_EXCUSE: Duration = Duration::from_secs(30);
+const LONGEST_EXCUSE: Duration = Duration::from_secs(600);
+
+/// Alarms this close together are one continuing harm.
+const CONTINUING: Duration = Duration::from_secs(3);
+/// Three alarms within this are a pattern.
+const RECURRING: Duration = Duration::from_secs(90);
+/// A job that stands out twice within this is guilty, even if no trial reproduces the harm.
+const SHARED_MEMORY: Duration = Duration::from_secs(120);
+const SURGE_MEMORY: Duration = Duration::from_secs(2 * 3600);
+
+#[derive(Debug)]
+pub(super) struct Check {
+    victim: TaskId,
+    alarm: View,
+    /// The victim's usual tail before the alarm.
+    usual: f64,
+    cut_at: Mono,
+    /// When the last job was frozen.
+    widened_at: Mono,
+    /// The trial that the alarm interrupted.
+    trial: Option<Trial>,
+}
+
+impl Search {
+    /// Freezes the job on trial, else those that stand out, else every active one.
+    pub(super) fn cut(
+        &mut self,
+        host: &mut Host,
+        victim: TaskId,
+        alarm: View,
+        trial: Option<Trial>,
+    ) -> Phase {
+        let (now, service) = (host.now, &host.services[&victim]);
+        if let Some(job) = trial.as_ref().and_then(|trial| host.jobs.get_mut(&trial.suspect.job)) {
+            job.held = true;
+        } else if !self.freeze(host, victim, &alarm, Clue::Shared)
+            && !self.freeze(host, victim, &alarm, Clue::Present)
+        {
+            self.since = now;
+            return self.next(host);
+        }
+        let usual = service.usual_tail();
+        Phase::Checking(Box::new(Check {
+            victim,
+            alarm,
+            usual,
+            cut_at: now,
+            widened_at: now,
+            trial,
+        }))
+    }
+
+    /// Freezes the running jobs with at least this clue against them, and says if there were any.
+    fn freeze(&mut self, host: &mut Host, victim: TaskId, view: &View, least: Clue) -> bool {
+        let before = self.waiting.len();
+        for (&id, job) in host.jobs.iter_mut() {
+            if job.is_present() && job.is_active() && !job.held && job.level() > 0.0 {
+                let suspect = Suspect::new(host.now, id, job, &host.services[&victim], view);
+                if suspect.clue >= least {
+                    job.held = true;
+                    self.waiting.push_back(suspect);
+                }
+            }
+        }
+        self.waiting.make_contiguous().sort_by_key(|suspect| suspect.clue);
+        self.waiting.len() > before
+    }
+
+    pub(super) fn check(&mut self, host: &mut Host, mut check: Box<Check>) -> Phase {
+        let Some(service) = host.services.get(&check.victim) else {
+            return self.abandon(host, check.trial);
+        };
+        let (seen, look) = (service.seen_until(host.now), look(service, &check.alarm));
+        let frozen_for = seen.since(check.widened_at);
+        if frozen_for < look {
+            return Phase::Checking(check);
+        }
+        let view = service.view(seen - look, seen);
+        if view.tail <= 1.0 && view.tail * SAME < check.alarm.tail {
+            self.since = seen;
+            for (task, service) in host.services {
+                let lessons = self.lessons.entry(*task).or_default();
+                lessons.quiet = Some((host.now, service.view(seen - look, seen)));
+            }
+            return self.relieved(host, *check, view);
+        }
+        if frozen_for >= WIDEN_AFTER && self.freeze(host, check.victim, &view, Clue::Present) {
+            check.widened_at = host.now;
+            return Phase::Checking(check);
+        }
+        let mut suspects = self.waiting.iter().chain(check.trial.as_ref().map(|t| &t.suspect));
+        let earlier = service.view(seen - look - PATIENCE / 2, seen - PATIENCE / 2);
+        let patience = if view.tail > 1.0 && view.tail * 1.05 < earlier.tail {
+            DRAIN_PATIENCE
+        } else if suspects.any(|s| s.resource == Resource::Disk && s.stands_out()) {
+            WRITEBACK_PATIENCE
+        } else {
+            PATIENCE
+        };
+        if frozen_for < patience {
+            return Phase::Checking(check);
+        }
+        self.clear_batch(host, *check, view)
+    }
+
+    /// The victim is well again. Decides whether the freeze did that, and so how to thaw.
+    fn relieved(&mut self, host: &mut Host, check: Check, quiet: View) -> Phase {
+        let (now, service) = (host.now, &host.services[&check.victim]);
+        let just_before = service.view(check.cut_at - LOOK.0, check.cut_at);
+        let was_over = check.alarm.tail > 1.0;
+        let passed_by_itself = was_over && just_before.requests > 0 && just_before.tail <= 1.0;
+        let finding = Finding { victim: check.victim, view: check.alarm, broke: was_over };
+        if let Some(trial) = check.trial {
+            let others_cured_it = check.widened_at != check.cut_at;
+            return self.interrupted(host, trial, finding, passed_by_itself || others_cured_it);
+        }
+        let lessons = self.lessons.entry(check.victim).or_default();
+        let continuing = lessons.incidents.back().is_some_and(|at| now.since(*at) < CONTINUING);
+        lessons.incidents.retain(|at| now.since(*at) < RECURRING);
+        lessons.incidents.push_back(now);
+        // Spikes that keep coming while batch work eats the slack: leave more slack.
+        let spiky = lessons.incidents.len() >= 3
+            && check.usual > LEAST_COMFORT
+            && check.usual > quiet.tail * SAME;
+        if spiky {
+            lessons.comfort = (lessons.comfort.min(check.usual) * 0.8).max(LEAST_COMFORT);
+        }
+        let suspects = std::mem::take(&mut self.waiting);
+        for suspect in suspects {
+            let Some(job) = host.jobs.get_mut(&suspect.job) else { continue };
+            let memory = if suspect.clue == Clue::Surge { SURGE_MEMORY } else { SHARED_MEMORY };
+            let noted = suspect.stands_out() && !service.is_warming(now);
+            let earlier = noted.then(|| job.implicated.insert(suspect.resource, now)).flatten();
+            if earlier.is_some_and(|at| now.since(at) < memory) {
+                self.convict_repeater(host, suspect, finding);
+            } else if suspect.stands_out() || !passed_by_itself || continuing || spiky {
+                let text = format!(
+                    "frozen, to be let back step by step, because {}",
+                    describe(service, &check.alarm)
+                );
+                let kind = NoticeKind::Throttled(Some(service.spec.job));
+                host.notices.post(now, Topic::Frozen, notice(kind, Some(suspect.job), text));
+                self.waiting.push_back(suspect);
+            } else {
+                job.held = false;
+            }
+        }
+        self.next(host)
+    }
+
+    /// Freezing did not help. The floor still applies while the breach lasts.
+    fn clear_batch(&mut self, host: &mut Host, check: Check, view: View) -> Phase {
+        let (now, service) = (host.now, &host.services[&check.victim]);
+        let lessons = self.lessons.entry(check.victim).or_default();
+        if view.tail <= 1.0 {
+            lessons.quiet = Some((now, view));
+        } else {
+            let lasts = lessons.excuse.map_or(FIRST_EXCUSE, |e| LONGEST_EXCUSE.min(e.lasts * 2));
+            lessons.excuse = Some(Excuse { tail: view.tail, since: now, lasts });
+            let text = format!(
+                "best-effort work is not the cause: after {:.1} s with all of it frozen, {}",
+                now.since(check.widened_at).as_secs_f64(),
+                describe(service, &view)
+            );
+            let notice = notice(NoticeKind::NotBatch, Some(service.spec.job), text);
+            host.notices.post(now, Topic::NotBatch, notice);
+            self.pardon(host, service.spec.job);
+        }
+        self.abandon(host, check.trial)
+    }
+
+    fn abandon(&mut self, host: &mut Host, trial: Option<Trial>) -> Phase {
+        if let Some(trial) = trial {
+            trial.undo(host);
+        }
+        self.since = host.now;
+        self.release(host)
+    }
+}
+
+/// Long enough for six more misses if the harm went on as it was, so that luck rarely passes for help.
+fn look(service: &Service, harm: &View) -> Duration {
+    let needed = (6 * harm.requests).checked_div(harm.missed).unwrap_or(100).max(20);
+    let seconds = needed as f64 / service.rate().max(1.0);
+    Duration::from_secs_f64(seconds).clamp(LOOK.0, LOOK.1)
+}

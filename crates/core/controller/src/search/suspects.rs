@@ -1,0 +1,81 @@
+//! Guessing who harms a service, and through what, from what each of them uses.
+
+use std::time::Duration;
+
+use tailbound_model::{JobId, Mono, Resource};
+
+use crate::{
+    job::Job,
+    service::{Service, View},
+};
+
+/// A service that reads or writes this many bytes a second may be waiting for the disk.
+const DISK_BOUND: f64 = 2e4;
+/// A job that moves this many bytes a second can fill a disk's queue.
+const DISK_HEAVY: f64 = 2e7;
+/// A job's first seconds are all a surge, and are remembered as none.
+const NEWCOMER: Duration = Duration::from_secs(15);
+
+/// Why a job is suspected, in rising order of weight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Clue {
+    /// It was running.
+    Present,
+    /// It has just arrived.
+    New,
+    /// It has been found guilty before.
+    Record,
+    /// Its use jumped just before the harm.
+    Surge,
+    /// It makes heavy use of the disk or link that the service waits for.
+    Shared,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Suspect {
+    pub job: JobId,
+    pub resource: Resource,
+    pub clue: Clue,
+    /// Its level before it was frozen, which a trial returns it to.
+    pub goal: f64,
+}
+
+impl Suspect {
+    /// Judges by the job's use just now, so call it before freezing the job.
+    pub fn new(now: Mono, id: JobId, job: &mut Job, victim: &Service, view: &View) -> Self {
+        let waits = view.waits;
+        let dominates =
+            |wait: Duration| view.missed == 0 && !wait.is_zero() && wait * 2 >= waits.total();
+        let (resource, shared) = if dominates(waits.link) {
+            (Resource::Network, job.peak.is_notable(Resource::Network))
+        } else if victim.used.disk >= DISK_BOUND && job.peak.is_notable(Resource::Disk) {
+            (Resource::Disk, job.peak.disk >= DISK_HEAVY || job.caps.contains_key(&Resource::Disk))
+        } else if job.peak.disk >= DISK_HEAVY && job.peak.cpu < 0.5 {
+            (Resource::Disk, false)
+        } else if dominates(waits.run_queue) {
+            (Resource::Cpu, false)
+        } else {
+            (Resource::Cache, false)
+        };
+        // Both CPU resources use the same knobs, so a job has a cap on one of them at most.
+        let capped =
+            [Resource::Cpu, Resource::Cache].into_iter().find(|r| job.caps.contains_key(r));
+        let by_cpu = matches!(resource, Resource::Cpu | Resource::Cache);
+        let resource = capped.filter(|_| by_cpu).unwrap_or(resource);
+        let (new, surging) = (now.since(job.changed) < NEWCOMER, job.is_surging(resource));
+        let cap = job.cap(resource);
+        let clues = [
+            (shared, Clue::Shared),
+            (surging && !new, Clue::Surge),
+            (cap.strikes > 0, Clue::Record),
+            (new, Clue::New),
+        ];
+        let clue = clues.into_iter().find(|(holds, _)| *holds).map_or(Clue::Present, |(_, c)| c);
+        Self { job: id, resource, clue, goal: cap.level }
+    }
+
+    /// Whether the measurements point at it, beyond its being there.
+    pub fn stands_out(&self) -> bool {
+        self.clue >= Clue::Surge
+    }
+}

@@ -1,0 +1,249 @@
+//! What is known about one guaranteed task, and whether it is being harmed.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailbound_model::{Millicores, Mono, Quantile, Target, TaskId};
+use tailbound_sketch::Summary;
+use tailbound_wire::{Resident, Tail};
+
+use crate::{
+    Guaranteed, Piece, ServiceReading, Use, Waits, evidence,
+    windows::{Grid, Windows},
+};
+
+/// Late requests are counted over each of these, so that a busy service alarms within a window and
+/// a quiet one gathers enough requests.
+const HORIZONS: [Duration; 4] =
+    [Duration::from_millis(300), Duration::from_secs(1), Duration::from_secs(5), HISTORY];
+const HISTORY: Duration = Duration::from_secs(20);
+
+/// Pieces this close together are of one slice, and differ only by the jitter of reading two clocks.
+const SAME_SLICE: Duration = Duration::from_millis(10);
+
+/// The windows behind a digest's `recent` tail.
+const RECENT_WINDOWS: i64 = 5;
+/// How long a spike stays in a digest's `worst` tail.
+const SPIKE_MEMORY: Duration = Duration::from_secs(15 * 60);
+
+/// Spans older than this on arrival, or none for this long, leave a busy task unmeasured.
+const SPAN_PATIENCE: Duration = Duration::from_millis(2500);
+/// A task that uses this much is serving someone.
+const BUSY: Use = Use { cpu: 0.05, disk: f64::INFINITY, network: 2e4 };
+
+/// The task over some stretch of time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct View {
+    pub requests: u64,
+    /// Those that missed a target.
+    pub missed: u64,
+    /// As a share of the tightest target, with the waits that spans miss.
+    pub tail: f64,
+    /// The median span in seconds, which shows a slowdown with far less noise than the tail.
+    pub median: f64,
+    /// The longest waits outside the handler, leaving out what could be chance.
+    pub waits: Waits,
+}
+
+#[derive(Debug)]
+pub(crate) struct Service {
+    pub spec: Guaranteed,
+    pub windows: Windows,
+    /// Averaged over about a second.
+    pub used: Use,
+    /// In order of time.
+    pieces: VecDeque<Piece>,
+    waits: VecDeque<(Mono, Waits)>,
+    /// The ticks at which a request had waited too long outside the handler.
+    queued: VecDeque<Mono>,
+    /// Whether this tick brought a missed target or a long wait.
+    fresh_miss: bool,
+    /// The latest window's median span, which a request adds to its waits.
+    median: Duration,
+    last_timely: Option<Mono>,
+    last_tardy: Option<Mono>,
+    /// The recent tail, as of the latest window.
+    recent: f64,
+    /// The worst tails since each time, falling.
+    spikes: VecDeque<(Mono, f64)>,
+}
+
+impl Service {
+    pub fn new(spec: Guaranteed) -> Self {
+        Self {
+            spec,
+            windows: Windows::default(),
+            used: Use::default(),
+            pieces: VecDeque::new(),
+            waits: VecDeque::new(),
+            queued: VecDeque::new(),
+            fresh_miss: false,
+            median: Duration::ZERO,
+            last_timely: None,
+            last_tardy: None,
+            recent: 0.0,
+            spikes: VecDeque::new(),
+        }
+    }
+
+    pub fn observe(&mut self, now: Mono, elapsed: Duration, grid: Grid, reading: ServiceReading) {
+        self.used.blend(reading.used, elapsed.as_secs_f64());
+        self.fresh_miss = self.waited(reading.waits) > 1.0;
+        if self.fresh_miss {
+            self.windows.add_queued_tick(grid.window(now));
+            self.queued.push_back(now);
+        }
+        self.waits.push_back((now, reading.waits));
+        for piece in reading.pieces {
+            self.windows.add_spans(grid.window(piece.at), &piece.spans);
+            self.fresh_miss |= missed(&piece.spans) > 0;
+            let timely = now.since(piece.at) <= SPAN_PATIENCE;
+            *(if timely { &mut self.last_timely } else { &mut self.last_tardy }) = Some(now);
+            let after = self.pieces.partition_point(|held| held.at <= piece.at + SAME_SLICE);
+            match after.checked_sub(1).map(|before| &mut self.pieces[before]) {
+                Some(held) if piece.at.since(held.at) < SAME_SLICE => {
+                    held.spans.merge(&piece.spans)
+                }
+                _ => self.pieces.insert(after, piece),
+            }
+        }
+        while self.pieces.pop_front_if(|piece| now.since(piece.at) > HISTORY).is_some() {}
+        while self.waits.pop_front_if(|(at, _)| now.since(*at) > HISTORY).is_some() {}
+        while self.queued.pop_front_if(|at| now.since(*at) > HISTORY).is_some() {}
+    }
+
+    /// Updates the slower figures, once for each judged window.
+    pub fn close_window(&mut self, now: Mono) {
+        let pooled = self.windows.pooled(RECENT_WINDOWS);
+        self.median = pooled.quantile(Quantile::P50).unwrap_or_default();
+        let waited = self.waited(self.waits_between(now - HISTORY / 2, now));
+        // A quiet service's plain quantile is its slowest request, so pool further back.
+        let spans = if pooled.count() < 1000 { &self.windows.pooled(25) } else { &pooled };
+        let tail = evidence::tail(spans, &self.spec.targets);
+        self.recent = tail.min(evidence::tail(&pooled, &self.spec.targets)).max(waited);
+        while self.spikes.pop_front_if(|(at, _)| now.since(*at) > SPIKE_MEMORY).is_some() {}
+        if !self.is_warming(now - Duration::from_secs(RECENT_WINDOWS as u64))
+            || self.spec.warmup.is_zero()
+        {
+            let sure = evidence::sure_tail(&pooled, &self.spec.targets);
+            while self.spikes.pop_back_if(|(_, tail)| *tail <= sure).is_some() {}
+            self.spikes.push_back((now, sure));
+        }
+    }
+
+    pub fn is_warming(&self, now: Mono) -> bool {
+        now < self.spec.started + self.spec.warmup
+    }
+
+    pub fn has_spans(&self) -> bool {
+        self.last_timely.is_some()
+    }
+
+    /// Whether it is busy while its spans are missing, or is sending them late.
+    pub fn is_unmeasured(&self, now: Mono) -> bool {
+        let silent = now.since(self.last_timely.unwrap_or(self.spec.started)) > SPAN_PATIENCE;
+        let busy = self.used.cpu >= BUSY.cpu || self.used.network >= BUSY.network;
+        (silent && busy) || self.last_tardy.is_some_and(|at| now.since(at) <= 2 * SPAN_PATIENCE)
+    }
+
+    /// The time up to which its spans have probably all arrived.
+    pub fn seen_until(&self, now: Mono) -> Mono {
+        let latest = self.pieces.back().map_or(Mono(0), |piece| piece.at);
+        latest.clamp(now - Duration::from_millis(600), now)
+    }
+
+    /// Requests a second, lately.
+    pub fn rate(&self) -> f64 {
+        let counts = (0..2).filter_map(|back| self.windows.get(back)).map(|w| w.spans.count());
+        counts.max().unwrap_or(0) as f64
+    }
+
+    /// The median tail of the latest windows, which one spike does not move.
+    pub fn usual_tail(&self) -> f64 {
+        let windows = (0..RECENT_WINDOWS).filter_map(|back| self.windows.get(back));
+        let mut tails: Vec<f64> =
+            windows.map(|window| evidence::tail(&window.spans, &self.spec.targets)).collect();
+        tails.sort_by(f64::total_cmp);
+        tails.get(tails.len() / 2).copied().unwrap_or(0.0)
+    }
+
+    pub fn view(&self, from: Mono, to: Mono) -> View {
+        let spans: Summary = self.pieces_between(from, to).map(|piece| &piece.spans).collect();
+        let waits = self.waits_between(from, to);
+        View {
+            requests: spans.count(),
+            missed: missed(&spans),
+            tail: evidence::tail(&spans, &self.spec.targets).max(self.waited(waits)),
+            median: spans.quantile(Quantile::P50).unwrap_or_default().as_secs_f64(),
+            waits,
+        }
+    }
+
+    /// The shortest stretch after `since` that shows convincingly that a target is missed.
+    pub fn alarm(&self, now: Mono, since: Mono) -> Option<View> {
+        if !self.fresh_miss {
+            return None;
+        }
+        let convinced = |horizon: &Duration| {
+            let from = since.max(self.seen_until(now) - *horizon);
+            let looks = self.waits.iter().rev().take_while(|(at, _)| *at > from).count() as u64;
+            let queued = self.queued.iter().filter(|at| **at > from).count() as u64;
+            let too_many = |target: &Target| {
+                let tallies = self.pieces_between(from, now).filter_map(|p| p.spans.tally(*target));
+                let (judged, missed) =
+                    tallies.fold((0, 0), |(j, m), t| (j + t.judged, m + t.missed));
+                missed >= evidence::convincing(target.quantile, judged)
+                    || queued >= evidence::convincing(target.quantile, looks)
+            };
+            self.spec.targets.iter().any(too_many)
+        };
+        let horizon = HORIZONS.into_iter().find(convinced)?;
+        Some(self.view(since.max(self.seen_until(now) - horizon), now))
+    }
+
+    pub fn resident(&self, task: TaskId, now: Mono) -> Resident {
+        let worst = self.spikes.front().map_or(0.0, |(_, tail)| *tail) as f32;
+        let heard = self.last_timely.is_some_and(|at| now.since(at) <= HISTORY);
+        let tail = if self.recent <= 1.0 && self.is_unmeasured(now) {
+            Tail::Unmeasured
+        } else if heard || self.recent > 1.0 || worst > 1.0 {
+            Tail::Measured { recent: self.recent as f32, worst }
+        } else {
+            Tail::Idle
+        };
+        Resident {
+            task,
+            job: self.spec.job,
+            warming: self.is_warming(now),
+            cpu: Millicores::from_cores(self.used.cpu),
+            requests: self.windows.get(0).map_or(0, |window| window.spans.count() as u32),
+            bad_windows: self.windows.bad(),
+            tail,
+        }
+    }
+
+    fn pieces_between(&self, from: Mono, to: Mono) -> impl Iterator<Item = &Piece> {
+        let first = self.pieces.partition_point(|piece| piece.at <= from);
+        self.pieces.range(first..).take_while(move |piece| piece.at <= to)
+    }
+
+    /// Each tick samples the queues once, so the longest sample is discounted as chance, and one
+    /// more for each fifty.
+    fn waits_between(&self, from: Mono, to: Mono) -> Waits {
+        let samples = self.waits.iter().rev().skip_while(|(at, _)| *at > to);
+        let mut samples: Vec<Waits> =
+            samples.take_while(|(at, _)| *at > from).map(|(_, waits)| *waits).collect();
+        samples.sort_by_key(|waits| std::cmp::Reverse(waits.total()));
+        samples.get(1 + samples.len() / 50).or(samples.last()).copied().unwrap_or_default()
+    }
+
+    /// The latency of a typical request that has these waits, as a share of the tightest target.
+    fn waited(&self, waits: Waits) -> f64 {
+        let tightest = self.spec.targets.iter().map(|target| target.latency).min();
+        // Slow handlers are for the spans to judge, or they would count for seconds after they end.
+        tightest.map_or(0.0, |t| (waits.total() + self.median.min(t / 2)).div_duration_f64(t))
+    }
+}
+
+fn missed(spans: &Summary) -> u64 {
+    spans.tallies().iter().map(|tally| tally.missed).max().unwrap_or(0)
+}

@@ -1,0 +1,123 @@
+//! One task's 1 s windows and their verdicts.
+
+use std::collections::BTreeMap;
+
+use tailbound_model::{Mono, WINDOW};
+use tailbound_sketch::Summary;
+
+/// As many as a digest's bit mask holds.
+const KEPT: i64 = 64;
+
+/// Late spans still trigger the floor for windows this far back. It covers an SDK that exports
+/// every 5 s and retries once.
+const FLOOR_HORIZON: i64 = 12;
+
+/// A window is bad if its queues held a late request at this many of its ten ticks.
+const QUEUED_TICKS: u8 = 3;
+
+/// Numbers windows on the host's monotonic clock, in phase with the fleet's.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Grid {
+    origin: i64,
+}
+
+const WINDOW_NANOS: i64 = WINDOW.as_nanos() as i64;
+
+impl Grid {
+    /// Shifts by less than half a window so that one starts at `start`. However far the fleet's
+    /// clock steps, no local number is skipped or repeated.
+    pub fn align(&mut self, start: Mono) {
+        let half = WINDOW_NANOS / 2;
+        self.origin += (start.0 as i64 - self.origin + half).rem_euclid(WINDOW_NANOS) - half;
+    }
+
+    pub fn window(self, at: Mono) -> i64 {
+        (at.0 as i64 - self.origin).div_euclid(WINDOW_NANOS)
+    }
+
+    pub fn start(self, window: i64) -> Mono {
+        Mono((window * WINDOW_NANOS + self.origin).max(0) as u64)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Window {
+    pub spans: Summary,
+    queued_ticks: u8,
+    /// Whether it has triggered the floor, as the second of two.
+    reported: bool,
+}
+
+impl Window {
+    pub fn is_bad(&self) -> bool {
+        self.spans.is_breach() || self.queued_ticks >= QUEUED_TICKS
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Windows {
+    all: BTreeMap<i64, Window>,
+    /// The latest window that has been judged.
+    closed: i64,
+}
+
+impl Windows {
+    pub fn add_spans(&mut self, window: i64, spans: &Summary) {
+        self.all.entry(window).or_default().spans.merge(spans);
+    }
+
+    /// Notes a tick at which a request had waited too long outside the handler.
+    pub fn add_queued_tick(&mut self, window: i64) {
+        let ticks = &mut self.all.entry(window).or_default().queued_ticks;
+        *ticks = ticks.saturating_add(1);
+    }
+
+    /// Judges every window up to `closed`, again if spans came late. Returns whether that found
+    /// two bad ones in a row that it had not found before.
+    pub fn judge(&mut self, closed: i64) -> bool {
+        self.closed = closed;
+        while self.all.first_key_value().is_some_and(|(&first, _)| first <= closed - KEPT) {
+            self.all.pop_first();
+        }
+        let mut found = false;
+        let mut last_bad = None;
+        for (&number, window) in self.all.range_mut(closed - FLOOR_HORIZON..=closed) {
+            if window.is_bad() && last_bad.replace(number) == Some(number - 1) {
+                found |= !std::mem::replace(&mut window.reported, true);
+            }
+        }
+        found
+    }
+
+    /// The window `back` before the latest judged one.
+    pub fn get(&self, back: i64) -> Option<&Window> {
+        self.all.get(&(self.closed - back))
+    }
+
+    /// Bit `n` is set if the window `n` before the latest judged one was bad.
+    pub fn bad(&self) -> u64 {
+        (0..KEPT).filter(|&n| self.get(n).is_some_and(Window::is_bad)).fold(0, |m, n| m | 1 << n)
+    }
+
+    /// The spans of the latest `count` judged windows.
+    pub fn pooled(&self, count: i64) -> Summary {
+        (0..count).filter_map(|back| self.get(back)).map(|window| &window.spans).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_step_of_the_fleet_clock_keeps_the_numbering() {
+        let mut grid = Grid::default();
+        let now = Mono(100 * WINDOW_NANOS as u64) + Duration::from_millis(700);
+        let before = grid.window(now);
+        grid.align(now + Duration::from_millis(600_500));
+        assert_eq!(grid.window(now), before);
+        assert_eq!(now.since(grid.start(before)), Duration::from_millis(500));
+    }
+}
