@@ -1,0 +1,194 @@
+//! The control thread: read, decide, act, report.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tailbound_controller::{Controller, Guaranteed, Limits, TICK};
+use tailbound_hierarchy::{FloorOrder, Uplink};
+use tailbound_isolation::Isolation;
+use tailbound_model::{HostName, Incarnation, JobId, Mono};
+use tailbound_transport::clock;
+use tailbound_wire::Throttle;
+use tokio::sync::broadcast::{self, error::TryRecvError};
+
+use crate::{
+    Eviction, Watched,
+    handle::{Command, Published},
+    knobs::Knobs,
+    reporter::Reporter,
+    sensors::Sensors,
+};
+
+/// Ahead of the receiver's thread, where the agent is allowed to ask for that.
+const NICE: i32 = -10;
+/// After a longer gap between ticks, the keeper may have been at the knobs.
+const KEEPER_GAP: Duration = Duration::from_secs(1);
+
+pub(crate) struct Control {
+    isolation: Isolation,
+    uplink: Uplink,
+    controller: Controller,
+    sensors: Sensors,
+    reporter: Reporter,
+    knobs: BTreeMap<JobId, Knobs>,
+    /// Whether jobs that are added may carry an earlier agent's limits.
+    adopting: bool,
+    floors: broadcast::Receiver<FloorOrder>,
+    evict: tokio::sync::mpsc::Sender<Eviction>,
+    published: Arc<Mutex<Published>>,
+    last_tick: Mono,
+}
+
+impl Control {
+    pub fn new(
+        (host, incarnation): (HostName, Incarnation),
+        isolation: Isolation,
+        uplink: Uplink,
+        adopting: bool,
+        evict: tokio::sync::mpsc::Sender<Eviction>,
+        published: Arc<Mutex<Published>>,
+    ) -> Self {
+        let now = clock::now();
+        Self {
+            controller: Controller::new(now, adopting),
+            sensors: Sensors::new(isolation.clone()),
+            reporter: Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now),
+            knobs: BTreeMap::new(),
+            adopting,
+            floors: uplink.floors(),
+            evict,
+            published,
+            last_tick: now,
+            isolation,
+            uplink,
+        }
+    }
+
+    /// Runs until every handle has been dropped.
+    pub fn run(mut self, inbox: &mpsc::Receiver<Command>) {
+        let _unprivileged =
+            rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE);
+        self.undo_keeper();
+        loop {
+            let wait = self.next_tick().since(clock::now());
+            if wait.is_zero() {
+                self.tick();
+                continue;
+            }
+            match inbox.recv_timeout(wait) {
+                Ok(command) => self.handle(command),
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+
+    /// Ticks fall midway between tenths of a fleet second, so that one comes right as a window is
+    /// due. A late tick is followed by at least half a tick for commands.
+    fn next_tick(&self) -> Mono {
+        let earliest = self.last_tick + TICK / 2;
+        let into = self.uplink.clock().millis(earliest + TICK / 2).0 % TICK.as_millis() as u64;
+        earliest + TICK - Duration::from_millis(into)
+    }
+
+    fn handle(&mut self, command: Command) {
+        let now = clock::now();
+        match command {
+            Command::Watch(task, spans) => {
+                self.watch(now, &task);
+                self.sensors.add(task, spans);
+            }
+            Command::AdoptedAll => self.adopting = false,
+            Command::Stopping(task) => self.controller.stopping(task),
+            Command::Forget(task) => {
+                self.controller.remove(now, task);
+                self.sensors.remove(task);
+            }
+            Command::Applied(version) => self.reporter.applied(now, version),
+        }
+    }
+
+    fn watch(&mut self, now: Mono, watched: &Watched) {
+        let Watched { key, job_name, template, started, .. } = watched;
+        let name = job_name.clone();
+        if let Some(promise) = &template.promise {
+            let targets = promise.targets.clone();
+            let spec = Guaranteed {
+                job: key.job,
+                name,
+                targets,
+                started: *started,
+                warmup: template.warmup,
+            };
+            self.controller.add_guaranteed(key.task, spec);
+        } else if !key.committed {
+            self.controller.add_best_effort(now, key.task, key.job, name);
+            let fresh = || Knobs::new(self.isolation.batch_job(key.job), self.adopting);
+            let knobs = self.knobs.entry(key.job).or_insert_with(fresh);
+            knobs.mark_stale();
+            // A task might be done before the next tick, and the floor has no exceptions.
+            if self.controller.throttle() == Throttle::Floor {
+                knobs.freeze();
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        let now = clock::now();
+        let elapsed = now.since(std::mem::replace(&mut self.last_tick, now));
+        if elapsed > KEEPER_GAP {
+            self.undo_keeper();
+        }
+        loop {
+            match self.floors.try_recv() {
+                Ok(order) => self.controller.order_floor(now, order.job),
+                Err(TryRecvError::Lagged(_)) => {}
+                Err(TryRecvError::Empty | TryRecvError::Closed) => break,
+            }
+        }
+        let fleet = self.uplink.clock();
+        let mut reading =
+            self.sensors.read(now, elapsed, |job, piece| self.reporter.add(job, piece));
+        reading.window_start = fleet.start_of(fleet.second(now));
+        let decision = self.controller.tick(now, reading);
+        self.actuate(&decision.limits);
+
+        for (task, reason) in decision.evictions {
+            let _decided_again_later = self.evict.try_send(Eviction { task, reason });
+        }
+        for notice in decision.notices {
+            tracing::info!(job = ?notice.job.map(|job| job.0), "{}", notice.evidence);
+            self.uplink.notice(notice);
+        }
+        self.reporter.close_windows(now, fleet, &mut self.controller, &mut self.sensors);
+        if let Some(measured) = decision.measured {
+            self.reporter.send_digest(now, measured, &self.controller, &self.sensors);
+        }
+        let (health, with_spans) =
+            (self.controller.health(), self.controller.with_spans().collect());
+        let mut published = self.published.lock();
+        (published.last_tick, published.health, published.with_spans) = (now, health, with_spans);
+        published.stats.throttle = self.controller.throttle();
+        published.stats.spans = self.reporter.spans;
+        published.stats.busy += clock::now().since(now);
+    }
+
+    fn actuate(&mut self, limits: &BTreeMap<JobId, Limits>) {
+        self.knobs.retain(|job, _| limits.contains_key(job));
+        let wanted = |job: &JobId| limits[job];
+        self.knobs.iter_mut().for_each(|(job, knobs)| knobs.set_frozen(wanted(job)));
+        self.knobs.iter_mut().for_each(|(job, knobs)| knobs.apply(wanted(job)));
+    }
+
+    /// The keeper freezes best-effort work as a whole, and may have been killed before thawing it.
+    fn undo_keeper(&mut self) {
+        if let Err(error) = self.isolation.set_batch_frozen(false) {
+            tracing::warn!(%error, "best-effort work may still be frozen");
+        }
+        self.knobs.values_mut().for_each(Knobs::mark_stale);
+    }
+}

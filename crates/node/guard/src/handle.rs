@@ -1,0 +1,192 @@
+//! The agent's handle on the guard.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    net::SocketAddr,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tailbound_controller::Health;
+use tailbound_hierarchy::Uplink;
+use tailbound_ingest::{Receiver, TaskEnv, task_env};
+use tailbound_isolation::{Isolation, TaskKey};
+use tailbound_model::{HostName, Incarnation, JobName, Mono, TaskId, Template, Version};
+use tailbound_transport::clock;
+use tailbound_wire::Throttle;
+
+use crate::{control::Control, spans::Spans};
+
+/// Commands that may wait for the control thread, which takes them between ticks.
+const MAX_COMMANDS: usize = 4096;
+/// Evictions that may wait for the agent. One that is dropped is decided again later.
+const MAX_EVICTIONS: usize = 1024;
+
+/// What a guard needs.
+#[derive(Debug)]
+pub struct Config {
+    /// The host's name.
+    pub host: HostName,
+    /// This start of the agent.
+    pub incarnation: Incarnation,
+    /// The host's groups.
+    pub isolation: Isolation,
+    /// Where measurements go.
+    pub uplink: Uplink,
+    /// Where spans are received.
+    pub otlp: tailbound_ingest::Config,
+    /// Whether an earlier agent left tasks running. The floor then holds until two good windows.
+    pub adopting: bool,
+}
+
+/// A task to measure.
+#[derive(Clone)]
+pub struct Watched {
+    /// Its group, which must exist.
+    pub key: TaskKey,
+    /// Its job's name.
+    pub job_name: JobName,
+    /// What it runs, and what it was promised.
+    pub template: Arc<Template>,
+    /// What its exports name it by.
+    pub token: String,
+    /// Where it listens.
+    pub port: u16,
+    /// When its process started.
+    pub started: Mono,
+}
+
+/// A best-effort task that should leave the host.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Eviction {
+    /// The task.
+    pub task: TaskId,
+    /// Why, for users.
+    pub reason: String,
+}
+
+/// Figures about a guard, for metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// The deepest cut in force.
+    pub throttle: Throttle,
+    /// Spans that have been counted.
+    pub spans: u64,
+    /// The time that the control thread has spent working.
+    pub busy: Duration,
+}
+
+pub(crate) enum Command {
+    Watch(Watched, Spans),
+    AdoptedAll,
+    Stopping(TaskId),
+    Forget(TaskId),
+    Applied(Version),
+}
+
+/// What the control thread last published.
+#[derive(Debug, Default)]
+pub(crate) struct Published {
+    pub last_tick: Mono,
+    pub health: Health,
+    pub with_spans: BTreeSet<TaskId>,
+    pub stats: Stats,
+}
+
+/// A running guard. It stops, leaving the limits as they are, when the last clone is dropped.
+#[derive(Clone)]
+pub struct Guard {
+    host: HostName,
+    uplink: Uplink,
+    receiver: Arc<Receiver>,
+    commands: mpsc::SyncSender<Command>,
+    published: Arc<Mutex<Published>>,
+}
+
+impl Guard {
+    /// Starts the receiver and the control thread.
+    pub fn start(config: Config) -> io::Result<(Self, tokio::sync::mpsc::Receiver<Eviction>)> {
+        let Config { host, incarnation, isolation, uplink, otlp, adopting } = config;
+        let receiver = Arc::new(Receiver::start(otlp)?);
+        let (commands, inbox) = mpsc::sync_channel(MAX_COMMANDS);
+        let (evict, evictions) = tokio::sync::mpsc::channel(MAX_EVICTIONS);
+        let published =
+            Arc::new(Mutex::new(Published { last_tick: clock::now(), ..Published::default() }));
+        let identity = (host.clone(), incarnation);
+        let control =
+            Control::new(identity, isolation, uplink.clone(), adopting, evict, published.clone());
+        thread::Builder::new().name("guard".into()).spawn(move || control.run(&inbox))?;
+        Ok((Self { host, uplink, receiver, commands, published }, evictions))
+    }
+
+    /// Where tasks send their spans.
+    pub fn otlp_address(&self) -> SocketAddr {
+        self.receiver.address()
+    }
+
+    /// Starts measuring a task, and returns the variables that point its SDK here. Call it before
+    /// each start of the task's process, and on adopting one.
+    pub fn watch(&self, task: Watched) -> Vec<(String, String)> {
+        let env = TaskEnv {
+            endpoint: self.otlp_address(),
+            token: &task.token,
+            job: &task.job_name,
+            task: task.key.task,
+            host: &self.host,
+            measured: task.template.promise.is_some(),
+        };
+        let env = task_env(&env, &task.template.env);
+        let spans = Spans::register(&self.receiver, &task, self.uplink.clone());
+        self.send(Command::Watch(task, spans));
+        env
+    }
+
+    /// Says that every task of an earlier agent is watched, so an unknown token is now an error.
+    pub fn adopted_all(&self) {
+        self.receiver.all_registered();
+        self.send(Command::AdoptedAll);
+    }
+
+    /// Lets a frozen task run, within the floor, so that it can act on a signal to stop.
+    pub fn stopping(&self, task: TaskId) {
+        self.send(Command::Stopping(task));
+    }
+
+    /// Stops measuring a task. Spans that it has already sent still count.
+    pub fn forget(&self, task: TaskId) {
+        self.send(Command::Forget(task));
+    }
+
+    /// Says that the host now runs this version of its assignment.
+    pub fn applied(&self, version: Version) {
+        self.send(Command::Applied(version));
+    }
+
+    /// Whether guaranteed work may start now; if not, why.
+    pub fn health(&self) -> Result<(), String> {
+        self.published.lock().health.at(clock::now())
+    }
+
+    /// Whether any span of the task has arrived.
+    pub fn has_spans(&self, task: TaskId) -> bool {
+        self.published.lock().with_spans.contains(&task)
+    }
+
+    /// When the control thread last set the knobs. If this stands still, the keeper must take over.
+    pub fn last_tick(&self) -> Mono {
+        self.published.lock().last_tick
+    }
+
+    /// For metrics.
+    pub fn stats(&self) -> Stats {
+        self.published.lock().stats
+    }
+
+    fn send(&self, command: Command) {
+        // If the control thread has died, `last_tick` and `health` show it.
+        let _dead = self.commands.send(command);
+    }
+}

@@ -1,0 +1,72 @@
+//! Making the kernel's limits on one best-effort job match the controller's.
+
+use tailbound_controller::Limits;
+use tailbound_isolation::{JobGroup, Result};
+
+pub(crate) struct Knobs {
+    group: JobGroup,
+    /// What the kernel holds; `None` if an earlier agent may have set anything.
+    applied: Option<Limits>,
+    /// Whether limits that are in force must be set again, because new processes or a new group
+    /// may lack them.
+    stale: bool,
+    failing: bool,
+}
+
+impl Knobs {
+    pub fn new(group: JobGroup, adopted: bool) -> Self {
+        Self { group, applied: (!adopted).then(Limits::default), stale: false, failing: false }
+    }
+
+    pub fn mark_stale(&mut self) {
+        self.stale = true;
+    }
+
+    /// Freezes the job ahead of the next tick.
+    pub fn freeze(&mut self) {
+        self.set_frozen(Limits { frozen: true, ..Limits::default() });
+    }
+
+    /// The quick and urgent half of [`Knobs::apply`], to be done for all jobs first.
+    pub fn set_frozen(&mut self, wanted: Limits) {
+        if wanted.frozen && self.differs(wanted, |limits| limits.frozen) {
+            let result = self.group.set_frozen(true);
+            self.applied.iter_mut().for_each(|applied| applied.frozen = result.is_ok());
+            self.note(result);
+        }
+    }
+
+    /// Sets the caps, and then thaws the job if it may run.
+    pub fn apply(&mut self, wanted: Limits) {
+        let group = &self.group;
+        let results = [
+            self.differs(wanted, |l| l.cores).then(|| group.set_cores(wanted.cores)),
+            self.differs(wanted, |l| l.cpu_quota).then(|| group.set_cpu_quota(wanted.cpu_quota)),
+            self.differs(wanted, |l| l.disk_rate).then(|| group.set_disk_rate(wanted.disk_rate)),
+            self.differs(wanted, |l| l.network_rate)
+                .then(|| group.set_network_rate(wanted.network_rate)),
+            self.differs(wanted, |l| l.frozen).then(|| group.set_frozen(wanted.frozen)),
+        ];
+        (self.applied, self.stale) = (Some(wanted), false);
+        if results.iter().any(Option::is_some) {
+            let result = results.into_iter().flatten().collect::<Result<()>>();
+            if result.is_err() && wanted == Limits::default() {
+                self.applied = None;
+            }
+            self.note(result);
+        }
+    }
+
+    fn differs<T: PartialEq + Default>(&self, wanted: Limits, knob: fn(Limits) -> T) -> bool {
+        self.applied.is_none_or(|applied| knob(applied) != knob(wanted))
+            || (self.stale && knob(wanted) != T::default())
+    }
+
+    fn note(&mut self, result: Result<()>) {
+        let error = result.err().filter(|error| !error.is_gone());
+        if let Some(error) = error.as_ref().filter(|_| !self.failing) {
+            tracing::warn!(%error, "a limit on best-effort work was not applied");
+        }
+        self.failing = error.is_some();
+    }
+}

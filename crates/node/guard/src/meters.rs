@@ -1,0 +1,43 @@
+//! Turning the kernel's running totals into rates.
+
+use std::time::Duration;
+
+use tailbound_controller::Use;
+use tailbound_isolation::{DiskCounter, Result, RunQueue};
+
+/// The growth of a total since it was last read.
+#[derive(Debug, Default)]
+pub(crate) struct Growth(Option<Duration>);
+
+impl Growth {
+    /// Zero at the first reading, at a failed one, and when a group was made anew.
+    pub fn take(&mut self, total: Result<Duration>) -> Duration {
+        let before = std::mem::replace(&mut self.0, total.ok());
+        self.0.zip(before).map_or(Duration::ZERO, |(now, before)| now.saturating_sub(before))
+    }
+}
+
+/// The CPU and disk use of a task or a job.
+#[derive(Debug, Default)]
+pub(crate) struct UseMeter {
+    cpu: Growth,
+    pub disk: DiskCounter,
+}
+
+impl UseMeter {
+    pub fn take(&mut self, cpu_time: Result<Duration>, sent: u64, elapsed: Duration) -> Use {
+        let seconds = elapsed.as_secs_f64().max(1e-3);
+        Use {
+            cpu: self.cpu.take(cpu_time).as_secs_f64() / seconds,
+            disk: self.disk.take() as f64 / seconds,
+            network: sent as f64 / seconds,
+        }
+    }
+}
+
+/// The kernel gives only the mean wait. The longest of `n` exponential waits is about `1 + ln n`
+/// times that; the factor is capped because real waits are seldom independent.
+pub(crate) fn tail_wait(queue: RunQueue) -> Duration {
+    let waits = queue.waits.max(1) as f64;
+    queue.waited.mul_f64((1.0 + waits.ln()).min(3.0) / waits)
+}

@@ -1,0 +1,198 @@
+//! Sampling the queues that spans miss, and what each job sends.
+//!
+//! Listing every connection costs the kernel a walk over its whole hash table, so that is done about
+//! once a second, and sooner only when connections wait to be accepted. In between, a few sockets of
+//! each task are looked up by name.
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use tailbound_isolation::{Qdiscs, Socket, SocketId, Sockets};
+use tailbound_model::Mono;
+
+/// The sockets of one task or job that are looked up at each tick.
+const FOLLOWED: usize = 6;
+const CENSUS_EVERY: Duration = Duration::from_secs(1);
+/// Listings may take one part in this many of the time.
+const CENSUS_THRIFT: u32 = 50;
+/// Data that has lain unread for this long on an accepted connection is not a request in a queue.
+const ABANDONED: Duration = Duration::from_secs(10);
+
+/// Every TCP socket at one moment.
+pub(crate) struct Census {
+    listeners: Vec<Socket>,
+    connections: Vec<Socket>,
+}
+
+pub(crate) struct Network {
+    sockets: Option<Sockets>,
+    qdiscs: Option<Qdiscs>,
+    last_census: Mono,
+    census_cost: Duration,
+    links: BTreeMap<u32, LinkQueue>,
+}
+
+#[derive(Clone, Copy)]
+struct LinkQueue {
+    backlog: u32,
+    sent: u64,
+    /// The most bytes a second that it has been seen to send.
+    speed: f64,
+}
+
+impl Network {
+    pub fn open() -> Self {
+        let warn =
+            |error: &_| tracing::warn!(%error, "requests that queue in the kernel go unseen");
+        Self {
+            sockets: Sockets::open().inspect_err(warn).ok(),
+            qdiscs: Qdiscs::open().inspect_err(warn).ok(),
+            last_census: Mono(0),
+            census_cost: Duration::ZERO,
+            links: BTreeMap::new(),
+        }
+    }
+
+    /// Lists the sockets if that is due, or `urgent` and affordable.
+    pub fn census(&mut self, now: Mono, urgent: bool) -> Option<Census> {
+        let affordable = CENSUS_EVERY.min(self.census_cost * CENSUS_THRIFT);
+        if now.since(self.last_census) < if urgent { affordable } else { CENSUS_EVERY } {
+            return None;
+        }
+        let (sockets, began) = (self.sockets.as_mut()?, Instant::now());
+        let (listeners, connections) = (sockets.listeners().ok()?, sockets.connections().ok()?);
+        (self.last_census, self.census_cost) = (now, began.elapsed());
+        Some(Census { listeners, connections })
+    }
+
+    /// How long a packet of committed work waits for the slowest link.
+    pub fn link_wait(&mut self, elapsed: Duration) -> Duration {
+        let queues = self.qdiscs.as_mut().and_then(|qdiscs| qdiscs.read().ok()).unwrap_or_default();
+        let before = std::mem::take(&mut self.links);
+        let mut longest = 0.0_f64;
+        for queue in queues {
+            let mut link = LinkQueue { backlog: queue.backlog, sent: queue.sent, speed: 0.0 };
+            if let Some(before) = before.get(&queue.interface) {
+                let sent = queue.sent.saturating_sub(before.sent) as f64;
+                let rate = sent / elapsed.as_secs_f64().max(1e-3);
+                // Only a queue that lasts is a wait. The link is then flat out, which shows its speed.
+                let standing = queue.backlog.min(before.backlog);
+                link.speed = rate.max(before.speed * if standing > 0 { 0.9 } else { 1.0 });
+                longest = longest.max(f64::from(standing) / link.speed.max(1e3));
+            }
+            self.links.insert(queue.interface, link);
+        }
+        Duration::from_secs_f64(longest)
+    }
+
+    fn look_up(&mut self, ids: impl Iterator<Item = SocketId>) -> Vec<Socket> {
+        let Some(sockets) = &mut self.sockets else { return Vec::new() };
+        ids.filter_map(|id| sockets.get(id).ok().flatten()).collect()
+    }
+}
+
+/// Counts what a set of connections sends, and keeps the busiest of them in view.
+#[derive(Default)]
+pub(crate) struct Connections {
+    /// What each had sent when it was last seen.
+    sent: BTreeMap<SocketId, u64>,
+    followed: Vec<SocketId>,
+    /// Whether a census has been seen, before which totals are history rather than growth.
+    primed: bool,
+}
+
+impl Connections {
+    /// The bytes sent since the last call, and the sockets that were seen.
+    fn sample(&mut self, network: &mut Network, all: Option<Vec<Socket>>) -> (u64, Vec<Socket>) {
+        let listed = all.is_some();
+        let mut seen = all.unwrap_or_else(|| network.look_up(self.followed.iter().copied()));
+        let growth = |socket: &Socket| {
+            let before = self.sent.get(&socket.id).copied();
+            socket.sent.saturating_sub(before.unwrap_or(if self.primed { 0 } else { socket.sent }))
+        };
+        let sent = seen.iter().map(growth).sum();
+        if listed {
+            seen.sort_by_cached_key(|socket| Reverse((socket.unread > 0, growth(socket))));
+            self.sent.clear();
+            self.primed = true;
+        }
+        self.sent.extend(seen.iter().map(|socket| (socket.id, socket.sent)));
+        self.followed = seen.iter().take(FOLLOWED).map(|socket| socket.id).collect();
+        (sent, seen)
+    }
+
+    /// The bytes sent since the last call by a job whose sockets have these `inodes`.
+    pub fn sent_by(&mut self, network: &mut Network, census: Option<(&Census, &[u32])>) -> u64 {
+        let own = census.map(|(census, inodes)| {
+            let own = census.connections.iter().filter(|s| inodes.binary_search(&s.inode).is_ok());
+            own.copied().collect()
+        });
+        self.sample(network, own).0
+    }
+}
+
+/// The queues at one guaranteed task's port.
+#[derive(Default)]
+pub(crate) struct Port {
+    connections: Connections,
+    listeners: Vec<SocketId>,
+    unaccepted: u32,
+    /// The wait for each place in the accept queue, at the last census that found one.
+    wait_per_place: Duration,
+    /// Whether the last census found its replies queued for a link.
+    behind_link: bool,
+}
+
+/// What a [`Port`] shows at one tick.
+pub(crate) struct PortSample {
+    pub sent: u64,
+    /// The age of the oldest unread request.
+    pub wait: Duration,
+    /// Whether its replies are among the packets that wait for a link.
+    pub behind_link: bool,
+}
+
+impl Port {
+    /// Whether connections wait to be accepted, so that a census should time them.
+    pub fn has_accept_queue(&mut self, network: &mut Network) -> bool {
+        let listeners = network.look_up(self.listeners.iter().copied());
+        self.unaccepted = listeners.iter().map(|listener| listener.unread).sum();
+        self.unaccepted > 0
+    }
+
+    pub fn sample(
+        &mut self,
+        network: &mut Network,
+        port: u16,
+        census: Option<&Census>,
+    ) -> PortSample {
+        let at_port = |sockets: &[Socket]| -> Vec<Socket> {
+            sockets.iter().filter(|socket| socket.port == port).copied().collect()
+        };
+        let (sent, seen) =
+            self.connections.sample(network, census.map(|c| at_port(&c.connections)));
+        let oldest = |counts: fn(&Socket) -> bool| {
+            let waiting = seen.iter().filter(|socket| socket.unread > 0 && counts(socket));
+            waiting.map(|socket| socket.since_received).max().unwrap_or_default()
+        };
+        let unread = oldest(|socket| socket.since_received < ABANDONED);
+        let behind_link = seen.iter().any(|socket| socket.queued_for_link > 0);
+        let mut unaccepted = self.wait_per_place * self.unaccepted;
+        if let Some(census) = census {
+            let listeners = at_port(&census.listeners);
+            let places: u32 = listeners.iter().map(|listener| listener.unread).sum();
+            self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
+            self.behind_link = behind_link;
+            unaccepted = oldest(|socket| socket.inode == 0);
+            self.wait_per_place = unaccepted / places.max(1);
+        }
+        PortSample {
+            sent,
+            wait: unread.max(unaccepted),
+            behind_link: behind_link || self.behind_link,
+        }
+    }
+}

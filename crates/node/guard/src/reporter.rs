@@ -1,0 +1,148 @@
+//! Sending digests and sketches up the hierarchy.
+
+use std::collections::VecDeque;
+
+use tailbound_controller::{Controller, Delta, Deltas, GRACE, Piece};
+use tailbound_hierarchy::{FleetTime, JobWindow, Uplink};
+use tailbound_isolation::Isolation;
+use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, Version, WINDOW};
+use tailbound_wire::Digest;
+
+use crate::{meters::Growth, sensors::Sensors};
+
+/// After a pause or a step of the fleet's clock, at most this many missed windows are closed.
+const MAX_CATCH_UP: u64 = 60;
+
+pub(crate) struct Reporter {
+    host: HostName,
+    incarnation: Incarnation,
+    isolation: Isolation,
+    uplink: Uplink,
+    deltas: Deltas,
+    /// The first fleet second that has not been closed.
+    open: u64,
+    /// The assignment that the last digest reflected, and those applied since, with their times.
+    reflects: Version,
+    applied: VecDeque<(Mono, Version)>,
+    /// The CPU time of committed work, of best-effort work and of idleness.
+    cpu: [Growth; 3],
+    cpu_read: Mono,
+    /// Spans so far.
+    pub spans: u64,
+}
+
+impl Reporter {
+    pub fn new(
+        host: HostName,
+        incarnation: Incarnation,
+        isolation: Isolation,
+        uplink: Uplink,
+        now: Mono,
+    ) -> Self {
+        let mut reporter = Self {
+            host,
+            incarnation,
+            isolation,
+            open: uplink.clock().second(now),
+            uplink,
+            deltas: Deltas::default(),
+            reflects: Version::default(),
+            applied: VecDeque::new(),
+            cpu: Default::default(),
+            cpu_read: now,
+            spans: 0,
+        };
+        reporter.cpu_use(now);
+        reporter
+    }
+
+    pub fn applied(&mut self, now: Mono, version: Version) {
+        self.applied.push_back((now, version));
+    }
+
+    pub fn add(&mut self, job: JobId, piece: &Piece) {
+        self.spans += piece.spans.count();
+        self.deltas.add(job, piece);
+    }
+
+    /// Sends the sketches of each window that is due.
+    pub fn close_windows(
+        &mut self,
+        now: Mono,
+        fleet: FleetTime,
+        controller: &mut Controller,
+        sensors: &mut Sensors,
+    ) {
+        let open = fleet.second(now - GRACE);
+        // If the fleet's clock stepped far back, start again from there.
+        if self.open > open + MAX_CATCH_UP {
+            self.open = open;
+        }
+        if self.open >= open {
+            return;
+        }
+        let mut coverage = Vec::new();
+        for (task, job, review) in sensors.review() {
+            coverage.push((job, if controller.is_measured(task) { review.coverage } else { 0.0 }));
+            if let Some(complaint) = review.complaint {
+                controller.complain(now, task, &complaint);
+            }
+        }
+        for second in self.open.max(open - MAX_CATCH_UP)..open {
+            // An SDK drops spans that a paused agent does not take, so missed windows may have gaps.
+            let watched = f32::from(u8::from(second + 2 >= open));
+            let deltas =
+                self.deltas.close(second, coverage.iter().map(|&(job, c)| (job, c * watched)));
+            let windows =
+                deltas.into_iter().map(|Delta { job, second, spans, tasks, measured }| JobWindow {
+                    job,
+                    second,
+                    sketch: spans,
+                    tasks,
+                    measured,
+                });
+            self.uplink.sketches(Some(second), windows.collect());
+        }
+        self.open = open;
+    }
+
+    /// Sends the digest of the window that ended at `measured`.
+    pub fn send_digest(
+        &mut self,
+        now: Mono,
+        measured: Mono,
+        controller: &Controller,
+        sensors: &Sensors,
+    ) {
+        while let Some((_, version)) = self.applied.pop_front_if(|(at, _)| *at <= measured - WINDOW)
+        {
+            self.reflects = version;
+        }
+        let [committed_cpu, best_effort_cpu, idle] = self.cpu_use(now);
+        let all = Millicores::from_cores(self.isolation.cpus().count() as f64);
+        let digest = Digest {
+            host: self.host.clone(),
+            incarnation: self.incarnation,
+            reflects: self.reflects,
+            committed_cpu,
+            best_effort_cpu,
+            other_cpu: all - idle - committed_cpu - best_effort_cpu,
+            memory_used: sensors.memory_used(),
+            throttle: controller.throttle(),
+            residents: controller.residents(),
+            batch: controller.batch(),
+        };
+        self.uplink.digest(digest, measured);
+    }
+
+    fn cpu_use(&mut self, now: Mono) -> [Millicores; 3] {
+        let seconds = now.since(std::mem::replace(&mut self.cpu_read, now)).as_secs_f64().max(0.01);
+        let [committed, best_effort, idle] = &mut self.cpu;
+        let times = [
+            committed.take(self.isolation.class_cpu_time(true)),
+            best_effort.take(self.isolation.class_cpu_time(false)),
+            idle.take(self.isolation.idle_time()),
+        ];
+        times.map(|time| Millicores::from_cores(time.as_secs_f64() / seconds))
+    }
+}

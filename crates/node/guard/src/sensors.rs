@@ -1,0 +1,179 @@
+//! Gathering one reading of every task for the controller.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailbound_controller::{Piece, Reading, ServiceReading, Waits};
+use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, socket_inodes};
+use tailbound_model::{JobId, Memory, Mono, TaskId};
+
+use crate::{
+    Watched,
+    meters::{UseMeter, tail_wait},
+    network::{Census, Connections, Network, Port},
+    spans::{Review, Spans},
+};
+
+/// How often the processes and threads of each task are listed again.
+const RELIST_EVERY: Duration = Duration::from_secs(1);
+/// A task this young is listed at every tick, so that a newcomer's first harm has a known source.
+const YOUNG: Duration = Duration::from_millis(1500);
+
+struct Task {
+    group: TaskGroup,
+    started: Mono,
+    spans: Spans,
+    pids: Vec<u32>,
+    /// Present for a guaranteed task.
+    service: Option<Service>,
+}
+
+#[derive(Default)]
+struct Service {
+    port: u16,
+    queues: Port,
+    meter: UseMeter,
+    run_queue: RunQueueCounter,
+}
+
+struct Job {
+    group: JobGroup,
+    meter: UseMeter,
+    connections: Connections,
+    pids: Vec<u32>,
+}
+
+pub(crate) struct Sensors {
+    isolation: Isolation,
+    network: Network,
+    tasks: BTreeMap<TaskId, Task>,
+    jobs: BTreeMap<JobId, Job>,
+    /// Registrations that were ended or replaced, whose last spans are still to be taken.
+    retired: Vec<(JobId, Spans)>,
+    relisted: Mono,
+}
+
+impl Sensors {
+    pub fn new(isolation: Isolation) -> Self {
+        Self {
+            isolation,
+            network: Network::open(),
+            tasks: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+            retired: Vec::new(),
+            relisted: Mono(0),
+        }
+    }
+
+    pub fn add(&mut self, Watched { key, template, port, started, .. }: Watched, spans: Spans) {
+        let service = template.promise.as_ref().map(|_| Service { port, ..Service::default() });
+        let task =
+            Task { group: self.isolation.task(key), started, spans, pids: Vec::new(), service };
+        self.retired.extend(self.tasks.insert(key.task, task).map(|old| (key.job, old.spans)));
+        if !key.committed {
+            self.jobs.entry(key.job).or_insert_with(|| Job {
+                group: self.isolation.batch_job(key.job),
+                meter: UseMeter::default(),
+                connections: Connections::default(),
+                pids: Vec::new(),
+            });
+        }
+    }
+
+    pub fn remove(&mut self, task: TaskId) {
+        let Some(task) = self.tasks.remove(&task) else { return };
+        let job = task.group.key().job;
+        if !self.tasks.values().any(|other| other.group.key().job == job) {
+            self.jobs.remove(&job);
+        }
+        self.retired.push((job, task.spans));
+    }
+
+    /// Reads everything. Each piece of spans is also shown to `seen`, exactly once.
+    pub fn read(
+        &mut self,
+        now: Mono,
+        elapsed: Duration,
+        mut seen: impl FnMut(JobId, &Piece),
+    ) -> Reading {
+        for (job, spans) in self.retired.drain(..) {
+            spans.take().iter().for_each(|piece| seen(job, piece));
+        }
+        let newcomer = self.relist(now);
+        let (census, link_wait) = self.survey(now, elapsed, newcomer);
+        let mut reading = Reading::default();
+        for (&id, task) in &mut self.tasks {
+            let Some(service) = &mut task.service else { continue };
+            let pieces = task.spans.take();
+            pieces.iter().for_each(|piece| seen(task.group.key().job, piece));
+            let port = service.queues.sample(&mut self.network, service.port, census.as_ref());
+            let waits = Waits {
+                socket: port.wait,
+                run_queue: tail_wait(service.run_queue.take()),
+                link: if port.behind_link { link_wait } else { Duration::ZERO },
+            };
+            let used = service.meter.take(task.group.cpu_time(), port.sent, elapsed);
+            reading.services.insert(id, ServiceReading { pieces, used, waits });
+        }
+        for (&id, job) in &mut self.jobs {
+            let inodes = census.as_ref().map(|_| socket_inodes(&job.pids));
+            let sent =
+                job.connections.sent_by(&mut self.network, census.as_ref().zip(inodes.as_deref()));
+            reading.jobs.insert(id, job.meter.take(job.group.cpu_time(), sent, elapsed));
+        }
+        reading
+    }
+
+    /// Lists processes again where that is due, and says whether a best-effort task is young.
+    fn relist(&mut self, now: Mono) -> bool {
+        let all = now.since(self.relisted) >= RELIST_EVERY;
+        if all {
+            self.relisted = now;
+        }
+        let mut newcomer = false;
+        for task in self.tasks.values_mut() {
+            let young = now.since(task.started) < YOUNG;
+            newcomer |= young && !task.group.key().committed;
+            if all || young {
+                task.pids = task.group.recent_pids();
+                if let Some(service) = &mut task.service {
+                    service.meter.disk.follow(&task.pids);
+                    service.run_queue.follow(&task.pids);
+                }
+            }
+        }
+        for (id, job) in self.jobs.iter_mut().filter(|_| all || newcomer) {
+            let tasks = self.tasks.values().filter(|task| task.group.key().job == *id);
+            job.pids = tasks.flat_map(|task| task.pids.iter().copied()).collect();
+            job.meter.disk.follow(&job.pids);
+        }
+        newcomer
+    }
+
+    /// The host-wide network figures, which a host with no promise to keep does without.
+    fn survey(
+        &mut self,
+        now: Mono,
+        elapsed: Duration,
+        newcomer: bool,
+    ) -> (Option<Census>, Duration) {
+        let (mut any, mut urgent) = (false, newcomer);
+        for service in self.tasks.values_mut().filter_map(|task| task.service.as_mut()) {
+            any = true;
+            urgent |= service.queues.has_accept_queue(&mut self.network);
+        }
+        if !any {
+            return (None, Duration::ZERO);
+        }
+        (self.network.census(now, urgent), self.network.link_wait(elapsed))
+    }
+
+    /// How each guaranteed task's exports have gone since the last call.
+    pub fn review(&mut self) -> Vec<(TaskId, JobId, Review)> {
+        let guaranteed = self.tasks.iter_mut().filter(|(_, task)| task.service.is_some());
+        guaranteed.map(|(&id, task)| (id, task.group.key().job, task.spans.review())).collect()
+    }
+
+    pub fn memory_used(&self) -> Memory {
+        self.tasks.values().filter_map(|task| task.group.memory_used().ok()).sum()
+    }
+}

@@ -1,0 +1,74 @@
+//! One task's spans, from the receiver's thread to the control thread.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tailbound_controller::{Intake, Piece};
+use tailbound_hierarchy::Uplink;
+use tailbound_ingest::{Receiver, Registration, Span, Stats};
+use tailbound_model::SpanFilter;
+use tailbound_transport::clock;
+
+use crate::Watched;
+
+/// Spans recorded under one hold of an intake's lock, which bounds the control thread's wait for it.
+const CHUNK: usize = 1024;
+
+pub(crate) struct Spans {
+    registration: Registration,
+    intake: Arc<Mutex<Intake>>,
+    /// The receiver's figures at the last review.
+    reviewed: Stats,
+}
+
+/// How a task's exports have gone since the last review.
+pub(crate) struct Review {
+    /// The share of its requests that were seen.
+    pub coverage: f32,
+    /// What was wrong, for users.
+    pub complaint: Option<String>,
+}
+
+impl Spans {
+    /// A task with no promise is registered too, so that its exports succeed and are forwarded.
+    pub fn register(receiver: &Receiver, task: &Watched, uplink: Uplink) -> Self {
+        let (targets, filter) = match &task.template.promise {
+            Some(promise) => (promise.targets.clone(), task.template.spans.clone()),
+            None => (Vec::new(), SpanFilter { kinds: Vec::new(), ..SpanFilter::default() }),
+        };
+        let intake = Arc::new(Mutex::new(Intake::new(targets)));
+        let sink = intake.clone();
+        let registration = receiver.register(&task.token, filter, move |spans: &[Span]| {
+            let (now, wall) = (clock::now(), Duration::from_nanos(clock::wall_nanos()));
+            let fleet = Duration::from_millis(uplink.clock().millis(now).0);
+            for chunk in spans.chunks(CHUNK) {
+                let spans = chunk
+                    .iter()
+                    .map(|s| (Duration::from_nanos(s.end_unix_nanos), s.duration, s.failed));
+                sink.lock().record(tailbound_controller::Clocks { now, wall, fleet }, spans);
+            }
+        });
+        Self { registration, intake, reviewed: Stats::default() }
+    }
+
+    pub fn take(&self) -> Vec<Piece> {
+        self.intake.lock().take()
+    }
+
+    pub fn review(&mut self) -> Review {
+        let now = self.registration.stats();
+        let before = std::mem::replace(&mut self.reviewed, now.clone());
+        let (seen, hidden) =
+            (now.spans - before.spans, now.unsampled_spans - before.unsampled_spans);
+        let rejected = |stats: &Stats| stats.rejected_exports + stats.reversed_spans;
+        let complaint = if rejected(&now) > rejected(&before) {
+            now.last_rejection.map(|reason| format!("spans were rejected: {reason}"))
+        } else {
+            (hidden > 0).then(|| {
+                format!("its sampler sent {seen} spans and kept back about {hidden}; sample every request")
+            })
+        };
+        let coverage = if hidden == 0 { 1.0 } else { seen as f32 / (seen + hidden) as f32 };
+        Review { coverage, complaint }
+    }
+}
