@@ -1,10 +1,75 @@
 //! The host agent and its keeper.
+//!
+//! ```text
+//!  servers <-- uplink --> supervisor <--- socket ---> keeper --fork--> tasks
+//!                          |   |   |                    |                |
+//!                   lifecycle  |  probes               logs <--- FIFO ---+
+//!                      (pure)  +-- guard <------------- spans -----------+
+//! ```
+//!
+//! [`lifecycle`] makes every decision about a task and does no I/O. The [`supervisor`] carries the
+//! decisions out. The [`keeper`] is a separate process and the tasks' parent, so either of the two
+//! can be killed and replaced while the tasks run on. Both keep their state in the task [`folder`].
+#![allow(rustdoc::private_intra_doc_links)]
+
+mod container;
+mod folder;
+mod keeper;
+mod launch;
+mod lifecycle;
+mod logs;
+mod metrics;
+mod options;
+mod ports;
+mod probe;
+mod residents;
+mod startup;
+mod supervisor;
+mod teardown;
+
+use std::{path::PathBuf, process::ExitCode};
+
+use folder::Folder;
+pub use options::Options;
+use tailbound_model::HostName;
+pub use teardown::teardown;
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Run a host: start its tasks, measure them and protect their promises
+    ///
+    /// Tasks keep running when the agent stops, and the next agent adopts them. To end them, drain
+    /// the host first, or run `agent-teardown` afterwards.
+    Agent(Box<Options>),
+    /// Kill a stopped agent's tasks, and remove their cgroups, working folders and logs
+    AgentTeardown {
+        /// The host's name
+        #[arg(long, env = "TAILBOUND_NAME")]
+        name: HostName,
+        /// The agent's --data-dir, which need not exist any more
+        #[arg(long, value_name = "DIR", env = "TAILBOUND_DATA_DIR")]
+        data_dir: PathBuf,
+        /// The agent's --task-dir, if it was given one
+        #[arg(long, value_name = "DIR", env = "TAILBOUND_TASK_DIR")]
+        task_dir: Option<PathBuf>,
+    },
+    /// Hold a host's tasks; started by its agent
+    #[command(hide = true)]
+    AgentKeeper {
+        /// The host's task folder
+        folder: PathBuf,
+    },
+}
 
 /// Runs one of this crate's subcommands.
-pub fn run(command: Command) -> anyhow::Result<std::process::ExitCode> {
-    match command {}
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Agent(options) => startup::run(*options),
+        Command::AgentTeardown { name, data_dir, task_dir } => {
+            teardown::remove_host(&Folder::locate(task_dir.as_deref(), &name, &data_dir)?)
+        }
+        Command::AgentKeeper { folder } => keeper::run(Folder::at(folder)),
+    }?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,69 @@
+//! A container's OCI runtime configuration. It gets what a bare command gets, and no more: the
+//! job's user, no capabilities, the host's network, and its working folder.
+
+use std::{collections::BTreeMap, path::Path};
+
+use anyhow::ensure;
+use serde_json::{Value, json};
+
+use super::ImageConfig;
+use crate::{keeper::Launch, launch::PATH};
+
+/// Where the task's working folder appears in its container.
+pub const WORK: &str = "/task";
+
+pub fn spec(
+    root: &str,
+    image: ImageConfig,
+    launch: &Launch,
+    user: u32,
+    work: &Path,
+) -> anyhow::Result<Value> {
+    let from_image = image.entrypoint.into_iter().chain(image.cmd).flatten().collect();
+    let args: &Vec<String> = if launch.command.is_empty() { &from_image } else { &launch.command };
+    ensure!(!args.is_empty(), "the image names no command, so the job must give one");
+
+    let mut environment = BTreeMap::from([("PATH", PATH)]);
+    environment.extend(image.env.iter().flatten().filter_map(|entry| entry.split_once('=')));
+    environment.extend(launch.environment.iter().map(|(name, value)| (&**name, value.expose())));
+    let env: Vec<String> =
+        environment.iter().map(|(name, value)| format!("{name}={value}")).collect();
+    let cwd = image.working_dir.as_deref().filter(|dir| dir.len() > 1).unwrap_or(WORK);
+
+    let mount = |destination: &str, kind: &str, options: &str| {
+        let options: Vec<&str> = options.split(',').collect();
+        json!({"destination": destination, "type": kind, "source": kind, "options": options})
+    };
+    let bind = |destination: &str, source: &Path, access: &str| {
+        let options = ["bind", "nosuid", "nodev", access];
+        json!({"destination": destination, "type": "bind", "source": source, "options": options})
+    };
+    let mut mounts = vec![
+        mount("/proc", "proc", "nosuid,noexec,nodev"),
+        mount("/sys", "sysfs", "nosuid,noexec,nodev,ro"),
+        mount("/dev", "tmpfs", "nosuid,mode=755,size=64m"),
+        mount("/dev/pts", "devpts", "nosuid,noexec,newinstance,ptmxmode=0666,mode=0620"),
+        // Both count against the task's memory limit.
+        mount("/dev/shm", "tmpfs", "nosuid,noexec,nodev,mode=1777"),
+        mount("/tmp", "tmpfs", "nosuid,nodev,mode=1777,tmpcopyup"),
+        bind(WORK, work, "rw"),
+    ];
+    let resolver = ["/etc/resolv.conf", "/etc/hosts"].into_iter().filter(|f| Path::new(f).exists());
+    mounts.extend(resolver.map(|file| bind(file, Path::new(file), "ro")));
+
+    Ok(json!({
+        "ociVersion": "1.0.2",
+        "root": {"path": root},
+        "process": {
+            // Images that are built to run as any user leave their files to group 0.
+            "user": {"uid": user, "gid": user, "additionalGids": [0]},
+            "args": args,
+            "env": env,
+            "cwd": cwd,
+            "capabilities": {},
+            "noNewPrivileges": true,
+        },
+        "mounts": mounts,
+        "linux": {"namespaces": [{"type": "pid"}, {"type": "mount"}, {"type": "ipc"}]},
+    }))
+}

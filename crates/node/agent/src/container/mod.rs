@@ -1,0 +1,180 @@
+//! Runs a task in an OCI image.
+//!
+//! podman pulls the image and mounts a writable copy. It runs outside the task's group, because it
+//! takes machine-wide locks that a frozen task must never hold. The keeper then starts runc inside
+//! the group like any other command, with the cgroup file systems read-only, so the container stays
+//! in that group and is measured, throttled and killed with no special case.
+
+mod bundle;
+
+use std::{
+    ffi::OsStr,
+    fs,
+    io::ErrorKind,
+    process::{Command, Output, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow, ensure};
+pub use bundle::WORK;
+use serde::Deserialize;
+use tailbound_model::{Secret, TaskId};
+
+use crate::{
+    folder::{self, Folder},
+    keeper::Launch,
+    launch::PATH,
+};
+
+/// A pull that takes longer has hung.
+const PULL_LIMIT: Duration = Duration::from_secs(15 * 60);
+
+/// With these prefixes podman would read a file on the host, as root.
+const LOCAL_TRANSPORTS: [&str; 8] = [
+    "containers-storage:",
+    "dir:",
+    "docker-archive:",
+    "docker-daemon:",
+    "oci-archive:",
+    "oci:",
+    "sif:",
+    "tarball:",
+];
+
+/// The part of `podman inspect` that matters here.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Inspection {
+    config: ImageConfig,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ImageConfig {
+    env: Option<Vec<String>>,
+    entrypoint: Option<Vec<String>>,
+    cmd: Option<Vec<String>>,
+    working_dir: Option<String>,
+}
+
+/// Readies a fresh copy of `image`, and turns `launch` into the runc command that runs in it.
+pub async fn prepare(folder: &Folder, image: &str, launch: Launch) -> anyhow::Result<Launch> {
+    let user = launch.user.context("containers need an agent that runs as root")?;
+    ensure!(
+        !LOCAL_TRANSPORTS.iter().any(|prefix| image.starts_with(prefix)),
+        "`image` must name an image in a registry or in the host's podman store, not a file"
+    );
+    let task = launch.key.task;
+    let name = name(folder, task);
+    fs::write(folder.uses_podman(), "")?;
+    let create = [
+        "create",
+        "--replace",
+        "--quiet",
+        "--pull=missing",
+        "--network=host",
+        "--image-volume=ignore",
+        // podman never runs this container, but refuses to create one that has no command.
+        "--entrypoint=unused",
+        "--name",
+        &name,
+        "--label",
+        &label(folder),
+        "--",
+        image,
+    ];
+    let created = tokio::time::timeout(PULL_LIMIT, podman(&create)).await;
+    created.context("the pull timed out")?.with_context(|| format!("cannot get {image}"))?;
+    let root = podman(&["mount", &name]).await?;
+    let id = podman(&["container", "inspect", "--format={{.Image}}", &name]).await?;
+    let [Inspection { config }] = serde_json::from_str(&podman(&["image", "inspect", &id]).await?)?;
+
+    let bundle = folder.bundle(task);
+    folder::remove(&bundle)?;
+    fs::create_dir(&bundle)?;
+    let spec = bundle::spec(&root, config, &launch, user, &folder.work(task))?;
+    fs::write(bundle.join("config.json"), spec.to_string())?;
+    let bundle = bundle.display();
+    let command = [
+        "runc".into(),
+        format!("--root={bundle}/state"),
+        format!("--log={bundle}/runc.log"),
+        "--log-format=json".into(),
+        // Makes runc carry on when it may not create cgroups.
+        "--rootless=true".into(),
+        "run".into(),
+        format!("--bundle={bundle}"),
+        name,
+    ];
+    Ok(Launch {
+        command: command.into(),
+        own_program: false,
+        container: true,
+        environment: [("PATH".into(), Secret::new(PATH))].into(),
+        ..launch
+    })
+}
+
+/// Why runc could not start the task's container, if it could not.
+pub fn failure(folder: &Folder, task: TaskId) -> Option<String> {
+    let log = fs::read_to_string(folder.bundle(task).join("runc.log")).ok()?;
+    let entries =
+        log.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+    let mut messages = entries.filter_map(|entry| entry["msg"].as_str().map(str::to_owned));
+    messages.find_map(|message| Some(message.strip_prefix("runc run failed: ")?.to_owned()))
+}
+
+/// Deletes the task's copy of its image, in the background.
+pub fn remove(folder: &Folder, task: TaskId) {
+    let name = name(folder, task);
+    tokio::spawn(async move {
+        if let Err(error) = podman(&["rm", "--force", "--ignore", &name]).await {
+            tracing::warn!(%task, "cannot remove its container: {error:#}");
+        }
+    });
+}
+
+/// Deletes every copy that this host has made.
+pub fn remove_all(folder: &Folder) -> anyhow::Result<()> {
+    if !folder.uses_podman().exists() {
+        return Ok(());
+    }
+    let filter = format!("--filter=label={}", label(folder));
+    let listed = match command(&["ps", "--all", "--quiet", &filter]).output() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        output => answer(output)?,
+    };
+    for id in listed.lines() {
+        answer(command(&["rm", "--force", "--ignore", id]).output())?;
+    }
+    Ok(())
+}
+
+fn name(folder: &Folder, task: TaskId) -> String {
+    format!("tailbound-{}-{task}", folder.key())
+}
+
+fn label(folder: &Folder) -> String {
+    format!("tailbound.host={}", folder.key())
+}
+
+fn command(arguments: &[impl AsRef<OsStr>]) -> Command {
+    let mut command = Command::new("podman");
+    command.args(arguments).stdin(Stdio::null());
+    command
+}
+
+async fn podman(arguments: &[&str]) -> anyhow::Result<String> {
+    answer(tokio::process::Command::from(command(arguments)).kill_on_drop(true).output().await)
+}
+
+fn answer(output: std::io::Result<Output>) -> anyhow::Result<String> {
+    let output = output.map_err(|error| match error.kind() {
+        ErrorKind::NotFound => anyhow!("podman is not installed on this host"),
+        _ => anyhow!("cannot run podman: {error}"),
+    })?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    let last = said.lines().rfind(|line| line.starts_with("Error")).unwrap_or(said.trim());
+    ensure!(output.status.success(), "{}", last.trim_start_matches("Error: "));
+    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}

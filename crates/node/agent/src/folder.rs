@@ -1,0 +1,247 @@
+//! The folder that holds all that a host knows of its tasks.
+//!
+//! It is apart from the data folder for two reasons: tasks run as other users, who may be unable to
+//! reach the data folder, and an agent whose data folder was emptied must still find its tasks.
+//!
+//! ```text
+//! work/TASK/                   a task's working folder, which it owns
+//! private/setup                how the host was set up
+//! private/keeper.{sock,lock,log}
+//! private/tasks/TASK/record    written by the agent
+//! private/tasks/TASK/run       written by the keeper
+//! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
+//! private/tasks/TASK/bundle/   its container's configuration
+//! private/logs/TASK/OFFSET     its output from that byte on
+//! ```
+
+use std::{
+    fs::{self, DirBuilder, File, Permissions},
+    io::{self, ErrorKind},
+    os::{
+        fd::AsRawFd,
+        unix::{
+            ffi::OsStrExt,
+            fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+        },
+    },
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use rustix::process::geteuid;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tailbound_model::{HostName, TaskId};
+
+/// Leads every stored value, and every message between an agent and its keeper.
+pub const FORMAT: u8 = 1;
+
+/// What the keeper and a teardown need to know of the host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setup {
+    pub data_dir: PathBuf,
+    pub isolation: tailbound_isolation::Config,
+    pub home: tailbound_isolation::Home,
+    /// The certificate of the cluster that the tasks belong to.
+    pub cluster: String,
+    /// Where running tasks send their spans.
+    pub otlp_port: u16,
+}
+
+/// The paths of one host's task folder.
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// The folder of the host called `name` whose agent keeps its keys in `data_dir`.
+    pub fn locate(parent: Option<&Path>, name: &HostName, data_dir: &Path) -> io::Result<Self> {
+        let parent = match (parent, geteuid().as_raw()) {
+            (Some(parent), _) => std::path::absolute(parent)?,
+            (None, 0) => "/var/lib/tailbound-tasks".into(),
+            (None, user) => format!("/var/tmp/tailbound-tasks-{user}").into(),
+        };
+        let data_dir = resolve(&std::path::absolute(data_dir)?);
+        let digest = ring::digest::digest(&ring::digest::SHA256, data_dir.as_os_str().as_bytes());
+        Ok(Self(parent.join(format!("{name}-{}", hex::encode(&digest.as_ref()[..6])))))
+    }
+
+    pub fn at(root: PathBuf) -> Self {
+        Self(root)
+    }
+
+    /// Makes whatever is missing.
+    pub fn create(&self) -> anyhow::Result<()> {
+        let parent = self.0.parent().context("the task folder has no parent")?;
+        DirBuilder::new().recursive(true).mode(0o711).create(parent)?;
+        let owner = fs::symlink_metadata(parent)?.uid();
+        ensure!(
+            owner == geteuid().as_raw() || owner == 0,
+            "{} belongs to user {owner}; choose another place with --task-dir",
+            parent.display()
+        );
+        let shared = [self.0.clone(), self.all_work()].map(|path| (path, 0o711));
+        let private = [self.private(), self.tasks(), self.all_logs()].map(|path| (path, 0o700));
+        for (path, mode) in shared.into_iter().chain(private) {
+            DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+            // Unlike `mode` above, this is not narrowed by the umask.
+            fs::set_permissions(&path, Permissions::from_mode(mode))?;
+        }
+        Ok(())
+    }
+
+    /// Unique among the hosts on this machine.
+    pub fn key(&self) -> String {
+        self.0.file_name().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn all_work(&self) -> PathBuf {
+        self.0.join("work")
+    }
+
+    pub fn work(&self, task: TaskId) -> PathBuf {
+        self.all_work().join(task.to_string())
+    }
+
+    pub fn private(&self) -> PathBuf {
+        self.0.join("private")
+    }
+
+    pub fn setup(&self) -> PathBuf {
+        self.0.join("private/setup")
+    }
+
+    pub fn agent_lock(&self) -> PathBuf {
+        self.0.join("private/agent.lock")
+    }
+
+    pub fn keeper_lock(&self) -> PathBuf {
+        self.0.join("private/keeper.lock")
+    }
+
+    pub fn keeper_log(&self) -> PathBuf {
+        self.0.join("private/keeper.log")
+    }
+
+    /// The keeper's socket, named through a descriptor because a socket's path holds only 107
+    /// bytes. The path is good while the file stays open.
+    pub fn keeper_socket(&self) -> io::Result<(File, PathBuf)> {
+        let private = File::open(self.private())?;
+        let path = format!("/proc/self/fd/{}/keeper.sock", private.as_raw_fd());
+        Ok((private, path.into()))
+    }
+
+    pub fn tasks(&self) -> PathBuf {
+        self.0.join("private/tasks")
+    }
+
+    pub fn task(&self, task: TaskId) -> PathBuf {
+        self.tasks().join(task.to_string())
+    }
+
+    pub fn record(&self, task: TaskId) -> PathBuf {
+        self.task(task).join("record")
+    }
+
+    pub fn run(&self, task: TaskId) -> PathBuf {
+        self.task(task).join("run")
+    }
+
+    pub fn output(&self, task: TaskId) -> PathBuf {
+        self.task(task).join("output")
+    }
+
+    pub fn bundle(&self, task: TaskId) -> PathBuf {
+        self.task(task).join("bundle")
+    }
+
+    /// Exists once this host has asked podman for a container.
+    pub fn uses_podman(&self) -> PathBuf {
+        self.0.join("private/uses-podman")
+    }
+
+    pub fn all_logs(&self) -> PathBuf {
+        self.0.join("private/logs")
+    }
+
+    pub fn logs(&self, task: TaskId) -> PathBuf {
+        self.all_logs().join(task.to_string())
+    }
+}
+
+/// Follows the links in the part of `path` that exists, so that the answer is the same before and
+/// after the folder is deleted.
+fn resolve(path: &Path) -> PathBuf {
+    match (path.canonicalize(), path.parent(), path.file_name()) {
+        (Ok(resolved), ..) => resolved,
+        (Err(_), Some(parent), Some(name)) => resolve(parent).join(name),
+        (Err(_), ..) => path.to_owned(),
+    }
+}
+
+/// The entries of `folder` whose names are numbers, in order.
+pub fn numbered(folder: &Path) -> Vec<u64> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut numbers: Vec<u64> =
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+    numbers.sort_unstable();
+    numbers
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("every stored type can be encoded")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    match bytes.split_first() {
+        Some((&FORMAT, rest)) => postcard::from_bytes(rest).map_err(io::Error::other),
+        _ => Err(io::Error::other(format!("it is not in format {FORMAT}"))),
+    }
+}
+
+/// Replaces the file in one step. It is not synced: what a power cut loses describes processes that
+/// the cut has ended anyway.
+pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, encode(value))?;
+    fs::rename(draft, path)
+}
+
+pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
+    decode(&fs::read(path)?)
+}
+
+/// Deletes a folder and all in it, read-only folders too. One that is already gone is no error.
+pub fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == ErrorKind::PermissionDenied && !geteuid().is_root() => {
+            unprotect(path)?;
+            fs::remove_dir_all(path)
+        }
+        outcome => outcome,
+    }
+}
+
+fn unprotect(folder: &Path) -> io::Result<()> {
+    fs::set_permissions(folder, Permissions::from_mode(0o700))?;
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            unprotect(&entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Takes the lock at `path` until the file is dropped, or returns `None` if another process has it.
+pub fn try_lock(path: &Path) -> io::Result<Option<File>> {
+    let file = File::options().create(true).truncate(false).write(true).open(path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(fs::TryLockError::WouldBlock) => Ok(None),
+        Err(fs::TryLockError::Error(error)) => Err(error),
+    }
+}

@@ -1,0 +1,119 @@
+//! The agent's side: finds the keeper, or starts one, and replaces it when it fails.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::process::CommandExt,
+    process::{Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use futures::{SinkExt, StreamExt, stream::BoxStream};
+use tokio::{net::UnixStream, sync::mpsc, time::timeout};
+
+use super::{Identity, Request, Update, protocol};
+use crate::folder::{self, Folder};
+
+/// How long a keeper may take to start, answer or die, on a host that is very busy.
+const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY: Duration = Duration::from_millis(10);
+/// Far more than the heartbeats and kills that can gather while a keeper is given time to answer.
+const QUEUE: usize = 4096;
+
+/// A connection to a keeper.
+pub struct Client {
+    requests: mpsc::Sender<Request>,
+    updates: BoxStream<'static, io::Result<Update>>,
+    /// Heartbeats sent since the keeper last spoke. Counted, not timed, since the time may have
+    /// passed with the agent itself paused.
+    unanswered: u32,
+}
+
+impl Client {
+    /// The interval between heartbeats.
+    pub const HEARTBEAT: Duration = Duration::from_millis(400);
+
+    /// Connects to the host's keeper, and returns its first update. A keeper that does not answer,
+    /// or speaks another format, is replaced; its tasks carry on.
+    pub async fn connect(folder: &Folder) -> anyhow::Result<(Self, Update)> {
+        if let Ok(Ok(greeted)) = timeout(PATIENCE / 4, Self::greet(folder)).await {
+            return Ok(greeted);
+        }
+        let dismissed = folder.clone();
+        tokio::task::spawn_blocking(move || dismiss(&dismissed)).await??;
+        let mut keeper = start(folder).context("cannot start the keeper")?;
+        let log = folder.keeper_log();
+        let greeting = async {
+            loop {
+                if let Ok(greeted) = Self::greet(folder).await {
+                    return Ok(greeted);
+                }
+                if let Some(status) = keeper.try_wait()? {
+                    bail!("the keeper ended with {status}; see {}", log.display());
+                }
+                tokio::time::sleep(RETRY).await;
+            }
+        };
+        let greeted = timeout(PATIENCE, greeting).await.context("the keeper does not answer")?;
+        tokio::spawn(async move { keeper.wait().await });
+        greeted
+    }
+
+    async fn greet(folder: &Folder) -> io::Result<(Self, Update)> {
+        let (_private, path) = folder.keeper_socket()?;
+        let (mut outgoing, mut updates) = protocol::split(UnixStream::connect(path).await?);
+        let first = updates.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+        let (requests, mut queue) = mpsc::channel(QUEUE);
+        tokio::spawn(async move {
+            while let Some(request) = queue.recv().await
+                && outgoing.send(request).await.is_ok()
+            {}
+        });
+        Ok((Self { requests, updates: updates.boxed(), unanswered: 0 }, first))
+    }
+
+    /// Queues a request. If it cannot be, the connection counts as failed.
+    pub fn send(&mut self, request: Request) {
+        if matches!(request, Request::Heartbeat) {
+            self.unanswered = self.unanswered.saturating_add(1);
+        }
+        if self.requests.try_send(request).is_err() {
+            self.updates = futures::stream::empty().boxed();
+        }
+    }
+
+    /// The next update, or `None` once the connection has failed.
+    pub async fn next(&mut self) -> Option<Update> {
+        if Self::HEARTBEAT * self.unanswered > PATIENCE {
+            return None;
+        }
+        let update = self.updates.next().await?.ok()?;
+        self.unanswered = 0;
+        Some(update)
+    }
+}
+
+fn start(folder: &Folder) -> io::Result<tokio::process::Child> {
+    // The link still works after an upgrade has replaced the file.
+    let mut command = Command::new(crate::launch::own_program().unwrap_or("/proc/self/exe".into()));
+    command.arg0("tailbound").arg("agent-keeper").arg(folder.root());
+    command.env_clear().env("NO_COLOR", "1").current_dir("/");
+    // Without cgroups, `isolation` keeps its state in the temporary folder.
+    command.env("TMPDIR", std::env::temp_dir());
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(folder.keeper_log())?);
+    tokio::process::Command::from(command).spawn()
+}
+
+/// Kills the host's keeper, if it has one, and waits until it is gone. Its tasks carry on.
+pub fn dismiss(folder: &Folder) -> anyhow::Result<()> {
+    let began = Instant::now();
+    while folder::try_lock(&folder.keeper_lock())?.is_none() {
+        ensure!(began.elapsed() < PATIENCE, "the keeper does not die");
+        if let Ok(keeper) = folder::load::<Identity>(&folder.keeper_lock()) {
+            keeper.kill();
+        }
+        std::thread::sleep(RETRY);
+    }
+    Ok(())
+}

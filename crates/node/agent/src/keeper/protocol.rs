@@ -1,0 +1,89 @@
+//! What an agent and its keeper tell each other, over a Unix socket in the private folder.
+
+use std::{collections::BTreeMap, io};
+
+use futures::{Sink, SinkExt, Stream, StreamExt};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tailbound_isolation::TaskKey;
+use tailbound_model::{Mono, Secret, TaskId};
+use tokio::net::UnixStream;
+use tokio_util::{
+    bytes::Bytes,
+    codec::{FramedRead, FramedWrite, LengthDelimitedCodec},
+};
+
+use crate::{
+    folder::{decode, encode},
+    lifecycle::Exit,
+};
+
+/// From the agent.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The guard is at work. Answered with [`Update::Alive`].
+    Heartbeat,
+    Launch(Box<Launch>),
+    /// Sends SIGKILL to a launch that may not have reached its group yet.
+    Kill(TaskId),
+    /// The task is over and its end is committed.
+    Forget(TaskId),
+}
+
+/// From the keeper.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Update {
+    /// The first message: every task's latest launch. Any launch that is missing never happened.
+    Runs(BTreeMap<TaskId, Run>),
+    Run(TaskId, Run),
+    /// `floored` tells that the keeper had to apply the floor before this heartbeat.
+    Alive {
+        floored: bool,
+    },
+}
+
+/// Everything needed to start one process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Launch {
+    pub key: TaskKey,
+    pub attempt: u32,
+    /// Not empty.
+    pub command: Vec<String>,
+    /// Whether the program is Tailbound itself, which any job may run wherever it is installed.
+    pub own_program: bool,
+    pub environment: BTreeMap<String, Secret>,
+    /// The user and group to run as; the keeper's own if absent.
+    pub user: Option<u32>,
+    /// Whether the command is a container runtime, which starts as root and becomes `user` itself.
+    pub container: bool,
+    /// Masked in the task's log.
+    pub secrets: Vec<Secret>,
+}
+
+/// One launch of a task.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub attempt: u32,
+    pub state: RunState,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RunState {
+    /// Forked, but its command is not running yet.
+    Launching,
+    Running {
+        pid: u32,
+        started: Mono,
+    },
+    Exited(Exit),
+}
+
+/// Splits a connection into the messages that go out and those that come in.
+pub fn split<Out: Serialize, In: DeserializeOwned>(
+    stream: UnixStream,
+) -> (impl Sink<Out, Error = io::Error> + Unpin, impl Stream<Item = io::Result<In>> + Unpin) {
+    let (reader, writer) = stream.into_split();
+    let outgoing = FramedWrite::new(writer, LengthDelimitedCodec::new())
+        .with(|message: Out| std::future::ready(Ok(Bytes::from(encode(&message)))));
+    let incoming = FramedRead::new(reader, LengthDelimitedCodec::new());
+    (outgoing, incoming.map(|frame| decode(&frame?)))
+}

@@ -1,0 +1,233 @@
+//! The keeper's tasks: it starts them, sees them end, and writes both down for its successor.
+
+use std::{cell::RefCell, collections::BTreeMap, io, os::fd::OwnedFd, rc::Rc};
+
+use serde::{Deserialize, Serialize};
+use tailbound_isolation::Isolation;
+use tailbound_model::{Mono, Secret, TaskId};
+use tailbound_transport::clock;
+use tokio::{
+    io::AsyncReadExt,
+    net::unix::pipe,
+    sync::mpsc,
+    task::{JoinHandle, spawn_local},
+};
+
+use super::{
+    output,
+    process::{self, Identity},
+    protocol::{Launch, Run, RunState, Update},
+    spawn,
+};
+use crate::{
+    folder::{self, Folder},
+    lifecycle::Exit,
+    logs::Writer,
+};
+
+/// A task's `run` file.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    run: Run,
+    process: Option<Identity>,
+    started: Mono,
+    secrets: Vec<Secret>,
+    committed: bool,
+}
+
+/// A cheap handle, shared by the futures that watch each process.
+#[derive(Clone)]
+pub struct Runs(Rc<Shared>);
+
+struct Shared {
+    folder: Folder,
+    isolation: Isolation,
+    runs: RefCell<BTreeMap<TaskId, Stored>>,
+    copiers: RefCell<BTreeMap<TaskId, JoinHandle<()>>>,
+    /// Each launch sends two updates at most, and the agent awaits them before it launches more.
+    agent: RefCell<Option<mpsc::UnboundedSender<Update>>>,
+}
+
+impl Runs {
+    /// Takes over whatever an earlier keeper left.
+    pub fn recover(folder: Folder, isolation: Isolation) -> Self {
+        let (runs, copiers, agent) = Default::default();
+        let this = Self(Rc::new(Shared { folder, isolation, runs, copiers, agent }));
+        for task in folder::numbered(&this.0.folder.tasks()).into_iter().map(TaskId) {
+            let Ok(mut stored) = folder::load::<Stored>(&this.0.folder.run(task)) else { continue };
+            if !matches!(stored.run.state, RunState::Exited(_)) {
+                stored.run.state = RunState::Exited(Exit::Unseen);
+                if let Some(process) = &stored.process
+                    && let Some(handle) = process.open()
+                {
+                    let (pid, started) = (process.pid, stored.started);
+                    stored.run.state = RunState::Running { pid, started };
+                    spawn_local(this.clone().watch(task, stored.run.attempt, handle, None));
+                    if let Err(error) = this.copy_output(task, &stored.secrets, stored.committed) {
+                        tracing::warn!(%task, %error, "cannot reopen a task's output");
+                    }
+                }
+            }
+            this.0.runs.borrow_mut().insert(task, stored);
+        }
+        this
+    }
+
+    /// Tells `agent` of every run, and of each change from now on.
+    pub fn subscribe(&self, agent: mpsc::UnboundedSender<Update>) {
+        let runs = self.0.runs.borrow();
+        let runs = runs.iter().map(|(task, stored)| (*task, stored.run.clone())).collect();
+        let _ = agent.send(Update::Runs(runs));
+        self.0.agent.replace(Some(agent));
+    }
+
+    pub fn is_any_alive(&self) -> bool {
+        self.0.runs.borrow().values().any(|stored| stored.process.is_some() && !stored.has_exited())
+    }
+
+    /// Starts a process. The outcome goes to the agent.
+    ///
+    /// # Safety
+    ///
+    /// The keeper must have only one thread.
+    pub unsafe fn launch(&self, launch: &Launch) {
+        let (task, attempt) = (launch.key.task, launch.attempt);
+        let stored = Stored {
+            run: Run { attempt, state: RunState::Launching },
+            process: None,
+            started: clock::now(),
+            secrets: launch.secrets.clone(),
+            committed: launch.key.committed,
+        };
+        self.0.runs.borrow_mut().insert(task, stored);
+        // SAFETY: passed on to the caller.
+        if let Err(error) = unsafe { self.fork(launch) } {
+            let exit = Exit::NotStarted(format!("cannot start a process: {error}"));
+            self.update(task, attempt, RunState::Exited(exit));
+        }
+    }
+
+    pub fn kill(&self, task: TaskId) {
+        let runs = self.0.runs.borrow();
+        let alive = runs.get(&task).filter(|stored| !stored.has_exited());
+        if let Some(process) = alive.and_then(|stored| stored.process.as_ref()) {
+            process.kill_with_group();
+        }
+    }
+
+    pub fn kill_all(&self) {
+        self.0.runs.borrow().keys().for_each(|task| self.kill(*task));
+    }
+
+    pub fn forget(&self, task: TaskId) {
+        self.kill(task);
+        self.0.runs.borrow_mut().remove(&task);
+        // The copier is left to finish: it ends with the task's last byte.
+        self.0.copiers.borrow_mut().remove(&task);
+    }
+
+    /// # Safety
+    ///
+    /// The keeper must have only one thread.
+    unsafe fn fork(&self, launch: &Launch) -> io::Result<()> {
+        let Shared { folder, isolation, .. } = &*self.0;
+        let task = launch.key.task;
+        let output = output::create(&folder.output(task), launch.user, launch.key.committed)?;
+        self.copy_output(task, &launch.secrets, launch.key.committed)?;
+        // SAFETY: passed on to the caller.
+        let (pid, failure) =
+            unsafe { spawn::fork(launch, isolation, &folder.work(task), &output) }?;
+        let watch = || {
+            let process = Identity::of(pid)?;
+            let handle = process.open().ok_or_else(io::Error::last_os_error)?;
+            let failure = pipe::Receiver::from_owned_fd(failure)?;
+            if let Some(stored) = self.0.runs.borrow_mut().get_mut(&task) {
+                stored.process = Some(process);
+                folder::store(&folder.run(task), stored)?;
+            }
+            spawn_local(self.clone().watch(task, launch.attempt, handle, Some(failure)));
+            Ok(())
+        };
+        // A process that is not written down could be started twice, so it may not run at all.
+        watch().inspect_err(|_| {
+            let _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL);
+            if let Ok(handle) =
+                rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty())
+            {
+                spawn_local(process::wait(handle));
+            }
+        })
+    }
+
+    fn copy_output(&self, task: TaskId, secrets: &[Secret], committed: bool) -> io::Result<()> {
+        let source = pipe::OpenOptions::new().open_receiver(self.0.folder.output(task))?;
+        let (log, secrets) = (Writer::new(self.0.folder.logs(task)), secrets.to_vec());
+        let earlier = self.0.copiers.borrow_mut().remove(&task);
+        let copier = spawn_local(async move {
+            // The last launch's output comes first, unless a process that escaped holds it open.
+            if let Some(mut earlier) = earlier {
+                let _ = tokio::time::timeout(std::time::Duration::from_secs(1), &mut earlier).await;
+                earlier.abort();
+            }
+            output::copy(source, log, &secrets, !committed).await;
+        });
+        self.0.copiers.borrow_mut().insert(task, copier);
+        Ok(())
+    }
+
+    async fn watch(
+        self,
+        task: TaskId,
+        attempt: u32,
+        handle: OwnedFd,
+        failure: Option<pipe::Receiver>,
+    ) {
+        let mut reason = String::new();
+        if let Some(mut failure) = failure {
+            let _ = failure.read_to_string(&mut reason).await;
+            let pid = self.0.runs.borrow().get(&task).and_then(Stored::running);
+            if let Some(running) = pid.filter(|_| reason.is_empty()) {
+                self.update(task, attempt, running);
+            }
+        }
+        let exit = process::wait(handle).await.unwrap_or(Exit::Unseen);
+        let exit = if reason.is_empty() { exit } else { Exit::NotStarted(reason) };
+        self.update(task, attempt, RunState::Exited(exit));
+    }
+
+    fn update(&self, task: TaskId, attempt: u32, state: RunState) {
+        let mut runs = self.0.runs.borrow_mut();
+        let Some(stored) = runs.get_mut(&task).filter(|stored| stored.run.attempt == attempt)
+        else {
+            return;
+        };
+        stored.run.state = state;
+        if stored.has_exited()
+            && let Err(error) = folder::store(&self.0.folder.run(task), stored)
+        {
+            tracing::warn!(%task, %error, "cannot store an exit");
+        }
+        if let Some(agent) = &*self.0.agent.borrow() {
+            let _ = agent.send(Update::Run(task, stored.run.clone()));
+        }
+    }
+}
+
+/// Kills the main process of every task that a keeper wrote down.
+pub fn kill_stored(folder: &Folder) {
+    for task in folder::numbered(&folder.tasks()).into_iter().map(TaskId) {
+        if let Ok(Stored { process: Some(process), .. }) = folder::load(&folder.run(task)) {
+            process.kill_with_group();
+        }
+    }
+}
+
+impl Stored {
+    fn has_exited(&self) -> bool {
+        matches!(self.run.state, RunState::Exited(_))
+    }
+
+    fn running(&self) -> Option<RunState> {
+        Some(RunState::Running { pid: self.process.as_ref()?.pid, started: self.started })
+    }
+}

@@ -1,0 +1,183 @@
+//! Turns a [`Launch`] into a process.
+//!
+//! `Command::spawn` would wait for the child's `exec`, and a child that has joined a frozen or
+//! starved group may not get there for a long time. So the keeper forks, and hears of a failure
+//! later, through a pipe that a successful `exec` closes.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    os::{
+        fd::{AsRawFd, OwnedFd, RawFd},
+        unix::process::CommandExt,
+    },
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, anyhow};
+use rustix::{
+    fs::{Access, Mode, OFlags},
+    mount::{self, MountFlags, MountPropagationFlags},
+    process::{Gid, Pid, Uid},
+};
+use tailbound_isolation::Isolation;
+
+use super::protocol::Launch;
+
+/// Where the child keeps the pipe for its failure: the first descriptor after stderr.
+const FAILURE_FD: RawFd = 3;
+
+/// Forks the task's process, with `output` as its stdout and stderr. Returns its id and a pipe that
+/// yields why it failed to start, or nothing once its command runs.
+///
+/// # Safety
+///
+/// The process must have only one thread.
+pub unsafe fn fork(
+    launch: &Launch,
+    isolation: &Isolation,
+    work: &Path,
+    output: &OwnedFd,
+) -> io::Result<(Pid, OwnedFd)> {
+    let (failure, report) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
+    // SAFETY: with one thread no lock is held, so the child may allocate and do I/O.
+    match unsafe { libc::fork() } {
+        -1 => Err(io::Error::last_os_error()),
+        0 => {
+            // SAFETY: the child never returns, so the owners of the closed descriptors never run.
+            // It makes `FAILURE_FD` here, and so owns it.
+            let mut report: File = unsafe {
+                libc::dup2(output.as_raw_fd(), libc::STDOUT_FILENO);
+                libc::dup2(output.as_raw_fd(), libc::STDERR_FILENO);
+                libc::dup3(report.as_raw_fd(), FAILURE_FD, libc::O_CLOEXEC);
+                close_from(FAILURE_FD + 1);
+                std::os::fd::FromRawFd::from_raw_fd(FAILURE_FD)
+            };
+            let Err(error) = become_task(launch, isolation, work);
+            let _ = write!(report, "{error:#}");
+            // SAFETY: `_exit` runs none of the keeper's clean-up.
+            unsafe { libc::_exit(127) }
+        }
+        pid => Ok((Pid::from_raw(pid).expect("a child's id is positive"), failure)),
+    }
+}
+
+/// Closes every descriptor from `first` on.
+///
+/// # Safety
+///
+/// Nothing may use or close those descriptors afterwards.
+pub unsafe fn close_from(first: RawFd) {
+    for descriptor in crate::folder::numbered(Path::new("/proc/self/fd")) {
+        if descriptor >= first as u64 {
+            // SAFETY: passed on to the caller.
+            unsafe { libc::close(descriptor as RawFd) };
+        }
+    }
+}
+
+fn become_task(
+    launch: &Launch,
+    isolation: &Isolation,
+    work: &Path,
+) -> anyhow::Result<std::convert::Infallible> {
+    let program = &launch.command[0];
+    let own_program = launch
+        .own_program
+        .then(|| rustix::fs::open(program.as_str(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
+    std::env::set_current_dir(work).context("cannot enter its working folder")?;
+    isolation.task(launch.key).joiner()?.join().context("cannot join its group")?;
+    reset_signals();
+    rustix::process::umask(Mode::from_raw_mode(0o022));
+    if launch.container {
+        seal_cgroups().context("cannot keep the container in its group")?;
+    } else if let Some(user) = launch.user {
+        drop_privileges(user).with_context(|| format!("cannot become user {user}"))?;
+    }
+    let exec = |path: &str| {
+        let variables = launch.environment.iter().map(|(name, value)| (name, value.expose()));
+        let mut command = Command::new(path);
+        command.arg0(program).args(&launch.command[1..]).env_clear().envs(variables).exec()
+    };
+    let error = match (exec(program), own_program) {
+        (error, Some(Ok(opened))) if error.kind() == ErrorKind::PermissionDenied => {
+            exec(&format!("/proc/self/fd/{}", opened.as_raw_fd()))
+        }
+        (error, _) => error,
+    };
+    Err(anyhow!("cannot start {program}: {}", explain(launch, &error)))
+}
+
+/// Signals that were ignored when the agent started, as under `nohup`, stay ignored across `exec`.
+fn reset_signals() {
+    for signal in 1..=libc::SIGSYS {
+        // SAFETY: the default action runs none of our code.
+        unsafe { libc::signal(signal, libc::SIG_DFL) };
+    }
+}
+
+/// Makes the cgroup file systems read-only for this process and its children, so that a container
+/// runtime cannot move the container out of the task's group.
+fn seal_cgroups() -> io::Result<()> {
+    // SAFETY: only the mount namespace is unshared, not the table of descriptors.
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }?;
+    mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+    for line in fs::read_to_string("/proc/self/mounts")?.lines() {
+        if let [_, point, "cgroup" | "cgroup2", ..] = line.split(' ').collect::<Vec<_>>()[..] {
+            mount::mount_remount(point, MountFlags::BIND | MountFlags::RDONLY, "")?;
+        }
+    }
+    Ok(())
+}
+
+fn drop_privileges(user: u32) -> io::Result<()> {
+    let (uid, gid) = (Uid::from_raw(user), Gid::from_raw(user));
+    rustix::thread::set_no_new_privs(true)?;
+    rustix::thread::set_thread_groups(&[])?;
+    rustix::thread::set_thread_res_gid(gid, gid, gid)?;
+    Ok(rustix::thread::set_thread_res_uid(uid, uid, uid)?)
+}
+
+/// Says why `exec` failed, in terms of what to fix.
+fn explain(launch: &Launch, error: &io::Error) -> String {
+    let program = Path::new(&launch.command[0]);
+    let user = rustix::process::geteuid().as_raw();
+    let closed =
+        |path: &&Path| rustix::fs::access(*path, Access::EXEC_OK).is_err() && path.exists();
+    let searched = !launch.command[0].contains('/');
+    match error.kind() {
+        ErrorKind::NotFound if searched => {
+            let path = launch.environment.get("PATH").map_or("", |path| path.expose());
+            let hint = match launch.command[0].contains(' ') {
+                true => "; no shell is involved, so give each argument as its own string",
+                false => "",
+            };
+            format!("it is not on this host's PATH ({path}){hint}")
+        }
+        ErrorKind::NotFound if program.exists() => match interpreter(program) {
+            Some(interpreter) => format!("its interpreter {interpreter:?} is not on this host"),
+            None => "its dynamic loader is not on this host".into(),
+        },
+        ErrorKind::NotFound if program.is_relative() => {
+            "it is not in the task's working folder; give its full path".into()
+        }
+        ErrorKind::NotFound => "it does not exist on this host".into(),
+        ErrorKind::PermissionDenied if program.is_dir() => "it is a folder".into(),
+        ErrorKind::PermissionDenied => match program.ancestors().find(closed) {
+            Some(path) if path.is_dir() => format!(
+                "the job's user ({user}) may not enter {}; install it where every user can run it",
+                path.display()
+            ),
+            _ => format!("the job's user ({user}) may not run it; try chmod a+rx"),
+        },
+        _ => error.to_string(),
+    }
+}
+
+fn interpreter(script: &Path) -> Option<PathBuf> {
+    let mut head = [0; 256];
+    let length = io::Read::read(&mut fs::File::open(script).ok()?, &mut head).ok()?;
+    let line = String::from_utf8_lossy(head[..length].strip_prefix(b"#!")?).into_owned();
+    Some(line.trim_start().split([' ', '\n']).next()?.into())
+}

@@ -1,0 +1,144 @@
+//! What a task's process looks like: its command, its environment and its user.
+
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use tailbound_isolation::TaskKey;
+use tailbound_jobfile::port_variable;
+use tailbound_model::{HostName, JobId, Secret, TaskId};
+use tailbound_wire::TaskAssignment;
+
+use crate::{container, keeper::Launch, lifecycle::Ports};
+
+pub const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+/// Jobs get their user ids from a block that systemd's allocation leaves unused, below 2^31.
+const FIRST_USER: u32 = 0x7000_0000;
+const USERS: u32 = 0x0800_0000;
+
+/// What all launches on a host have in common.
+pub struct Launcher {
+    pub host: HostName,
+    pub address: String,
+    /// Whether each job gets its own user.
+    pub separate_users: bool,
+}
+
+/// The name of a task's group.
+pub fn key(task: TaskId, assignment: &TaskAssignment) -> TaskKey {
+    TaskKey { task, job: assignment.job, committed: assignment.template.class.is_committed() }
+}
+
+/// Whether this process may take on the jobs' user ids: root may, unless it is root only of a user
+/// namespace that lacks them.
+pub fn can_separate_users() -> bool {
+    let covers = |line: &str| {
+        let fields: Vec<u64> = line.split_whitespace().filter_map(|n| n.parse().ok()).collect();
+        matches!(fields[..], [first, _, count]
+            if first <= FIRST_USER.into() && first + count >= (FIRST_USER + USERS).into())
+    };
+    rustix::process::geteuid().is_root()
+        && fs::read_to_string("/proc/self/uid_map").map_or(true, |map| map.lines().any(covers))
+}
+
+/// This program's path, unless an upgrade has removed or replaced the file.
+pub fn own_program() -> Option<PathBuf> {
+    std::env::current_exe().ok().filter(|path| is_own_program(path))
+}
+
+fn is_own_program(path: &Path) -> bool {
+    let file = |path: &Path| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
+    path.is_absolute() && file(path).is_some_and(|f| Some(f) == file(Path::new("/proc/self/exe")))
+}
+
+impl Launcher {
+    pub fn user(&self, job: JobId) -> Option<u32> {
+        self.separate_users.then_some(FIRST_USER + (job.0 % u64::from(USERS)) as u32)
+    }
+
+    /// `tracing` holds the `OTEL_*` variables, with the job's own settings already weighed.
+    pub fn launch(
+        &self,
+        (task, attempt): (TaskId, u32),
+        assignment: &TaskAssignment,
+        ports: &Ports,
+        work: &Path,
+        tracing: Vec<(String, String)>,
+    ) -> Launch {
+        let template = &assignment.template;
+        let ports = port_variables(ports);
+        let work = work.display().to_string();
+        // An image brings its own `PATH` and `LANG`, and has a `/tmp` of its own.
+        let defaults: &[(&str, &str)] = match template.image {
+            Some(_) => &[("HOME", container::WORK)],
+            None => &[("PATH", PATH), ("HOME", &work), ("TMPDIR", &work), ("LANG", "C.UTF-8")],
+        };
+        let facts = [
+            ("USER", assignment.job_name.to_string()),
+            ("TAILBOUND_JOB", assignment.job_name.to_string()),
+            ("TAILBOUND_HOST", self.host.to_string()),
+            ("TAILBOUND_HOST_ADDRESS", self.address.clone()),
+            ("TAILBOUND_TASK_ID", task.to_string()),
+            ("TAILBOUND_TASK_INDEX", assignment.index.to_string()),
+            ("TAILBOUND_TASK_COUNT", assignment.count.to_string()),
+            ("TAILBOUND_CPU", assignment.cpu.cores().to_string()),
+        ];
+        let owned = |(name, value): &(&str, &str)| (name.to_string(), value.to_string());
+        let settings = template.env.clone().into_iter().chain(tracing);
+        // Later entries win.
+        let plain = (defaults.iter().map(owned))
+            .chain(facts.map(|(name, value)| (name.into(), value)))
+            .chain(settings.map(|(name, value)| (name, expand(&value, &ports))))
+            .chain(ports.clone());
+        let plain = plain.map(|(name, value)| (name, Secret::new(value)));
+        let environment = plain.chain(assignment.secrets.clone()).collect();
+
+        let mut command: Vec<String> =
+            template.command.iter().map(|word| expand(word, &ports)).collect();
+        if let (Some(program), Some(own)) = (command.first_mut(), own_program())
+            && program == "tailbound"
+            && template.image.is_none()
+        {
+            *program = own.display().to_string();
+        }
+        Launch {
+            key: key(task, assignment),
+            attempt,
+            own_program: command.first().is_some_and(|program| is_own_program(Path::new(program))),
+            command,
+            environment,
+            user: self.user(assignment.job),
+            container: false,
+            secrets: assignment.secrets.values().cloned().collect(),
+        }
+    }
+}
+
+fn port_variables(ports: &Ports) -> Vec<(String, String)> {
+    let named = ports.named.iter().map(|(name, port)| (port_variable(name), port.to_string()));
+    named.chain([("PORT".into(), ports.main.to_string())]).collect()
+}
+
+/// Replaces `${PORT}` and the like. Any other `${...}` is left for the program to interpret.
+fn expand(text: &str, ports: &[(String, String)]) -> String {
+    let replace =
+        |text: String, (name, port): &(String, String)| text.replace(&format!("${{{name}}}"), port);
+    ports.iter().fold(text.into(), replace)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_port_variables_expand() {
+        let ports = port_variables(&Ports { main: 1, named: [("admin-ui".into(), 2)].into() });
+        assert_eq!(
+            expand("${PORT}:${PORT_ADMIN_UI} $PORT ${HOME} ${PORT_X} $(id)", &ports),
+            "1:2 $PORT ${HOME} ${PORT_X} $(id)"
+        );
+    }
+}

@@ -1,0 +1,165 @@
+//! When to probe a running task, and what the answers mean.
+
+use std::time::Duration;
+
+use tailbound_model::{Check, Class, Mono, Probe, Template};
+
+/// A liveness check that has never passed counts for nothing this long, or for the job's warm-up.
+const START_UP_GRACE: Duration = Duration::from_secs(30);
+/// A guaranteed task with no `ready` check that neither listens nor sends spans is ready after this.
+const SILENT_GRACE: Duration = Duration::from_secs(5);
+/// A starting task is asked this often if it is ready, so that a deploy does not wait on `interval`.
+const EAGER_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Why a task is probed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Ready,
+    Live,
+    /// A task that is being stopped needs no drain if it does not listen.
+    Listening,
+}
+
+/// The result of one probe.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    Passed,
+    /// Nothing listens on the port.
+    Refused,
+    TimedOut,
+    Failed(String),
+}
+
+/// A finished probe.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Answer {
+    pub purpose: Purpose,
+    pub reply: Reply,
+}
+
+/// Asks whether `PORT` accepts a connection.
+pub fn port_check() -> Check {
+    let timeout = Duration::from_secs(1);
+    Check { probe: Probe::Tcp, port: None, interval: EAGER_INTERVAL, timeout, failures: 1 }
+}
+
+/// One repeating check.
+struct Schedule {
+    check: Check,
+    /// Absent while a probe is out.
+    due: Option<Mono>,
+    failures: u32,
+    has_passed: bool,
+}
+
+impl Schedule {
+    fn new(check: Check) -> Self {
+        Self { check, due: Some(Mono(0)), failures: 0, has_passed: false }
+    }
+
+    fn take_due(&mut self, now: Mono) -> Option<Check> {
+        self.due.take_if(|due| *due <= now).map(|_| self.check.clone())
+    }
+
+    /// Counts a reply, and returns whether the check has now failed.
+    fn count(&mut self, now: Mono, reply: &Reply, counts: bool) -> bool {
+        self.due = Some(now + self.check.interval);
+        if *reply == Reply::Passed {
+            (self.failures, self.has_passed) = (0, true);
+        } else if counts {
+            self.failures = self.failures.saturating_add(1);
+        }
+        self.failures >= self.check.failures.max(1)
+    }
+}
+
+/// The readiness and liveness of one launch.
+pub struct Health {
+    readiness: Option<Schedule>,
+    liveness: Option<Schedule>,
+    /// Set while readiness rests on the first sign of life, for want of a `ready` check.
+    presumed_ready_at: Option<Mono>,
+    grace_ends: Mono,
+    /// Whether the host itself has been slowing the task since the last liveness probe went out.
+    excused: bool,
+    ready: bool,
+    ever_ready: bool,
+    death: Option<String>,
+}
+
+impl Health {
+    /// `ready` carries an adopted task's readiness over, so that an agent restart withdraws nothing.
+    pub fn new(template: &Template, started: Mono, ready: bool) -> Self {
+        let presumed = template.ready.is_none() && template.class == Class::Guaranteed && !ready;
+        let readiness = template.ready.clone().or(presumed.then(port_check));
+        let ready = ready || readiness.is_none();
+        Self {
+            readiness: readiness.map(Schedule::new),
+            liveness: template.live.clone().map(Schedule::new),
+            presumed_ready_at: presumed.then_some(started + SILENT_GRACE),
+            grace_ends: started + START_UP_GRACE.max(template.warmup),
+            excused: false,
+            ready,
+            ever_ready: ready,
+            death: None,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.ready
+    }
+
+    pub fn was_ever_ready(&self) -> bool {
+        self.ever_ready
+    }
+
+    /// Why the task must be restarted, if it must.
+    pub fn death(&self) -> Option<String> {
+        self.death.clone()
+    }
+
+    /// Returns the probes that are due. `throttled` says that the host is slowing the task.
+    pub fn advance(
+        &mut self,
+        now: Mono,
+        has_spans: impl FnOnce() -> bool,
+        throttled: bool,
+    ) -> Vec<(Purpose, Check)> {
+        if self.presumed_ready_at.is_some_and(|due| self.ready || due <= now || has_spans()) {
+            (self.presumed_ready_at, self.readiness) = (None, None);
+            (self.ready, self.ever_ready) = (true, true);
+        }
+        let ready = self.readiness.as_mut().and_then(|schedule| schedule.take_due(now));
+        let live = self.liveness.as_mut().and_then(|schedule| schedule.take_due(now));
+        self.excused = throttled || (self.excused && live.is_none());
+        let ready = ready.map(|check| (Purpose::Ready, check));
+        ready.into_iter().chain(live.map(|check| (Purpose::Live, check))).collect()
+    }
+
+    pub fn handle_answer(&mut self, now: Mono, Answer { purpose, reply }: Answer) {
+        let starting = now < self.grace_ends;
+        match (purpose, &mut self.readiness, &mut self.liveness) {
+            (Purpose::Ready, Some(schedule), _) => {
+                let failed = schedule.count(now, &reply, true);
+                self.ready = reply == Reply::Passed || (self.ready && !failed);
+                self.ever_ready |= self.ready;
+                if starting && !self.ever_ready {
+                    schedule.due = schedule.due.min(Some(now + EAGER_INTERVAL));
+                }
+            }
+            (Purpose::Live, _, Some(schedule)) => {
+                let counts = (schedule.has_passed || !starting) && !self.excused;
+                if schedule.count(now, &reply, counts) {
+                    let last = match reply {
+                        Reply::Failed(reason) => reason,
+                        Reply::Refused => "connection refused".into(),
+                        _ => format!("no answer within {:?}", schedule.check.timeout),
+                    };
+                    let failures = schedule.failures;
+                    self.death = Some(format!("failed its `live` check {failures} times: {last}"));
+                }
+            }
+            _ => {}
+        }
+    }
+}

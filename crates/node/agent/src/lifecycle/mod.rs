@@ -1,0 +1,261 @@
+//! Decides what to do about each task on a host. Pure: it takes the time as an argument and
+//! returns [`Action`]s for the supervisor to carry out.
+//!
+//! Feed it with the `handle_*` methods, then call [`Lifecycle::advance`].
+
+mod health;
+mod task;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{Check, Class, Memory, Mono, TaskId, Version};
+use tailbound_wire::{Assignment, Desired, Ending, TaskAssignment, TaskStatus};
+
+pub use health::{Answer, Purpose, Reply};
+use task::Task;
+
+/// Launches in flight, for committed and for best-effort work each. A launch takes a few
+/// milliseconds, so this paces a burst at the speed of the host, and frozen best-effort launches
+/// cannot hold up committed ones.
+const MAX_LAUNCHES: usize = 4;
+
+/// What must be remembered of a task for the next agent to carry on with it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Memo {
+    /// The servers' latest word on it.
+    pub assignment: TaskAssignment,
+    /// How often it has been launched.
+    pub attempt: u32,
+    /// Whether it may get traffic.
+    pub ready: bool,
+    /// How it ends, once that is decided. Set before any signal is sent, so that a task which
+    /// exits with 0 when told to stop is never taken for a success.
+    pub verdict: Option<Ending>,
+}
+
+/// A task's main process.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Process {
+    pub pid: u32,
+    pub started: Mono,
+    pub ports: Ports,
+}
+
+/// The ports that a task was given.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ports {
+    /// The value of `PORT`.
+    pub main: u16,
+    pub named: BTreeMap<String, u16>,
+}
+
+/// How a launch came to an end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Exit {
+    Code(i32),
+    Signal(i32),
+    /// The command never ran, for this reason.
+    NotStarted(String),
+    /// The process is gone and nobody saw it go: the host rebooted, or its keeper was killed.
+    Unseen,
+}
+
+/// Something for the supervisor to do, in the order given.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Store the memo.
+    Remember(Memo),
+    /// Start the process; answer with `handle_running` or `handle_exit`.
+    Launch { attempt: u32 },
+    /// Run the check once; answer with `handle_answer`.
+    Probe { attempt: u32, purpose: Purpose, check: Check },
+    /// Send SIGTERM to it. `main` is the id of its main process.
+    Terminate { main: u32 },
+    /// Send SIGKILL to all its processes. Repeated until they are gone. `main` is set while the
+    /// main process lives, which may not have reached the task's group yet.
+    Kill { attempt: u32, main: bool },
+    /// If no process is left, remove its group and call `handle_emptied`. Repeated until then.
+    Reap,
+    /// Tell the servers.
+    Report(TaskStatus),
+    /// Delete all but its logs.
+    Forget,
+}
+
+/// What the guard knows of the host.
+pub trait Conditions {
+    /// Why the host's own measurements forbid new guaranteed work, if they do.
+    fn objection(&self) -> Option<String>;
+    /// Whether the task has sent spans.
+    fn has_spans(&self, task: TaskId) -> bool;
+    /// Whether best-effort work is being held back.
+    fn is_throttling(&self) -> bool;
+}
+
+/// All the tasks of one host.
+pub struct Lifecycle {
+    memory: Memory,
+    drain_delay: Duration,
+    /// Absent until the first one arrives. Until then nothing is launched, stopped or reported.
+    assignment: Option<Assignment>,
+    tasks: BTreeMap<TaskId, Task>,
+}
+
+impl Lifecycle {
+    /// For a host that offers `memory`, whose routers notice a withdrawal within `drain_delay`.
+    pub fn new(memory: Memory, drain_delay: Duration) -> Self {
+        Self { memory, drain_delay, assignment: None, tasks: BTreeMap::new() }
+    }
+
+    /// Takes over a task from an earlier agent, as a launch whose outcome is still to be told.
+    pub fn adopt(&mut self, id: TaskId, memo: Memo) {
+        self.tasks.insert(id, Task::adopted(id, memo));
+    }
+
+    /// The version of the assignment that the host holds, unless committed work in it is still to be
+    /// launched, in which case measurements of the host do not reflect it yet.
+    pub fn settled(&self) -> Option<Version> {
+        let pending = |task: &Task| task.class().is_committed() && task.is_unlaunched();
+        Some(self.assignment.as_ref()?.version).filter(|_| !self.tasks.values().any(pending))
+    }
+
+    /// The tasks whose latest launch has not been seen to end, each with its attempt.
+    pub fn launched(&self) -> impl Iterator<Item = (TaskId, u32)> {
+        let launched = self.tasks.iter().filter(|(_, task)| task.awaits_exit());
+        launched.map(|(id, task)| (*id, task.memo.attempt))
+    }
+
+    /// Takes the host's whole desired state, unless it already holds a newer one.
+    pub fn handle_assignment(&mut self, assignment: Assignment) {
+        if self.assignment.as_ref().is_some_and(|held| held.version > assignment.version) {
+            return;
+        }
+        for (id, task) in &mut self.tasks {
+            task.assign(assignment.tasks.get(id));
+        }
+        self.assignment = Some(assignment);
+    }
+
+    /// The launch succeeded.
+    pub fn handle_running(&mut self, now: Mono, id: TaskId, attempt: u32, process: Process) {
+        if let Some(task) = self.launch(id, attempt) {
+            task.handle_running(now, process);
+        }
+    }
+
+    /// The launch failed, or its main process ended.
+    pub fn handle_exit(&mut self, now: Mono, id: TaskId, attempt: u32, exit: Exit) {
+        if let Some(task) = self.launch(id, attempt) {
+            task.handle_exit(now, exit);
+        }
+    }
+
+    /// A probe finished.
+    pub fn handle_answer(&mut self, now: Mono, id: TaskId, attempt: u32, answer: Answer) {
+        if let Some(task) = self.launch(id, attempt) {
+            task.handle_answer(now, answer);
+        }
+    }
+
+    /// No process of the task is left. `out_of_memory` tells if the kernel killed any for memory.
+    pub fn handle_emptied(&mut self, now: Mono, id: TaskId, out_of_memory: bool) {
+        if let Some(task) = self.tasks.get_mut(&id) {
+            task.handle_emptied(now, out_of_memory);
+        }
+    }
+
+    /// The host wants a task gone. Ignored for committed work, which is never evicted.
+    pub fn handle_eviction(&mut self, now: Mono, id: TaskId, reason: String) {
+        if let Some(task) = self.tasks.get_mut(&id).filter(|task| !task.class().is_committed()) {
+            task.end(now, Ending::Evicted(reason), Duration::ZERO);
+            task.hurry(now);
+        }
+    }
+
+    /// Returns what is due at `now`. Call it after each input, and ten times a second.
+    pub fn advance(&mut self, now: Mono, host: &impl Conditions) -> Vec<(TaskId, Action)> {
+        if let Some(assignment) = &self.assignment {
+            for (id, assigned) in &assignment.tasks {
+                self.tasks.entry(*id).or_insert_with(|| Task::new(*id, assigned.clone()));
+            }
+            for task in self.tasks.values_mut() {
+                if !task.listed || task.memo.assignment.desired == Desired::Stop {
+                    task.end(now, Ending::Stopped, self.drain_delay);
+                }
+            }
+        }
+        let launches = self.choose_launches(now, host);
+        let informed = self.assignment.is_some();
+        let mut actions = Vec::new();
+        self.tasks.retain(|id, task| {
+            let mut due = task.advance(now, host);
+            let attempt = task.memo.attempt;
+            due.extend(launches.contains(id).then_some(Action::Launch { attempt }));
+            let forget = informed && !task.listed && task.has_ended();
+            due.extend(if forget { Some(Action::Forget) } else { task.report() });
+            actions.extend(due.into_iter().map(|action| (*id, action)));
+            !forget
+        });
+        actions
+    }
+
+    fn launch(&mut self, id: TaskId, attempt: u32) -> Option<&mut Task> {
+        self.tasks.get_mut(&id).filter(|task| task.memo.attempt == attempt)
+    }
+
+    fn choose_launches(&mut self, now: Mono, host: &impl Conditions) -> Vec<TaskId> {
+        let crowded = self.make_room(now);
+        let mut chosen = Vec::new();
+        for committed in [true, false] {
+            let in_lane = |task: &Task| task.class().is_committed() == committed;
+            let busy = self.tasks.values().filter(|task| in_lane(task) && task.holds_slot(now));
+            let mut free = MAX_LAUNCHES.saturating_sub(busy.count());
+            for (id, task) in &mut self.tasks {
+                if free == 0 || !in_lane(task) || !task.is_due(now) {
+                    continue;
+                }
+                // A restart is no new load on the host, so only first launches are questioned.
+                if task.memo.attempt == 0 {
+                    let guaranteed = task.class() == Class::Guaranteed;
+                    if let Some(objection) = guaranteed.then(|| host.objection()).flatten() {
+                        task.decline(objection);
+                        continue;
+                    }
+                    if crowded {
+                        continue;
+                    }
+                }
+                task.begin_launch(now);
+                chosen.push(*id);
+                free -= 1;
+            }
+        }
+        chosen
+    }
+
+    /// Whether new committed work must wait for displaced tasks to give up their memory. If so,
+    /// their stops are cut short.
+    fn make_room(&mut self, now: Mono) -> bool {
+        let is_new = |task: &Task| task.memo.attempt == 0 && task.is_due(now);
+        if !self.tasks.values().any(|task| task.class().is_committed() && is_new(task)) {
+            return false;
+        }
+        // The servers keep a margin of their own, so they displace work before the host is full.
+        let unfinished = self.tasks.values().filter(|task| !task.has_ended());
+        let limits: Memory = unfinished.map(|task| task.memo.assignment.template.memory).sum();
+        if limits.0 <= self.memory.0 / 4 * 3 {
+            return false;
+        }
+        let mut crowded = false;
+        for task in self.tasks.values_mut().filter(|task| task.is_leaving()) {
+            if !task.class().is_committed() {
+                task.hurry(now);
+            }
+            crowded |= !task.class().is_committed() || !task.listed;
+        }
+        crowded
+    }
+}

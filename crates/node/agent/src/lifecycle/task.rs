@@ -1,0 +1,339 @@
+//! One task's way from assignment to its end.
+
+use std::time::Duration;
+
+use tailbound_model::{Class, Mono, TaskId};
+use tailbound_wire::{Ending, Phase, TaskAssignment, TaskStatus};
+
+use super::{
+    Action, Answer, Conditions, Exit, Memo, Process, Purpose, Reply,
+    health::{Health, port_check},
+};
+
+/// The wait before a replica's first restart. It doubles with each crash in a row.
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_BACKOFF: Duration = Duration::from_secs(30);
+/// A replica that ran this long was not in a crash loop, so its backoff starts afresh.
+const STABLE_RUN: Duration = Duration::from_secs(60);
+/// The time between SIGTERM and SIGKILL for best-effort work that is in a promise's way.
+const HURRIED_STOP: Duration = Duration::from_secs(1);
+/// A launch that takes this long waits for an image or a thaw, so it no longer holds up others.
+const SLOW_LAUNCH: Duration = Duration::from_secs(1);
+const KILL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Task {
+    id: TaskId,
+    pub memo: Memo,
+    /// Whether the host's assignment names it.
+    pub listed: bool,
+    stage: Stage,
+    /// Short runs in a row.
+    crashes: u32,
+    remembered: Option<Memo>,
+    reported: Option<TaskStatus>,
+}
+
+enum Stage {
+    /// To be launched at `due`. `shown` is what the servers are told meanwhile.
+    Waiting {
+        due: Mono,
+        shown: Option<Phase>,
+    },
+    Launching {
+        since: Mono,
+    },
+    Running {
+        process: Process,
+        health: Box<Health>,
+    },
+    Exiting(Exiting),
+    Ended,
+}
+
+/// The time from the first sign of a launch's end until its group is empty.
+struct Exiting {
+    process: Option<Process>,
+    /// When SIGTERM is due, if it is still to be sent.
+    terminate_at: Option<Mono>,
+    kill_at: Mono,
+    /// Whether to ask if it listens at all: if not, no router needs time to notice.
+    ask_port: bool,
+    exit: Option<Exit>,
+    /// Why the host is restarting it, if that was the host's idea.
+    cause: Option<String>,
+}
+
+impl Exiting {
+    fn at_once(now: Mono, process: Option<Process>, exit: Option<Exit>) -> Self {
+        Self { process, terminate_at: None, kill_at: now, ask_port: false, exit, cause: None }
+    }
+
+    fn graceful(process: Process, terminate_at: Mono, timeout: Duration) -> Self {
+        Self {
+            terminate_at: Some(terminate_at),
+            ..Self::at_once(terminate_at + timeout, Some(process), None)
+        }
+    }
+}
+
+impl Task {
+    pub fn new(id: TaskId, assignment: TaskAssignment) -> Self {
+        let memo = Memo { assignment, attempt: 0, ready: false, verdict: None };
+        let stage = Stage::Waiting { due: Mono(0), shown: None };
+        Self { listed: true, stage, ..Self::adopted(id, memo) }
+    }
+
+    pub fn adopted(id: TaskId, memo: Memo) -> Self {
+        let (remembered, stage) = (Some(memo.clone()), Stage::Launching { since: Mono(0) });
+        Self { id, memo, listed: false, stage, crashes: 0, remembered, reported: None }
+    }
+
+    pub fn class(&self) -> Class {
+        self.memo.assignment.template.class
+    }
+
+    pub fn is_due(&self, now: Mono) -> bool {
+        self.listed && matches!(self.stage, Stage::Waiting { due, .. } if due <= now)
+    }
+
+    pub fn is_unlaunched(&self) -> bool {
+        self.memo.attempt == 0 && !self.has_ended()
+    }
+
+    /// Whether its launch makes others wait.
+    pub fn holds_slot(&self, now: Mono) -> bool {
+        matches!(self.stage, Stage::Launching { since } if now.since(since) < SLOW_LAUNCH)
+    }
+
+    pub fn awaits_exit(&self) -> bool {
+        match &self.stage {
+            Stage::Launching { .. } | Stage::Running { .. } => true,
+            Stage::Exiting(exiting) => exiting.exit.is_none(),
+            Stage::Waiting { .. } | Stage::Ended => false,
+        }
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.memo.verdict.is_some() && !self.has_ended()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self.stage, Stage::Ended)
+    }
+
+    /// Takes the task's entry in a new assignment. A cluster restored from a backup may have given
+    /// the id to other work, and then this task counts as unlisted.
+    pub fn assign(&mut self, entry: Option<&TaskAssignment>) {
+        let held = &self.memo.assignment;
+        let entry = entry.filter(|entry| {
+            (entry.job, entry.index, &entry.job_name) == (held.job, held.index, &held.job_name)
+                && entry.template == held.template
+        });
+        self.listed = entry.is_some();
+        if let Some(entry) = entry {
+            self.memo.assignment = entry.clone();
+        }
+    }
+
+    pub fn decline(&mut self, reason: String) {
+        // The first reason stands: each change would be an entry in the log.
+        if let Stage::Waiting { shown, .. } = &mut self.stage {
+            shown.get_or_insert(Phase::Declined { reason });
+        }
+    }
+
+    pub fn begin_launch(&mut self, now: Mono) {
+        self.memo.attempt += 1;
+        self.stage = Stage::Launching { since: now };
+    }
+
+    /// Ends the task for good, unless its end is already decided.
+    pub fn end(&mut self, now: Mono, verdict: Ending, drain_delay: Duration) {
+        let batch = self.memo.assignment.batch;
+        let finished = matches!(&self.stage, Stage::Exiting(Exiting { exit: Some(_), .. }));
+        if self.memo.verdict.is_some() || (batch && finished) {
+            return;
+        }
+        self.memo.verdict = Some(verdict);
+        self.memo.ready = false;
+        let template = &self.memo.assignment.template;
+        match &self.stage {
+            Stage::Waiting { .. } => self.stage = Stage::Ended,
+            Stage::Launching { .. } => {
+                self.stage = Stage::Exiting(Exiting::at_once(now, None, None))
+            }
+            Stage::Running { process, health } => {
+                let routed = !batch && health.was_ever_ready();
+                let terminate_at = if routed { now + drain_delay } else { now };
+                self.stage = Stage::Exiting(Exiting {
+                    ask_port: routed && template.ports.is_empty(),
+                    ..Exiting::graceful(process.clone(), terminate_at, template.stop_timeout)
+                });
+            }
+            Stage::Exiting(_) | Stage::Ended => {}
+        }
+    }
+
+    /// Cuts short a stop that is under way.
+    pub fn hurry(&mut self, now: Mono) {
+        if let Stage::Exiting(exiting) = &mut self.stage {
+            exiting.terminate_at = exiting.terminate_at.map(|due| due.min(now));
+            exiting.kill_at = exiting.kill_at.min(now + HURRIED_STOP);
+        }
+    }
+
+    pub fn handle_running(&mut self, now: Mono, process: Process) {
+        if !matches!(self.stage, Stage::Launching { .. }) {
+            return;
+        }
+        let assignment = &self.memo.assignment;
+        self.stage = if self.memo.verdict.is_some() {
+            // The last agent was stopping it, and may not have got as far as SIGTERM.
+            Stage::Exiting(Exiting::graceful(process, now, assignment.template.stop_timeout))
+        } else {
+            let health = Health::new(&assignment.template, process.started, self.memo.ready);
+            Stage::Running { process, health: Box::new(health) }
+        };
+    }
+
+    pub fn handle_exit(&mut self, now: Mono, exit: Exit) {
+        self.memo.ready = false;
+        let process = match &mut self.stage {
+            Stage::Launching { .. } => None,
+            Stage::Running { process, .. } => Some(process.clone()),
+            Stage::Exiting(exiting) => {
+                exiting.exit.get_or_insert(exit);
+                // Its other processes keep the rest of their time only if they were sent SIGTERM.
+                if exiting.terminate_at.take().is_some() {
+                    exiting.kill_at = now;
+                }
+                return;
+            }
+            Stage::Waiting { .. } | Stage::Ended => return,
+        };
+        self.stage = Stage::Exiting(Exiting::at_once(now, process, Some(exit)));
+    }
+
+    pub fn handle_answer(&mut self, now: Mono, answer: Answer) {
+        let timeout = self.memo.assignment.template.stop_timeout;
+        match &mut self.stage {
+            Stage::Running { health, .. } => health.handle_answer(now, answer),
+            Stage::Exiting(exiting) => {
+                let deaf = answer.purpose == Purpose::Listening && answer.reply == Reply::Refused;
+                if deaf && exiting.terminate_at.is_some() {
+                    exiting.terminate_at = Some(now);
+                    exiting.kill_at = exiting.kill_at.min(now + timeout);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_emptied(&mut self, now: Mono, out_of_memory: bool) {
+        let Stage::Exiting(Exiting { exit: Some(exit), process, cause, .. }) = &self.stage else {
+            return;
+        };
+        let reason = match (cause, out_of_memory) {
+            (Some(cause), _) => cause.clone(),
+            (None, true) => {
+                let limit = self.memo.assignment.template.memory;
+                format!("out of memory: killed at its limit of {limit}; raise `memory`")
+            }
+            (None, false) => describe(exit),
+        };
+        if self.memo.assignment.batch {
+            self.memo.verdict.get_or_insert(match exit {
+                Exit::Code(0) => Ending::Succeeded,
+                Exit::Unseen => Ending::Evicted(reason),
+                _ => Ending::Failed(reason),
+            });
+            self.stage = Stage::Ended;
+        } else if self.memo.verdict.is_some() {
+            self.stage = Stage::Ended;
+        } else {
+            if process.as_ref().is_some_and(|process| now.since(process.started) >= STABLE_RUN) {
+                self.crashes = 0;
+            }
+            let backoff = (FIRST_BACKOFF * (1 << self.crashes.min(8))).min(MAX_BACKOFF);
+            self.crashes = self.crashes.saturating_add(1);
+            let shown = Some(Phase::Backoff { reason });
+            self.stage = Stage::Waiting { due: now + backoff, shown };
+        }
+    }
+
+    /// The actions that are due, led by `Remember` if the memo has changed.
+    pub fn advance(&mut self, now: Mono, host: &impl Conditions) -> Vec<Action> {
+        let attempt = self.memo.attempt;
+        let template = &self.memo.assignment.template;
+        let mut actions = Vec::new();
+        if let Stage::Running { process, health } = &mut self.stage {
+            let excused = !template.class.is_committed() && host.is_throttling();
+            let probes = health.advance(now, || host.has_spans(self.id), excused);
+            let probe = |(purpose, check)| Action::Probe { attempt, purpose, check };
+            actions.extend(probes.into_iter().map(probe));
+            self.memo.ready = health.is_ready();
+            if let Some(cause) = health.death() {
+                self.memo.ready = false;
+                self.stage = Stage::Exiting(Exiting {
+                    cause: Some(cause),
+                    ..Exiting::graceful(process.clone(), now, template.stop_timeout)
+                });
+            }
+        }
+        if let Stage::Exiting(exiting) = &mut self.stage {
+            if std::mem::take(&mut exiting.ask_port) {
+                let (purpose, check) = (Purpose::Listening, port_check());
+                actions.push(Action::Probe { attempt, purpose, check });
+            }
+            if exiting.terminate_at.take_if(|due| *due <= now).is_some() {
+                actions.extend(exiting.process.as_ref().map(|p| Action::Terminate { main: p.pid }));
+            }
+            if exiting.kill_at <= now {
+                exiting.kill_at = now + KILL_INTERVAL;
+                actions.push(Action::Kill { attempt, main: exiting.exit.is_none() });
+            }
+            actions.extend(exiting.exit.is_some().then_some(Action::Reap));
+        }
+        if attempt > 0 && self.remembered.as_ref() != Some(&self.memo) {
+            self.remembered = Some(self.memo.clone());
+            actions.insert(0, Action::Remember(self.memo.clone()));
+        }
+        actions
+    }
+
+    /// The task's status, if the servers have not been told it yet.
+    pub fn report(&mut self) -> Option<Action> {
+        let running = |process: &Process| Phase::Running {
+            pid: Some(process.pid),
+            port: process.ports.main,
+            ports: process.ports.named.clone(),
+            ready: self.memo.ready,
+        };
+        let phase = match &self.stage {
+            _ if !self.listed => None,
+            Stage::Waiting { shown, .. } => shown.clone(),
+            Stage::Running { process, .. } => Some(running(process)),
+            Stage::Exiting(exiting) if !self.memo.assignment.batch => {
+                exiting.process.as_ref().map(running)
+            }
+            Stage::Launching { .. } | Stage::Exiting(_) => None,
+            Stage::Ended => self.memo.verdict.clone().map(Phase::Ended),
+        }?;
+        let restarts = self.memo.attempt.saturating_sub(1);
+        let status = TaskStatus { task: self.id, phase, restarts };
+        if self.reported.as_ref() == Some(&status) {
+            return None;
+        }
+        self.reported = Some(status.clone());
+        Some(Action::Report(status))
+    }
+}
+
+fn describe(exit: &Exit) -> String {
+    match exit {
+        Exit::Code(code) => format!("exited with code {code}"),
+        Exit::Signal(signal) => format!("killed by signal {signal}"),
+        Exit::NotStarted(reason) => reason.clone(),
+        Exit::Unseen => "ended unseen: the host rebooted, or its keeper was killed".into(),
+    }
+}

@@ -1,0 +1,319 @@
+use std::sync::Arc;
+
+use tailbound_model::{Incarnation, JobId, Millicores, Probe, Template};
+use tailbound_wire::Phase;
+
+use super::*;
+
+const DRAIN: Duration = Duration::from_secs(6);
+const ONE: TaskId = TaskId(1);
+
+#[derive(Default)]
+struct Weather {
+    objection: Option<String>,
+    throttling: bool,
+}
+
+impl Conditions for Weather {
+    fn objection(&self) -> Option<String> {
+        self.objection.clone()
+    }
+
+    fn has_spans(&self, _: TaskId) -> bool {
+        false
+    }
+
+    fn is_throttling(&self) -> bool {
+        self.throttling
+    }
+}
+
+struct Host {
+    life: Lifecycle,
+    now: Mono,
+    weather: Weather,
+    version: u64,
+    memos: BTreeMap<TaskId, Memo>,
+}
+
+fn task(class: Class, batch: bool) -> TaskAssignment {
+    TaskAssignment {
+        job: JobId(1),
+        job_name: "job".parse().unwrap(),
+        index: 0,
+        count: 1,
+        batch,
+        cpu: Millicores(1000),
+        template: Arc::new(Template { class, ..Template::new(vec!["run".into()]) }),
+        secrets: BTreeMap::new(),
+        desired: Desired::Run,
+    }
+}
+
+fn stopped(task: &TaskAssignment) -> TaskAssignment {
+    TaskAssignment { desired: Desired::Stop, ..task.clone() }
+}
+
+fn with_check(mut task: TaskAssignment, purpose: Purpose) -> TaskAssignment {
+    let (interval, timeout) = (Duration::from_secs(1), Duration::from_secs(1));
+    let check = Some(Check { probe: Probe::Tcp, port: None, interval, timeout, failures: 2 });
+    let template = Arc::make_mut(&mut task.template);
+    *(if purpose == Purpose::Ready { &mut template.ready } else { &mut template.live }) = check;
+    task
+}
+
+impl Host {
+    fn new() -> Self {
+        let life = Lifecycle::new(Memory::mib(1024), DRAIN);
+        Self { life, now: Mono(1), weather: Weather::default(), version: 0, memos: BTreeMap::new() }
+    }
+
+    /// A host on which `task` has just begun to run.
+    fn running(task: &TaskAssignment) -> Self {
+        let mut host = Self::new();
+        assert_eq!(host.assign(&[task]), "1 launch");
+        host.started(1);
+        host
+    }
+
+    /// The same host under a new agent.
+    fn restart(&mut self) {
+        self.life = Lifecycle::new(Memory::mib(1024), DRAIN);
+        self.memos.iter().for_each(|(id, memo)| self.life.adopt(*id, memo.clone()));
+    }
+
+    /// Assigns tasks with ids from 1.
+    fn assign(&mut self, tasks: &[&TaskAssignment]) -> String {
+        self.version += 1;
+        self.life.handle_assignment(Assignment {
+            version: Version { epoch: 0, index: self.version },
+            incarnation: Incarnation(1),
+            tasks: (1..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
+        });
+        self.wait(0)
+    }
+
+    fn started(&mut self, attempt: u32) -> String {
+        let process = Process { pid: 9, started: self.now, ports: Ports::default() };
+        self.life.handle_running(self.now, ONE, attempt, process);
+        self.wait(0)
+    }
+
+    fn exited(&mut self, attempt: u32, exit: Exit, out_of_memory: bool) -> String {
+        self.life.handle_exit(self.now, ONE, attempt, exit);
+        let before = self.wait(0);
+        assert!(before.contains("reap") && !before.contains("Ended"), "{before}");
+        self.life.handle_emptied(self.now, ONE, out_of_memory);
+        self.wait(0)
+    }
+
+    fn answer(&mut self, purpose: Purpose, reply: Reply) -> String {
+        self.life.handle_answer(self.now, ONE, 1, Answer { purpose, reply });
+        self.wait(0)
+    }
+
+    /// Lets time pass, and returns a transcript of the actions.
+    fn wait(&mut self, millis: u64) -> String {
+        self.now = self.now + Duration::from_millis(millis);
+        let mut said = Vec::new();
+        for (id, action) in self.life.advance(self.now, &self.weather) {
+            let text = match action {
+                Action::Remember(memo) => {
+                    self.memos.insert(id, memo);
+                    continue;
+                }
+                Action::Launch { .. } => "launch".into(),
+                Action::Probe { purpose, .. } => format!("probe {purpose:?}"),
+                Action::Terminate { .. } => "terminate".into(),
+                Action::Kill { .. } => "kill".into(),
+                Action::Report(status) => match status.phase {
+                    Phase::Running { ready, .. } => if ready { "ready" } else { "unready" }.into(),
+                    phase => format!("{phase:?}"),
+                },
+                action => format!("{action:?}").to_lowercase(),
+            };
+            said.push(format!("{id} {text}"));
+        }
+        said.join(", ")
+    }
+}
+
+#[test]
+fn a_batch_result_is_reported_once_and_never_rerun_even_by_the_next_agent() {
+    let batch = task(Class::BestEffort, true);
+    let mut host = Host::running(&batch);
+    assert_eq!(host.exited(1, Exit::Code(0), false), "1 Ended(Succeeded)");
+    assert_eq!(host.assign(&[&batch]) + &host.wait(60_000), "");
+
+    host.restart();
+    assert_eq!(host.exited(1, Exit::Code(0), false), "");
+    assert_eq!(host.assign(&[&batch]), "1 Ended(Succeeded)");
+    assert_eq!(host.assign(&[]), "1 forget");
+}
+
+#[test]
+fn an_evicted_task_that_exits_cleanly_is_no_success_even_across_a_restart() {
+    let batch = task(Class::BestEffort, true);
+    let mut host = Host::running(&batch);
+    host.life.handle_eviction(host.now, ONE, "noisy".into());
+    assert_eq!(host.wait(0), "1 terminate");
+    host.restart();
+    host.exited(1, Exit::Code(0), false);
+    assert_eq!(host.assign(&[&batch]), r#"1 Ended(Evicted("noisy"))"#);
+}
+
+#[test]
+fn committed_work_is_never_evicted() {
+    let mut host = Host::running(&task(Class::Reserved, false));
+    host.life.handle_eviction(host.now, ONE, "noisy".into());
+    assert_eq!(host.wait(60_000), "");
+}
+
+#[test]
+fn an_unseen_exit_costs_no_retry_and_an_oom_kill_is_named() {
+    let batch = task(Class::BestEffort, true);
+    assert!(Host::running(&batch).exited(1, Exit::Unseen, false).contains("Evicted"));
+    let said = Host::running(&batch).exited(1, Exit::Signal(9), true);
+    assert!(said.contains("Failed(\"out of memory") && said.contains("512 MiB"), "{said}");
+}
+
+#[test]
+fn backoff_doubles_up_to_a_limit_and_starts_afresh_after_a_stable_run() {
+    let mut host = Host::running(&task(Class::Reserved, false));
+    let waits = [250, 500, 1000, 2000, 4000, 8000, 16_000, 30_000, 30_000, 250];
+    for (attempt, wait) in (1..).zip(waits) {
+        host.wait(if attempt == 10 { 60_000 } else { 0 });
+        assert!(host.exited(attempt, Exit::Code(3), false).contains("exited with code 3"));
+        assert_eq!(host.wait(wait - 1), "");
+        assert_eq!(host.wait(1), "1 launch");
+        assert_eq!(host.started(attempt + 1), "1 ready");
+    }
+}
+
+#[test]
+fn a_stop_withdraws_then_drains_then_terminates_then_kills() {
+    let service = task(Class::Reserved, false);
+    let mut host = Host::running(&service);
+    assert_eq!(host.assign(&[&stopped(&service)]), "1 probe Listening, 1 unready");
+    assert_eq!(host.answer(Purpose::Listening, Reply::Passed) + &host.wait(5999), "");
+    assert_eq!(host.wait(1), "1 terminate");
+    assert_eq!(host.wait(9999), "");
+    assert_eq!(host.wait(1), "1 kill");
+    assert_eq!(host.exited(1, Exit::Signal(9), false), "1 Ended(Stopped)");
+}
+
+#[test]
+fn a_replica_that_does_not_listen_needs_no_drain_and_its_children_keep_their_time() {
+    let service = task(Class::Reserved, false);
+    let mut host = Host::running(&service);
+    host.assign(&[&stopped(&service)]);
+    assert_eq!(host.answer(Purpose::Listening, Reply::Refused), "1 terminate");
+    host.life.handle_exit(host.now, ONE, 1, Exit::Signal(15));
+    assert_eq!(host.wait(9999), "1 reap");
+    assert_eq!(host.wait(1), "1 kill, 1 reap");
+}
+
+#[test]
+fn a_task_that_never_started_is_reported_stopped_at_once() {
+    let never = stopped(&task(Class::Guaranteed, false));
+    assert_eq!(Host::new().assign(&[&never]), "1 Ended(Stopped)");
+}
+
+#[test]
+fn guaranteed_work_waits_for_healthy_measurements_but_its_restart_does_not() {
+    let mut host = Host::new();
+    host.weather.objection = Some("stale".into());
+    let said = host.assign(&[&task(Class::Guaranteed, false)]);
+    assert_eq!(said, r#"1 Declined { reason: "stale" }"#);
+    assert_eq!((host.wait(9000), host.life.settled()), (String::new(), None));
+    host.weather.objection = None;
+    assert_eq!(host.wait(0), "1 launch");
+    assert_eq!(host.started(1), "1 probe Ready, 1 unready");
+    assert_eq!(host.answer(Purpose::Ready, Reply::Passed), "1 ready");
+
+    host.weather.objection = Some("stale".into());
+    host.exited(1, Exit::Code(1), false);
+    assert_eq!(host.wait(250), "1 launch");
+    host.started(2);
+    assert_eq!(host.wait(4999), "");
+    assert_eq!(host.wait(1), "1 ready");
+}
+
+#[test]
+fn displaced_batch_work_is_gone_before_guaranteed_work_starts() {
+    let batch = task(Class::BestEffort, true);
+    let mut host = Host::running(&batch);
+    assert_eq!(host.assign(&[&stopped(&batch), &task(Class::Guaranteed, false)]), "1 terminate");
+    assert_eq!(host.wait(1000), "1 kill");
+    assert_eq!(host.exited(1, Exit::Signal(9), false), "1 Ended(Stopped), 2 launch");
+}
+
+#[test]
+fn stuck_best_effort_launches_do_not_hold_up_committed_ones() {
+    let (batch, reserved) = (task(Class::BestEffort, true), task(Class::Reserved, false));
+    let mut host = Host::new();
+    let said = host.assign(&[&batch, &batch, &batch, &batch, &batch, &reserved]);
+    assert_eq!(said, "1 launch, 2 launch, 3 launch, 4 launch, 6 launch");
+    assert_eq!(host.wait(1000), "5 launch");
+}
+
+#[test]
+fn readiness_follows_the_check_and_survives_an_agent_restart() {
+    let service = with_check(task(Class::Reserved, false), Purpose::Ready);
+    let mut host = Host::running(&service);
+    assert_eq!(host.answer(Purpose::Ready, Reply::Refused), "");
+    assert_eq!(host.wait(200), "1 probe Ready");
+    assert_eq!(host.answer(Purpose::Ready, Reply::Passed), "1 ready");
+
+    host.restart();
+    assert_eq!(host.started(1), "1 probe Ready");
+    assert_eq!(host.assign(&[&service]), "1 ready");
+    assert_eq!(host.answer(Purpose::Ready, Reply::TimedOut), "");
+    assert_eq!(host.wait(1000), "1 probe Ready");
+    assert_eq!(host.answer(Purpose::Ready, Reply::TimedOut), "1 unready");
+}
+
+#[test]
+fn liveness_spares_a_starting_or_throttled_task() {
+    let mut host = Host::running(&with_check(task(Class::BestEffort, false), Purpose::Live));
+    for second in 0..60 {
+        host.weather.throttling = second >= 20;
+        assert_eq!(host.answer(Purpose::Live, Reply::TimedOut), "");
+        assert_eq!(host.wait(1000), "1 probe Live");
+    }
+    host.weather.throttling = false;
+    for _ in 0..2 {
+        assert_eq!(host.answer(Purpose::Live, Reply::TimedOut), "");
+        host.wait(1000);
+    }
+    assert_eq!(host.answer(Purpose::Live, Reply::Refused), "1 terminate, 1 unready");
+    assert!(host.exited(1, Exit::Signal(15), false).contains("failed its `live` check 2 times"));
+}
+
+#[test]
+fn a_new_agent_changes_nothing_until_its_first_assignment() {
+    let service = task(Class::Reserved, false);
+    let mut host = Host::running(&service);
+    host.restart();
+    assert_eq!(host.started(1) + &host.wait(600_000), "");
+    host.exited(1, Exit::Code(1), false);
+    assert_eq!(host.wait(600_000), "");
+    assert_eq!(host.assign(&[&service]), "1 launch");
+}
+
+#[test]
+fn an_older_assignment_is_ignored() {
+    let mut host = Host::running(&task(Class::Reserved, false));
+    host.assign(&[&task(Class::Reserved, false)]);
+    host.version = 0;
+    assert_eq!(host.assign(&[]), "");
+}
+
+#[test]
+fn an_id_that_was_given_to_other_work_starts_only_once_the_old_task_is_gone() {
+    let batch = task(Class::BestEffort, true);
+    let mut host = Host::running(&batch);
+    assert_eq!(host.assign(&[&TaskAssignment { job: JobId(2), ..batch }]), "1 terminate");
+    assert_eq!(host.exited(1, Exit::Code(0), false), "1 forget");
+    assert_eq!(host.wait(0), "1 launch");
+}

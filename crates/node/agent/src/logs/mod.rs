@@ -1,0 +1,126 @@
+//! Task output on disk. The keeper writes it, and the agent reads and expires it.
+//!
+//! A task's output, over all its restarts, is one stream of bytes. It is kept in segments named
+//! after their first byte's offset, so a follower's offset stays good across a rotation.
+
+mod redact;
+mod retention;
+
+use std::{
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom, Write},
+    path::{Path, PathBuf},
+};
+
+pub use redact::Redactor;
+pub use retention::Retention;
+
+use crate::folder::numbered;
+
+const SEGMENT_BYTES: u64 = 2 << 20;
+/// The newest segments of a task that are kept.
+const SEGMENTS: usize = 5;
+
+/// Appends to one task's log. A task that prints nothing costs no file.
+pub struct Writer {
+    folder: PathBuf,
+    open: Option<Segment>,
+}
+
+struct Segment {
+    file: File,
+    start: u64,
+    length: u64,
+}
+
+impl Writer {
+    pub fn new(folder: PathBuf) -> Self {
+        Self { folder, open: None }
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        // After a failed write the segment is opened again, which finds its true length.
+        let mut segment = match self.open.take() {
+            Some(segment) => segment,
+            None => self.open_segment(numbered(&self.folder).pop().unwrap_or(0))?,
+        };
+        if segment.length >= SEGMENT_BYTES {
+            for start in numbered(&self.folder).iter().rev().skip(SEGMENTS - 1) {
+                fs::remove_file(self.folder.join(start.to_string()))?;
+            }
+            segment = self.open_segment(segment.start + segment.length)?;
+        }
+        segment.file.write_all(bytes)?;
+        segment.length += bytes.len() as u64;
+        self.open = Some(segment);
+        Ok(())
+    }
+
+    fn open_segment(&self, start: u64) -> io::Result<Segment> {
+        if !self.folder.exists() {
+            fs::create_dir(&self.folder)?;
+        }
+        let path = self.folder.join(start.to_string());
+        let file = File::options().create(true).append(true).open(path)?;
+        Ok(Segment { length: file.metadata()?.len(), file, start })
+    }
+}
+
+/// Reads up to `limit` bytes from offset `from`, or the last `limit` bytes. Returns them with the
+/// offset of the first, which is later than `from` if that part has been rotated away.
+pub fn read(folder: &Path, from: Option<u64>, limit: u64) -> io::Result<(u64, Vec<u8>)> {
+    // Opened first, so that a rotation cannot take a segment away in mid-read.
+    let open = |start: u64| Some((start, File::open(folder.join(start.to_string())).ok()?));
+    let segments: Vec<(u64, File)> = numbered(folder).into_iter().filter_map(open).collect();
+    let (Some((oldest, _)), Some((newest, last))) = (segments.first(), segments.last()) else {
+        return Ok((0, Vec::new()));
+    };
+    let end = newest + last.metadata()?.len();
+    let from = from.unwrap_or(end.saturating_sub(limit)).clamp(*oldest, end);
+    let mut bytes = Vec::new();
+    for (start, mut file) in segments {
+        let read = bytes.len() as u64;
+        let Some(offset) = (from + read).checked_sub(start) else { break };
+        file.seek(SeekFrom::Start(offset))?;
+        file.take(limit - read).read_to_end(&mut bytes)?;
+    }
+    Ok((from, bytes))
+}
+
+/// The bytes that a task's log takes on disk.
+fn size(folder: &Path) -> u64 {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_reads_every_byte_once_across_rotations_and_writers() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = scratch.path().join("7");
+        let (mut written, mut followed) = (Vec::new(), Vec::new());
+        for round in 0..40u8 {
+            let chunk = vec![round; 400_000];
+            Writer::new(folder.clone()).append(&chunk).unwrap();
+            written.extend(chunk);
+            while followed.len() < written.len() {
+                let (from, bytes) = read(&folder, Some(followed.len() as u64), 300_000).unwrap();
+                assert_eq!(from, followed.len() as u64);
+                followed.extend(bytes);
+            }
+        }
+        assert!(followed == written);
+        assert!(size(&folder) <= SEGMENTS as u64 * (SEGMENT_BYTES + 400_000));
+
+        let (from, bytes) = read(&folder, Some(0), 3_000_000).unwrap();
+        assert!(from > 0 && bytes == written[from as usize..][..3_000_000]);
+        assert_eq!(read(&folder, None, 2).unwrap(), (written.len() as u64 - 2, vec![39, 39]));
+        assert_eq!(read(&folder, Some(u64::MAX), 9).unwrap(), (written.len() as u64, vec![]));
+    }
+}

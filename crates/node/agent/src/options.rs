@@ -1,0 +1,109 @@
+//! The agent's command line.
+
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+
+use tailbound_ingest::ForwardArgs;
+use tailbound_isolation::CpuSet;
+use tailbound_jobfile::{parse_duration, parse_memory};
+use tailbound_model::Memory;
+use tailbound_transport::enrol::NodeArgs;
+
+/// The flags of `tailbound agent`.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    pub(crate) node: NodeArgs,
+
+    /// The relays to report to, separated by commas
+    #[arg(long, alias = "relay", value_name = "HOST:PORT", env = "TAILBOUND_RELAYS")]
+    #[arg(value_delimiter = ',', required = true, value_parser = tailbound_hierarchy::parse_address)]
+    pub(crate) relays: Vec<String>,
+
+    /// A label for jobs' `require` and `spread`; repeat it for more
+    #[arg(long = "label", value_name = "KEY=VALUE", env = "TAILBOUND_LABELS")]
+    #[arg(value_delimiter = ',', value_parser = parse_label)]
+    pub(crate) labels: Vec<(String, String)>,
+
+    /// The CPUs for tasks, such as 0-3,8 [default: all that the agent may use]
+    #[arg(long, value_name = "LIST", env = "TAILBOUND_CPUS")]
+    pub(crate) cpus: Option<CpuSet>,
+
+    /// The memory for tasks, such as 48GiB [default: nine tenths of what the agent may use]
+    #[arg(long, value_name = "SIZE", env = "TAILBOUND_MEMORY", value_parser = parse_memory)]
+    pub(crate) memory: Option<Memory>,
+
+    /// The IP address or DNS name at which tasks are reached [default: this machine's address on
+    /// the way to its relays]
+    #[arg(long, value_name = "HOST", env = "TAILBOUND_ADVERTISE", value_parser = parse_address)]
+    pub(crate) advertise: Option<String>,
+
+    /// The network interface on which best-effort traffic gives way; its qdisc is replaced
+    #[arg(long, value_name = "INTERFACE", env = "TAILBOUND_SHAPE")]
+    pub(crate) shape: Option<String>,
+
+    /// The rate of the narrowest link behind that interface [default: the speed that it reports]
+    #[arg(long, value_name = "MBIT", env = "TAILBOUND_SHAPE_MBIT", requires = "shape")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) shape_mbit: Option<u32>,
+
+    #[command(flatten)]
+    pub(crate) forward: ForwardArgs,
+
+    /// Serve Prometheus metrics at http://ADDRESS/metrics
+    #[arg(
+        long = "metrics-listen",
+        alias = "metrics",
+        value_name = "ADDRESS",
+        env = "TAILBOUND_METRICS"
+    )]
+    pub(crate) metrics: Option<SocketAddr>,
+
+    /// Where tasks' working folders and logs go; every user must be able to pass through it
+    /// [default: /var/lib/tailbound-tasks, or /var/tmp/tailbound-tasks-UID without root]
+    #[arg(long, value_name = "DIR", env = "TAILBOUND_TASK_DIR")]
+    pub(crate) task_dir: Option<PathBuf>,
+
+    /// How long a replica keeps serving after its endpoint is withdrawn. It must exceed your
+    /// routers' polling interval, which is 5s in Traefik
+    #[arg(long, value_name = "DURATION", env = "TAILBOUND_DRAIN_DELAY", default_value = "6s")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) drain_delay: Duration,
+}
+
+fn parse_label(text: &str) -> Result<(String, String), String> {
+    match text.split_once('=').map(|(key, value)| (key.trim(), value.trim())) {
+        Some(("host", _)) => Err("the label `host` is always the host's name; use --name".into()),
+        Some((key, value)) if !key.is_empty() && !value.is_empty() => {
+            Ok((key.into(), value.into()))
+        }
+        _ => Err("write a key and a value, such as zone=a".into()),
+    }
+}
+
+fn parse_address(text: &str) -> Result<String, String> {
+    let text = text.trim().trim_start_matches('[').trim_end_matches(']');
+    let in_name = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    match text.parse::<std::net::IpAddr>() {
+        Ok(ip) if ip.is_unspecified() => {
+            Err("give an address that other machines can reach".into())
+        }
+        Ok(_) => Ok(text.into()),
+        Err(_) if !text.is_empty() && text.bytes().all(in_name) => Ok(text.into()),
+        Err(_) => {
+            Err("give an IP address or DNS name without a port; each task has its own".into())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_are_tidied_or_refused() {
+        assert_eq!(parse_label(" zone = a "), Ok(("zone".into(), "a".into())));
+        assert_eq!(parse_address("[::1]"), Ok("::1".into()));
+        assert!(["zone", "=a", "host=x"].iter().all(|text| parse_label(text).is_err()));
+        assert!(["0.0.0.0", "10.0.0.1:80", ""].iter().all(|text| parse_address(text).is_err()));
+    }
+}

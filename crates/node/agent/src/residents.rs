@@ -1,0 +1,263 @@
+//! What each task holds on the host: its record, ports, working folder, group and log.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, DirBuilder},
+    os::unix::fs::DirBuilderExt,
+    path::PathBuf,
+};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tailbound_guard::{Guard, Watched};
+use tailbound_isolation::{Isolation, Signal, TaskGroup};
+use tailbound_model::{Mono, Resources, Secret, TaskId};
+use tailbound_transport::clock;
+
+use crate::{
+    container,
+    folder::{self, Folder},
+    keeper::Launch,
+    launch::{self, Launcher},
+    lifecycle::{Exit, Memo, Ports},
+    logs::Retention,
+    ports::Claim,
+};
+
+/// A task's `record` file. It is stored before each launch, so no process is ever without one.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    memo: Memo,
+    /// Chosen at the first launch, and kept across restarts.
+    ports: Option<Ports>,
+    /// Names the task to the span receiver.
+    token: Secret,
+}
+
+struct Resident {
+    record: Record,
+    group: TaskGroup,
+    claims: Vec<Claim>,
+    watched: bool,
+}
+
+/// Every task that has been launched on this host and not yet forgotten.
+pub struct Residents {
+    folder: Folder,
+    isolation: Isolation,
+    guard: Guard,
+    launcher: Launcher,
+    residents: BTreeMap<TaskId, Resident>,
+    /// Groups from before this agent that no record explains.
+    strays: Vec<TaskGroup>,
+    retention: Retention,
+}
+
+impl Residents {
+    /// Takes over what earlier agents left.
+    pub fn recover(folder: Folder, isolation: Isolation, guard: Guard, launcher: Launcher) -> Self {
+        let mut residents = BTreeMap::new();
+        for task in folder::numbered(&folder.tasks()).into_iter().map(TaskId) {
+            let Ok(record) = folder::load::<Record>(&folder.record(task)) else {
+                discard(folder.task(task));
+                continue;
+            };
+            let ports = record.ports.iter().flat_map(|p| p.named.values().chain([&p.main]));
+            let claims = ports.filter_map(|port| Claim::exactly(*port).ok()).collect();
+            let group = isolation.task(launch::key(task, &record.memo.assignment));
+            residents.insert(task, Resident { record, group, claims, watched: false });
+        }
+        let known = |key| residents.values().any(|resident| resident.group.key() == key);
+        let strays = isolation.tasks().into_iter().filter(|key| !known(*key));
+        let strays = strays.map(|key| isolation.task(key)).collect();
+
+        let mut retention = Retention::default();
+        for task in folder::numbered(&folder.all_logs()).into_iter().map(TaskId) {
+            if !residents.contains_key(&task) {
+                retention.retire(clock::now(), folder.logs(task));
+            }
+        }
+        for entry in fs::read_dir(folder.all_work()).into_iter().flatten().flatten() {
+            if !residents.keys().any(|task| folder.work(*task) == entry.path()) {
+                discard(entry.path());
+            }
+        }
+        Self { folder, isolation, guard, launcher, residents, strays, retention }
+    }
+
+    pub fn memos(&self) -> impl Iterator<Item = (TaskId, &Memo)> {
+        self.residents.iter().map(|(task, resident)| (*task, &resident.record.memo))
+    }
+
+    pub fn ports(&self, task: TaskId) -> Option<&Ports> {
+        self.residents.get(&task)?.record.ports.as_ref()
+    }
+
+    /// Kills what no record explains. Returns whether all of it is gone.
+    pub fn clear_strays(&mut self) -> bool {
+        self.strays.retain(|group| group.kill().and_then(|()| group.remove()).is_err());
+        self.strays.is_empty()
+    }
+
+    pub fn remember(&mut self, task: TaskId, memo: Memo) -> anyhow::Result<()> {
+        let resident = self.residents.entry(task).or_insert_with(|| {
+            let token = Secret::new(tailbound_ingest::new_token());
+            let group = self.isolation.task(launch::key(task, &memo.assignment));
+            let record = Record { memo: memo.clone(), ports: None, token };
+            Resident { record, group, claims: Vec::new(), watched: false }
+        });
+        let resized = resident.record.memo.assignment.cpu != memo.assignment.cpu;
+        resident.record.memo = memo;
+        if resident.record.ports.is_some() {
+            folder::store(&self.folder.record(task), &resident.record)?;
+        }
+        if resized && resident.watched {
+            resident.group.resize(resident.record.memo.assignment.cpu)?;
+        }
+        Ok(())
+    }
+
+    /// Readies everything that the task's next process needs, but for the image that is returned.
+    pub fn prepare(&mut self, task: TaskId) -> anyhow::Result<(Launch, Option<String>)> {
+        let resident = self.residents.get_mut(&task).context("the task has no record")?;
+        let (assignment, attempt) =
+            (resident.record.memo.assignment.clone(), resident.record.memo.attempt);
+        let template = &assignment.template;
+        let missing =
+            template.secrets.iter().find(|(name, _)| !assignment.secrets.contains_key(*name));
+        if let Some((variable, secret)) = missing {
+            anyhow::bail!("the secret {secret}, for {variable}, does not exist");
+        }
+        let ports = match resident.record.ports.clone() {
+            Some(ports) => ports,
+            None => resident.claim_ports()?,
+        };
+        resident.record.ports = Some(ports.clone());
+        let logs = self.folder.logs(task);
+        if attempt == 1 && logs.exists() {
+            // A cluster restored from a backup has given the id out again.
+            self.retention.revive(&logs);
+            discard(logs);
+        }
+        fs::create_dir_all(self.folder.task(task))
+            .and_then(|()| folder::store(&self.folder.record(task), &resident.record))
+            .context("the host cannot store the task's record")?;
+
+        let (work, user) = (self.folder.work(task), self.launcher.user(assignment.job));
+        (DirBuilder::new().recursive(true).mode(0o700).create(&work))
+            .and_then(|()| std::os::unix::fs::chown(&work, user, user))
+            .context("the host cannot make the task's working folder")?;
+        resident.group.create(Resources { cpu: assignment.cpu, memory: template.memory })?;
+        let tracing = resident.watch(&self.guard, clock::now());
+        let launch = self.launcher.launch((task, attempt), &assignment, &ports, &work, tracing);
+        ensure!(template.image.is_some() || !launch.command.is_empty(), "the job has no command");
+        Ok((launch, template.image.clone()))
+    }
+
+    /// Has the guard measure a process that an earlier agent launched.
+    pub fn ensure_watched(&mut self, task: TaskId, started: Mono) {
+        if let Some(resident) = self.residents.get_mut(&task).filter(|resident| !resident.watched) {
+            resident.watch(&self.guard, started);
+        }
+    }
+
+    /// Tells a container that could not start from one that exited.
+    pub fn explain(&self, task: TaskId, exit: Exit) -> Exit {
+        let suspect = exit == Exit::Code(1) && self.is_container(task);
+        let failure = suspect.then(|| container::failure(&self.folder, task)).flatten();
+        failure.map_or(exit, Exit::NotStarted)
+    }
+
+    pub fn terminate(&self, task: TaskId, main: u32) -> anyhow::Result<()> {
+        self.guard.stopping(task);
+        if !self.is_container(task) {
+            return Ok(self.group(task)?.signal(Signal::TERM)?);
+        }
+        // runc passes it on, and many programs take a second SIGTERM as an order to quit at once.
+        let runc = self.group(task)?.pids()?.into_iter().find(|pid| *pid == main);
+        let runc = runc.and_then(|pid| rustix::process::Pid::from_raw(pid as i32));
+        Ok(runc.map_or(Ok(()), |runc| rustix::process::kill_process(runc, Signal::TERM))?)
+    }
+
+    pub fn kill(&self, task: TaskId) -> anyhow::Result<()> {
+        Ok(self.group(task)?.kill()?)
+    }
+
+    /// Removes the task's group if it is empty, and then tells whether it ran out of memory.
+    pub fn reap(&mut self, task: TaskId) -> Option<bool> {
+        let Some(resident) = self.residents.get_mut(&task) else { return Some(false) };
+        if !resident.group.is_empty().ok()? {
+            return None;
+        }
+        let out_of_memory = resident.group.oom_kills() > 0;
+        if std::mem::take(&mut resident.watched) {
+            self.guard.forget(task);
+        }
+        // This fails for a moment while the kernel lets go of a process, and is then tried again.
+        resident.group.remove().ok()?;
+        Some(out_of_memory)
+    }
+
+    pub fn forget(&mut self, task: TaskId) {
+        if self.is_container(task) {
+            container::remove(&self.folder, task);
+        }
+        self.residents.remove(&task);
+        self.retention.retire(clock::now(), self.folder.logs(task));
+        let _ = folder::remove(&self.folder.task(task));
+        discard(self.folder.work(task));
+    }
+
+    pub fn expire_logs(&mut self, now: Mono) {
+        while let Some(logs) = self.retention.pop_expired(now) {
+            discard(logs);
+        }
+    }
+
+    fn is_container(&self, task: TaskId) -> bool {
+        self.residents.get(&task).is_some_and(|r| r.record.memo.assignment.template.image.is_some())
+    }
+
+    fn group(&self, task: TaskId) -> anyhow::Result<&TaskGroup> {
+        Ok(&self.residents.get(&task).context("the task has no record")?.group)
+    }
+}
+
+impl Resident {
+    fn claim_ports(&mut self) -> anyhow::Result<Ports> {
+        let mut claims = vec![Claim::any()?];
+        let mut ports = Ports { main: claims[0].port, named: BTreeMap::new() };
+        for (name, &wanted) in &self.record.memo.assignment.template.ports {
+            let claim = if wanted == 0 { Claim::any() } else { Claim::exactly(wanted) }?;
+            ports.named.insert(name.clone(), claim.port);
+            claims.push(claim);
+        }
+        self.claims = claims;
+        Ok(ports)
+    }
+
+    fn watch(&mut self, guard: &Guard, started: Mono) -> Vec<(String, String)> {
+        self.watched = true;
+        let assignment = &self.record.memo.assignment;
+        guard.watch(Watched {
+            key: self.group.key(),
+            job_name: assignment.job_name.clone(),
+            template: assignment.template.clone(),
+            token: self.record.token.expose().into(),
+            port: self.record.ports.as_ref().map_or(0, |ports| ports.main),
+            started,
+        })
+    }
+}
+
+/// Deletes a folder in the background, since it may be huge. Its name is free at once.
+fn discard(path: PathBuf) {
+    let doomed = path.with_file_name(format!("discarded-{:016x}", rand::random::<u64>()));
+    if fs::remove_dir(&path).is_err() && fs::rename(&path, &doomed).is_ok() {
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = folder::remove(&doomed) {
+                tracing::warn!(path = %doomed.display(), %error, "cannot delete a folder");
+            }
+        });
+    }
+}

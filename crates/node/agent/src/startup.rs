@@ -1,0 +1,186 @@
+//! Puts an agent together.
+
+use std::{fs::File, net::Ipv4Addr};
+
+use anyhow::Context;
+use tailbound_guard::Guard;
+use tailbound_hierarchy::{LogChunk, LogRequest, Uplink};
+use tailbound_isolation::{Home, Isolation, Link};
+use tailbound_model::{Incarnation, Memory, Millicores, Resources};
+use tailbound_transport::{Role, enrol::Node};
+use tailbound_wire::Hello;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::mpsc,
+};
+
+use crate::{
+    Options,
+    folder::{self, Folder, Setup},
+    keeper,
+    launch::{self, Launcher},
+    lifecycle::Lifecycle,
+    logs,
+    metrics::Metrics,
+    ports::Claim,
+    probe::Prober,
+    residents::Residents,
+    supervisor::{self, Parts},
+    teardown,
+};
+
+/// The most that one log query returns.
+const MAX_LOG_CHUNK: u64 = 1 << 20;
+
+/// Runs an agent until SIGINT or SIGTERM, which leave its tasks running.
+pub fn run(options: Options) -> anyhow::Result<()> {
+    tailbound_hierarchy::raise_file_limit()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(4)
+        .build()?;
+    let outcome = runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        tokio::select! {
+            outcome = serve(options) => return outcome,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping; tasks keep running for the next agent to adopt");
+        Ok(())
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(options: Options) -> anyhow::Result<()> {
+    let Node { identity, dir } = options.node.enrol(Role::Agent).await?;
+    let host = identity.name().clone();
+    let folder = Folder::locate(options.task_dir.as_deref(), &host, dir.path())?;
+    let cluster = identity.authority_pem().to_string();
+    let (_lock, earlier) = take_folder(&folder, &cluster)?;
+
+    let adopting = !folder::numbered(&folder.tasks()).is_empty();
+    let held = earlier.as_ref().filter(|_| adopting).map(|setup| Claim::exactly(setup.otlp_port));
+    let otlp = held.transpose().context("running tasks cannot send spans")?;
+    let otlp = otlp.map_or_else(Claim::any, Ok)?;
+    let link = options.shape.clone().map(|interface| Link { interface, mbit: options.shape_mbit });
+    let config =
+        tailbound_isolation::Config { key: folder.key(), cpus: options.cpus.clone(), link };
+    let (isolation, home) = open_groups(&folder, &config, earlier)?;
+    let data_dir = dir.path().to_owned();
+    let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port: otlp.port };
+    folder::store(&folder.setup(), &setup).context("cannot write to the task folder")?;
+
+    let address = match &options.advertise {
+        Some(address) => address.clone(),
+        None => address_towards(&options.relays).await?,
+    };
+    let launcher = Launcher { host, address, separate_users: launch::can_separate_users() };
+    let hello = hello(&options, &launcher, &isolation);
+    let lifecycle = Lifecycle::new(hello.capacity.memory, options.drain_delay);
+    let (host, incarnation) = (hello.host.clone(), hello.incarnation);
+    let (uplink, queries) = Uplink::start(identity, options.relays.clone(), hello);
+    tokio::spawn(answer_log_queries(folder.clone(), queries));
+
+    let listen = (Ipv4Addr::LOCALHOST, otlp.port).into();
+    let (guard, evictions) = Guard::start(tailbound_guard::Config {
+        host,
+        incarnation,
+        isolation: isolation.clone(),
+        uplink: uplink.clone(),
+        otlp: tailbound_ingest::Config { listen, forward: options.forward.forward() },
+        adopting,
+    })
+    .with_context(|| format!("cannot receive spans on {listen}"))?;
+    let metrics = Metrics::default();
+    if let Some(address) = options.metrics {
+        metrics.serve(address, guard.clone(), uplink.clone()).await?;
+    }
+    let prober = Prober::new(&launcher.address)?;
+    let residents = Residents::recover(folder.clone(), isolation, guard.clone(), launcher);
+    let parts = Parts { folder, lifecycle, residents, guard, uplink, prober, metrics };
+    supervisor::run(parts, evictions).await
+}
+
+/// Locks the task folder, and returns how it was last set up. Tasks of another cluster are removed.
+fn take_folder(folder: &Folder, cluster: &str) -> anyhow::Result<(File, Option<Setup>)> {
+    let mut earlier = folder::load::<Setup>(&folder.setup()).ok();
+    if earlier.take_if(|setup| setup.cluster != cluster).is_some() {
+        tracing::warn!("removing the tasks that this host ran for another cluster");
+        teardown::remove_host(folder)?;
+    }
+    let root = folder.root().display();
+    folder.create().with_context(|| format!("cannot make {root}; see --task-dir"))?;
+    let lock = folder::try_lock(&folder.agent_lock())?;
+    Ok((lock.with_context(|| format!("another agent is using {root}; stop it first"))?, earlier))
+}
+
+/// Opens the groups where an earlier agent left tasks, or else beneath this agent's own cgroup.
+fn open_groups(
+    folder: &Folder,
+    config: &tailbound_isolation::Config,
+    earlier: Option<Setup>,
+) -> anyhow::Result<(Isolation, Home)> {
+    let own = Home::own();
+    let Some(earlier) = earlier else { return Ok((Isolation::open(config)?, own)) };
+    let isolation = Isolation::open_at(config, &earlier.home)?;
+    let moving = earlier.home != own && isolation.tasks().is_empty();
+    if moving || earlier.isolation != *config {
+        // A keeper puts tasks in the groups, and on the CPUs, that it was started with.
+        keeper::dismiss(folder)?;
+    }
+    if moving {
+        isolation.teardown()?;
+        return Ok((Isolation::open(config)?, own));
+    }
+    Ok((isolation, earlier.home))
+}
+
+fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation) -> Hello {
+    let capacity = Resources {
+        cpu: Millicores::from_cores(isolation.cpus().count() as f64),
+        memory: options.memory.unwrap_or_else(|| Memory(isolation.memory().0 / 10 * 9)),
+    };
+    let mut missing_controls = isolation.missing_controls();
+    if !launcher.separate_users {
+        missing_controls.push("a user for each job (tasks can read the agent's keys)".into());
+    }
+    let (host, address) = (launcher.host.clone(), launcher.address.clone());
+    tracing::info!("{host} offers {capacity} at {address}, using {}", isolation.backend());
+    for control in &missing_controls {
+        tracing::info!("this host lacks {control}");
+    }
+    let labels = options.labels.iter().cloned().collect();
+    let incarnation = Incarnation(rand::random());
+    Hello { host, incarnation, address, capacity, labels, missing_controls }
+}
+
+/// This machine's address on the route to a relay. No packet is sent.
+async fn address_towards(relays: &[String]) -> anyhow::Result<String> {
+    for relay in relays {
+        for peer in tokio::net::lookup_host(relay).await.into_iter().flatten() {
+            let socket =
+                std::net::UdpSocket::bind(if peer.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" });
+            if let Ok(local) = socket.and_then(|s| s.connect(peer).and_then(|()| s.local_addr())) {
+                return Ok(local.ip().to_string());
+            }
+        }
+    }
+    anyhow::bail!(
+        "there is no route to any relay, so this host's address is unknown; give --advertise"
+    )
+}
+
+async fn answer_log_queries(folder: Folder, mut queries: mpsc::Receiver<LogRequest>) {
+    while let Some(LogRequest { query, reply }) = queries.recv().await {
+        let (logs, limit) = (folder.logs(query.task), u64::from(query.limit).min(MAX_LOG_CHUNK));
+        let answer = tokio::task::spawn_blocking(move || {
+            let chunk = logs::read(&logs, query.from, limit);
+            let chunk = chunk.map(|(from, bytes)| LogChunk { from, bytes });
+            let _ = reply.send(chunk.map_err(|error| format!("cannot read the log: {error}")));
+        });
+        let _ = answer.await;
+    }
+}

@@ -1,0 +1,276 @@
+//! The agent's main loop. It feeds the [`Lifecycle`] with what the servers, the keeper, the guard
+//! and the probes say, and carries out its actions.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use anyhow::Context;
+use futures::{
+    StreamExt,
+    future::{AbortHandle, Abortable, LocalBoxFuture, abortable},
+    stream::FuturesUnordered,
+};
+use tailbound_guard::{Eviction, Guard};
+use tailbound_hierarchy::Uplink;
+use tailbound_model::{Mono, TaskId};
+use tailbound_transport::clock;
+use tokio::{sync::mpsc, time::MissedTickBehavior};
+
+use crate::{
+    container,
+    folder::Folder,
+    keeper::{Client, Launch, Request, Run, RunState, Update},
+    lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process},
+    metrics::Metrics,
+    probe::Prober,
+    residents::Residents,
+};
+
+const TICK: Duration = Duration::from_millis(100);
+/// The keeper hears nothing while the guard has been stuck this long, and so takes over.
+const GUARD_STALL: Duration = Duration::from_secs(1);
+
+/// The parts that the loop joins.
+pub struct Parts {
+    pub folder: Folder,
+    pub lifecycle: Lifecycle,
+    pub residents: Residents,
+    pub guard: Guard,
+    pub uplink: Uplink,
+    pub prober: Prober,
+    pub metrics: Metrics,
+}
+
+struct Supervisor {
+    parts: Parts,
+    keeper: Client,
+    last_heartbeat: Mono,
+    probes: FuturesUnordered<LocalBoxFuture<'static, (TaskId, u32, Answer)>>,
+    pulls: FuturesUnordered<Abortable<LocalBoxFuture<'static, Pulled>>>,
+    /// The launches that wait for their image, and that the keeper has not heard of yet.
+    pulling: BTreeMap<TaskId, AbortHandle>,
+}
+
+type Pulled = (TaskId, u32, anyhow::Result<Launch>);
+
+impl Conditions for Guard {
+    fn objection(&self) -> Option<String> {
+        self.health().err()
+    }
+
+    fn has_spans(&self, task: TaskId) -> bool {
+        Guard::has_spans(self, task)
+    }
+
+    fn is_throttling(&self) -> bool {
+        self.stats().throttle != tailbound_wire::Throttle::None
+    }
+}
+
+/// Adopts what is running, then supervises the host for as long as it is polled.
+pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyhow::Result<()> {
+    for (task, memo) in parts.residents.memos() {
+        parts.lifecycle.adopt(task, memo.clone());
+    }
+    let (keeper, runs) = Client::connect(&parts.folder).await?;
+    let (last_heartbeat, probes, pulls, pulling) = Default::default();
+    let mut this = Supervisor { parts, keeper, last_heartbeat, probes, pulls, pulling };
+    this.handle_update(runs);
+    this.parts.guard.adopted_all();
+
+    let mut assignments = this.parts.uplink.assignments();
+    assignments.mark_changed();
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        // While a stray lives, no task is started or reported gone: it could be that very task.
+        let clear = this.parts.residents.clear_strays();
+        tokio::select! {
+            _ = ticks.tick() => this.tick(),
+            update = this.keeper.next() => match update {
+                Some(update) => this.handle_update(update),
+                None => this.replace_keeper().await,
+            },
+            Ok(()) = assignments.changed(), if clear => {
+                if let Some(assignment) = assignments.borrow_and_update().as_deref() {
+                    this.parts.lifecycle.handle_assignment(assignment.clone());
+                }
+            }
+            eviction = evictions.recv() => {
+                let Eviction { task, reason } = eviction.context("the guard has stopped")?;
+                this.parts.lifecycle.handle_eviction(clock::now(), task, reason);
+            }
+            Some(pulled) = this.pulls.next() => if let Ok((task, attempt, launch)) = pulled {
+                this.pulling.remove(&task);
+                this.launch(task, attempt, launch);
+            },
+            Some((task, attempt, answer)) = this.probes.next() => {
+                this.parts.lifecycle.handle_answer(clock::now(), task, attempt, answer);
+            }
+        }
+        this.advance();
+    }
+}
+
+impl Supervisor {
+    fn tick(&mut self) {
+        let now = clock::now();
+        let guarding = now.since(self.parts.guard.last_tick()) < GUARD_STALL;
+        if guarding && now.since(self.last_heartbeat) >= Client::HEARTBEAT {
+            self.last_heartbeat = now;
+            self.keeper.send(Request::Heartbeat);
+        }
+        self.parts.residents.expire_logs(now);
+    }
+
+    async fn replace_keeper(&mut self) {
+        tracing::warn!("lost the keeper; starting another");
+        loop {
+            match Client::connect(&self.parts.folder).await {
+                Ok((keeper, runs)) => {
+                    self.keeper = keeper;
+                    self.parts.metrics.keeper_restarts.inc();
+                    return self.handle_update(runs);
+                }
+                Err(error) => tracing::error!("{error:#}"),
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    fn handle_update(&mut self, update: Update) {
+        match update {
+            Update::Runs(runs) => {
+                let mut launched: Vec<_> = self.parts.lifecycle.launched().collect();
+                launched.retain(|(task, _)| !self.pulling.contains_key(task));
+                for (task, attempt) in launched {
+                    let run = runs.get(&task).filter(|run| run.attempt == attempt).cloned();
+                    let state = RunState::Exited(Exit::Unseen);
+                    self.handle_run(task, run.unwrap_or(Run { attempt, state }));
+                }
+                let known: BTreeSet<TaskId> =
+                    self.parts.residents.memos().map(|(task, _)| task).collect();
+                for task in runs.into_keys().filter(|task| !known.contains(task)) {
+                    self.keeper.send(Request::Forget(task));
+                }
+            }
+            Update::Run(task, run) => self.handle_run(task, run),
+            Update::Alive { floored: true } => {
+                tracing::warn!(
+                    "the keeper held best-effort work to the floor while we were silent"
+                );
+                self.parts.metrics.keeper_floors.inc();
+            }
+            Update::Alive { floored: false } => {}
+        }
+    }
+
+    fn handle_run(&mut self, task: TaskId, Run { attempt, state }: Run) {
+        let Parts { lifecycle, residents, .. } = &mut self.parts;
+        match state {
+            RunState::Launching => residents.ensure_watched(task, clock::now()),
+            RunState::Running { pid, started } => {
+                residents.ensure_watched(task, started);
+                let ports = residents.ports(task).cloned().unwrap_or_default();
+                let process = Process { pid, started, ports };
+                lifecycle.handle_running(clock::now(), task, attempt, process);
+            }
+            RunState::Exited(exit) => {
+                lifecycle.handle_exit(clock::now(), task, attempt, residents.explain(task, exit));
+            }
+        }
+    }
+
+    fn launch(&mut self, task: TaskId, attempt: u32, launch: anyhow::Result<Launch>) {
+        match launch {
+            Ok(launch) => {
+                self.parts.metrics.launches.inc();
+                self.keeper.send(Request::Launch(Box::new(launch)));
+            }
+            Err(error) => {
+                let exit = Exit::NotStarted(format!("cannot start: {error:#}"));
+                self.parts.lifecycle.handle_exit(clock::now(), task, attempt, exit);
+            }
+        }
+    }
+
+    /// Carries out what is due, and whatever that makes due in turn.
+    fn advance(&mut self) {
+        let mut again = true;
+        while std::mem::take(&mut again) {
+            for (task, action) in self.parts.lifecycle.advance(clock::now(), &self.parts.guard) {
+                match self.perform(task, action) {
+                    Ok(changed) => again |= changed,
+                    Err(error) => tracing::warn!(%task, "{error:#}"),
+                }
+            }
+        }
+        if let Some(version) = self.parts.lifecycle.settled() {
+            self.parts.guard.applied(version);
+        }
+    }
+
+    /// Returns whether the lifecycle was told something new.
+    fn perform(&mut self, task: TaskId, action: Action) -> anyhow::Result<bool> {
+        let Parts { lifecycle, residents, uplink, metrics, prober, .. } = &mut self.parts;
+        match action {
+            Action::Remember(memo) => residents.remember(task, memo)?,
+            Action::Launch { attempt } => match residents.prepare(task) {
+                Ok((launch, Some(image))) => {
+                    let folder = self.parts.folder.clone();
+                    let pull: LocalBoxFuture<Pulled> = Box::pin(async move {
+                        (task, attempt, container::prepare(&folder, &image, launch).await)
+                    });
+                    let (pull, handle) = abortable(pull);
+                    self.pulls.push(pull);
+                    self.pulling.insert(task, handle);
+                }
+                prepared => {
+                    self.launch(task, attempt, prepared.map(|(launch, _)| launch));
+                    return Ok(true);
+                }
+            },
+            Action::Probe { attempt, purpose, check } => {
+                let ports = residents.ports(task).cloned().unwrap_or_default();
+                let named = check.port.as_ref().and_then(|name| ports.named.get(name));
+                let (port, prober) = (*named.unwrap_or(&ports.main), prober.clone());
+                self.probes.push(Box::pin(async move {
+                    (task, attempt, Answer { purpose, reply: prober.ask(port, &check).await })
+                }));
+            }
+            Action::Terminate { main } => residents.terminate(task, main)?,
+            Action::Kill { attempt, main } => {
+                if let Some(pull) = self.pulling.remove(&task) {
+                    pull.abort();
+                    lifecycle.handle_exit(clock::now(), task, attempt, Exit::Unseen);
+                    return Ok(true);
+                }
+                if main {
+                    self.keeper.send(Request::Kill(task));
+                }
+                residents.kill(task)?;
+            }
+            Action::Reap => {
+                if let Some(out_of_memory) = residents.reap(task) {
+                    metrics.out_of_memory.inc_by(out_of_memory.into());
+                    lifecycle.handle_emptied(clock::now(), task, out_of_memory);
+                    return Ok(true);
+                }
+            }
+            Action::Report(status) => {
+                tracing::debug!(%task, phase = ?status.phase);
+                metrics.count(&status);
+                uplink.status(status);
+            }
+            Action::Forget => {
+                self.keeper.send(Request::Forget(task));
+                residents.forget(task);
+                metrics.forget(task);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
