@@ -44,6 +44,8 @@ pub struct Host {
     pub committed: Resources,
     /// The sum of its best-effort tasks' sizes.
     pub best_effort: Resources,
+    /// When a committed task last came or went.
+    pub rearranged: Steady,
     /// Its tasks.
     pub tasks: BTreeMap<TaskId, Arc<Task>>,
     /// The log index at which its assignment last changed.

@@ -11,8 +11,10 @@ use crate::{
     TaskRef, events::Events, history::History, keys::Keys,
 };
 
-/// Each epoch numbers jobs and tasks from its own range, below the 2^53 that JSON readers keep exact.
-const EPOCH_ID_BITS: u32 = 44;
+/// An epoch is named by the Unix millisecond of its restore, and numbers jobs and tasks from this
+/// multiple of it. That is past the ids of every earlier epoch, also of those that the backup never
+/// saw, and below the 2^53 that JSON readers keep exact.
+const IDS_PER_EPOCH_MILLISECOND: u64 = 1000;
 
 /// The cluster's replicated state. Cloning it is O(1).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,19 +64,13 @@ impl Ledger {
         self.stamp
     }
 
-    /// Makes a restored backup the start of a new log, whose indexes begin again.
+    /// Makes a restored backup the start of a new history, whose log indexes go on from its own.
     pub fn begin_epoch(&mut self, epoch: u64) {
-        self.version = Version { epoch, index: 0 };
+        self.version.epoch = epoch;
         // The old cluster may have handed out ids after the backup, and hosts may still hold them.
-        let next_range = |last: u64| ((last >> EPOCH_ID_BITS) + 1) << EPOCH_ID_BITS;
-        self.last_job = next_range(self.last_job);
-        self.last_task = next_range(self.last_task);
-        self.assignment_order = self.hosts.iter().map(|host| (0, host.id)).collect();
-        for host in self.hosts.iter_mut().map(Arc::make_mut) {
-            host.assignment_index = 0;
-            host.registered_index = 0;
-            host.tasks.values_mut().for_each(|task| Arc::make_mut(task).assigned_index = 0);
-        }
+        let first = epoch.saturating_mul(IDS_PER_EPOCH_MILLISECOND);
+        self.last_job = self.last_job.max(first);
+        self.last_task = self.last_task.max(first);
     }
 
     /// Tasks by state.

@@ -107,6 +107,7 @@ impl Ledger {
             self.record(
                 self.task_event(EventKind::Released, &task).amount(task.charge).because(reason),
             );
+            self.host_mut(task.host).rearranged = self.stamp.steady;
             self.bequeath(&task);
             self.fit_budget(task.host);
         }

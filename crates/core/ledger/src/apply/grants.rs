@@ -70,6 +70,7 @@ impl Ledger {
         let reason = grant.reason.as_ref().map_or(age.clone(), |reason| format!("{reason}; {age}"));
         self.record(event.because(&*reason));
         self.add_task(task);
+        self.host_mut(grant.host).rearranged = self.stamp.steady;
         if let Some(leaver) = grant.replaces {
             self.edit_task(leaver, |task| task.leaving = true);
             self.job_mut(grant.job).moved = Some(self.stamp.steady);

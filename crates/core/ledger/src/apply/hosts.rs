@@ -51,6 +51,7 @@ impl Ledger {
             budget: Resources::default(),
             committed: Resources::default(),
             best_effort: Resources::default(),
+            rearranged: self.stamp.steady,
             tasks: BTreeMap::new(),
             assignment_index: 0,
             report_sequence: 0,

@@ -81,15 +81,19 @@ impl<'a> Round<'a> {
             hosts.push(host);
         }
 
-        let sharing = Sharing::of(&survey, job);
+        let mut sharing = Sharing::of(&survey, job);
         let mut best = self.sample(rng, job, count - hosts.len(), sharing);
         while hosts.len() < count
             && let Some((_, host, kept, ports)) = best.pop()
         {
             let room = self.room(host);
+            if !room.takes(size, sharing) {
+                continue;
+            }
             room.charge(size);
             hosts.push(host);
-            if ports > 1 && room.takes(size, sharing.after_first()) {
+            sharing = sharing.after_first();
+            if ports > 1 {
                 best.push((rank(room, size, kept, rng), host, kept, ports));
             }
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::rngs::SmallRng;
 use tailbound_ledger::{
-    Afterwards, Change, Grant, HostId, Job, NoRoom, Task, TaskRef, Transaction,
+    Afterwards, Change, Grant, HostId, Job, Ledger, NoRoom, Task, TaskRef, Transaction,
 };
 use tailbound_model::{JobId, Resources};
 
@@ -62,49 +62,81 @@ pub(crate) fn staff_version(
     rng: &mut SmallRng,
     transaction: &mut Transaction,
     job: &Job,
-    mut urgency: Urgency,
+    urgency: Urgency,
 ) -> Result<(), NoRoom> {
-    let mut filled = vec![false; job.current.replicas as usize];
-    let mut outgoing: Vec<Vec<Task>> = vec![Vec::new(); filled.len()];
-    let mut openings = Vec::new();
     let declared = transaction.ledger().clone();
-    for (task, host) in declared.tasks_of(job).filter(|(task, _)| !task.is_stopping()) {
-        let index = task.index as usize;
-        if job.is_current(task) && host.missing_label(&job.spec().require).is_none() {
-            filled[index] = true;
-        } else if index < filled.len() && host.can_bequeath(task) {
-            outgoing[index].push(task.clone());
+    let places = Places::new(&declared, job);
+    let serving = places.outgoing.iter().any(|tasks| !tasks.is_empty());
+    let urgency = if serving { Urgency::Owed } else { urgency };
+    let mut staff = |surge| {
+        let mut trial = transaction.clone();
+        let openings = places.pass_on_room(survey, &mut trial, job, surge);
+        grant_openings(survey, rng, &mut trial, (job, urgency), &openings).map(|()| trial)
+    };
+    // New room starts sooner than room that is being given up, so it is tried first.
+    let (surge, spare) = (places.outgoing.len().div_ceil(SURGE_DIVISOR), places.spare.len());
+    *transaction = match staff(surge + spare) {
+        Err(_) if spare > 0 => staff(surge.saturating_sub(spare)),
+        staffed => staffed,
+    }?;
+    Ok(())
+}
+
+/// A newly declared version's places, and the room that its job holds already.
+struct Places<'a> {
+    /// The places that need a replica, in the order in which they get one.
+    empty: Vec<u32>,
+    /// For each place, the ready replicas that serve until their successor does.
+    outgoing: Vec<Vec<&'a Task>>,
+    /// Tasks whose room frees up without waiting for any replica that is yet to be placed.
+    spare: Vec<&'a Task>,
+}
+
+impl<'a> Places<'a> {
+    fn new(declared: &'a Ledger, job: &'a Job) -> Self {
+        let (kept, others): (Vec<_>, Vec<_>) = declared.tasks_of(job).partition(|(task, host)| {
+            job.is_current(task) && host.missing_label(&job.spec().require).is_none()
+        });
+        let mut filled = vec![false; job.current.replicas as usize];
+        kept.iter().for_each(|(task, _)| filled[task.index as usize] = true);
+        let (mut outgoing, mut spare) = (vec![Vec::new(); filled.len()], Vec::new());
+        for (task, host) in others.into_iter().filter(|(task, host)| host.can_bequeath(task)) {
+            match filled.get(task.index as usize) {
+                _ if !task.is_ready(host) => spare.push(task),
+                Some(true) => spare.push(task),
+                Some(false) => outgoing[task.index as usize].push(task),
+                None => {}
+            }
         }
-    }
-    if outgoing.iter().any(|tasks| !tasks.is_empty()) {
-        urgency = Urgency::Owed;
+        let mut empty: Vec<u32> =
+            (0..).zip(filled).filter(|(_, is)| !is).map(|(at, _)| at).collect();
+        // A place with an outgoing replica passes room on, and one without ends the chain.
+        empty.sort_by_key(|index| outgoing[*index as usize].is_empty());
+        Self { empty, outgoing, spare }
     }
 
-    // Room that frees up without waiting for any replica that is yet to be placed.
-    let mut donors = VecDeque::new();
-    for (index, tasks) in outgoing.iter_mut().enumerate() {
-        donors.extend(
-            tasks.extract_if(.., |task| filled[index] || !task.is_ready(declared.host(task.host))),
-        );
-    }
-    let mut surge = filled.len().div_ceil(SURGE_DIVISOR).saturating_sub(donors.len());
-    // Places with no outgoing replica come last, so that their new room is not mistaken for surge.
-    let mut empty: Vec<usize> = (0..filled.len()).filter(|index| !filled[*index]).collect();
-    empty.sort_by_key(|index| {
-        (donors.iter().all(|donor| donor.index as usize != *index), outgoing[*index].is_empty())
-    });
-    for index in empty {
-        let opening = Opening { index: index as u32, replaces: None, reason: None };
-        let inherited = surge == 0
-            && std::iter::from_fn(|| donors.pop_front())
-                .any(|donor| inherit(survey, transaction, job, &opening, &donor));
-        if !inherited {
-            surge = surge.saturating_sub(1);
-            openings.push(opening);
+    /// Lets every place after the first `surge` inherit room, and returns those that need new room.
+    fn pass_on_room(
+        &self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        job: &Job,
+        surge: usize,
+    ) -> Vec<Opening> {
+        let mut donors: VecDeque<_> = self.spare.iter().copied().collect();
+        let mut openings = Vec::new();
+        for &index in &self.empty {
+            let opening = Opening { index, replaces: None, reason: None };
+            let inherited = openings.len() >= surge
+                && std::iter::from_fn(|| donors.pop_front())
+                    .any(|donor| inherit(survey, transaction, job, &opening, donor));
+            if !inherited {
+                openings.push(opening);
+            }
+            donors.extend(&self.outgoing[index as usize]);
         }
-        donors.extend(outgoing[index].drain(..));
+        openings
     }
-    grant_openings(survey, rng, transaction, (job, urgency), &openings)
 }
 
 /// Grants the opening the room of `donor`, if its host can give what more it needs.
@@ -126,7 +158,7 @@ fn inherit(
     let Some(age) = age.filter(|_| survey.port_room(host, job, Some(donor.id)).is_ok()) else {
         return false;
     };
-    let idle = !donor.is_ready(host);
+    let idle = !donor.is_ready(host) && !donor.is_stopping();
     let grant = Grant { inherits: Some(donor.id), ..opening.grant(job.id, (donor.host, age)) };
     let mut granted = transaction.push(Change::Grant(grant));
     if idle {

@@ -14,7 +14,9 @@ use crate::{
     placement::{Opening, Urgency, grant_openings},
 };
 
-/// A breach that fills this many of the last 15 windows has outlasted the host's own controller.
+/// The windows judged, all of them with the host's present committed tasks.
+const JUDGED_WINDOWS: u32 = 15;
+/// A breach that fills this many of them has outlasted the host's own controller.
 const LASTING_WINDOWS: u32 = 12;
 /// One job moves at most this often, in case moving does not help.
 const MOVE_INTERVAL: Duration = Duration::from_secs(300);
@@ -56,10 +58,12 @@ impl Planner {
 /// A replica in lasting breach that the departure of `replica` should relieve: itself or a neighbour.
 fn victim_beside<'a>(survey: &Survey<'a>, replica: &Replica<'a>) -> Option<Replica<'a>> {
     let host = replica.host;
-    let (view, _) = survey.fresh(host)?;
+    let settled = survey.since(host.rearranged).as_secs() >= JUDGED_WINDOWS.into();
+    let (view, _) = survey.fresh(host).filter(|_| settled)?;
     let digest = &view.digest;
-    let lasting =
-        |resident: &Resident| !resident.warming && bad_of_last(resident, 15) >= LASTING_WINDOWS;
+    let lasting = |resident: &Resident| {
+        !resident.warming && bad_of_last(resident, JUDGED_WINDOWS) >= LASTING_WINDOWS
+    };
     let measured = view.residents().find(|(resident, _)| lasting(resident))?;
     let victim =
         Replica { task: host.tasks.get(&measured.0.task)?, host, measured: Some(measured) };

@@ -1,0 +1,138 @@
+//! What is admitted, where it lands, and what a refusal says.
+
+use tailbound_ledger::{Obstacle, Outcome, Refusal};
+use tailbound_model::{Millicores, PromiseState};
+
+use crate::world::{HEALTHY, Program, World, submit};
+
+#[test]
+fn replicas_spread_where_they_can_and_share_where_they_must() {
+    let mut world = World::new(3, 4.0);
+    assert_eq!(world.accept("web web; promise; replicas = 5").placements.len(), 5);
+    let mut loads: Vec<_> = world.ledger.hosts_after("").map(|host| host.tasks.len()).collect();
+    loads.sort_unstable();
+    assert_eq!(loads, [1, 2, 2]);
+}
+
+#[test]
+fn spread_balances_zones_of_unequal_size() {
+    let mut world = World::new(1, 8.0);
+    for number in [2, 4, 6, 8] {
+        world.register(number, 8.0, 1);
+    }
+    world.run(1);
+    world.accept("web web; promise; replicas = 4; spread = 'zone'");
+    assert_eq!(world.host("h1").tasks.len(), 2);
+}
+
+#[test]
+fn a_refusal_grants_nothing_and_says_what_would_fit() {
+    let mut world = World::new(2, 4.0);
+    let refusal = world.refuse("web web; promise; replicas = 4; cpu = 3");
+    assert_eq!(
+        refusal.to_string(),
+        "2 of 4 replicas fit, at 3 cores and 512 MiB each: 2 hosts short of CPU (closest is h1: \
+         1 core free, 2 cores short). Try replicas = 2 at 50 requests per second; or add hosts, or \
+         stop other committed work."
+    );
+    assert!(world.ledger.job_named("web").is_none());
+    assert_eq!(world.host("h1").committed.cpu, Millicores(0));
+}
+
+#[test]
+fn a_stale_host_takes_only_best_effort_work_until_it_reports() {
+    let mut world = World::new(1, 4.0);
+    world.silent.insert("h1".into());
+    world.run(4);
+    assert_eq!(world.refuse("web web; promise").exclusions[0].obstacle, Obstacle::Stale);
+    world.accept("crunch crunch; tasks = 1");
+    world.run(1);
+    assert_eq!(world.tasks("crunch").len(), 1);
+    world.silent.clear();
+    world.run(1);
+    assert!(world.accept("web web; promise").placements[0].measurement_age_ms <= 3000);
+}
+
+#[test]
+fn residents_without_slack_bar_newcomers_but_not_their_own_fix() {
+    for (program, obstacle) in [
+        (Program { tail: 0.95, ..HEALTHY }, Obstacle::Tail),
+        (Program { worst: 4.0, ..HEALTHY }, Obstacle::Spike),
+        (Program { cores: 2.5, ..HEALTHY }, Obstacle::Load),
+    ] {
+        let mut world = World::new(1, 3.0);
+        world.programs.insert("old", program);
+        world.accept("web old; promise");
+        world.run(3);
+        assert_eq!(world.refuse("other other; promise").exclusions[0].obstacle, obstacle);
+        assert_eq!(world.accept("web new; promise").version, 2);
+    }
+}
+
+#[test]
+fn a_quiet_service_counts_at_its_promised_rate() {
+    let mut world = World::new(1, 3.0);
+    world.programs.insert("web", Program { cores: 0.9, requests: 30, ..HEALTHY });
+    world.accept("web web; promise");
+    world.run(3);
+    assert_eq!(world.refuse("other other; promise").exclusions[0].obstacle, Obstacle::Load);
+}
+
+#[test]
+fn a_burst_between_two_digests_spreads_evenly_and_fills_every_core() {
+    let mut world = World::new(50, 4.0);
+    for number in 0..200 {
+        world.accept(&format!("s{number} web; promise"));
+        let most = world.ledger.hosts_after("").map(|host| host.tasks.len()).max().unwrap();
+        assert!(most <= number / 50 + 2, "{most} on one host after {number}");
+    }
+    assert_eq!(world.refuse("last web; promise").exclusions[0].hosts, 50);
+}
+
+#[test]
+fn an_identical_submission_changes_nothing() {
+    let mut world = World::new(2, 4.0);
+    let first = world.accept("web web; promise; replicas = 2");
+    world.run(2);
+    let again = world.accept("web web; promise; replicas = 2");
+    assert!(again.unchanged);
+    assert_eq!((again.index, again.placements), (first.index, first.placements));
+}
+
+#[test]
+fn a_fixed_port_is_given_out_once_per_host() {
+    let mut world = World::new(2, 4.0);
+    let refusal = world.refuse("proxy p; class = 'reserved'; replicas = 3; ports = { web = 8080 }");
+    assert_eq!((refusal.fitting, refusal.exclusions[0].obstacle), (2, Obstacle::Port));
+}
+
+#[test]
+fn a_target_that_the_measured_program_cannot_meet_is_refused() {
+    let mut world = World::new(2, 4.0);
+    world.programs.insert("web", HEALTHY);
+    world.accept("web web; promise");
+    world.run(3);
+    let outcome = world.request(submit("web web; promise = 'p99 under 1 ms at 100 rps'"));
+    let Outcome::Refused(Refusal::Impossible(evidence)) = outcome else { panic!("{outcome:?}") };
+    assert!(evidence.contains("p99 at 10.0 ms"), "{evidence}");
+}
+
+#[test]
+fn a_promise_shows_each_of_its_states() {
+    let mut world = World::new(1, 4.0);
+    world.accept("web web; promise");
+    for (program, seconds, state) in [
+        (HEALTHY, 2, PromiseState::Probation),
+        (HEALTHY, 8, PromiseState::Holding),
+        (Program { tail: 0.95, ..HEALTHY }, 1, PromiseState::AtRisk),
+        (Program { tail: 3.0, ..HEALTHY }, 1, PromiseState::Broken),
+        (Program { requests: 200, ..HEALTHY }, 1, PromiseState::OverRate),
+    ] {
+        world.programs.insert("web", program);
+        world.run(seconds);
+        assert_eq!(world.survey().assess(world.job("web")).state, Some(state));
+    }
+    world.silent.insert("h1".into());
+    world.run(4);
+    assert_eq!(world.survey().assess(world.job("web")).state, Some(PromiseState::Unmeasured));
+}

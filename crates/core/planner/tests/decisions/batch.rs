@@ -1,0 +1,115 @@
+//! The batch queue, and moves that follow learned harm.
+
+use tailbound_ledger::{JobState, Listed};
+use tailbound_model::{Resource, TaskId};
+use tailbound_planner::Request;
+use tailbound_wire::{Harm, Notice, NoticeKind};
+
+use crate::world::{HEALTHY, IDLE, Program, World, submit};
+
+const HOG: Program = Program { cores: 1.0, ..IDLE };
+
+#[test]
+fn every_task_completes_once_and_stays_readable_for_ten_minutes() {
+    let mut world = World::new(2, 4.0);
+    world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
+    world.accept("run ok; tasks = 100");
+    world.run(600);
+    let tasks = world.ledger.list_tasks(world.job("run"), TaskId(0), 1000);
+    let done = tasks.iter().filter_map(|task| match task {
+        Listed::Finished(task) => Some(task.index),
+        _ => None,
+    });
+    assert_eq!(done.collect::<Vec<_>>(), (0..100).collect::<Vec<_>>());
+    assert_eq!(world.job("run").state(), JobState::Succeeded);
+    world.run(20);
+    assert_eq!((world.ledger.job_count(), world.ledger.counts().succeeded), (0, 100));
+}
+
+#[test]
+fn failures_use_retries_and_evictions_do_not() {
+    let mut world = World::new(1, 4.0);
+    world.accept("run flaky; tasks = 1; retries = 2; memory = '6GiB'");
+    world.run(1);
+    let receipt = world.accept("web web; promise; memory = '4GiB'");
+    assert_eq!(receipt.displaced.len(), 1);
+    world.run(1);
+    assert!(world.survey().explain_queue(world.job("run")).unwrap().contains("1 lack the memory"));
+    world.programs.insert("flaky", Program { exit: Some(false), ..IDLE });
+    world.request(Request::Stop { job: "web".parse().unwrap() });
+    world.run(5);
+    assert_eq!((world.ledger.counts().failed, world.job("run").state()), (3, JobState::Failed));
+}
+
+#[test]
+fn batch_fills_measured_idle_cpu_and_a_latecomer_is_not_starved() {
+    let mut world = World::new(2, 4.0);
+    world.programs.insert("hog", HOG);
+    world.accept("big hog; tasks = 1000");
+    world.run(10);
+    assert_eq!((world.host("h1").tasks.len(), world.host("h2").tasks.len()), (4, 4));
+    world.accept("small hog; tasks = 5");
+    world.run(10);
+    assert_eq!(world.tasks("small").len(), 1);
+}
+
+#[test]
+fn run_always_starts_a_run_and_a_schedule_starts_one_each_time() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
+    let Request::Submit { spec } = submit("once ok; tasks = 2") else { panic!() };
+    for _ in 0..3 {
+        world.request(Request::Run { spec: spec.clone() });
+    }
+    world.run(3);
+    assert_eq!(world.ledger.counts().succeeded, 6);
+    world.accept("nightly ok; tasks = 1; schedule = '* * * * *'");
+    world.run(180);
+    assert_eq!(
+        (world.ledger.counts().succeeded, world.job("nightly").state()),
+        (9, JobState::Scheduled)
+    );
+}
+
+/// A sensitive service with a throttled writer on h1, and a tolerant one with a hog on h2. Both are full.
+fn throttled_writer() -> World {
+    let mut world = World::new(2, 2.0);
+    world.programs.extend([("service", HEALTHY), ("hog", HOG)]);
+    world.accept("db service; promise; require = { host = 'h1' }");
+    world.accept("web service; promise; require = { host = 'h2' }");
+    world.accept("first hog; tasks = 1");
+    world.accept("second hog; tasks = 1");
+    world.run(5);
+    world
+}
+
+fn job_on(world: &World, host: &str) -> &'static str {
+    ["first", "second"].into_iter().find(|job| world.ready(job) == [host]).unwrap()
+}
+
+#[test]
+fn a_proven_culprit_changes_places_with_an_innocent_job_and_stays_away() {
+    let mut world = throttled_writer();
+    let (writer, innocent) = (job_on(&world, "h1"), job_on(&world, "h2"));
+    let (culprit, victim) = (world.job(writer).id, world.job("db").id);
+    let harm = Harm { culprit, victim, resource: Resource::Disk, kept: 0.02 };
+    world.notice(
+        "h1",
+        Notice { kind: NoticeKind::Harm(harm), job: Some(culprit), evidence: String::new() },
+    );
+    world.allowed.insert(("h1".into(), writer.into()), 0.02);
+    world.run(10);
+    world.run_checking(30, |world| {
+        assert_eq!((job_on(world, "h1"), job_on(world, "h2")), (innocent, writer));
+    });
+}
+
+#[test]
+fn a_throttle_with_no_proven_harm_moves_nothing() {
+    let mut world = throttled_writer();
+    let held = job_on(&world, "h1");
+    let before = world.tasks(held);
+    world.allowed.insert(("h1".into(), held.into()), 0.5);
+    world.run(30);
+    assert_eq!(world.tasks(held), before);
+}

@@ -1,0 +1,101 @@
+//! What the ledger enforces whatever the planner proposes.
+
+use std::collections::BTreeMap;
+
+use tailbound_ledger::{
+    Change, Command, Conflict, EventKind, Ledger, Outcome, Refusal, RequestKey,
+};
+use tailbound_model::{Millicores, Resources};
+use tailbound_planner::Request;
+
+use crate::world::{World, submit};
+
+#[test]
+fn two_leaders_cannot_grant_the_same_room() {
+    let mut world = World::new(2, 4.0);
+    let first = world.plan(&submit("a a; promise; cpu = 3"));
+    let second = world.plan(&submit("b b; promise; cpu = 3; replicas = 2"));
+    assert!(matches!(world.commit(first), Outcome::Accepted(_)));
+    assert_eq!(world.commit(second), Outcome::Conflict(Conflict::OverBudget));
+    assert!(world.ledger.job_named("b").is_none());
+    assert_eq!(world.ledger.counts().placed, 1);
+}
+
+#[test]
+fn a_grant_on_old_measurements_or_a_partial_one_is_not_applied() {
+    let mut world = World::new(2, 4.0);
+    let mut command = world.plan(&submit("a a; promise; replicas = 2"));
+    let Some(Change::Grant(grant)) = command.changes.last_mut() else { panic!() };
+    grant.measurement_age_ms = 3001;
+    assert_eq!(world.commit(command.clone()), Outcome::Conflict(Conflict::StaleMeasurement));
+    command.changes.pop();
+    assert_eq!(world.commit(command), Outcome::Conflict(Conflict::Incomplete));
+}
+
+#[test]
+fn a_key_keeps_its_first_outcome_even_a_refusal() {
+    let mut world = World::new(1, 4.0);
+    let keyed =
+        |command, fingerprint| Command { key: Some(RequestKey { id: 7, fingerprint }), ..command };
+    let request = submit("big big; promise; cpu = 6");
+    let command = keyed(world.plan(&request), 1);
+    let refused = world.commit(command);
+    assert!(matches!(refused, Outcome::Refused(Refusal::NoRoom(_))));
+
+    world.register(2, 8.0, 1);
+    world.run(1);
+    let command = world.plan(&request);
+    assert_eq!(world.commit(keyed(command.clone(), 1)), refused);
+    assert_eq!(world.commit(keyed(command, 2)), Outcome::Refused(Refusal::KeyReused));
+    assert!(world.ledger.job_named("big").is_none());
+}
+
+#[test]
+fn room_is_freed_only_when_the_host_reports_the_end() {
+    let mut world = World::new(1, 4.0);
+    world.accept("a a; promise; cpu = 4");
+    world.request(Request::Stop { job: "a".parse().unwrap() });
+    world.refuse("b b; promise");
+    world.run(1);
+    world.accept("b b; promise");
+}
+
+#[test]
+fn a_budget_follows_a_smaller_host_down_only_as_tasks_end() {
+    let mut world = World::new(1, 4.0);
+    world.accept("a a; class = 'reserved'; cpu = 3");
+    world.register(1, 2.0, 2);
+    assert_eq!(world.host("h1").budget.cpu, Millicores(3000));
+    world.request(Request::Stop { job: "a".parse().unwrap() });
+    world.run(1);
+    assert_eq!(world.host("h1").budget.cpu, Millicores(2000));
+}
+
+#[test]
+fn events_replay_the_books_and_a_snapshot_keeps_everything() {
+    let mut world = World::new(3, 4.0);
+    world.accept("web v1; promise; replicas = 6");
+    world.accept("crunch c; tasks = 40");
+    world.run(3);
+    world.accept("web v2; promise; replicas = 6; cpu = 1.25");
+    world.run(4);
+    world.request(Request::Forget { host: "h2".parse().unwrap() });
+    world.run(2);
+
+    let (mut budgets, mut held) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, Resources>>::new());
+    for event in world.ledger.events_after(0).unwrap() {
+        let (Some(host), Some(amount)) = (&event.host, event.amount) else { continue };
+        let tasks = held.entry(host).or_default();
+        match event.kind {
+            EventKind::Budget => drop(budgets.insert(host, amount)),
+            EventKind::Reserved | EventKind::Resized => drop(tasks.insert(event.task, amount)),
+            _ => assert_eq!(tasks.remove(&event.task), Some(amount)),
+        }
+        assert!(tasks.values().copied().sum::<Resources>().fits(budgets[host]));
+    }
+    for host in world.ledger.hosts_after("") {
+        assert_eq!(held[host.name()].values().copied().sum::<Resources>(), host.committed);
+    }
+    let bytes = postcard::to_stdvec(&world.ledger).unwrap();
+    assert!(postcard::from_bytes::<Ledger>(&bytes).unwrap() == world.ledger);
+}

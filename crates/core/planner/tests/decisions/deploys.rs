@@ -1,0 +1,128 @@
+//! Rolling deploys, rollbacks and changes that need no restart.
+
+use tailbound_ledger::{JobState, Outcome, Rollout};
+use tailbound_model::Millicores;
+use tailbound_planner::Request;
+
+use crate::world::{HEALTHY, IDLE, Program, World};
+
+const WEB: &str = "promise = 'p99 under 25 ms at 800 rps'; replicas = 8";
+
+/// Eight replicas on ten cores: room for the surge and nothing more.
+fn serving() -> World {
+    let mut world = World::new(5, 2.0);
+    world.programs.extend([("v1", HEALTHY), ("v2", HEALTHY)]);
+    world.accept(&format!("web v1; {WEB}"));
+    world.run(10);
+    world
+}
+
+fn programs(world: &World) -> Vec<String> {
+    let job = world.job("web");
+    world.tasks("web").iter().map(|task| job.template_of(task).command[0].clone()).collect()
+}
+
+fn run_at_full_strength(world: &mut World, seconds: u32) {
+    world.run_checking(seconds, |world| assert!(world.ready("web").len() >= 8));
+}
+
+#[test]
+fn a_deploy_is_reserved_whole_and_never_loses_a_ready_replica() {
+    let mut world = serving();
+    assert_eq!(world.accept(&format!("web v2; {WEB}")).placements.len(), 8);
+    world.refuse("intruder x; class = 'reserved'");
+    run_at_full_strength(&mut world, 40);
+    assert_eq!(programs(&world), ["v2"; 8]);
+    assert_eq!(world.job("web").rollout, Rollout::Complete);
+}
+
+#[test]
+fn a_version_that_crashes_or_is_slow_is_undone_and_the_old_tasks_stay() {
+    for (bad, evidence) in [
+        (Program { starts: false, ..IDLE }, "exit code 1"),
+        (Program { tail: 3.0, ..HEALTHY }, "breaks the promise"),
+    ] {
+        let mut world = serving();
+        let before = world.tasks("web");
+        world.programs.insert("bad", bad);
+        world.accept(&format!("web bad; {WEB}"));
+        run_at_full_strength(&mut world, 20);
+        let job = world.job("web");
+        let failed = job.failed_version.as_ref().unwrap();
+        assert!(failed.version == 2 && failed.reason.contains(evidence), "{failed:?}");
+        assert_eq!((job.current.version, job.rollout), (3, Rollout::Complete));
+        assert_eq!(world.tasks("web"), before);
+    }
+}
+
+#[test]
+fn a_rollback_at_any_moment_of_a_deploy_ends_whole() {
+    for seconds in 0..30 {
+        let mut world = serving();
+        world.accept(&format!("web v2; {WEB}"));
+        world.run(seconds);
+        let outcome = world.request(Request::Rollback { job: "web".parse().unwrap() });
+        assert!(matches!(outcome, Outcome::Accepted(_)), "after {seconds} s: {outcome:?}");
+        run_at_full_strength(&mut world, 40);
+        assert_eq!(programs(&world), ["v1"; 8], "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_fix_for_a_service_in_breach_is_not_blamed_for_it() {
+    let mut world = serving();
+    let slow = Program { tail: 3.0, cores: 0.1, ..HEALTHY };
+    world.programs.extend([("v1", slow), ("v2", slow)]);
+    world.run(2);
+    world.accept(&format!("web v2; {WEB}"));
+    world.run(40);
+    assert_eq!(programs(&world), ["v2"; 8]);
+}
+
+#[test]
+fn a_refused_version_leaves_the_old_one_running() {
+    let mut world = serving();
+    world.refuse(&format!("web v2; {WEB}; cpu = 2"));
+    world.run(2);
+    assert_eq!((world.job("web").current.version, programs(&world).len()), (1, 8));
+}
+
+#[test]
+fn a_first_version_that_never_starts_fails_and_its_fix_takes_its_room() {
+    let mut world = World::new(1, 1.0);
+    world.programs.insert("typo", Program { starts: false, ..IDLE });
+    world.accept("web typo; promise");
+    world.run(2);
+    assert_eq!(world.job("web").state(), JobState::Failed);
+    world.accept("web v1; promise");
+    world.run(2);
+    assert_eq!(
+        (world.job("web").state(), programs(&world)),
+        (JobState::Running, vec!["v1".into()])
+    );
+}
+
+#[test]
+fn scaling_and_resizing_restart_nothing_but_a_restart_does() {
+    let mut world = World::new(2, 8.0);
+    let first = world.accept("web v1; class = 'reserved'; replicas = 2").placements[0].task;
+    world.run(1);
+    world.accept("web v1; class = 'reserved'; replicas = 3; cpu = 2");
+    world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 1 });
+    world.run(2);
+    let tasks = world.tasks("web");
+    assert_eq!((tasks.len(), tasks[0].id, tasks[0].size.cpu), (1, first, Millicores(2000)));
+    world.request(Request::Restart { job: "web".parse().unwrap() });
+    world.run_checking(5, |world| assert!(!world.ready("web").is_empty()));
+    assert!(world.tasks("web").iter().all(|task| task.id != first));
+}
+
+#[test]
+fn best_effort_replicas_roll_too_even_with_no_memory_to_spare() {
+    let mut world = World::new(1, 4.0);
+    world.accept("web v1; replicas = 2; memory = '4GiB'");
+    world.run(2);
+    world.accept("web v2; replicas = 2; memory = '4GiB'");
+    world.run_checking(30, |world| assert!(!world.ready("web").is_empty()));
+    assert_eq!(programs(&world), ["v2"; 2]);
+}

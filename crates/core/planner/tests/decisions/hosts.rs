@@ -1,0 +1,78 @@
+//! Silent, returning, drained and forgotten hosts.
+
+use tailbound_ledger::{Outcome, Refusal, Standing};
+use tailbound_model::Millicores;
+use tailbound_planner::Request;
+
+use crate::world::World;
+
+fn lost(world: &World) -> usize {
+    world.ledger.hosts_after("").filter(|host| host.standing == Standing::Lost).count()
+}
+
+#[test]
+fn a_silent_host_is_replaced_late_stays_on_the_books_and_is_trimmed_on_return() {
+    let mut world = World::new(2, 4.0);
+    let host = world.accept("web web; promise").placements[0].host.to_string();
+    world.run(2);
+    world.silent.insert(host.clone());
+    world.run(15);
+    assert_eq!(world.tasks("web").len(), 1);
+    world.run(4);
+    assert!(world.ready("web").len() == 1 && world.ready("web")[0] != host);
+    assert_eq!(world.host(&host).committed.cpu, Millicores(1000));
+    world.silent.clear();
+    world.run(4);
+    assert_eq!((world.tasks("web").len(), world.host(&host).committed.cpu), (1, Millicores(0)));
+}
+
+#[test]
+fn mass_silence_is_acted_on_slowly_and_total_silence_not_at_all() {
+    for (silent, expected) in [(4, 4), (10, 2), (20, 0)] {
+        let mut world = World::new(20, 4.0);
+        world.silent.extend((1..=silent).map(|number| format!("h{number}")));
+        world.run(30);
+        assert_eq!(lost(&world), expected, "{silent} silent");
+    }
+}
+
+#[test]
+fn hosts_get_time_to_report_after_the_relays_return() {
+    let mut world = World::new(8, 4.0);
+    world.silent.extend((1..=8).map(|number| format!("h{number}")));
+    world.run(60);
+    world.silent = ["h1".into()].into();
+    world.run(3);
+    world.silent.clear();
+    world.run_checking(10, |world| assert_eq!(lost(world), 0));
+}
+
+#[test]
+fn a_drain_replaces_first_and_names_what_blocks_it() {
+    let mut world = World::new(2, 4.0);
+    world.accept("pinned p; promise; require = { host = 'h1' }");
+    world.accept("web web; promise; replicas = 2");
+    world.run(2);
+    let blockers = world.survey().drain_blockers(world.host("h1"));
+    assert_eq!(blockers.iter().map(|(job, _)| job.as_str()).collect::<Vec<_>>(), ["pinned"]);
+    world.request(Request::Drain { host: "h1".parse().unwrap() });
+    world.run_checking(8, |world| assert!(world.ready("web").len() >= 2));
+    assert_eq!(
+        (world.ready("web"), world.ready("pinned")),
+        (vec!["h2".into(); 2], vec!["h1".into()])
+    );
+    assert!(world.job("pinned").blocked.is_some());
+}
+
+#[test]
+fn a_forgotten_host_is_emptied_and_fenced_until_its_agent_restarts() {
+    let mut world = World::new(2, 4.0);
+    world.accept("web web; promise; replicas = 2");
+    let id = world.host("h1").id;
+    world.request(Request::Forget { host: "h1".parse().unwrap() });
+    world.run(2);
+    assert!(world.ledger.assignment(world.ledger.host(id)).tasks.is_empty());
+    assert_eq!(world.ready("web"), ["h2", "h2"]);
+    assert_eq!(world.register(1, 4.0, 1), Outcome::Refused(Refusal::Fenced));
+    assert!(matches!(world.register(1, 4.0, 2), Outcome::Accepted(_)));
+}

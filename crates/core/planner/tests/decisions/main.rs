@@ -1,0 +1,9 @@
+//! The planner's and the ledger's decisions, against hosts that do as they are told.
+
+mod admission;
+mod batch;
+mod books;
+mod deploys;
+mod hosts;
+mod sizing;
+mod world;

@@ -1,0 +1,260 @@
+//! A leader and obedient hosts on a virtual clock. Every entry is audited.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tailbound_ledger::{
+    Change, Command, Draft, Host, Job, Ledger, NoRoom, Outcome, Receipt, Refusal, Task,
+};
+use tailbound_model::{Class, Incarnation, Memory, Millicores, Mono, Resources, UnixMillis};
+use tailbound_planner::{Dispatcher, Fleet, Planner, Request, Survey, Tenure};
+use tailbound_wire::{
+    BatchUse, Desired, Digest, Ending, Hello, Notice, Phase, Report, Resident, Tail,
+    TaskAssignment, TaskStatus, Throttle,
+};
+
+const STEP: Duration = Duration::from_millis(250);
+
+/// How the program named by a job's first argument behaves.
+#[derive(Clone, Copy)]
+pub struct Program {
+    pub cores: f64,
+    pub requests: u32,
+    pub tail: f32,
+    pub worst: f32,
+    pub starts: bool,
+    pub exit: Option<bool>,
+}
+
+pub const IDLE: Program =
+    Program { cores: 0.0, requests: 0, tail: 0.0, worst: 0.0, starts: true, exit: None };
+pub const HEALTHY: Program = Program { cores: 0.75, requests: 100, tail: 0.4, worst: 0.5, ..IDLE };
+
+pub struct World {
+    pub ledger: Ledger,
+    pub fleet: Fleet,
+    pub now: Mono,
+    pub programs: BTreeMap<&'static str, Program>,
+    pub silent: BTreeSet<String>,
+    /// The share that a host allows a best-effort job, by their names.
+    pub allowed: BTreeMap<(String, String), f32>,
+    planner: Planner,
+    dispatcher: Dispatcher,
+    tenure: Tenure,
+}
+
+impl World {
+    /// `count` hosts of `cores` cores and 8 GiB, named h1, h2... and alternately in zones a and b.
+    pub fn new(count: u32, cores: f64) -> Self {
+        let (ledger, now) = (Ledger::default(), Mono(1_000_000_000));
+        let mut world = Self {
+            tenure: Tenure::begin(&ledger, now),
+            planner: Planner::new(1),
+            dispatcher: Dispatcher::new(2, now),
+            fleet: Fleet::default(),
+            programs: BTreeMap::new(),
+            silent: BTreeSet::new(),
+            allowed: BTreeMap::new(),
+            ledger,
+            now,
+        };
+        for number in 1..=count {
+            world.register(number, cores, 1);
+        }
+        world.run(1);
+        world
+    }
+
+    pub fn register(&mut self, number: u32, cores: f64, incarnation: u64) -> Outcome {
+        self.commit(Change::Register(Hello {
+            host: format!("h{number}").parse().unwrap(),
+            incarnation: Incarnation(incarnation),
+            address: "127.0.0.1".into(),
+            capacity: Resources { cpu: Millicores::from_cores(cores), memory: Memory::mib(8192) },
+            labels: [("zone".into(), ["b", "a"][number as usize % 2].into())].into(),
+            missing_controls: Vec::new(),
+        }))
+    }
+
+    pub fn survey(&self) -> Survey<'_> {
+        Survey { ledger: &self.ledger, fleet: &self.fleet, now: self.now }
+    }
+
+    fn draft(&self) -> Draft {
+        let wall = UnixMillis(1_800_000_000_000 + self.now.0 / 1_000_000);
+        self.tenure.draft(self.ledger.clone(), self.now, wall)
+    }
+
+    fn propose(&mut self, draft: Draft) -> Vec<Outcome> {
+        let outcomes = self.ledger.apply(self.ledger.version().index + 1, &draft.finish());
+        self.ledger.audit().unwrap();
+        outcomes
+    }
+
+    pub fn commit(&mut self, command: impl Into<Command>) -> Outcome {
+        let mut draft = self.draft();
+        draft.push(command);
+        self.propose(draft).remove(0)
+    }
+
+    pub fn plan(&mut self, request: &Request) -> Command {
+        let survey = Survey { ledger: &self.ledger, fleet: &self.fleet, now: self.now };
+        self.planner.admit(survey, request, None, None)
+    }
+
+    pub fn request(&mut self, request: Request) -> Outcome {
+        let command = self.plan(&request);
+        self.commit(command)
+    }
+
+    #[track_caller]
+    pub fn accept(&mut self, job: &str) -> Receipt {
+        match self.request(submit(job)) {
+            Outcome::Accepted(receipt) => receipt,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[track_caller]
+    pub fn refuse(&mut self, job: &str) -> NoRoom {
+        match self.request(submit(job)) {
+            Outcome::Refused(Refusal::NoRoom(no_room)) => *no_room,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn job(&self, name: &str) -> &Job {
+        self.ledger.job_named(name).unwrap()
+    }
+
+    pub fn host(&self, name: &str) -> &Host {
+        self.ledger.host_named(name).unwrap()
+    }
+
+    pub fn tasks(&self, job: &str) -> Vec<Task> {
+        self.ledger.tasks_of(self.job(job)).map(|(task, _)| task.clone()).collect()
+    }
+
+    /// The names of the hosts of the job's ready tasks, sorted.
+    pub fn ready(&self, job: &str) -> Vec<String> {
+        let ready = self.ledger.tasks_of(self.job(job)).filter(|(task, host)| task.is_ready(host));
+        let mut hosts: Vec<_> = ready.map(|(_, host)| host.name().to_string()).collect();
+        hosts.sort();
+        hosts
+    }
+
+    pub fn notice(&mut self, host: &str, notice: Notice) {
+        let mut report = blank_report(self.host(host));
+        report.notices.push((report.sequence, notice));
+        self.commit(Change::Report(report));
+    }
+
+    pub fn run(&mut self, seconds: u32) {
+        self.run_checking(seconds, |_| {});
+    }
+
+    pub fn run_checking(&mut self, seconds: u32, mut check: impl FnMut(&World)) {
+        for step in 0..seconds * 4 {
+            self.now = self.now + STEP;
+            let mut draft = self.draft();
+            for host in self.ledger.hosts_after("") {
+                if !self.silent.contains(host.name().as_str()) {
+                    draft.push(Change::Report(self.report(host)));
+                    if step % 4 == 3 {
+                        let digest = Arc::new(self.digest(host));
+                        self.fleet.observe(digest, self.now);
+                    }
+                }
+            }
+            self.dispatcher.dispatch(&mut draft, &self.fleet, self.now);
+            self.propose(draft);
+            let mut draft = self.draft();
+            self.planner.reconcile(&mut draft, &self.fleet, self.now);
+            self.propose(draft);
+            check(self);
+        }
+    }
+
+    fn program(&self, task: &TaskAssignment) -> Program {
+        self.programs.get(task.template.command[0].as_str()).copied().unwrap_or(IDLE)
+    }
+
+    fn report(&self, host: &Host) -> Report {
+        let statuses = self.ledger.assignment(host).tasks.into_iter().map(|(id, task)| {
+            let program = self.program(&task);
+            let phase = match (task.desired, program.exit) {
+                (Desired::Stop, _) => Phase::Ended(Ending::Stopped),
+                _ if !program.starts => Phase::Backoff { reason: "exit code 1".into() },
+                (_, Some(true)) => Phase::Ended(Ending::Succeeded),
+                (_, Some(false)) => Phase::Ended(Ending::Failed("exit code 1".into())),
+                _ => Phase::Running { pid: None, port: 80, ports: BTreeMap::new(), ready: true },
+            };
+            TaskStatus { task: id, phase, restarts: if program.starts { 0 } else { 3 } }
+        });
+        Report { tasks: statuses.collect(), ..blank_report(host) }
+    }
+
+    fn digest(&self, host: &Host) -> Digest {
+        let assignment = self.ledger.assignment(host);
+        let mut digest = Digest {
+            host: host.name().clone(),
+            incarnation: host.hello.incarnation,
+            reflects: assignment.version,
+            committed_cpu: Millicores(0),
+            best_effort_cpu: Millicores(0),
+            other_cpu: Millicores(0),
+            memory_used: Memory(0),
+            throttle: Throttle::None,
+            residents: Vec::new(),
+            batch: Vec::new(),
+        };
+        for (id, task) in assignment.tasks {
+            let Program { cores, requests, tail, worst, .. } = self.program(&task);
+            let (job, cpu) = (task.job, Millicores::from_cores(cores));
+            if task.template.class == Class::BestEffort {
+                let names = (host.name().to_string(), task.job_name.to_string());
+                let allowed = self.allowed.get(&names).copied().unwrap_or(1.0);
+                digest.throttle = if allowed < 1.0 { Throttle::Selective } else { digest.throttle };
+                digest.best_effort_cpu += cpu;
+                digest.batch.push(BatchUse { job, cpu, disk_bytes: 0, network_bytes: 0, allowed });
+                continue;
+            }
+            digest.committed_cpu += cpu;
+            let bad_windows = if tail > 1.0 { u64::MAX } else { 0 };
+            let tail =
+                if requests == 0 { Tail::Idle } else { Tail::Measured { recent: tail, worst } };
+            let resident =
+                Resident { task: id, job, warming: false, cpu, requests, bad_windows, tail };
+            digest.residents.extend((task.template.class == Class::Guaranteed).then_some(resident));
+        }
+        digest
+    }
+}
+
+fn blank_report(host: &Host) -> Report {
+    Report {
+        host: host.name().clone(),
+        incarnation: host.hello.incarnation,
+        sequence: host.report_sequence + 1,
+        tasks: Vec::new(),
+        notices: Vec::new(),
+    }
+}
+
+/// A request from "name program; key = value; ...". A field `promise` alone is a usual promise.
+pub fn submit(job: &str) -> Request {
+    let mut fields = job.split(';').map(str::trim);
+    let (name, program) = fields.next().unwrap().split_once(' ').unwrap();
+    let fields = fields.map(|field| match field {
+        "promise" => "promise = 'p99 under 25 ms at 100 rps'",
+        other => other,
+    });
+    let text = format!(
+        "name = '{name}'\ncommand = ['{program}']\n{}",
+        fields.collect::<Vec<_>>().join("\n")
+    );
+    Request::Submit { spec: Arc::new(tailbound_jobfile::from_toml(&text).unwrap()) }
+}
