@@ -1,6 +1,7 @@
 //! The `tailbound` program: every node, client command and lab tool.
 
 mod cli;
+mod demo;
 mod dev;
 mod doctor;
 mod failure;
@@ -32,6 +33,8 @@ struct Program {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a promise be admitted, disturbed by batch work and protected, on this machine
+    Demo(demo::Options),
     /// Run a local cluster in the foreground
     Dev(dev::Options),
     #[command(flatten)]
@@ -81,6 +84,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let matches = Program::command().get_matches();
     let json = wants_json(&matches);
     match Program::from_arg_matches(&matches)?.command {
+        Command::Demo(options) => Ok(conclude(block_on(demo::run(options)), json)),
         Command::Dev(options) => Ok(conclude(block_on(dev::run(options)), json)),
         Command::Files(command) => Ok(conclude(files::run(command), json)),
         Command::Client(command) => Ok(conclude(block_on(cli::run(command)), json)),
