@@ -9,6 +9,8 @@ mod client;
 mod issue;
 mod node;
 mod renew;
+#[cfg(test)]
+mod tests;
 mod token;
 
 pub use client::{JoinUrl, join_many};
