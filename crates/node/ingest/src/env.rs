@@ -17,7 +17,7 @@ const OTLP: &str = "OTEL_EXPORTER_OTLP";
 const MEASURED_DEFAULTS: [(&str, &str); 4] = [
     ("OTEL_TRACES_EXPORTER", "otlp"),
     ("OTEL_TRACES_SAMPLER", "always_on"),
-    ("OTEL_BSP_SCHEDULE_DELAY", "200"),
+    ("OTEL_BSP_SCHEDULE_DELAY", "100"),
     ("OTEL_BSP_MAX_QUEUE_SIZE", "32768"),
 ];
 

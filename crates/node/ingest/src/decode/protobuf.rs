@@ -57,7 +57,7 @@ fn wrong_type() -> Malformed {
     malformed("a field has the wrong wire type")
 }
 
-#[inline]
+#[inline(always)]
 fn take_varint(input: &mut &[u8]) -> Result<u64, Malformed> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
@@ -76,7 +76,8 @@ fn take_bytes<'a>(input: &mut &'a [u8], length: u64) -> Result<&'a [u8], Malform
 }
 
 /// Takes one field off the front of a message, and gives its number and value.
-#[inline]
+// Left to itself the compiler makes this a call, which more than doubles the cost of a scan.
+#[inline(always)]
 pub(crate) fn take_field<'a>(input: &mut &'a [u8]) -> Result<(u64, Value<'a>), Malformed> {
     let key = take_varint(input)?;
     if key >> 3 == 0 {
