@@ -17,8 +17,8 @@ use tailbound_wire::{
 
 use super::traffic::{Catalogue, TAIL, Traffic};
 
-/// The share of its first reservation that a service uses.
-const BUSY: f64 = 0.4;
+/// The share of its reservation that a service uses: what sizing aims for, so it is left alone.
+const BUSY: f64 = 0.7;
 /// A digest names this many best-effort jobs.
 const BATCH_JOBS_NAMED: usize = 8;
 /// Nothing listens there; it is the discard port.
@@ -56,6 +56,11 @@ fn run_time(command: &[String]) -> Option<Duration> {
     Duration::try_from_secs_f64(seconds).ok().filter(|_| is_sleep)
 }
 
+fn cpu_used(task: &TaskAssignment) -> Millicores {
+    let busy = if task.template.class.is_committed() { BUSY } else { 1.0 };
+    Millicores::from_cores(task.cpu.cores() * busy)
+}
+
 fn status(task: TaskId, phase: Phase) -> TaskStatus {
     TaskStatus { task, phase, restarts: 0 }
 }
@@ -83,9 +88,11 @@ impl Tasks {
                     self.tasks.insert(id, None);
                     changes.push(status(id, Phase::Ended(Ending::Stopped)));
                 }
-                (Some(Some(task)), Desired::Run) if task.count == wanted.count => {}
                 (Some(Some(task)), Desired::Run) => {
-                    (task.count, task.traffic) = (wanted.count, self.catalogue.traffic(wanted));
+                    task.cpu = cpu_used(wanted);
+                    if task.count != wanted.count {
+                        (task.count, task.traffic) = (wanted.count, self.catalogue.traffic(wanted));
+                    }
                 }
                 (None, Desired::Run) => {
                     self.tasks.insert(id, Some(self.start(now, wanted)));
@@ -101,12 +108,11 @@ impl Tasks {
 
     fn start(&self, now: Mono, wanted: &TaskAssignment) -> Task {
         let template = &wanted.template;
-        let busy = if template.class.is_committed() { BUSY } else { 1.0 };
         Task {
             job: wanted.job,
             index: wanted.index,
             class: template.class,
-            cpu: Millicores::from_cores(wanted.cpu.cores() * busy),
+            cpu: cpu_used(wanted),
             memory: Memory(template.memory.0 / 2),
             started: now,
             warm: now + template.warmup,

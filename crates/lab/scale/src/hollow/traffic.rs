@@ -30,14 +30,14 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    /// Each task gets 60% to 95% of its share of the promised rate.
+    /// Each task gets 93% to 100% of its share of the promised rate.
     pub fn new(promise: &Promise, replicas: u32) -> Self {
         let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
         let share = promise.rate as f64 / f64::from(replicas.max(1));
         let window = |variant: u64| {
             let mut random = Xoshiro256PlusPlus::seed_from_u64(variant);
             let mut recorder = Recorder::new(&promise.targets);
-            let requests = (share * (0.6 + 0.05 * variant as f64)).ceil().min(1e9) as u64;
+            let requests = (share * (1.0 - 0.01 * variant as f64)).clamp(1.0, 1e9) as u64;
             let samples = requests.min(MAX_SAMPLES);
             for sample in 0..samples {
                 let octaves_below = 2.5 * (random.random::<f32>() + random.random::<f32>());
