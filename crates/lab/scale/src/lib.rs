@@ -1,5 +1,6 @@
 //! Hollow hosts and fleet-scale benchmarks.
 
+mod bench;
 mod hollow;
 
 use std::process::ExitCode;
@@ -9,6 +10,9 @@ use std::process::ExitCode;
 pub enum Command {
     /// Runs many hosts in one process. They speak the real protocol but start no processes.
     Hollow(hollow::Args),
+    /// Loads a cluster as a whole fleet would, and checks every answer.
+    #[command(subcommand)]
+    Scale(bench::Command),
 }
 
 /// Runs one of this crate's subcommands.
@@ -17,5 +21,6 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
     tailbound_hierarchy::raise_file_limit()?;
     match command {
         Command::Hollow(args) => hollow::run(args).await,
+        Command::Scale(command) => bench::run(command).await,
     }
 }

@@ -53,6 +53,11 @@ pub struct Source {
 }
 
 impl Source {
+    /// The duration of each span that ends in this Unix second, and whether it failed.
+    pub fn requests(self, second: u64) -> impl Iterator<Item = (Duration, bool)> {
+        self.spans(second).map(|span| (span.duration, span.failed))
+    }
+
     fn spans(self, second: u64) -> impl Iterator<Item = Span> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed.rotate_left(32) ^ second);
         // Ends keep 100 ms clear of each edge, so that small clock differences move no span.

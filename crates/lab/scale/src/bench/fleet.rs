@@ -1,0 +1,51 @@
+//! The local cluster of hollow hosts that a benchmark runs on.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailbound_devcluster::{Cluster, Config};
+
+/// The flags that shape it.
+#[derive(Debug, clap::Args)]
+pub(super) struct FleetArgs {
+    /// Hollow hosts, of 32 cores each
+    #[arg(long, default_value_t = 4000)]
+    pub hosts: usize,
+    /// Relays that hosts connect to
+    #[arg(long, default_value_t = 4)]
+    relays: usize,
+    /// Relays between those and the servers
+    #[arg(long, default_value_t = 2)]
+    top_relays: usize,
+    /// The program that the cluster's nodes run [default: this one]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// An empty folder for the cluster's state and logs [default: a temporary one]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Chooses the load
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+impl FleetArgs {
+    pub async fn start(&self) -> Result<Cluster> {
+        let program = self.program.clone().map_or_else(std::env::current_exe, Ok)?;
+        let (relays, top_relays, dir) = (self.relays, self.top_relays, self.dir.clone());
+        let config = Config {
+            relays,
+            top_relays,
+            dir,
+            hosts: 0,
+            hollow: self.hosts,
+            ..Config::new(program)
+        };
+        Cluster::start(config).await
+    }
+
+    /// A generator for one part of the load, independent of the other parts'.
+    pub fn random(&self, part: u64) -> Xoshiro256PlusPlus {
+        Xoshiro256PlusPlus::seed_from_u64(self.seed.rotate_left(32) ^ part)
+    }
+}

@@ -1,0 +1,48 @@
+//! `tailbound lab scale`. Each benchmark prints JSON lines, the last of which sums it up, and
+//! exits with 1 if any answer was wrong.
+
+mod burst;
+mod faults;
+mod findings;
+mod fleet;
+mod hosts;
+mod mix;
+mod services;
+mod soak;
+mod spans;
+mod usage;
+mod writer;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use tailbound_devcluster::StopSignals;
+
+use self::findings::Findings;
+
+/// The benchmarks.
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Keeps hollow hosts full of services, with batch churn, deploy storms and faults.
+    Soak(soak::Args),
+    /// Times a burst of batch tasks until hollow hosts have confirmed them all.
+    Burst(burst::Args),
+    /// Has real tasks send real spans to real agents, and compares the cluster's figures with them.
+    Spans(spans::Args),
+}
+
+pub(crate) async fn run(command: Command) -> Result<ExitCode> {
+    let (findings, mut signals) = (Findings::default(), StopSignals::listen()?);
+    let benchmark = async {
+        match command {
+            Command::Soak(args) => soak::run(args, &findings).await,
+            Command::Burst(args) => burst::run(args, &findings).await,
+            Command::Spans(args) => spans::run(args, &findings).await,
+        }
+    };
+    tokio::select! {
+        result = benchmark => result?,
+        () = signals.received() => anyhow::bail!("interrupted"),
+    }
+    Ok(findings.conclude())
+}

@@ -1,0 +1,192 @@
+//! `lab scale soak`.
+
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use rand::{Rng, RngExt, seq::IndexedRandom};
+use serde_json::json;
+use tailbound_client::{Client, api::TaskCounts};
+use tailbound_devcluster::Cluster;
+use tailbound_model::Millicores;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    Findings,
+    faults::{self, Fault},
+    findings::round,
+    fleet::FleetArgs,
+    hosts::Servers,
+    mix,
+    services::Services,
+    usage::Meter,
+    writer::{Writer, wait_for},
+};
+
+const STORM_INTERVAL: Duration = Duration::from_secs(90);
+/// One batch job in this many never ends by itself, and is stopped after a few seconds.
+const STOPPED_ONE_IN: u32 = 50;
+/// Submissions in flight at once, beyond which the load falls behind its schedule.
+const MAX_IN_FLIGHT: usize = 4096;
+/// Windows are checked once they are this many seconds old.
+const WINDOW_AGE: u64 = 5;
+const DRAIN_PATIENCE: Duration = Duration::from_secs(180);
+
+/// The flags of `lab scale soak`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    fleet: FleetArgs,
+    /// Service tasks [default: 15 for each host]
+    #[arg(long)]
+    service_tasks: Option<u32>,
+    /// Batch tasks submitted a second [default: one for every two hosts]
+    #[arg(long)]
+    batch_rate: Option<f64>,
+    /// How long the churn lasts
+    #[arg(long, default_value_t = 3600)]
+    seconds: u64,
+    /// Seconds between progress lines
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..))]
+    every: u64,
+    /// Leave out the deaths of relays and leaders
+    #[arg(long)]
+    no_faults: bool,
+}
+
+pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
+    let (fleet, length) = (&args.fleet, Duration::from_secs(args.seconds));
+    let cluster = fleet.start().await?;
+    let (writer, servers) =
+        (Writer::new(cluster.target(), findings)?, Servers::new(cluster.target())?);
+    let (client, cluster, fault) =
+        (cluster.client().clone(), RefCell::new(cluster), Cell::new(None));
+    let tasks = args.service_tasks.unwrap_or(fleet.hosts as u32 * 15);
+    let services = Services::start(&writer, tasks, fleet.random(1), findings).await?;
+
+    let (began, rate) = (Instant::now(), args.batch_rate.unwrap_or(fleet.hosts as f64 / 2.0));
+    let storms = async {
+        let mut random = fleet.random(2);
+        for storm in
+            (0..).map(|n| STORM_INTERVAL * n + STORM_INTERVAL / 4).take_while(|at| *at < length)
+        {
+            sleep_until(began + storm).await;
+            services.storm(&writer, &mut random, findings).await;
+        }
+    };
+    let faults = async {
+        if args.no_faults { Ok(()) } else { faults::inject(&cluster, length, &fault).await }
+    };
+    let churn = async {
+        churn(&writer, rate, length, fleet.random(3), findings).await;
+        sleep_until(began + length).await;
+        let exits = client.cluster().await?.tasks.succeeded;
+        findings.figure("exits_per_s", round(exits as f64 / began.elapsed().as_secs_f64()));
+        anyhow::Ok(())
+    };
+    let windows = async {
+        loop {
+            sleep(Duration::from_millis(250)).await;
+            if let Some(server) = servers.0.choose(&mut rand::rng()) {
+                services.check_latency(server, WINDOW_AGE, findings).await;
+            }
+        }
+    };
+    tokio::select! {
+        (churned, (), faulted) = async { tokio::join!(churn, storms, faults) } => churned.and(faulted)?,
+        () = report(&cluster, &client, Duration::from_secs(args.every), findings) => {}
+        () = watch_ages(&servers, &fault, findings) => {}
+        () = windows => {}
+    }
+
+    check_batch(&client, findings).await;
+    services.check_tasks(&client, findings).await?;
+    for server in servers.0.iter().cycle().take(60) {
+        if services.check_latency(server, WINDOW_AGE, findings).await != Some(0) {
+            findings.wrong("windows_short_at_the_end", server.server());
+        }
+    }
+    for (node, status) in cluster.borrow_mut().reap() {
+        findings.wrong("node_died", format_args!("{}: {status}", node.name));
+    }
+    Ok(())
+}
+
+/// Submits batch jobs on a schedule that does not wait for answers.
+async fn churn(
+    writer: &Writer<'_>,
+    rate: f64,
+    length: Duration,
+    mut random: impl Rng,
+    findings: &Findings,
+) {
+    let (began, mut submitted) = (Instant::now(), 0.0);
+    let jobs = (0u64..).map_while(|number| {
+        let due = Duration::try_from_secs_f64(submitted / rate).ok().filter(|due| *due < length)?;
+        let (tasks, stopped) =
+            (mix::array_size(&mut random), random.random_ratio(1, STOPPED_ONE_IN));
+        let seconds = if stopped { 1e6 } else { 20f64.powf(random.random()) };
+        let cpu = Millicores(250 << random.random_range(0..3));
+        submitted += if stopped { 0.0 } else { f64::from(tasks) };
+        Some((began + due, mix::batch(format!("batch-{number}"), tasks, seconds, cpu), stopped))
+    });
+    let on_time = stream::iter(jobs).then(async |(due, spec, stopped)| {
+        sleep_until(due).await;
+        (spec, stopped)
+    });
+    let submit = async |(spec, stopped)| match writer.apply("submit_batch", &spec).await {
+        Some(_) if stopped => {
+            sleep(Duration::from_secs(3)).await;
+            writer.stop(&spec).await;
+        }
+        Some(_) => findings.count("batch_tasks", spec.shape.count().into()),
+        None => {}
+    };
+    on_time.for_each_concurrent(MAX_IN_FLIGHT, submit).await;
+}
+
+/// Every acknowledged batch task must succeed, and be counted once.
+async fn check_batch(client: &Client, findings: &Findings) {
+    let (wanted, mut counts) = (findings.counted("batch_tasks"), TaskCounts::default());
+    let done = async || {
+        counts = client.cluster().await.ok()?.tasks;
+        (counts.succeeded >= wanted && counts.queued == 0).then_some(())
+    };
+    wait_for(DRAIN_PATIENCE, done).await;
+    if (counts.succeeded, counts.failed, counts.queued) != (wanted, 0, 0) {
+        findings.wrong("batch_count", format_args!("{wanted} submitted, {counts:?}"));
+    }
+}
+
+/// Samples at random moments, since ages rise and fall with the second, and more often in a fault.
+async fn watch_ages(servers: &Servers, fault: &Cell<Option<Fault>>, findings: &Findings) {
+    let mut calm_until = Instant::now();
+    loop {
+        sleep(Duration::from_millis(rand::random_range(50..450))).await;
+        if fault.get().is_some() || Instant::now() >= calm_until {
+            servers.sample_hosts(Fault::ages(fault.get()), findings).await;
+            calm_until = Instant::now() + Duration::from_millis(rand::random_range(1000..3000));
+        }
+    }
+}
+
+async fn report(cluster: &RefCell<Cluster>, client: &Client, every: Duration, findings: &Findings) {
+    let (began, mut meter, mut before) = (Instant::now(), Meter::default(), (Instant::now(), 0));
+    meter.read(cluster.borrow().nodes());
+    for line in 1.. {
+        sleep_until(began + every * line).await;
+        let Ok(state) = client.cluster().await else { continue };
+        let exits = (state.tasks.succeeded - before.1) as f64 / before.0.elapsed().as_secs_f64();
+        before = (Instant::now(), state.tasks.succeeded);
+        findings.progress(json!({
+            "at": began.elapsed().as_secs(),
+            "exits_per_s": exits.round(),
+            "leader": state.leader,
+            "nodes": meter.read(cluster.borrow().nodes()),
+            "tasks": state.tasks,
+        }));
+    }
+}

@@ -1,0 +1,168 @@
+//! `lab scale spans`.
+
+mod audit;
+mod truth;
+mod watch;
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tailbound_client::{ADDRESS_VARIABLE, Client, Target};
+use tailbound_devcluster::{Cluster, Config};
+use tailbound_model::{HostName, JobSpec, Memory, Millicores, TaskId};
+use tailbound_transport::clock;
+use tokio::time::sleep;
+
+use self::{audit::Audit, truth::Kind, watch::Outage};
+use super::{Findings, hosts::Servers, mix, services::admit_all, usage::Meter, writer::Writer};
+
+/// What a span source needs.
+const SMALL: (Millicores, Memory) = (Millicores(10), Memory::mib(32));
+/// Services take turns at these shares of the mean rate and these usual durations, in milliseconds.
+const KINDS: [(f64, u64); 3] = [(1.0, 2), (0.4, 5), (1.6, 1)];
+/// A target this many times the usual duration is missed by about 1 span in 100,000.
+const TARGET_FACTOR: u32 = 100;
+/// Windows are audited in runs of this many seconds.
+const AUDIT_SECONDS: u64 = 20;
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The flags of `lab scale spans`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Start a cluster with this many real hosts on this machine, and report what its nodes use.
+    /// Without it, the cluster in TAILBOUND_ADDR is used, and the jobs are left running there
+    #[arg(long, value_name = "HOSTS")]
+    local: Option<usize>,
+    /// Tasks that send spans, in services of very uneven size
+    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u32).range(1..))]
+    tasks: u32,
+    /// Spans a second over all tasks
+    #[arg(long, default_value_t = 10_000)]
+    rate: u64,
+    /// How many seconds are audited
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// A window must be complete when it is this many seconds old. Allow for any outage
+    #[arg(long, default_value_t = 5)]
+    lag: u64,
+    /// Also admit a job every second, and breach a promise every 20 to time the throttle
+    #[arg(long)]
+    probe: bool,
+    /// Where this program is on the hosts [default: where it is here]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+}
+
+struct Service {
+    spec: JobSpec,
+    kind: Kind,
+    placed: BTreeMap<TaskId, HostName>,
+}
+
+fn spans_command(program: &Path, kind: Kind) -> Vec<String> {
+    let flags = format!("lab spans --rate {} --typical {}ms", kind.rate, kind.typical.as_millis());
+    [program.display().to_string()].into_iter().chain(flags.split(' ').map(String::from)).collect()
+}
+
+async fn start_services(
+    args: &Args,
+    program: &Path,
+    writer: &Writer<'_>,
+    findings: &Findings,
+) -> Result<Vec<Service>> {
+    let sizes: Vec<_> =
+        mix::service_sizes(args.tasks).into_iter().zip(KINDS.into_iter().cycle()).collect();
+    let shares: f64 = sizes.iter().map(|(size, (share, _))| f64::from(*size) * share).sum();
+    let (mut specs, mut kinds) = (Vec::new(), Vec::new());
+    for (rank, (size, (share, millis))) in sizes.into_iter().enumerate() {
+        let (rate, typical) = (
+            (args.rate as f64 * share / shares).ceil().max(1.0) as u32,
+            Duration::from_millis(millis),
+        );
+        let kind = Kind { rate, typical, target: typical * TARGET_FACTOR };
+        let command = spans_command(program, kind);
+        specs.push(mix::service(
+            format!("spans-{rank}"),
+            (size, rate.into()),
+            SMALL,
+            kind.target,
+            command,
+        ));
+        kinds.push(kind);
+    }
+    let placed = admit_all(writer, &specs, findings).await?;
+    let service = |((spec, kind), placed)| Service { spec, kind, placed };
+    Ok(specs.into_iter().zip(kinds).zip(placed).map(service).collect())
+}
+
+pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
+    let program = args.program.clone().map_or_else(std::env::current_exe, Ok)?;
+    let (cluster, target) = match args.local {
+        Some(hosts) => {
+            let cluster = Cluster::start(Config { hosts, ..Config::new(&program) }).await?;
+            let target = cluster.target().clone();
+            (Some(cluster), target)
+        }
+        None => (
+            None,
+            Target::from_env()?
+                .with_context(|| format!("set {ADDRESS_VARIABLE}, or give --local"))?,
+        ),
+    };
+    let (writer, servers) = (Writer::new(&target, findings)?, Servers::new(&target)?);
+    let (client, services) =
+        (Client::new(target)?, start_services(&args, &program, &writer, findings).await?);
+    let first = clock::wall().0 / 1000 + 3;
+    println!("{}", json!({"audits_from": first}));
+
+    let (outage, acknowledged) = (RefCell::new(Outage::default()), RefCell::new(Vec::new()));
+    let mut audit = Audit::default();
+    let audits = async {
+        let end = first + args.seconds;
+        for from in (first..end).step_by(AUDIT_SECONDS as usize) {
+            let seconds = from..end.min(from + AUDIT_SECONDS);
+            sleep(Duration::from_millis(
+                ((seconds.end + args.lag) * 1000).saturating_sub(clock::wall().0),
+            ))
+            .await;
+            let doubled = |service: &Service, second| outage.borrow().doubled(service, second);
+            audit.check((&servers, &services), seconds, doubled, findings).await?;
+        }
+        anyhow::Ok(())
+    };
+    let reports = async {
+        let (mut meter, nodes) =
+            (Meter::default(), cluster.as_ref().map_or(&[][..], Cluster::nodes));
+        meter.read(nodes);
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            let (at, exact) =
+                ((clock::wall().0 / 1000).saturating_sub(first), findings.counted("windows_exact"));
+            findings
+                .progress(json!({"at": at, "nodes": meter.read(nodes), "windows_exact": exact}));
+        }
+    };
+    tokio::select! {
+        audited = audits => audited?,
+        () = reports => {}
+        () = watch::hosts(&servers, &client, &outage, findings) => {}
+        () = watch::admissions(&writer, &acknowledged), if args.probe => {}
+        () = watch::throttles(&writer, &program, &outage, findings), if args.probe => {}
+    }
+    audit.conclude(findings);
+
+    watch::check_tasks(&client, &services, &outage.into_inner(), findings).await?;
+    let listed = client.jobs().await?;
+    for spec in acknowledged.into_inner() {
+        if !listed.iter().any(|job| job.name == spec.name && job.wanted == 1) {
+            findings.wrong("acknowledged_job_lost", &spec.name);
+        }
+    }
+    Ok(())
+}
