@@ -13,6 +13,7 @@
 #![allow(rustdoc::private_intra_doc_links)]
 
 mod container;
+mod disk;
 mod folder;
 mod keeper;
 mod launch;

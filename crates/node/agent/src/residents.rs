@@ -93,6 +93,11 @@ impl Residents {
         self.residents.get(&task)?.record.ports.as_ref()
     }
 
+    pub fn best_effort_folders(&self) -> Vec<(TaskId, PathBuf)> {
+        let tasks = self.residents.iter().filter(|(_, resident)| !resident.group.key().committed);
+        tasks.map(|(task, _)| (*task, self.folder.work(*task))).collect()
+    }
+
     /// Kills what no record explains. Returns whether all of it is gone.
     pub fn clear_strays(&mut self) -> bool {
         self.strays.retain(|group| group.kill().and_then(|()| group.remove()).is_err());

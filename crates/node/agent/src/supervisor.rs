@@ -16,10 +16,10 @@ use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
 use tailbound_model::{Mono, TaskId};
 use tailbound_transport::clock;
-use tokio::{sync::mpsc, time::MissedTickBehavior};
+use tokio::{sync::mpsc, task::JoinHandle, time::MissedTickBehavior};
 
 use crate::{
-    container,
+    container, disk,
     folder::Folder,
     keeper::{Client, Launch, Request, Run, RunState, Update},
     lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process},
@@ -51,6 +51,8 @@ struct Supervisor {
     pulls: FuturesUnordered<Abortable<LocalBoxFuture<'static, Pulled>>>,
     /// The launches that wait for their image, and that the keeper has not heard of yet.
     pulling: BTreeMap<TaskId, AbortHandle>,
+    /// The search for the task that is filling the disk, if one is under way.
+    survey: FuturesUnordered<JoinHandle<Option<(TaskId, String)>>>,
 }
 
 type Pulled = (TaskId, u32, anyhow::Result<Launch>);
@@ -75,8 +77,8 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
         parts.lifecycle.adopt(task, memo.clone());
     }
     let (keeper, runs) = Client::connect(&parts.folder).await?;
-    let (last_heartbeat, probes, pulls, pulling) = Default::default();
-    let mut this = Supervisor { parts, keeper, last_heartbeat, probes, pulls, pulling };
+    let (last_heartbeat, probes, pulls, pulling, survey) = Default::default();
+    let mut this = Supervisor { parts, keeper, last_heartbeat, probes, pulls, pulling, survey };
     this.handle_update(runs);
     this.parts.guard.adopted_all();
 
@@ -84,11 +86,17 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     assignments.mark_changed();
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut disk_ticks = tokio::time::interval(disk::INTERVAL);
+    disk_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         // While a stray lives, no task is started or reported gone: it could be that very task.
         let clear = this.parts.residents.clear_strays();
         tokio::select! {
             _ = ticks.tick() => this.tick(),
+            _ = disk_ticks.tick(), if this.survey.is_empty() => this.check_disk(),
+            Some(found) = this.survey.next() => if let Ok(Some((task, reason))) = found {
+                this.parts.lifecycle.handle_overflow(clock::now(), task, reason);
+            },
             update = this.keeper.next() => match update {
                 Some(update) => this.handle_update(update),
                 None => this.replace_keeper().await,
@@ -123,6 +131,13 @@ impl Supervisor {
             self.keeper.send(Request::Heartbeat);
         }
         self.parts.residents.expire_logs(now);
+    }
+
+    fn check_disk(&mut self) {
+        if let Some(free) = disk::shortage(self.parts.folder.root()) {
+            let folders = self.parts.residents.best_effort_folders();
+            self.survey.push(tokio::task::spawn_blocking(move || disk::culprit(folders, free)));
+        }
     }
 
     async fn replace_keeper(&mut self) {

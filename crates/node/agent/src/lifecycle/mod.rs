@@ -169,8 +169,18 @@ impl Lifecycle {
 
     /// The host wants a task gone. Ignored for committed work, which is never evicted.
     pub fn handle_eviction(&mut self, now: Mono, id: TaskId, reason: String) {
+        self.remove(now, id, Ending::Evicted(reason));
+    }
+
+    /// A best-effort task is filling the disk. A batch task fails, since it would do so anywhere.
+    pub fn handle_overflow(&mut self, now: Mono, id: TaskId, reason: String) {
+        let batch = self.tasks.get(&id).is_some_and(|task| task.memo.assignment.batch);
+        self.remove(now, id, if batch { Ending::Failed(reason) } else { Ending::Evicted(reason) });
+    }
+
+    fn remove(&mut self, now: Mono, id: TaskId, verdict: Ending) {
         if let Some(task) = self.tasks.get_mut(&id).filter(|task| !task.class().is_committed()) {
-            task.end(now, Ending::Evicted(reason), Duration::ZERO);
+            task.end(now, verdict, Duration::ZERO);
             task.hurry(now);
         }
     }
