@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Few enough that a number times any unit fits in 128 bits.
-const MAX_DIGITS: usize = 19;
+const MAX_DIGITS: i32 = 19;
 const GROUP_MARKS: [char; 4] = [',', '_', ' ', '\''];
 
 const TIME_UNITS: [(&[&str], u64); 7] = [
@@ -137,18 +137,24 @@ impl Scanner {
         if whole.is_empty() && fraction.is_empty() {
             return Err(self.expected(what));
         }
-        let zeros = if self.mark(&['e'], |length| (1..=2).contains(&length)) {
-            "0".repeat(self.digits().parse().unwrap_or(0))
-        } else {
-            String::new()
-        };
-        let digits = format!("{whole}{fraction}{zeros}");
-        match digits.parse() {
-            Ok(number) if fraction.len() <= MAX_DIGITS => {
-                Ok(Decimal { digits: number, places: fraction.len() as u32 })
+        let places = fraction.len() as i32 - self.exponent();
+        let zeros = "0".repeat((-places).max(0) as usize);
+        match format!("{whole}{fraction}{zeros}").parse() {
+            Ok(digits) if places <= MAX_DIGITS => {
+                Ok(Decimal { digits, places: places.max(0) as u32 })
             }
-            _ => Err(format!("a number has at most {MAX_DIGITS} digits; use a larger unit")),
+            _ => Err(format!("a number has at most {MAX_DIGITS} digits; use another unit")),
         }
+    }
+
+    /// Takes the `e-1` that some JSON writers put in a number.
+    fn exponent(&mut self) -> i32 {
+        let after = self.text[self.position..].strip_prefix('e').unwrap_or_default();
+        let sign = usize::from(after.starts_with(['+', '-']));
+        let length = sign + after.bytes().skip(sign).take_while(u8::is_ascii_digit).count();
+        let Ok(exponent) = after[..length].parse::<i8>() else { return 0 };
+        self.position += 1 + length;
+        exponent.into()
     }
 
     /// Takes a time such as `25 ms` or `1m30s`.

@@ -14,9 +14,9 @@ pub struct Change {
     /// The field's dotted name, such as `env.MODE`.
     pub field: String,
     /// The old value as it would be written in a job file, if there was one.
-    pub old: Option<String>,
+    pub old: Option<Value>,
     /// The new value, unless the field was removed.
-    pub new: Option<String>,
+    pub new: Option<Value>,
 }
 
 /// The JSON form, which reads back as the same job. CPU is in cores and memory in bytes.
@@ -103,20 +103,19 @@ pub fn diff(old: Option<&JobSpec>, new: &JobSpec) -> Vec<Change> {
         .collect()
 }
 
-fn flatten(spec: &JobSpec) -> BTreeMap<String, String> {
+fn flatten(spec: &JobSpec) -> BTreeMap<String, Value> {
     let mut flat = BTreeMap::new();
     for (key, value) in to_json(spec).as_object().into_iter().flatten() {
         match value {
             Value::Object(table) => flat.extend(
-                table.iter().map(|(inner, value)| (format!("{key}.{inner}"), value.to_string())),
+                table.iter().map(|(inner, value)| (format!("{key}.{inner}"), value.clone())),
             ),
-            value => flat.extend([(key.clone(), value.to_string())]),
+            value => flat.extend([(key.clone(), value.clone())]),
         }
     }
-    flat.insert("cpu".to_owned(), spec.cpu.cores().to_string());
     let memory = spec.template.memory.0;
     if memory.is_multiple_of(1 << 20) {
-        flat.insert("memory".to_owned(), format!("\"{}MiB\"", memory >> 20));
+        flat.insert("memory".to_owned(), format!("{}MiB", memory >> 20).into());
     }
     flat
 }

@@ -26,7 +26,7 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<String, Error> {
         let span = text.find(char::REPLACEMENT_CHARACTER).map(|start| start..start);
         return Err(Error::new("", span, "this is not UTF-8 text; save it as UTF-8").locate(&text));
     }
-    Ok(text.replace("\r\n", "\n"))
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
 pub(crate) fn toml(text: &str) -> Result<Node, Error> {
@@ -73,6 +73,8 @@ fn toml_error(text: &str, error: &toml::de::Error) -> Error {
     let is_key = key.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte));
     let fix = if line.contains(['“', '”', '‘', '’']) {
         "replace the curly quotes with straight ones (\")"
+    } else if line.contains(['\u{a0}', '\u{200b}', '\u{202f}', '\u{3000}', '\u{feff}']) {
+        "the line has a non-breaking or invisible space, as pasted text often does; retype it"
     } else if error.message().contains("duplicate") {
         "keep only one"
     } else if !line.contains('=') && line.contains(':') {

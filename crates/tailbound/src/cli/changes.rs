@@ -8,7 +8,10 @@ use tailbound_model::JobName;
 use super::{Reading, Session, Waiting, wait};
 use crate::{
     failure::{Exit, Failure, Outcome},
-    terminal::{BAD, BOLD, GOOD, Text, WARN, say, words::counted},
+    terminal::{
+        BAD, BOLD, GOOD, Text, WARN, say,
+        words::{counted, or_blank},
+    },
 };
 
 /// More names than this make a line that nobody reads; `--json` has them all.
@@ -74,11 +77,9 @@ fn print_plan(job: &JobName, plan: &Plan, file: &Path) {
 
 fn change(change: &FieldChange) -> Text {
     let field = &change.field;
-    // The server sends each value as a job file would spell it.
-    let spelt = |value: &serde_json::Value| value.to_string();
-    match (change.from.as_ref().map(spelt), change.to.as_ref().map(spelt)) {
+    match (&change.from, &change.to) {
         (Some(from), Some(to)) => Text::styled(WARN, format!("  ~ {field} = {from} -> {to}")),
-        (None, to) => Text::styled(GOOD, format!("  + {field} = {}", to.unwrap_or_default())),
+        (None, to) => Text::styled(GOOD, format!("  + {field} = {}", or_blank(to.as_ref()))),
         (Some(from), None) => Text::styled(BAD, format!("  - {field} = {from}")),
     }
 }

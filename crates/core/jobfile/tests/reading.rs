@@ -1,0 +1,202 @@
+//! Jobs as people write them, and the errors that they get.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tailbound_jobfile::{Error, diff, from_json, limits, parse, schema, to_json};
+use tailbound_model::{Class, JobSpec, Memory, Millicores, Probe, Quantile, Shape};
+
+const FULL: &str = r#"
+name = "checkout"
+command = ["/usr/local/bin/checkout", "--port", "${PORT}", "--admin", "${PORT_ADMIN}"]
+image = "registry.example.com/checkout:1.4"
+promise = "p99 under 25 ms at 8,000 requests per second"
+replicas = 3
+max_replicas = 12
+cpu = 2
+memory = "1GiB"
+require = { zone = "a" }
+spread = "rack"
+env = { MODE = "live", VERSION = 1.10 }
+secrets = { PASSWORD = "db-password" }
+ports = { admin = 0 }
+ready = { http = "/ready" }
+live = { tcp = true, port = "admin", interval = "1.5s" }
+warmup = "60s"
+stop_timeout = "30s"
+spans = { kinds = ["consumer", "server"], exclude = ["GET /health*"] }
+"#;
+
+fn with(lines: &str) -> Result<JobSpec, Error> {
+    parse(format!("name = \"job\"\ncommand = [\"true\"]\n{lines}"))
+}
+
+fn assert_same(key: &str, clean: &str, spellings: &[&str]) {
+    let expected = with(&format!("{key} = {clean}")).unwrap();
+    for spelling in spellings {
+        assert_eq!(with(&format!("{key} = \"{spelling}\"")), Ok(expected.clone()), "{spelling}");
+    }
+}
+
+#[test]
+fn every_field_is_read() {
+    let spec = parse(FULL).unwrap();
+    let template = &spec.template;
+    let promise = template.promise.as_ref().unwrap();
+    assert_eq!(spec.shape, Shape::Service { replicas: 3, max_replicas: 12 });
+    assert_eq!((spec.cpu, template.memory), (Millicores(2_000), Memory::mib(1_024)));
+    assert_eq!((template.class, promise.rate), (Class::Guaranteed, 8_000));
+    assert_eq!(promise.targets[0].quantile, Quantile::P99);
+    assert_eq!(promise.targets[0].latency, Duration::from_millis(25));
+    assert_eq!(template.env["VERSION"], "1.10");
+    assert_eq!(template.ready.as_ref().unwrap().probe, Probe::Http("/ready".into()));
+    assert_eq!(template.live.as_ref().unwrap().interval, Duration::from_millis(1_500));
+    assert_eq!((template.warmup.as_secs(), template.stop_timeout.as_secs()), (60, 30));
+    assert_eq!(parse(to_json(&spec).to_string()), Ok(spec));
+}
+
+#[test]
+fn a_bare_job_gets_the_defaults() {
+    let spec = with("").unwrap();
+    assert_eq!(spec.shape, Shape::Service { replicas: 1, max_replicas: 1 });
+    assert_eq!((spec.cpu, spec.template.memory), (Millicores(1_000), Memory::mib(512)));
+    assert_eq!(spec.template.class, Class::BestEffort);
+}
+
+#[test]
+fn line_ends_and_byte_order_marks_change_nothing() {
+    let text = FULL.replace("\"live\",", "'''a\nb''',");
+    let windows = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    let utf16: Vec<u8> = windows.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let clean = parse(&text).unwrap();
+    assert_eq!(parse(windows), Ok(clean.clone()));
+    assert_eq!(parse(utf16), Ok(clean));
+}
+
+#[test]
+fn amounts_mean_the_same_however_they_are_spelt() {
+    assert_same("cpu", "0.5", &["500m", "0.5", ".5 cores", " 500 millicores ", "0.500", "5.0E-1"]);
+    assert_same("memory", "1073741824", &["1Gi", "1024MiB", "1 GiB", "1,024 mib", "1gib"]);
+    assert_same("memory", "1_500_000_000", &["1.5GB", "1500 MB"]);
+    assert_same("warmup", "\"90s\"", &["1m30s", "1.5 min", "90 Seconds", "90,000 ms", "1m 30s"]);
+    assert_same("tasks", "1000000", &["1,000,000", "1 000 000", "1e6"]);
+    assert_same("class", "\"best-effort\"", &["BestEffort", "best_effort"]);
+}
+
+#[test]
+fn promises_mean_the_same_in_long_and_short_forms() {
+    let spellings = [
+        "P99 < 25ms at 8k rps",
+        "p99<=25ms@8000/s",
+        "p99 latency below 0.025 s, at 8\u{a0}000 req/sec.",
+        "99% of requests within 25 milliseconds at 8K QPS",
+        "99th percentile under 25000us at 480,000 requests a minute",
+        "p99 ≤ 25 ms at 8krps",
+    ];
+    assert_same("promise", "\"p99 under 25 ms at 8,000 requests per second\"", &spellings);
+    let spellings = ["p999 < 80ms, p99 < 25ms @ 8k rps", "p99<25ms, and p99.90<80ms at 8.0k/s"];
+    assert_same("promise", "\"p99 < 25ms and p99.9 < 80ms at 8k rps\"", &spellings);
+}
+
+#[test]
+fn each_mistake_gets_its_field_its_line_and_a_fix() {
+    let mistakes = [
+        ("replica = 3", "replica", "did you mean `replicas`?"),
+        ("max-replicas = 3", "max-replicas", "did you mean `max_replicas`?"),
+        ("count = 3", "count", "did you mean `replicas`?"),
+        ("ready = { htpp = \"/\" }", "ready.htpp", "did you mean `http`?"),
+        ("replicas = 0", "replicas", "from 1 to 10000"),
+        ("replicas = -1", "replicas", "from 1 to 10000"),
+        ("replicas = 2.5", "replicas", "whole number"),
+        ("tasks = 1000001", "tasks", "from 1 to 1000000"),
+        ("tasks = 1.000", "tasks", "ambiguous"),
+        ("cpu = \"1,5\"", "cpu", "write 1.5"),
+        ("cpu = \"0,500\"", "cpu", "write 0.500"),
+        ("cpu = nan", "cpu", "such as 2"),
+        ("cpu = 2000", "cpu", "500m"),
+        ("memory = 512", "memory", "\"512MiB\""),
+        ("memory = \"512m\"", "memory", "\"512MiB\""),
+        ("memory = 1GiB", "memory", "quotes"),
+        ("memory: 1GiB", "memory", "not YAML"),
+        ("memory = “1GiB”", "memory", "curly"),
+        ("cpu\u{a0}= 1", "cpu", "non-breaking"),
+        ("warmup = 60", "warmup", "unit of time"),
+        ("promise = \"p99 under 25 at 10 rps\"", "promise", "unit of time"),
+        ("promise = \"p99 under 25 ms\"", "promise", "request rate"),
+        ("promise = \"p99 < 25ms at 8.000 rps\"", "promise", "ambiguous"),
+        ("promise = \"p100 < 25ms at 8 rps\"", "promise", "between p1 and"),
+        ("promise = \"p0.99 < 25ms at 8 rps\"", "promise", "write p99"),
+        ("promise = \"p99 < 25ms and p99.9 < 5ms at 8 rps\"", "promise", "stricter"),
+        ("class = \"guaranteed\"", "class", "needs a `promise`"),
+        ("class = \"reserved\"\npromise = \"p99<1s at 1/s\"", "class", "remove `class`"),
+        ("tasks = 2\npromise = \"p99<1s at 1/s\"", "tasks", "remove `promise`"),
+        ("replicas = 2\ntasks = 2", "replicas", "remove one"),
+        ("max_replicas = 2\nreplicas = 3", "max_replicas", "raise or remove"),
+        ("retries = 2", "retries", "tasks = 1"),
+        ("schedule = \"0 0 30 2 *\"\ntasks = 1", "schedule", "never comes"),
+        ("env = { PORT = 80 }", "env.PORT", "remove it"),
+        ("env = { A = \"${PORT_ADMIN}\" }", "env.A", "add ports"),
+        ("secrets = { A = \"a\" }\nenv = { A = 1 }", "secrets.A", "keep only one"),
+        ("ports = { a = 80, b = 80 }", "ports.b", "write 0"),
+        ("ready = { http = \"/a\\r\\nX: y\" }", "ready.http", "no spaces"),
+        ("image = \"--privileged\"", "image", "expected an image"),
+        ("name = \"again\"", "name", "keep only one"),
+    ];
+    for (lines, field, fix) in mistakes {
+        let error = with(lines).expect_err(lines);
+        assert_eq!(
+            (error.field.as_str(), error.location.as_ref().unwrap().line),
+            (field, 3),
+            "{error}"
+        );
+        assert!(error.message.contains(fix), "{error}");
+    }
+}
+
+#[test]
+fn a_command_line_in_one_string_is_shown_as_a_list() {
+    let error = parse("name = 'a'\ncommand = 'sleep 10'").unwrap_err();
+    assert!(error.message.contains(r#"["sleep", "10"]"#), "{error}");
+}
+
+#[test]
+fn json_may_omit_the_name_of_its_url_but_not_contradict_it() {
+    let name = "web".parse().unwrap();
+    let read = |body: &str| from_json(body.as_bytes(), Some(&name));
+    assert_eq!(read(r#"{"command": ["true"], "promise": null}"#).unwrap().name, name);
+    assert_eq!(read(r#"{"command": ["true"], "name": "db"}"#).unwrap_err().field, "name");
+    assert_eq!(read(r#"{"command": ["true"], "cpu": 1, "cpu": 2}"#).unwrap_err().field, "cpu");
+    assert!(read(&"[".repeat(100_000)).unwrap_err().message.contains("not valid JSON"));
+}
+
+#[test]
+fn sizes_past_the_limits_are_refused() {
+    let long = "x".repeat(limits::MAX_ENV_BYTES);
+    assert_eq!(with(&format!("env.A = '{long}'")).unwrap_err().field, "env");
+    assert_eq!(parse(format!("name = 'a'\ncommand = ['{long}']")).unwrap_err().field, "command");
+    assert!(with(&"#".repeat(limits::MAX_FILE_BYTES)).unwrap_err().message.contains("256 KiB"));
+}
+
+#[test]
+fn a_diff_lists_only_what_changed() {
+    let old = with("memory = '1Gi'\nenv = { A = 1, B = 2 }").unwrap();
+    let new = with("memory = '2Gi'\nenv = { A = 1, C = 3 }").unwrap();
+    let changes: Vec<_> =
+        diff(Some(&old), &new).into_iter().map(|c| json!([c.field, c.old, c.new])).collect();
+    let expected =
+        json!([["env.B", "2", null], ["env.C", null, "3"], ["memory", "1024MiB", "2048MiB"]]);
+    assert_eq!(json!(changes), expected);
+}
+
+#[test]
+fn the_schema_has_exactly_the_fields_that_are_written() {
+    let batch = with("tasks = 2\nschedule = '@daily'").unwrap();
+    let mut written = to_json(&parse(FULL).unwrap()).as_object().unwrap().clone();
+    written.extend(to_json(&batch).as_object().unwrap().clone());
+    let mut written: Vec<&String> = written.keys().collect();
+    let schema = schema();
+    let mut described: Vec<&String> = schema["properties"].as_object().unwrap().keys().collect();
+    written.sort();
+    described.sort();
+    assert_eq!(written, described);
+}

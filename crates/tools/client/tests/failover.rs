@@ -1,0 +1,85 @@
+//! The client against scripted servers.
+
+use std::sync::{Arc, Mutex};
+
+use axum::{
+    Json, Router,
+    http::{HeaderMap, StatusCode, Uri},
+};
+use serde_json::{Value, json};
+use tailbound_client::{Client, Error, Target};
+use tailbound_model::Secret;
+
+/// The idempotency key of each request that any server got.
+type Keys = Arc<Mutex<Vec<String>>>;
+
+async fn serve(keys: &Keys, answer: fn(&str) -> (u16, Value)) -> String {
+    let keys = Arc::clone(keys);
+    let app = Router::new().fallback(async move |uri: Uri, headers: HeaderMap| {
+        keys.lock()
+            .unwrap()
+            .extend(headers.get("idempotency-key").map(|key| key.to_str().unwrap().into()));
+        let (status, body) = answer(uri.query().unwrap_or_default());
+        (StatusCode::from_u16(status).unwrap(), Json(body))
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(axum::serve(listener, app).into_future());
+    address
+}
+
+fn error(status: u16) -> (u16, Value) {
+    (status, json!({"error": {"code": "scripted", "message": format!("status {status}")}}))
+}
+
+fn client(addresses: Vec<String>) -> Client {
+    Client::new(Target { addresses, token: Secret::new("token"), ca_pem: None }).unwrap()
+}
+
+#[tokio::test]
+async fn a_write_moves_on_with_the_same_key_and_stays_with_the_server_that_took_it() {
+    let keys = Keys::default();
+    let client = client(vec![
+        serve(&keys, |_| error(503)).await,
+        serve(&keys, |_| error(504)).await,
+        serve(&keys, |_| (200, json!({"index": 7}))).await,
+    ]);
+    assert_eq!(client.stop("a").await.unwrap().index, 7);
+    client.stop("a").await.unwrap();
+    let keys = keys.lock().unwrap();
+    assert_eq!(
+        keys.iter().map(|key| *key == keys[0]).collect::<Vec<_>>(),
+        [true, true, true, false]
+    );
+}
+
+#[tokio::test]
+async fn a_rejection_is_final_unless_an_earlier_attempt_went_unanswered() {
+    let keys = Keys::default();
+    let (silent, rejecting) =
+        (serve(&keys, |_| error(504)).await, serve(&keys, |_| error(409)).await);
+    let direct = client(vec![rejecting.clone(), silent.clone()]).stop("a").await.unwrap_err();
+    assert_eq!(direct.status(), Some(409));
+    let after_silence = client(vec![silent, rejecting]).with_key("k").stop("a").await.unwrap_err();
+    assert!(matches!(after_silence, Error::Unknown { key, .. } if key == "k"));
+}
+
+#[tokio::test]
+async fn a_503_from_a_proxy_promises_nothing() {
+    let proxy = serve(&Keys::default(), |_| (503, json!("upstream reset"))).await;
+    let outcome = client(vec![proxy]).single_attempt().stop("a").await;
+    assert!(matches!(outcome, Err(Error::Unknown { .. })));
+}
+
+#[tokio::test]
+async fn a_list_is_read_to_its_last_page() {
+    let server = serve(&Keys::default(), |query| {
+        let (start, next) =
+            if query.contains("page=second") { (2, None) } else { (1, Some("second")) };
+        let window = json!({"start": start, "count": 0, "errors": 0, "coverage": 1, "targets": []});
+        (200, json!({"windows": [window], "next": next}))
+    })
+    .await;
+    let windows = client(vec![server]).latency("a", Default::default()).await.unwrap();
+    assert_eq!(windows.iter().map(|window| window.start).collect::<Vec<_>>(), [1, 2]);
+}
