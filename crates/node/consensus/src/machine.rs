@@ -15,7 +15,7 @@ use tokio::{sync::watch, task::spawn_blocking};
 use crate::{
     StorageError,
     disk::{Image, SnapshotData, Snapshots},
-    raft_types::{Entry, LogId, Output, SnapshotMeta, StoredMembership, Types},
+    raft_types::{Entry, LogId, Output, SnapshotMeta, StoredMembership, Types, entry_bytes},
 };
 
 /// What the cluster replicates. It is cloned after every batch of entries, so cloning must be cheap.
@@ -109,6 +109,7 @@ impl Machine {
 
     pub fn apply_entry(&mut self, entry: Entry) -> io::Result<Output> {
         self.meta.last_log_id = Some(entry.log_id);
+        self.snapshots.note_applied(entry_bytes(&entry));
         let value = match entry.payload {
             EntryPayload::Blank => None,
             EntryPayload::Normal(command) => {
@@ -164,6 +165,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {
+        self.snapshots.note_covered();
         self.duplicate()
     }
 
@@ -183,6 +185,7 @@ impl RaftStateMachine<Types> for Machine {
             Ok(next)
         })
         .await??;
+        self.snapshots.note_covered();
         self.publish();
         Ok(())
     }

@@ -125,15 +125,15 @@ fn matched_index(now: &RaftMetrics<Types>, id: ServerId) -> Option<u64> {
     Some(now.replication.as_ref()?.get(&id)?.as_ref()?.index)
 }
 
-fn is_reachable(now: &RaftMetrics<Types>, id: ServerId) -> bool {
+fn heard_within(now: &RaftMetrics<Types>, id: ServerId, limit: Duration) -> bool {
     let acknowledged = now.heartbeat.as_ref().and_then(|all| *all.get(&id)?);
-    id == now.id || acknowledged.is_some_and(|at| at.elapsed() < SILENCE)
+    id == now.id || acknowledged.is_some_and(|at| at.elapsed() < limit)
 }
 
 fn has_caught_up(now: &RaftMetrics<Types>, id: ServerId) -> bool {
     let added = now.membership_config.log_id().map_or(0, |log_id| log_id.index);
     let near_end = now.last_log_index.unwrap_or(0).saturating_sub(PROMOTION_LAG_ENTRIES);
-    is_reachable(now, id) && matched_index(now, id) >= Some(added.max(near_end))
+    heard_within(now, id, SILENCE) && matched_index(now, id) >= Some(added.max(near_end))
 }
 
 /// A change can take two entries, so any failure may leave it half made.
@@ -193,8 +193,14 @@ pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result
     if voters.is_empty() {
         return invalid(format!("{name} is the only server; add another first"));
     }
-    let reachable = voters.iter().filter(|&&voter| is_reachable(&now, voter)).count();
-    if reachable * 2 <= voters.len() {
+    // A change that its new majority cannot commit stops the cluster, so they must answer now.
+    let asked = Instant::now();
+    let up = |now: &RaftMetrics<Types>| {
+        voters.iter().filter(|&&voter| heard_within(now, voter, asked.elapsed())).count()
+    };
+    let wait = raft.wait(Some(SILENCE));
+    if wait.metrics(|now| up(now) * 2 > voters.len(), "voters answer").await.is_err() {
+        let reachable = up(&metrics(raft));
         return invalid(format!(
             "without {name} only {reachable} of {} servers would be up, which is no majority; \
              start or remove the ones that are down first",
@@ -209,8 +215,9 @@ pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result
 pub(crate) async fn hand_over(raft: &Raft) {
     let now = metrics(raft);
     let others = now.membership_config.voter_ids().filter(|&id| id != now.id);
-    let heir =
-        others.filter(|&id| is_reachable(&now, id)).max_by_key(|&id| matched_index(&now, id));
+    let heir = others
+        .filter(|&id| heard_within(&now, id, SILENCE))
+        .max_by_key(|&id| matched_index(&now, id));
     if let Some(heir) = heir {
         let _ = raft.trigger().transfer_leader(heir).await;
         let _ = raft.wait(Some(HAND_OVER_TIMEOUT)).current_leader(heir, "hand over").await;

@@ -14,10 +14,6 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(100);
-/// A snapshot is due when the log has grown by this, or by the size of the last snapshot if that is
-/// more. So snapshots at most double the writing, and a restart has a bounded amount to replay.
-const SNAPSHOT_AFTER_BYTES: u64 = 32 << 20;
-const SNAPSHOT_AFTER_ENTRIES: u64 = 100_000;
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
 
 /// Returns the storage failure that stopped it.
@@ -58,19 +54,12 @@ async fn follow_raft(replica: &Replica, session: &Session, raft: &Raft) -> io::E
 }
 
 async fn tend_disk(replica: &Replica, session: &Session, raft: &Raft) -> io::Result<Infallible> {
-    let mut appended_at_snapshot = 0;
     loop {
         session.measure_room();
         // The record holds nothing here that cannot wait for room.
         if session.check_room().is_ok() {
             session.save_record(replica).await?;
-            let status = session.status();
-            let grown_bytes = session.log.stored_bytes() - appended_at_snapshot;
-            if grown_bytes >= SNAPSHOT_AFTER_BYTES.max(status.snapshot_bytes)
-                || status.committed_index >= status.snapshot_index + SNAPSHOT_AFTER_ENTRIES
-                || session.snapshots.needs_rewrite()
-            {
-                appended_at_snapshot += grown_bytes;
+            if session.snapshots.is_due() {
                 raft.trigger().snapshot().await.map_err(io::Error::other)?;
             }
         }

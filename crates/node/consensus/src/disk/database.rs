@@ -63,8 +63,8 @@ impl Database {
         Self { path: path.into(), redb }.write(&[], marks, true)
     }
 
-    /// Opens the log and checks every entry in it. Also returns their total size.
-    pub fn open(path: &Path) -> Result<(Self, Marks, u64), StorageError> {
+    /// Opens the log and checks every entry in it.
+    pub fn open(path: &Path) -> Result<(Self, Marks), StorageError> {
         // redb trusts parts of its file before it has verified them, and may panic on damage.
         panic::catch_unwind(|| {
             let mut builder = redb::Builder::new();
@@ -72,7 +72,7 @@ impl Database {
             let redb = builder.open(path).map_err(|error| classify(path, error))?;
             let database = Self { path: path.into(), redb };
             let marks = database.read_marks()?;
-            let (mut unread, mut bytes) = (marks.held(), 0);
+            let mut unread = marks.held();
             while !unread.is_empty() {
                 let entries = database.read(unread.clone(), PAGE_CACHE_BYTES)?;
                 if entries.first().is_none_or(|entry| entry.log_id.index != unread.start) {
@@ -80,9 +80,8 @@ impl Database {
                     return Err(StorageError::damaged(path, problem));
                 }
                 unread.start += entries.len() as u64;
-                bytes += entries.iter().map(entry_bytes).sum::<usize>();
             }
-            Ok((database, marks, bytes as u64))
+            Ok((database, marks))
         })
         .unwrap_or_else(|_| Err(StorageError::damaged(path, "its structure is unreadable")))
     }

@@ -55,7 +55,6 @@ struct Cache {
     /// The end of the log, including every entry that is not yet durable.
     entries: VecDeque<Entry>,
     bytes: usize,
-    stored_bytes: u64,
 }
 
 struct Write {
@@ -66,10 +65,10 @@ struct Write {
 
 impl Log {
     pub(super) fn open(path: &Path) -> Result<Self, StorageError> {
-        let (database, marks, stored_bytes) = Database::open(path)?;
+        let (database, marks) = Database::open(path)?;
         let shared = Arc::new(Shared {
             database: RwLock::new(Some(database)),
-            cache: Mutex::new(Cache { marks, stored_bytes, ..Cache::default() }),
+            cache: Mutex::new(Cache { marks, ..Cache::default() }),
             only_copy: true.into(),
         });
         let (queue, writes) = mpsc::channel();
@@ -88,11 +87,6 @@ impl Log {
 
     pub fn marks(&self) -> Marks {
         self.shared.cache.lock().marks
-    }
-
-    /// The size of the entries found when the log was opened, and of all appended since.
-    pub fn stored_bytes(&self) -> u64 {
-        self.shared.cache.lock().stored_bytes
     }
 
     /// Says whether any other replica holds this log.
@@ -262,7 +256,6 @@ impl RaftLogStorage<Types> for Log {
             cache.marks.last = Some(entries.last()?.log_id);
             cache.entries.extend(entries.iter().cloned());
             cache.bytes += bytes;
-            cache.stored_bytes += bytes as u64;
             Some(Edit::Append(entries))
         };
         self.submit(change, |result| flushed.io_completed(result))

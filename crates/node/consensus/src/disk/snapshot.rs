@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -18,6 +18,10 @@ use tempfile::NamedTempFile;
 
 use super::sealed;
 use crate::{StorageError, raft_types::SnapshotMeta};
+
+/// A snapshot is due when the log has grown by this, or by the size of the last snapshot if that is
+/// more. So snapshots at most double the writing, and a restart has a bounded amount to replay.
+const DUE_AFTER_BYTES: u64 = 32 << 20;
 
 /// The body of a snapshot file. `Image<()>` decodes the header alone.
 #[derive(Serialize, Deserialize)]
@@ -53,13 +57,15 @@ struct Current {
     bytes: u64,
 }
 
-/// Every method but `current`, `size_bytes` and `needs_rewrite` blocks on the disk.
+/// Opening, reading and writing block on the disk.
 pub(crate) struct Snapshots {
     path: PathBuf,
     current: Mutex<Option<Current>>,
     /// Held while the file is replaced, since building and installing can overlap.
     replacing: Mutex<()>,
     rotten: AtomicBool,
+    /// The size of the entries applied since the last snapshot was begun.
+    uncovered_bytes: AtomicU64,
 }
 
 impl Snapshots {
@@ -71,6 +77,7 @@ impl Snapshots {
             current: Mutex::new(None),
             replacing: Mutex::new(()),
             rotten: false.into(),
+            uncovered_bytes: 0.into(),
         };
         let file = match file {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(snapshots),
@@ -95,9 +102,18 @@ impl Snapshots {
         self.current.lock().as_ref().map_or(0, |held| held.bytes)
     }
 
-    /// Whether the file has failed its checksum since it was written.
-    pub fn needs_rewrite(&self) -> bool {
-        self.rotten.load(Ordering::Relaxed)
+    pub fn note_applied(&self, bytes: usize) {
+        self.uncovered_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+    }
+
+    pub fn note_covered(&self) {
+        self.uncovered_bytes.store(0, Ordering::Relaxed);
+    }
+
+    /// Whether the log has outgrown the snapshot, or the file has failed its checksum.
+    pub fn is_due(&self) -> bool {
+        self.uncovered_bytes.load(Ordering::Relaxed) >= DUE_AFTER_BYTES.max(self.size_bytes())
+            || self.rotten.load(Ordering::Relaxed)
     }
 
     /// Reads a snapshot into memory, and checks it.

@@ -1,0 +1,443 @@
+//! A small Raft around the real gate, with disks that lose data.
+//!
+//! A vote or an acknowledgement is credited to its receiver when it is given, and stays credited
+//! when its sender restarts. That covers every reply that is still in flight at a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stateright::{Model, Property};
+use tailbound_gate::{Answer, Ballot, Gate, Pass, Position, Roster, ServerId, Verdict};
+
+/// The gate, or a weaker rule that the checker must fault.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    Gate,
+    /// Stock Raft.
+    NoGate,
+    /// A roll call is complete when a majority of the others have answered.
+    MajorityRollCall,
+    /// A rejoin needs a heartbeat from a quorum, not a new entry.
+    HeartbeatRejoin,
+}
+
+/// How often each event may happen in one run. Replica 0 leads at the start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub elections: u8,
+    pub writes: u8,
+    pub restarts: u8,
+}
+
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub rule: Rule,
+    pub budget: Budget,
+    /// The memberships that leaders step through, in order.
+    pub rosters: Vec<Roster>,
+    /// Whether other events may come between the answers of a roll call.
+    pub slow_roll_calls: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Entry {
+    ballot: Ballot,
+    /// The membership in force from this entry on.
+    roster: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+enum Role {
+    #[default]
+    Follower,
+    /// With the votes that it has.
+    Candidate(BTreeSet<ServerId>),
+    /// With those who have acknowledged each of its entries that is not yet committed.
+    Leader(BTreeMap<usize, BTreeSet<ServerId>>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Replica {
+    vote: Ballot,
+    log: Vec<Entry>,
+    role: Role,
+    incarnation: u64,
+    gate: Gate,
+    answers: BTreeMap<ServerId, Answer>,
+    /// The entry that a leader appended for this start.
+    ticket: Option<Position>,
+    /// It has lost data, and not yet caught up.
+    damaged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    replicas: Vec<Replica>,
+    budget: Budget,
+    committed: Vec<Entry>,
+    /// The latest ballot under which something was committed.
+    committed_by: Ballot,
+    lost_a_commit: bool,
+    recovered_from_damage: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Stand(usize),
+    Vote {
+        voter: usize,
+        candidate: usize,
+    },
+    Write(usize),
+    ChangeMembers(usize),
+    Replicate {
+        leader: usize,
+        follower: usize,
+    },
+    /// Keeps the whole disk, or so many entries and no later vote.
+    Restart {
+        replica: usize,
+        keep: Option<usize>,
+    },
+    /// Hears one answer of a slow roll call.
+    Ask {
+        asker: usize,
+        other: usize,
+    },
+    Judge(usize),
+    /// Two instant rounds, which one replica may miss.
+    RollCall {
+        asker: usize,
+        absent: Option<usize>,
+    },
+    AskToRejoin {
+        asker: usize,
+        leader: usize,
+    },
+    Rejoin(usize),
+}
+
+fn last(log: &[Entry]) -> Option<Position> {
+    log.last().map(|entry| Position { ballot: entry.ballot, index: log.len() as u64 })
+}
+
+fn is_quorum(roster: &Roster, ids: &BTreeSet<ServerId>) -> bool {
+    roster.voters.iter().all(|voters| voters.intersection(ids).count() * 2 > voters.len())
+}
+
+impl Replica {
+    fn follow(&mut self, ballot: Ballot) {
+        if ballot > self.vote {
+            (self.vote, self.role) = (ballot, Role::Follower);
+        }
+    }
+
+    fn take(&mut self, pass: Pass) {
+        self.follow(pass.vote);
+        self.ticket = None;
+    }
+
+    fn open_gate(&mut self) {
+        let start = Position { ballot: Ballot::default(), index: 0 };
+        self.gate.handle_rejoin(start);
+        self.gate.handle_log(Some(start));
+    }
+
+    fn append(&mut self, roster_steps: usize) {
+        let roster = self.log.last().map_or(0, |entry| entry.roster) + roster_steps;
+        self.log.push(Entry { ballot: self.vote, roster });
+        if let Role::Leader(pending) = &mut self.role {
+            pending.insert(self.log.len(), [self.vote.candidate].into());
+        }
+    }
+}
+
+impl Cluster {
+    fn roster(&self, replica: &Replica) -> Option<&Roster> {
+        replica.log.last().map(|entry| &self.rosters[entry.roster])
+    }
+
+    fn answer(&self, replica: &Replica) -> Answer {
+        let roster = self.roster(replica).cloned().unwrap_or_default();
+        Answer {
+            incarnation: replica.incarnation,
+            vote: replica.vote,
+            last: last(&replica.log),
+            roster,
+        }
+    }
+
+    fn judge(&self, asker: &mut Replica, id: usize, mut answers: BTreeMap<ServerId, Answer>) {
+        let own = self.answer(asker);
+        if self.rule == Rule::MajorityRollCall && answers.len() * 2 > self.rosters[0].members.len()
+        {
+            for &member in &self.rosters[0].members {
+                answers.entry(member).or_insert_with(|| own.clone());
+            }
+        }
+        answers.insert(id as ServerId, own);
+        if let Verdict::Passed(pass) = asker.gate.handle_roll_call(&answers) {
+            asker.take(pass);
+        }
+    }
+
+    /// The gate's premise: those who have lost data are a minority of every membership.
+    fn may_lose_data(&self, state: &State, id: usize) -> bool {
+        let damaged =
+            |voter: &&ServerId| **voter as usize == id || state.replicas[**voter as usize].damaged;
+        let mut sets = self.rosters.iter().flat_map(|roster| &roster.voters);
+        sets.all(|voters| voters.iter().filter(damaged).count() * 2 < voters.len())
+    }
+
+    fn steps_of(&self, state: &State, id: usize, steps: &mut Vec<Step>) {
+        let (me, budget) = (&state.replicas[id], state.budget);
+        let others = || state.replicas.iter().enumerate().filter(move |(other, _)| *other != id);
+        let votes = self.roster(me).is_some_and(|roster| {
+            roster.voters.iter().any(|voters| voters.contains(&(id as ServerId)))
+        });
+        if budget.elections > 0
+            && me.gate.is_caught_up()
+            && votes
+            && !matches!(me.role, Role::Leader(_))
+        {
+            steps.push(Step::Stand(id));
+        }
+        if budget.restarts > 0 {
+            steps.push(Step::Restart { replica: id, keep: None });
+            if self.may_lose_data(state, id) {
+                steps.extend(
+                    (0..=me.log.len()).map(|keep| Step::Restart { replica: id, keep: Some(keep) }),
+                );
+            }
+        }
+        let members = self.roster(me).map(|roster| &roster.members);
+        let peers = others()
+            .filter(|(other, _)| members.is_some_and(|all| all.contains(&(*other as ServerId))));
+        let peers = peers.filter(|(_, peer)| peer.gate.is_open() && peer.vote <= me.vote);
+        match &me.role {
+            Role::Follower => {}
+            Role::Candidate(_) => {
+                let end = last(&me.log);
+                let willing =
+                    peers.filter(|(_, voter)| last(&voter.log) <= end && voter.gate.supports(end));
+                steps.extend(willing.map(|(voter, _)| Step::Vote { voter, candidate: id }));
+            }
+            Role::Leader(pending) => {
+                steps.extend(peers.map(|(follower, _)| Step::Replicate { leader: id, follower }));
+                steps.extend((budget.writes > 0).then_some(Step::Write(id)));
+                let more = me.log.last().is_some_and(|entry| entry.roster + 1 < self.rosters.len());
+                steps.extend((more && pending.is_empty()).then_some(Step::ChangeMembers(id)));
+                let waiting =
+                    others().filter(|(_, asker)| !asker.gate.is_open() && asker.ticket.is_none());
+                steps.extend(waiting.map(|(asker, _)| Step::AskToRejoin { asker, leader: id }));
+            }
+        }
+        if me.gate.is_caught_up() {
+            return;
+        }
+        steps.extend(me.ticket.map(|_| Step::Rejoin(id)));
+        if self.slow_roll_calls {
+            let unasked =
+                others().filter(|(other, _)| !me.answers.contains_key(&(*other as ServerId)));
+            steps.extend(unasked.map(|(other, _)| Step::Ask { asker: id, other }));
+            steps.push(Step::Judge(id));
+        } else {
+            let absent = others().map(|(other, _)| Some(other)).chain([None]);
+            steps.extend(absent.map(|absent| Step::RollCall { asker: id, absent }));
+        }
+    }
+
+    fn restart(&self, me: &mut Replica, keep: Option<usize>) {
+        let Replica { vote, log, damaged, incarnation, .. } = std::mem::take(me);
+        *me = Replica { vote, log, damaged, incarnation: incarnation + 1, ..Replica::default() };
+        if let Some(keep) = keep {
+            me.log.truncate(keep);
+            me.vote = me.log.last().map_or_else(Ballot::default, |entry| entry.ballot);
+            me.damaged = true;
+        }
+        if self.rule == Rule::NoGate {
+            me.open_gate();
+        }
+    }
+
+    fn replicate(state: &mut State, leader: usize, follower: usize) {
+        let (ballot, log) = (state.replicas[leader].vote, state.replicas[leader].log.clone());
+        state.replicas[follower].follow(ballot);
+        if !state.replicas[follower].log.starts_with(&log) {
+            state.replicas[follower].log = log;
+        }
+        if let Role::Leader(pending) = &mut state.replicas[leader].role {
+            pending.values_mut().for_each(|holders| holders.extend([follower as ServerId]));
+        }
+    }
+
+    fn ask_to_rejoin(&self, state: &mut State, asker: usize, leader: usize) -> Option<()> {
+        if self.rule == Rule::HeartbeatRejoin {
+            let leader = &state.replicas[leader];
+            let follows = |other: &Replica| other.gate.is_open() && other.vote == leader.vote;
+            let quorum = (0..).zip(&state.replicas).filter(|(_, other)| follows(other));
+            is_quorum(self.roster(leader)?, &quorum.map(|(id, _)| id).collect()).then_some(())?;
+        } else {
+            state.replicas[leader].append(0);
+        }
+        state.replicas[asker].ticket = last(&state.replicas[leader].log);
+        Some(())
+    }
+
+    fn take_step(&self, state: &mut State, step: Step) -> Option<()> {
+        let replicas = &mut state.replicas;
+        match step {
+            Step::Stand(id) => {
+                state.budget.elections -= 1;
+                replicas[id].vote =
+                    Ballot { term: replicas[id].vote.term + 1, candidate: id as ServerId };
+                replicas[id].role = Role::Candidate([id as ServerId].into());
+            }
+            Step::Vote { voter, candidate } => {
+                let ballot = replicas[candidate].vote;
+                replicas[voter].follow(ballot);
+                let Role::Candidate(votes) = &mut replicas[candidate].role else { return None };
+                votes.insert(voter as ServerId);
+            }
+            Step::Write(id) => {
+                state.budget.writes -= 1;
+                replicas[id].append(0);
+            }
+            Step::ChangeMembers(id) => replicas[id].append(1),
+            Step::Replicate { leader, follower } => Self::replicate(state, leader, follower),
+            Step::Restart { replica, keep } => {
+                state.budget.restarts -= 1;
+                self.restart(&mut replicas[replica], keep);
+            }
+            Step::Ask { asker, other } => {
+                let answer = self.answer(&replicas[other]);
+                replicas[asker].answers.insert(other as ServerId, answer);
+            }
+            Step::Judge(id) => {
+                let answers = std::mem::take(&mut replicas[id].answers);
+                self.judge(&mut replicas[id], id, answers);
+            }
+            Step::RollCall { asker, absent } => {
+                let present = (0..replicas.len()).filter(|&id| id != asker && Some(id) != absent);
+                let answers: BTreeMap<_, _> =
+                    present.map(|id| (id as ServerId, self.answer(&replicas[id]))).collect();
+                self.judge(&mut replicas[asker], asker, answers.clone());
+                self.judge(&mut replicas[asker], asker, answers);
+                // Forget a round that failed, which would only multiply the states.
+                replicas[asker].gate.handle_roll_call(&BTreeMap::new());
+            }
+            Step::AskToRejoin { asker, leader } => self.ask_to_rejoin(state, asker, leader)?,
+            Step::Rejoin(id) => {
+                let ticket = replicas[id].ticket?;
+                let committed = state.committed.get(..ticket.index as usize)?;
+                (last(committed) == Some(ticket)).then_some(())?;
+                let pass = replicas[id].gate.handle_rejoin(ticket);
+                replicas[id].take(pass);
+            }
+        }
+        Some(())
+    }
+
+    /// Draws what follows from a step: elections won, entries committed and floors reached.
+    fn settle(&self, state: &mut State) {
+        for me in &mut state.replicas {
+            me.gate.handle_log(last(&me.log));
+            if me.gate.is_caught_up() && self.rule != Rule::NoGate {
+                me.answers.clear();
+                state.recovered_from_damage |= std::mem::take(&mut me.damaged);
+            }
+            let Some(roster) = self.roster(me) else { continue };
+            if matches!(&me.role, Role::Candidate(votes) if is_quorum(roster, votes)) {
+                me.role = Role::Leader(BTreeMap::new());
+                me.append(0);
+            }
+            let Role::Leader(pending) = &mut me.role else { continue };
+            state.lost_a_commit |=
+                me.vote >= state.committed_by && !me.log.starts_with(&state.committed);
+            if let Some((&end, _)) = pending.iter().rfind(|(_, holders)| is_quorum(roster, holders))
+            {
+                pending.retain(|&index, _| index > end);
+                let log = &me.log[..end];
+                state.lost_a_commit |=
+                    log.iter().zip(&state.committed).any(|(new, old)| new != old);
+                if end > state.committed.len() {
+                    (state.committed, state.committed_by) = (log.to_vec(), me.vote);
+                }
+            }
+        }
+    }
+}
+
+pub const NO_COMMIT_IS_LOST: &str = "no commit is lost";
+
+impl Model for Cluster {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let vote = Ballot { term: 1, candidate: 0 };
+        let committed = vec![Entry { ballot: vote, roster: 0 }];
+        let mut settled = Replica { vote, log: committed.clone(), ..Replica::default() };
+        settled.open_gate();
+        let everyone: BTreeSet<_> =
+            self.rosters.iter().flat_map(|roster| &roster.members).collect();
+        let start = |id| {
+            if self.rosters[0].members.contains(id) { settled.clone() } else { Replica::default() }
+        };
+        let mut replicas: Vec<_> = everyone.into_iter().map(start).collect();
+        replicas[0].role = Role::Leader(BTreeMap::new());
+        vec![State {
+            replicas,
+            budget: self.budget,
+            committed,
+            committed_by: vote,
+            lost_a_commit: false,
+            recovered_from_damage: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        (0..state.replicas.len()).for_each(|id| self.steps_of(state, id, steps));
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        self.take_step(&mut next, step)?;
+        self.settle(&mut next);
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties =
+            vec![Property::always(NO_COMMIT_IS_LOST, |_, state: &State| !state.lost_a_commit)];
+        if self.rule == Rule::Gate {
+            properties.push(Property::sometimes(
+                "the cluster gets through it all",
+                |cluster: &Self, state| {
+                    let done = state
+                        .committed
+                        .last()
+                        .is_some_and(|entry| entry.roster + 1 == cluster.rosters.len());
+                    done && state.recovered_from_damage && state.committed_by.term > 1
+                },
+            ));
+        }
+        properties
+    }
+}
+
+/// The rosters from `from` voters to `to`, which differ by one at most. A new server is a learner
+/// first, and it is the first leader that leaves.
+pub fn rosters(from: ServerId, to: ServerId) -> Vec<Roster> {
+    let roster = |voters: &[&BTreeSet<ServerId>], members: &BTreeSet<ServerId>| Roster {
+        voters: voters.iter().copied().cloned().collect(),
+        members: members.clone(),
+    };
+    let old: BTreeSet<_> = (0..from).collect();
+    let new: BTreeSet<_> = if to < from { (1..from).collect() } else { (0..to).collect() };
+    let mut steps = vec![roster(&[&old], &old)];
+    steps.extend((to > from).then(|| roster(&[&old], &new)));
+    if to != from {
+        steps.extend([roster(&[&old, &new], &(&old | &new)), roster(&[&new], &new)]);
+    }
+    steps
+}

@@ -1,0 +1,7 @@
+//! The crate's interface, used as a server uses it.
+
+mod bad_disks;
+mod harness;
+mod members;
+mod replication;
+mod restores;

@@ -1,0 +1,88 @@
+//! Adding, moving, removing and replacing servers.
+
+use tailbound_consensus::{Hold, ProposeError, Refusal};
+
+use crate::harness::{Cluster, eventually, free_address, name};
+
+fn reason(outcome: Result<(), ProposeError>) -> String {
+    match outcome {
+        Err(ProposeError::Refused(Refusal::Invalid(reason))) => reason,
+        other => panic!("expected a refusal, not {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_dead_server_is_replaced_by_a_new_one_and_stays_out() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.write("kept").await;
+    cluster.crash(0).await;
+    cluster.leader().await;
+    cluster.running[&1].remove(&name(0)).await.unwrap();
+    cluster.join(3, 2).await;
+    cluster.await_voters(1..4).await;
+    cluster.assert_everywhere(&["kept"]).await;
+
+    cluster.start(0).await;
+    cluster.await_hold(0, Hold::Removed).await;
+    cluster.await_voters(1..4).await;
+
+    cluster.crash(0).await;
+    cluster.wipe(0);
+    cluster.join(0, 3).await;
+    cluster.await_voters(0..4).await;
+}
+
+#[tokio::test]
+async fn a_running_cluster_shrinks_to_one_from_the_leader_down() {
+    let mut cluster = Cluster::of(3).await;
+    let [leader, second, last] = cluster.by_role().await;
+    for leaving in [leader, second] {
+        cluster.running[&last].remove(&name(leaving)).await.unwrap();
+        cluster.await_hold(leaving, Hold::Removed).await;
+        assert_eq!(cluster.running[&leaving].read().await.unwrap_err(), Hold::Removed.into());
+        cluster.crash(leaving).await;
+        cluster.write(&name(leaving)).await;
+    }
+    assert!(reason(cluster.running[&last].remove(&name(last)).await).contains("only server"));
+    cluster.crash(last).await;
+    cluster.start(last).await;
+    cluster.assert_everywhere(&[&name(leader), &name(second)]).await;
+}
+
+#[tokio::test]
+async fn a_removal_that_would_cost_the_quorum_is_refused() {
+    let mut cluster = Cluster::of(3).await;
+    assert!(reason(cluster.running[&0].remove("nobody").await).contains("nobody"));
+    cluster.crash(2).await;
+    cluster.leader().await;
+    assert!(reason(cluster.running[&0].remove(&name(1)).await).contains("no majority"));
+    cluster.write("still working").await;
+}
+
+#[tokio::test]
+async fn a_server_returns_empty_at_a_new_address() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.write("kept").await;
+    cluster.crash(1).await;
+    cluster.wipe(1);
+    let moved = free_address();
+    cluster.addresses.insert(1, moved);
+    cluster.join(1, 2).await;
+    cluster.assert_everywhere(&["kept"]).await;
+    let listed = async || {
+        (cluster.running[&0].members()[1].member.peer_address == moved.to_string()).then_some(())
+    };
+    eventually("the new address is in the log", listed).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_shuts_down_names_its_successor() {
+    let mut cluster = Cluster::of(3).await;
+    let [leader, _, _] = cluster.by_role().await;
+    let stopped = cluster.running.remove(&leader).unwrap();
+    stopped.shutdown().await;
+    assert_eq!(stopped.read().await.unwrap_err(), Hold::Stopped.into());
+    cluster.write("next").await;
+    cluster.start(leader).await;
+    cluster.assert_everywhere(&["next"]).await;
+}
