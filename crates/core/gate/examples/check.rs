@@ -1,7 +1,7 @@
 //! Model-checks the gate with bounds too large for the tests.
 //!
-//! `cargo run --release -p tailbound-gate --example check -- FROM TO ELECTIONS WRITES RESTARTS SLOW`
-//! takes a cluster from FROM voters to TO. SLOW is 1 to interleave the answers of roll calls.
+//! `cargo run --release -p tailbound-gate --example check -- FROM TO ELECTIONS WRITES RESTARTS
+//! REJOINS SLOW` takes a cluster from FROM voters to TO. SLOW is 1 to interleave roll calls.
 
 #[path = "../tests/model/raft.rs"]
 #[allow(dead_code)]
@@ -11,13 +11,13 @@ use stateright::{Checker, Model};
 
 fn main() {
     let numbers: Vec<u8> = std::env::args().skip(1).filter_map(|word| word.parse().ok()).collect();
-    let [from, to, elections, writes, restarts, slow] = numbers[..] else {
-        eprintln!("usage: check FROM TO ELECTIONS WRITES RESTARTS SLOW");
+    let [from, to, elections, writes, restarts, rejoins, slow] = numbers[..] else {
+        eprintln!("usage: check FROM TO ELECTIONS WRITES RESTARTS REJOINS SLOW");
         std::process::exit(2);
     };
     let cluster = raft::Cluster {
         rule: raft::Rule::Gate,
-        budget: raft::Budget { elections, writes, restarts },
+        budget: raft::Budget { elections, writes, restarts, rejoins },
         rosters: raft::rosters(from.into(), to.into()),
         slow_roll_calls: slow == 1,
     };

@@ -11,7 +11,10 @@
 //! supports no candidate, itself included. The gate is safe while the replicas that have lost data
 //! and not yet caught up are a minority.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +46,10 @@ pub struct Position {
 pub struct Roster {
     /// One set of voters, or two during a change. A quorum is a majority of each.
     pub voters: Vec<BTreeSet<ServerId>>,
-    /// Voters and learners. A learner may have been promoted by an entry that only it has seen.
+    /// Everyone who might hold a forgotten vote or acknowledgement: voters; learners, who may have
+    /// been promoted by an entry that only they have seen; and, until the membership is known to be
+    /// committed, those whom it drops. A voter must be a learner before it is dropped, and must not
+    /// drop itself.
     pub members: BTreeSet<ServerId>,
 }
 
@@ -111,7 +117,8 @@ impl Gate {
         let before = std::mem::replace(&mut self.present, present);
 
         let logs = answers.values().filter_map(|answer| Some((answer.last?, &answer.roster)));
-        let Some((floor, roster)) = logs.max_by_key(|(last, _)| *last) else {
+        let latest = logs.max_by_key(|(last, roster)| (*last, Reverse(roster.members.len())));
+        let Some((floor, roster)) = latest else {
             return Verdict::NoCluster;
         };
         let missing: BTreeSet<_> =

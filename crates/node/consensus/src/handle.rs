@@ -28,6 +28,8 @@ use crate::{
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A write still uncommitted after this has lost its quorum.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A leader that is asked to remove itself hands over, and its successor must be asked.
+const REMOVAL_ATTEMPTS: usize = 3;
 const MAX_PENDING_WRITES: usize = 4096;
 /// Leaves room in a frame for the rest of a batch.
 const MAX_COMMAND_BYTES: usize = MAX_FRAME_BYTES / 2;
@@ -148,8 +150,15 @@ impl<S: StateMachine> Consensus<S> {
 
     /// Removes a server from the cluster. It works on any replica.
     pub async fn remove(&self, name: &str) -> Result<(), ProposeError> {
-        self.read().await?;
-        membership::ask_to_remove(&self.0.replica, name).await
+        let mut outcome = Ok(());
+        for _ in 0..REMOVAL_ATTEMPTS {
+            self.read().await?;
+            outcome = membership::ask_to_remove(&self.0.replica, name).await;
+            if outcome != Err(Refusal::NotLeader.into()) {
+                break;
+            }
+        }
+        outcome
     }
 
     /// Writes a backup, for [`crate::restore`], that includes every write committed before the call.

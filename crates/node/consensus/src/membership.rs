@@ -2,6 +2,9 @@
 //!
 //! A server asks for its own seat until it has it. The leader takes one step per request: add it as
 //! a learner, then make it a voter once it has caught up. So a leader can die at any step.
+//!
+//! Removal takes the same steps backwards, and no leader drops itself. Otherwise a server could
+//! lead, or win an election, while roll calls no longer ask it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -95,10 +98,15 @@ pub(crate) async fn seat(
     let mut applicants = session.applicants.lock().await;
     applicants.insert(id, Instant::now());
     let Some(now) = settled(raft).await else { return Standing::Pending };
+    let is_voter = now.membership_config.voter_ids().any(|voter| voter == id);
     let step = match now.membership_config.get_node(&id) {
         None if !may_add => return Standing::Removed,
+        Some(_) if !may_add && !is_voter => {
+            let _ = drop_learners(raft, [id].into()).await;
+            return Standing::Pending;
+        }
         listed if listed != Some(&member) => ChangeMembers::SetNodes([(id, member)].into()),
-        _ if now.membership_config.voter_ids().any(|voter| voter == id) => return Standing::Seated,
+        _ if is_voter => return Standing::Seated,
         _ if has_caught_up(&now, id) => {
             tracing::info!("making {} a voter", member.name);
             ChangeMembers::AddVoterIds([id].into())
@@ -138,8 +146,19 @@ fn has_caught_up(now: &RaftMetrics<Types>, id: ServerId) -> bool {
 
 /// A change can take two entries, so any failure may leave it half made.
 async fn change(raft: &Raft, step: ChangeMembers<ServerId, Member>) -> Result<(), ProposeError> {
-    let changed = timeout(CHANGE_TIMEOUT, raft.change_membership(step, false)).await;
+    let changed = timeout(CHANGE_TIMEOUT, raft.change_membership(step, true)).await;
     changed.ok().and_then(Result::ok).map(drop).ok_or(ProposeError::Unknown)
+}
+
+async fn drop_learners(raft: &Raft, learners: BTreeSet<ServerId>) -> Result<(), ProposeError> {
+    if learners.contains(raft.node_id()) {
+        return Err(ProposeError::Unknown);
+    }
+    change(raft, ChangeMembers::RemoveNodes(learners)).await?;
+    // The commit index reaches the disk with the next entry. Until then a restart would wait for
+    // the dropped servers.
+    let _ = timeout(CHANGE_TIMEOUT, raft.write_blank()).await;
+    Ok(())
 }
 
 /// On the leader, finishes a change that was left half made, and drops learners that went away.
@@ -159,8 +178,10 @@ pub(crate) async fn tidy(session: &Session, raft: &Raft) -> Infallible {
         let gone: BTreeSet<_> = membership.non_write_voter_ids().filter(&mut gone).collect();
         if membership.get_joint_config().len() > 1 {
             let _ = change(raft, ChangeMembers::AddVoterIds(BTreeSet::new())).await;
+        } else if membership.voter_ids().all(|voter| voter != now.id) {
+            hand_over(raft).await;
         } else if !gone.is_empty() {
-            let _ = change(raft, ChangeMembers::RemoveNodes(gone)).await;
+            let _ = drop_learners(raft, gone).await;
         }
     }
 }
@@ -171,7 +192,7 @@ pub(crate) async fn ask_to_remove(replica: &Replica, name: &str) -> Result<(), P
     let link = peers::Link::to_address(replica, &leader.member.peer_address).await;
     let mut link = link.map_err(|_| Refusal::NoQuorum)?;
     let request = Request::Remove(name.into());
-    match link.call_within(replica, &request, 2 * CHANGE_TIMEOUT).await {
+    match link.call_within(replica, &request, 3 * CHANGE_TIMEOUT).await {
         Ok(Response::Removal(outcome)) => outcome,
         _ => Err(ProposeError::Unknown),
     }
@@ -181,14 +202,14 @@ pub(crate) async fn ask_to_remove(replica: &Replica, name: &str) -> Result<(), P
 pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result<(), ProposeError> {
     let id = server_id(name);
     let _one_change_at_a_time = session.applicants.lock().await;
-    let now = settled(raft).await.ok_or(Refusal::NoQuorum)?;
+    let now = settled(raft).await.ok_or(Refusal::NotLeader)?;
     let invalid = |reason: String| Err(Refusal::Invalid(reason).into());
     if now.membership_config.get_node(&id).is_none() {
         return invalid(format!("no server of this cluster is named {name}"));
     }
     let mut voters: BTreeSet<_> = now.membership_config.voter_ids().collect();
     if !voters.remove(&id) {
-        return change(raft, ChangeMembers::RemoveNodes([id].into())).await;
+        return drop_learners(raft, [id].into()).await;
     }
     if voters.is_empty() {
         return invalid(format!("{name} is the only server; add another first"));
@@ -207,8 +228,13 @@ pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result
             voters.len()
         ));
     }
+    if id == now.id {
+        hand_over(raft).await;
+        return Err(Refusal::NotLeader.into());
+    }
     tracing::info!("removing {name}");
-    change(raft, ChangeMembers::RemoveVoters([id].into())).await
+    change(raft, ChangeMembers::RemoveVoters([id].into())).await?;
+    drop_learners(raft, [id].into()).await
 }
 
 /// Spares the cluster an election timeout when its leader is about to stop.

@@ -4,7 +4,7 @@ use std::{any::Any, fmt};
 
 use bytes::Bytes;
 use openraft::{
-    EntryPayload,
+    EntryPayload, RaftState,
     errors::{ClientWriteError, RaftError},
     impls::leader_id_adv::LeaderId,
     type_config::alias,
@@ -66,10 +66,12 @@ pub(crate) fn position(log_id: &LogId) -> Position {
     Position { ballot: ballot(&log_id.leader_id), index: log_id.index }
 }
 
-pub(crate) fn roster(membership: &Membership) -> Roster {
+pub(crate) fn roster(state: &RaftState<Types>) -> Roster {
+    let (latest, committed) =
+        (state.membership_state.effective(), state.membership_state.committed());
     Roster {
-        voters: membership.get_joint_config().clone(),
-        members: membership.nodes().map(|(&id, _)| id).collect(),
+        voters: latest.get_joint_config().clone(),
+        members: latest.nodes().chain(committed.nodes()).map(|(&id, _)| id).collect(),
     }
 }
 

@@ -68,7 +68,9 @@ impl Session {
             state.inspect_err(|_| log.close()).map_err(|error| failed(error.to_string()))?;
 
         replica.set_membership(state.membership_state.effective().membership());
-        for peer in record.peers.iter().filter(|peer| replica.locate(peer.id()).is_none()) {
+        let leaving = state.membership_state.committed().nodes().map(|(_, member)| member);
+        for peer in leaving.chain(&record.peers).filter(|peer| replica.locate(peer.id()).is_none())
+        {
             replica.learn(peer.clone());
         }
         replica.record.send_modify(|wanted| {
@@ -183,6 +185,6 @@ fn answer(incarnation: u64, state: &RaftState<Types>, last: Option<LogId>) -> An
         incarnation,
         vote: ballot(&state.vote_ref().leader_id),
         last: last.as_ref().map(position),
-        roster: roster(state.membership_state.effective().membership()),
+        roster: roster(state),
     }
 }

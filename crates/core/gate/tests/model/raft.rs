@@ -26,6 +26,7 @@ pub struct Budget {
     pub elections: u8,
     pub writes: u8,
     pub restarts: u8,
+    pub rejoins: u8,
 }
 
 #[derive(Clone, Debug)]
@@ -156,8 +157,18 @@ impl Cluster {
         replica.log.last().map(|entry| &self.rosters[entry.roster])
     }
 
-    fn answer(&self, replica: &Replica) -> Answer {
-        let roster = self.roster(replica).cloned().unwrap_or_default();
+    fn answer(&self, committed: &[Entry], replica: &Replica) -> Answer {
+        let mut roster = self.roster(replica).cloned().unwrap_or_default();
+        // At worst, a replica learns of a commit at once.
+        let known =
+            replica.log.iter().zip(committed).take_while(|(own, other)| own == other).last();
+        if let Some(end) = replica
+            .log
+            .last()
+            .filter(|end| known.is_none_or(|(known, _)| known.roster < end.roster))
+        {
+            roster.members.extend(&self.rosters[end.roster.saturating_sub(1)].members);
+        }
         Answer {
             incarnation: replica.incarnation,
             vote: replica.vote,
@@ -166,8 +177,14 @@ impl Cluster {
         }
     }
 
-    fn judge(&self, asker: &mut Replica, id: usize, mut answers: BTreeMap<ServerId, Answer>) {
-        let own = self.answer(asker);
+    fn judge(
+        &self,
+        committed: &[Entry],
+        asker: &mut Replica,
+        id: usize,
+        mut answers: BTreeMap<ServerId, Answer>,
+    ) {
+        let own = self.answer(committed, asker);
         if self.rule == Rule::MajorityRollCall && answers.len() * 2 > self.rosters[0].members.len()
         {
             for &member in &self.rosters[0].members {
@@ -191,9 +208,11 @@ impl Cluster {
     fn steps_of(&self, state: &State, id: usize, steps: &mut Vec<Step>) {
         let (me, budget) = (&state.replicas[id], state.budget);
         let others = || state.replicas.iter().enumerate().filter(move |(other, _)| *other != id);
-        let votes = self.roster(me).is_some_and(|roster| {
-            roster.voters.iter().any(|voters| voters.contains(&(id as ServerId)))
-        });
+        // openraft lets a voter stand until it knows that its demotion is committed.
+        let recent =
+            me.log.last().map(|end| &self.rosters[end.roster.saturating_sub(1)..=end.roster]);
+        let mut voters = recent.into_iter().flatten().flat_map(|roster| &roster.voters);
+        let votes = voters.any(|voters| voters.contains(&(id as ServerId)));
         if budget.elections > 0
             && me.gate.is_caught_up()
             && votes
@@ -224,11 +243,16 @@ impl Cluster {
             Role::Leader(pending) => {
                 steps.extend(peers.map(|(follower, _)| Step::Replicate { leader: id, follower }));
                 steps.extend((budget.writes > 0).then_some(Step::Write(id)));
-                let more = me.log.last().is_some_and(|entry| entry.roster + 1 < self.rosters.len());
+                let next = me.log.last().and_then(|entry| self.rosters.get(entry.roster + 1));
+                let more = next.is_some_and(|roster| roster.members.contains(&(id as ServerId)));
                 steps.extend((more && pending.is_empty()).then_some(Step::ChangeMembers(id)));
                 let waiting =
                     others().filter(|(_, asker)| !asker.gate.is_open() && asker.ticket.is_none());
-                steps.extend(waiting.map(|(asker, _)| Step::AskToRejoin { asker, leader: id }));
+                steps.extend(
+                    waiting
+                        .map(|(asker, _)| Step::AskToRejoin { asker, leader: id })
+                        .filter(|_| budget.rejoins > 0),
+                );
             }
         }
         if me.gate.is_caught_up() {
@@ -271,6 +295,7 @@ impl Cluster {
     }
 
     fn ask_to_rejoin(&self, state: &mut State, asker: usize, leader: usize) -> Option<()> {
+        state.budget.rejoins -= 1;
         if self.rule == Rule::HeartbeatRejoin {
             let leader = &state.replicas[leader];
             let follows = |other: &Replica| other.gate.is_open() && other.vote == leader.vote;
@@ -284,7 +309,7 @@ impl Cluster {
     }
 
     fn take_step(&self, state: &mut State, step: Step) -> Option<()> {
-        let replicas = &mut state.replicas;
+        let (replicas, committed) = (&mut state.replicas, &state.committed);
         match step {
             Step::Stand(id) => {
                 state.budget.elections -= 1;
@@ -309,26 +334,27 @@ impl Cluster {
                 self.restart(&mut replicas[replica], keep);
             }
             Step::Ask { asker, other } => {
-                let answer = self.answer(&replicas[other]);
+                let answer = self.answer(committed, &replicas[other]);
                 replicas[asker].answers.insert(other as ServerId, answer);
             }
             Step::Judge(id) => {
                 let answers = std::mem::take(&mut replicas[id].answers);
-                self.judge(&mut replicas[id], id, answers);
+                self.judge(committed, &mut replicas[id], id, answers);
             }
             Step::RollCall { asker, absent } => {
                 let present = (0..replicas.len()).filter(|&id| id != asker && Some(id) != absent);
-                let answers: BTreeMap<_, _> =
-                    present.map(|id| (id as ServerId, self.answer(&replicas[id]))).collect();
-                self.judge(&mut replicas[asker], asker, answers.clone());
-                self.judge(&mut replicas[asker], asker, answers);
+                let answers: BTreeMap<_, _> = present
+                    .map(|id| (id as ServerId, self.answer(committed, &replicas[id])))
+                    .collect();
+                self.judge(committed, &mut replicas[asker], asker, answers.clone());
+                self.judge(committed, &mut replicas[asker], asker, answers);
                 // Forget a round that failed, which would only multiply the states.
                 replicas[asker].gate.handle_roll_call(&BTreeMap::new());
             }
             Step::AskToRejoin { asker, leader } => self.ask_to_rejoin(state, asker, leader)?,
             Step::Rejoin(id) => {
                 let ticket = replicas[id].ticket?;
-                let committed = state.committed.get(..ticket.index as usize)?;
+                let committed = committed.get(..ticket.index as usize)?;
                 (last(committed) == Some(ticket)).then_some(())?;
                 let pass = replicas[id].gate.handle_rejoin(ticket);
                 replicas[id].take(pass);
@@ -425,8 +451,8 @@ impl Model for Cluster {
     }
 }
 
-/// The rosters from `from` voters to `to`, which differ by one at most. A new server is a learner
-/// first, and it is the first leader that leaves.
+/// The rosters from `from` voters to `to`, which differ by one at most. A server is a learner as it
+/// comes or goes, and it is the first leader that leaves.
 pub fn rosters(from: ServerId, to: ServerId) -> Vec<Roster> {
     let roster = |voters: &[&BTreeSet<ServerId>], members: &BTreeSet<ServerId>| Roster {
         voters: voters.iter().copied().cloned().collect(),
@@ -437,7 +463,8 @@ pub fn rosters(from: ServerId, to: ServerId) -> Vec<Roster> {
     let mut steps = vec![roster(&[&old], &old)];
     steps.extend((to > from).then(|| roster(&[&old], &new)));
     if to != from {
-        steps.extend([roster(&[&old, &new], &(&old | &new)), roster(&[&new], &new)]);
+        steps.extend([roster(&[&old, &new], &(&old | &new)), roster(&[&new], &(&old | &new))]);
     }
+    steps.extend((to < from).then(|| roster(&[&new], &new)));
     steps
 }
