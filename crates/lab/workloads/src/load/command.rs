@@ -62,6 +62,7 @@ fn print(second: &serde_json::Value, window: &Summary) {
         "errors": window.errors(),
         "late": window.tallies().first().map(|tally| tally.missed),
         "p50_ms": millis(window.quantile(Quantile::P50)),
+        "p90_ms": millis(window.quantile(Quantile(900_000))),
         "p99_ms": millis(window.quantile(Quantile::P99)),
         "p999_ms": millis(window.quantile(Quantile::P999)),
         "max_ms": millis(window.max()),
