@@ -110,7 +110,11 @@ pub(crate) trait Backend: Debug + Send + Sync {
         0
     }
 
-    fn set_cpu_quota(&self, _job: JobId, _quota: Option<Millicores>) -> Result<()> {
+    fn use_lowest_weight(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn set_cpu_quota(&self, _job: Option<JobId>, _quota: Option<Millicores>) -> Result<()> {
         Ok(())
     }
 

@@ -143,7 +143,7 @@ impl JobGroup {
 
     /// Caps its CPU time.
     pub fn set_cpu_quota(&self, quota: Option<Millicores>) -> Result<()> {
-        self.host.backend.set_cpu_quota(self.job, quota)
+        self.host.backend.set_cpu_quota(Some(self.job), quota)
     }
 
     /// Caps its reads, and its writes, on each disk. On cgroup v1, buffered writes escape.

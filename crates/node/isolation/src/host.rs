@@ -3,7 +3,7 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, Memory};
+use tailbound_model::{JobId, Memory, Millicores};
 
 use crate::{
     CpuSet, Error, JobGroup, Link, Result, TaskGroup, TaskKey,
@@ -156,6 +156,17 @@ impl Isolation {
             self.cpus.iter().any(|own| own == cpu).then(|| idle_and_iowait.sum::<u64>())
         };
         Ok(crate::process::from_ticks(stat.lines().filter_map(idle_ticks).sum()))
+    }
+
+    /// Gives best-effort work the lowest CPU weight in place of `cpu.idle`, as Kubernetes does. This
+    /// protects less, and is here to be compared with.
+    pub fn use_lowest_weight(&self) -> Result<()> {
+        self.backend.use_lowest_weight()
+    }
+
+    /// Caps the CPU time of all best-effort work together.
+    pub fn set_batch_cpu_quota(&self, quota: Option<Millicores>) -> Result<()> {
+        self.backend.set_cpu_quota(None, quota)
     }
 
     /// Freezes or thaws all best-effort work. A job that was frozen by itself may stay so.

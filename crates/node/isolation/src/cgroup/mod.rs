@@ -265,9 +265,15 @@ impl Backend for Cgroups {
         }
     }
 
-    fn set_cpu_quota(&self, job: JobId, quota: Option<Millicores>) -> Result<()> {
+    fn use_lowest_weight(&self) -> Result<()> {
+        let idle = self.file(Controller::Cpu, Node::BATCH, "cpu.idle", "cpu.idle");
+        idle.filter(|_| self.has_idle).map_or(Ok(()), |idle| write(idle, 0))?;
+        self.set_weight(Node::BATCH, 0.0)
+    }
+
+    fn set_cpu_quota(&self, job: Option<JobId>, quota: Option<Millicores>) -> Result<()> {
         let base = &self.bases[&Controller::Cpu];
-        let dir = batch_job(job).path(&base.dir, &self.key);
+        let dir = job.map_or(Node::BATCH, batch_job).path(&base.dir, &self.key);
         let millicores = u64::from(quota.map_or(1000, |quota| quota.0.max(1)));
         let period = (MIN_QUOTA_US * 1000 / millicores).clamp(QUOTA_PERIOD_US, MAX_PERIOD_US);
         let quota = quota.map(|_| (millicores * period / 1000).max(MIN_QUOTA_US).to_string());
