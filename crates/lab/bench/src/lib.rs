@@ -1,10 +1,49 @@
-//! The harvest benchmark and its rivals.
+//! The harvest benchmark: how much batch work a scheduler gets done while its promises hold.
+//!
+//! A `trial` follows a timetable of `segment`s on the `rig` of each machine, which is one host.
+//! In each segment a `scheduler`, Tailbound or one of the `rivals`, runs a `scenario` while a
+//! client judges it, and the machine writes a `record`. `score` reads the records of all machines.
+
+mod policy;
+mod record;
+mod rig;
+mod rivals;
+mod scenario;
+mod scheduler;
+mod score;
+mod segment;
+mod trial;
+
+use std::process::ExitCode;
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Measure how much batch work Tailbound and its rivals harvest while promises hold.
+    #[command(subcommand)]
+    Bench(Bench),
+}
+
+/// The subcommands of `lab bench`.
+#[derive(Debug, clap::Subcommand)]
+pub enum Bench {
+    /// List the built-in scenarios, or print one.
+    Scenarios {
+        /// The scenario to print.
+        name: Option<String>,
+    },
+    /// Run one scenario with this machine as one of its hosts. Needs root, `ip`, `tc` and `nft`.
+    Run(Box<trial::Options>),
+    /// Score the records of any number of runs.
+    Score(score::Options),
+}
 
 /// Runs one of this crate's subcommands.
-pub fn run(command: Command) -> anyhow::Result<std::process::ExitCode> {
-    match command {}
+pub fn run(Command::Bench(command): Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Bench::Scenarios { name } => scenario::print(name.as_deref()),
+        Bench::Run(options) => trial::run(&options),
+        Bench::Score(options) => score::run(&options),
+    }?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,104 @@
+//! Verdicts as Markdown tables, and runs second by second.
+
+use std::collections::BTreeMap;
+
+use tailbound_sketch::Summary;
+
+use super::{
+    gather::Trial,
+    verdict::{Verdict, Windows, mean, possible_speed},
+};
+use crate::record::Part;
+
+pub(super) fn table(verdicts: &[Verdict], detail: bool) {
+    println!(
+        "| Scenario | Policy | Runs | Holds | Score | Harvest | Lowest run | Bad windows | Alone | Worst run and service |"
+    );
+    println!("|---|---|--:|---|--:|--:|--:|--:|--:|--:|");
+    for verdict in verdicts {
+        let Verdict { scenario, policy, runs, .. } = verdict;
+        println!(
+            "| {scenario} | {policy} | {} | {} | {:.2} | {:.2} | {:.2} | {:.2}% | {:.2}% | {:.1}% |",
+            runs.len(),
+            if verdict.holds() { "yes" } else { "no" },
+            verdict.score(),
+            verdict.harvest(),
+            runs.iter().map(|run| mean(run.harvests.iter().copied())).fold(1.0, f64::min),
+            100.0 * verdict.bad_share(|promise| &promise.shared),
+            100.0 * verdict.bad_share(|promise| &promise.alone),
+            100.0 * runs.iter().map(|run| run.bad_share).fold(0.0, f64::max),
+        );
+    }
+
+    println!(
+        "\n| Policy | Scenarios held | Mean score | Mean harvest | Mean bad windows |\n|---|--:|--:|--:|--:|"
+    );
+    for (policy, all) in by_policy(verdicts) {
+        println!(
+            "| {policy} | {} of {} | {:.2} | {:.2} | {:.2}% |",
+            all.iter().filter(|verdict| verdict.holds()).count(),
+            all.len(),
+            mean(all.iter().map(|verdict| verdict.score())),
+            mean(all.iter().map(|verdict| verdict.harvest())),
+            100.0 * mean(all.iter().map(|verdict| verdict.bad_share(|promise| &promise.shared))),
+        );
+    }
+    verdicts.iter().filter(|_| detail).for_each(details);
+}
+
+pub(super) fn by_policy(verdicts: &[Verdict]) -> BTreeMap<&str, Vec<&Verdict>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    verdicts.iter().for_each(|verdict| groups.entry(&*verdict.policy).or_default().push(verdict));
+    groups
+}
+
+fn details(verdict: &Verdict) {
+    println!("\n{} under {}:", verdict.scenario, verdict.policy);
+    let describe = |Windows { count, bad, requests }: &Windows| {
+        format!(
+            "{bad} of {count} windows bad, tail {} ms, {} errors",
+            tails(requests),
+            requests.errors()
+        )
+    };
+    for promise in &verdict.promises {
+        let state = if promise.holds() { "holds" } else { "BROKEN" };
+        let (shared, alone) = (describe(&promise.shared), describe(&promise.alone));
+        println!("- {} {state}: {shared} (alone: {alone})", promise.service);
+    }
+    verdict.refusals.iter().for_each(|refusal| println!("- refused {refusal}"));
+    let harvests = verdict.jobs.iter().enumerate().map(|(job, name)| {
+        format!("{name} {:.2}", mean(verdict.runs.iter().map(|run| run.harvests[job])))
+    });
+    println!("- harvest: {}", harvests.collect::<Vec<_>>().join(", "));
+}
+
+/// The promised quantiles in milliseconds.
+fn tails(requests: &Summary) -> String {
+    let tails = requests.tallies().iter().filter_map(|t| requests.quantile(t.target.quantile));
+    tails.map(|tail| format!("{:.1}", tail.as_secs_f64() * 1e3)).collect::<Vec<_>>().join("/")
+}
+
+/// Each service's tail, starred when bad, and each job's share of its possible speed.
+pub(super) fn timeline(trials: &[Trial], policy: &str) {
+    let part = if policy == "alone" { Part::Alone } else { Part::Shared(policy.to_owned()) };
+    for (trial, run) in trials.iter().flat_map(|t| t.runs(&part).map(move |run| (t, run))) {
+        let (scenario, measured) = (&trial.scenario, &run.measured);
+        println!("\n{}, seed {}, from Unix second {}", scenario.name, trial.seed, run.start);
+        let services = scenario.services.iter().map(|service| &service.name);
+        let names = services.chain(scenario.jobs.iter().map(|job| &job.name));
+        println!("{:>5}{}", "", names.map(|name| format!("{name:>10} ")).collect::<String>());
+        let possible: Vec<f64> =
+            (0..scenario.jobs.len()).map(|j| possible_speed(trial, j)).collect();
+        for second in 0..measured.work[0].len() {
+            print!("{second:5}");
+            for window in measured.windows.iter().filter_map(|windows| windows.get(second)) {
+                print!("{:>10}{}", tails(window), if window.is_breach() { '*' } else { ' ' });
+            }
+            for (work, possible) in measured.work.iter().zip(&possible) {
+                print!("{:>10.2} ", work[second] as f64 / possible);
+            }
+            println!();
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! One stretch of a trial on one machine: start the tasks, send the load, and measure.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tailbound_model::JobSpec;
+use tailbound_workloads::load::{Client, Plan};
+
+use crate::{
+    record::{Measured, Part},
+    rig::{Clock, Rig},
+    rivals::placement::arrivals,
+    scenario::{Scenario, Service, Wiring},
+    scheduler::Scheduler,
+};
+
+const TICK: Duration = Duration::from_millis(5);
+/// How far into each second the one before it is looked at, by when its answers are mostly in.
+const OBSERVE_AFTER: Duration = Duration::from_millis(50);
+/// The clients outrank the sink, the server and all else on their CPU, or they would add latency.
+const CLIENT_NICENESS: i32 = -15;
+
+/// A segment's place in the timetable, in Unix seconds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Times {
+    /// The scheduler and the services start.
+    pub setup: u64,
+    /// The load starts, or the batch jobs if there are no services.
+    pub settle: u64,
+    /// Measuring starts, and batch jobs arrive beside the services.
+    pub measure: u64,
+    pub end: u64,
+}
+
+pub(crate) struct Segment<'a> {
+    pub rig: &'a Rig,
+    pub scenario: &'a Scenario,
+    pub part: &'a Part,
+    pub seed: u64,
+    pub times: Times,
+}
+
+impl Segment<'_> {
+    pub fn run(&self, scheduler: &mut dyn Scheduler) -> Result<Measured> {
+        let Self { rig, times, .. } = *self;
+        let services =
+            if *self.part == Part::Reference { &[] } else { &self.scenario.services[..] };
+        let specs = services.iter().map(|service| service.spec(&rig.program));
+        let specs = specs.collect::<Result<Vec<_>>>()?;
+        let refusals = scheduler.start_services(&specs)?;
+
+        rig.clock.meet(times.settle)?;
+        let clients = self.start_clients(services, &specs, scheduler)?;
+        let jobs = self.jobs(rig.wiring())?;
+        if *self.part == Part::Reference {
+            scheduler.start_batch(&jobs)?;
+        }
+        let mut seen = vec![0; clients.len()];
+        self.drive(scheduler, &clients, &mut seen, times.settle..times.measure)?;
+
+        let (mut totals, cpu_before) = (self.totals(), scheduler.service_cpu_time()?);
+        if matches!(self.part, Part::Shared(_)) {
+            scheduler.start_batch(&jobs)?;
+        }
+        let mut work = vec![Vec::new(); totals.len()];
+        for second in times.measure..times.end {
+            self.drive(scheduler, &clients, &mut seen, second..second + 1)?;
+            let before = std::mem::replace(&mut totals, self.totals());
+            work.iter_mut()
+                .enumerate()
+                .for_each(|(job, work)| work.push(totals[job] - before[job]));
+        }
+        let seconds = (times.end - times.measure) as usize;
+        let service_cores =
+            (scheduler.service_cpu_time()? - cpu_before).as_secs_f64() / seconds as f64;
+
+        let settling = (times.measure - times.settle) as usize;
+        let measured =
+            |client: Client| client.finish().into_iter().skip(settling).take(seconds).collect();
+        Ok(Measured {
+            windows: clients.into_iter().map(measured).collect(),
+            work,
+            service_cores,
+            refusals,
+        })
+    }
+
+    /// The batch jobs, in the order in which they arrive.
+    fn jobs(&self, wiring: Wiring) -> Result<Vec<JobSpec>> {
+        let jobs = &self.scenario.jobs;
+        let spec = |job: usize| match self.part {
+            Part::Reference => jobs[job].reference_spec(wiring),
+            _ => jobs[job].spec(wiring, self.times.measure),
+        };
+        arrivals(jobs.len(), self.seed).into_iter().map(spec).collect()
+    }
+
+    fn totals(&self) -> Vec<u64> {
+        self.scenario.jobs.iter().map(|job| self.rig.meter.total(job.name.as_str())).collect()
+    }
+
+    fn start_clients(
+        &self,
+        services: &[Service],
+        specs: &[JobSpec],
+        scheduler: &dyn Scheduler,
+    ) -> Result<Vec<Client>> {
+        let mut plans = Vec::new();
+        for (index, (service, spec)) in services.iter().zip(specs).enumerate() {
+            let promise = spec.template.promise.clone().context("a service has no promise")?;
+            let seed = self.seed << 32 | (index << 16 | self.rig.host) as u64;
+            let steady = Plan::steady(promise.rate as f64, promise.targets);
+            plans.push((
+                Plan { shape: service.shape()?, seed, ..steady },
+                scheduler.replicas(index),
+            ));
+        }
+        self.rig.link.outside(|| {
+            rustix::process::setpriority_process(None, CLIENT_NICENESS)?;
+            Ok(plans
+                .into_iter()
+                .map(|(plan, replicas)| Client::start_share(plan, replicas))
+                .collect())
+        })?
+    }
+
+    /// Keeps the scheduler and the clients informed through these Unix seconds.
+    fn drive(
+        &self,
+        scheduler: &mut dyn Scheduler,
+        clients: &[Client],
+        seen: &mut [usize],
+        seconds: std::ops::Range<u64>,
+    ) -> Result<()> {
+        for second in seconds.map(Duration::from_secs) {
+            let mut observed = false;
+            while let Some(left) = (second + Duration::from_secs(1)).checked_sub(Clock::now()) {
+                let now = Clock::now();
+                if !observed && now >= second + OBSERVE_AFTER {
+                    observed = true;
+                    let fresh = clients.iter().zip(&mut *seen).map(|(client, seen)| {
+                        let windows = client.windows_from(*seen);
+                        *seen += windows.len();
+                        windows
+                    });
+                    scheduler.observe(fresh.collect())?;
+                }
+                scheduler.tick(now)?;
+                clients
+                    .iter()
+                    .enumerate()
+                    .for_each(|(i, client)| client.set_share(scheduler.replicas(i)));
+                self.rig.clock.wait_until(now + left.min(TICK))?;
+            }
+        }
+        Ok(())
+    }
+}

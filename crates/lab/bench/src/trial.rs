@@ -1,0 +1,222 @@
+//! `lab bench run`: one scenario and seed, under one policy after another.
+//!
+//! Every machine works out the same timetable from its flags, so they need not talk to each other.
+//!
+//! ```text
+//! reference (once for each host) | alone | policy | alone | policy | ... | alone
+//! ```
+
+use std::{
+    fs,
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use tailbound_isolation::CpuSet;
+use tailbound_model::Secret;
+
+use crate::{
+    policy::Policy,
+    record::{Part, Record, TrialKey},
+    rig::{Clock, Rig},
+    rivals::{Rival, placement::Placer},
+    scenario::Scenario,
+    scheduler::{Meeting, Plain, Scheduler, Tailbound},
+    score,
+    segment::{Segment, Times},
+};
+
+/// Whole cycles for jobs of two or three phases.
+const REFERENCE_SECONDS: u64 = 6;
+const PLAIN_SETUP_SECONDS: u64 = 1;
+/// Time for connections to open, and for a scheduler to see its services undisturbed.
+const SETTLE_SECONDS: u64 = 8;
+const BATCH_SETTLE_SECONDS: u64 = 2;
+const TEARDOWN_SECONDS: u64 = 3;
+const MIN_SECRET_BYTES: usize = 16;
+
+/// The flags of `lab bench run`. Only `--host`, `--cpus`, `--out` and `--scratch` may differ
+/// between the machines of one run.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// A built-in scenario, or a file like one.
+    scenario: String,
+    /// What to compare: tailbound, kubernetes, static, floor, koordinator, heracles, caps.
+    /// A rival takes settings, as in `heracles/cooldown=60`.
+    #[arg(long = "policy", value_delimiter = ',', default_value = "tailbound")]
+    policies: Vec<Policy>,
+    /// How long each policy runs. Traffic and phases repeat every 60 s.
+    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    seconds: u64,
+    /// How long the services run alone, before and after the policies.
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    alone_seconds: u64,
+    /// Also run them alone after every so many policies.
+    #[arg(long, default_value = "2")]
+    alone_every: std::num::NonZeroUsize,
+    /// Chooses the traffic, the order of the batch jobs and the rivals' placement.
+    #[arg(long, default_value_t = 1)]
+    seed: u32,
+    /// The folder for records and logs.
+    #[arg(long, default_value = "target/bench")]
+    out: PathBuf,
+    /// A folder on the disk to test, which any user can reach.
+    #[arg(long, default_value = "/var/tmp")]
+    scratch: PathBuf,
+    /// The host's CPUs and, last, the client's. The scenarios are sized for four in all.
+    #[arg(long, default_value = "0-3")]
+    cpus: CpuSet,
+    /// Keeps the addresses of runs on one machine apart.
+    #[arg(long, default_value_t = 0)]
+    lane: u8,
+    /// Which of the scenario's hosts this machine is, from 0.
+    #[arg(long, default_value_t = 0)]
+    host: usize,
+    /// With several hosts: the Unix second at which they all start.
+    #[arg(long, requires_all = ["first", "secret"])]
+    start: Option<u64>,
+    /// With several hosts: an address and free port of host 0.
+    #[arg(long, value_parser = resolve)]
+    first: Option<SocketAddr>,
+    /// With several hosts: 16 or more random characters, which protect the cluster's token.
+    #[arg(long, env = "TAILBOUND_BENCH_SECRET", hide_env_values = true)]
+    secret: Option<String>,
+}
+
+fn resolve(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.next().context("it has no address")
+}
+
+struct Slot {
+    part: Part,
+    /// `None` for Tailbound.
+    rival: Option<Rival>,
+    rotation: usize,
+    times: Times,
+}
+
+fn timetable(options: &Options, hosts: usize, mut next: u64) -> Vec<Slot> {
+    let mut slots = Vec::new();
+    let mut add = |part, rival: Option<Rival>, rotation, settling, seconds| {
+        let settle = next + rival.map_or(Tailbound::SETUP_SECONDS, |_| PLAIN_SETUP_SECONDS);
+        let times = Times {
+            setup: next,
+            settle,
+            measure: settle + settling,
+            end: settle + settling + seconds,
+        };
+        next = times.end + TEARDOWN_SECONDS;
+        slots.push(Slot { part, rival, rotation, times });
+    };
+    for rotation in 0..hosts {
+        add(
+            Part::Reference,
+            Some(Rival::Static),
+            rotation,
+            BATCH_SETTLE_SECONDS,
+            REFERENCE_SECONDS,
+        );
+    }
+    add(Part::Alone, Some(Rival::Static), 0, SETTLE_SECONDS, options.alone_seconds);
+    for group in options.policies.chunks(options.alone_every.get()) {
+        for policy in group {
+            add(
+                Part::Shared(policy.label.clone()),
+                policy.rival,
+                0,
+                SETTLE_SECONDS,
+                options.seconds,
+            );
+        }
+        add(Part::Alone, Some(Rival::Static), 0, SETTLE_SECONDS, options.alone_seconds);
+    }
+    slots
+}
+
+struct Trial<'a> {
+    options: &'a Options,
+    key: TrialKey,
+    scenario: Scenario,
+    meeting: Option<Meeting>,
+    rig: Rig,
+}
+
+pub(crate) fn run(options: &Options) -> Result<()> {
+    let trial = Trial::new(options)?;
+    let slots = timetable(options, trial.scenario.hosts, trial.key.start);
+    let (mut records, mut failures) = (Vec::new(), 0);
+    for slot in &slots {
+        let left = slots[slots.len() - 1].times.end - slot.times.setup;
+        tracing::info!("{:?}, measured from {}; {left} s to go", slot.part, slot.times.measure);
+        match trial.run_slot(slot) {
+            Ok(record) => records.push(record),
+            Err(error) => {
+                trial.rig.clock.check()?;
+                // The other machines go on, so this one keeps to the timetable too.
+                tracing::error!("{:?} failed: {error:#}", slot.part);
+                failures += 1;
+            }
+        }
+    }
+    ensure!(failures == 0, "{failures} of {} segments failed", slots.len());
+    if trial.scenario.hosts == 1 {
+        score::print(records)?;
+    }
+    Ok(())
+}
+
+impl<'a> Trial<'a> {
+    fn new(options: &'a Options) -> Result<Self> {
+        let text = Scenario::text(&options.scenario)?;
+        let scenario = Scenario::parse(&text)?;
+        let Scenario { name, hosts, unscored, .. } = &scenario;
+        ensure!(options.host < *hosts, "--host counts from 0, and {name} has {hosts}");
+        ensure!(
+            *hosts == 1 || options.start.is_some(),
+            "{name} needs {hosts} machines; give each its --host, and the same --start, --first and secret"
+        );
+        ensure!(options.seconds > *unscored as u64, "{name} is scored only after {unscored} s");
+        let secret = options.secret.clone().unwrap_or_default();
+        ensure!(
+            options.first.is_none() || secret.len() >= MIN_SECRET_BYTES,
+            "the secret needs at least {MIN_SECRET_BYTES} characters"
+        );
+        let start = options.start.unwrap_or(Clock::now().as_secs() + 2);
+        ensure!(start > Clock::now().as_secs(), "--start has passed");
+        fs::create_dir_all(&options.out)
+            .with_context(|| format!("creating {}", options.out.display()))?;
+
+        let policies = options.policies.iter().map(|policy| policy.label.clone()).collect();
+        Ok(Self {
+            options,
+            key: TrialKey { scenario: text, seed: options.seed.into(), start, policies },
+            scenario,
+            meeting: options.first.map(|address| Meeting { address, secret: Secret::new(secret) }),
+            rig: Rig::new(options.host, &options.cpus, options.lane, options.scratch.clone())?,
+        })
+    }
+
+    fn run_slot(&self, Slot { part, rival, rotation, times }: &Slot) -> Result<Record> {
+        let (Self { rig, scenario, .. }, seed) = (self, self.key.seed);
+        let stem = format!("{}-seed{seed}-{}-host{}", scenario.name, times.measure, rig.host);
+        rig.clock.wait_until(std::time::Duration::from_secs(times.setup))?;
+        rig.link.reset()?;
+        let mut scheduler: Box<dyn Scheduler> = match *rival {
+            Some(rival) => {
+                let placer = Placer { hosts: scenario.hosts, seed, rotation: *rotation };
+                Box::new(Plain::new(rig, rival, placer)?)
+            }
+            None => {
+                let logs = self.options.out.join(&stem);
+                Box::new(Tailbound::new(rig, scenario.hosts, self.meeting.as_ref(), &logs)?)
+            }
+        };
+        let measured = Segment { rig, scenario, part, seed, times: *times }.run(&mut *scheduler)?;
+        let (trial, part, host_cpus) = (self.key.clone(), part.clone(), rig.cpus.count());
+        let record =
+            Record { trial, part, host: rig.host, host_cpus, start: times.measure, measured };
+        record.write(&self.options.out, &stem)?;
+        Ok(record)
+    }
+}
