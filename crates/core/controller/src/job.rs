@@ -43,7 +43,8 @@ pub(crate) struct Job {
     pub implicated: BTreeMap<Resource, Mono>,
     /// Its use when nothing holds it back.
     appetite: Use,
-    /// The seconds of running behind `appetite`.
+    /// The seconds of running behind `usual`, and behind `appetite`.
+    ran: f64,
     observed: f64,
     /// While the floor is on: the pacers of running time and of each metered resource.
     floor: Option<[Pacer; 4]>,
@@ -64,6 +65,7 @@ impl Job {
             held: false,
             implicated: BTreeMap::new(),
             appetite: Use::default(),
+            ran: 0.0,
             observed: 0.0,
             floor: None,
             frozen: false,
@@ -78,7 +80,10 @@ impl Job {
         let seconds = elapsed.as_secs_f64();
         self.now.blend(used, seconds / 0.2);
         self.used.blend(used, seconds);
-        self.usual.blend(used, seconds / 60.0);
+        if !self.frozen {
+            self.ran += seconds;
+            self.usual.blend(used, seconds / self.ran.min(60.0));
+        }
         self.peak = self.peak.zip(self.now, |peak, now| now.max(peak * (1.0 - seconds / 10.0)));
         // Under the floor a job runs in bursts, which overstate a known appetite.
         if !self.frozen && (self.floor.is_none() || self.observed < KNOWN_AFTER) {
@@ -139,6 +144,12 @@ impl Job {
         self.caps.values().map(|cap| cap.level).fold(1.0, f64::min)
     }
 
+    /// Whether it would use more of the resource than `level` allows, as far as can be seen.
+    pub fn presses_on(&self, resource: Resource, level: f64) -> bool {
+        let allowed = self.caps.get(&resource).map_or(0.0, |cap| cap.full * level);
+        self.is_in_debt() || self.used.of(resource) >= 0.6 * allowed
+    }
+
     /// Whether a pacer is making up for a knob that leaks.
     pub fn is_in_debt(&self) -> bool {
         self.caps.values().any(|cap| cap.pacer.debt() > CAP_BURST)
@@ -147,9 +158,10 @@ impl Job {
     /// Decides its limits until the next tick.
     pub fn limits(&mut self, floor_on: bool) -> Limits {
         if floor_on != self.floor.is_some() {
-            self.floor = floor_on.then(Default::default);
+            self.floor = floor_on
+                .then(|| [Pacer::OWING, Pacer::default(), Pacer::default(), Pacer::default()]);
         }
-        let paced = self.floor.iter().flatten().any(|pacer| pacer.debt() >= 0.0);
+        let paced = self.floor.iter().flatten().any(|pacer| pacer.debt() > 0.0);
         // A task that is stopping must run to shut down, so only the floor holds its job back.
         let stopping = self.tasks.values().any(|&stopping| stopping);
         self.frozen =

@@ -11,6 +11,9 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
+    /// A pacer that starts with the job frozen.
+    pub const OWING: Self = Self { debt: 0.05 };
+
     /// Charges `seconds` of use at the rate `used`. Debt past `max_debt` seconds is forgiven, so
     /// that a rate that was set too low cannot freeze the job for good.
     pub fn charge(&mut self, used: f64, allowed: f64, seconds: f64, max_debt: f64) {

@@ -40,6 +40,8 @@ pub(crate) struct View {
     pub tail: f64,
     /// The median span in seconds, which shows a slowdown with far less noise than the tail.
     pub median: f64,
+    /// The mean span in seconds, which also shows a slowdown of only some requests.
+    pub mean: f64,
     /// The longest waits outside the handler, leaving out what could be chance.
     pub waits: Waits,
 }
@@ -159,11 +161,19 @@ impl Service {
 
     /// The median tail of the latest windows, which one spike does not move.
     pub fn usual_tail(&self) -> f64 {
+        self.usual(|spans| evidence::tail(spans, &self.spec.targets))
+    }
+
+    /// Likewise the mean span, in seconds.
+    pub fn usual_mean(&self) -> f64 {
+        self.usual(mean)
+    }
+
+    fn usual(&self, figure: impl Fn(&Summary) -> f64) -> f64 {
         let windows = (0..RECENT_WINDOWS).filter_map(|back| self.windows.get(back));
-        let mut tails: Vec<f64> =
-            windows.map(|window| evidence::tail(&window.spans, &self.spec.targets)).collect();
-        tails.sort_by(f64::total_cmp);
-        tails.get(tails.len() / 2).copied().unwrap_or(0.0)
+        let mut figures: Vec<f64> = windows.map(|window| figure(&window.spans)).collect();
+        figures.sort_by(f64::total_cmp);
+        figures.get(figures.len() / 2).copied().unwrap_or(0.0)
     }
 
     pub fn view(&self, from: Mono, to: Mono) -> View {
@@ -174,6 +184,7 @@ impl Service {
             missed: missed(&spans),
             tail: evidence::tail(&spans, &self.spec.targets).max(self.waited(waits)),
             median: spans.quantile(Quantile::P50).unwrap_or_default().as_secs_f64(),
+            mean: mean(&spans),
             waits,
         }
     }
@@ -242,6 +253,10 @@ impl Service {
         // Slow handlers are for the spans to judge, or they would count for seconds after they end.
         tightest.map_or(0.0, |t| (waits.total() + self.median.min(t / 2)).div_duration_f64(t))
     }
+}
+
+fn mean(spans: &Summary) -> f64 {
+    spans.sum().as_secs_f64() / spans.count().max(1) as f64
 }
 
 fn missed(spans: &Summary) -> u64 {

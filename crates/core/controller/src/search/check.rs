@@ -30,8 +30,6 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
 const FIRST_EXCUSE: Duration = Duration::from_secs(30);
 const LONGEST_EXCUSE: Duration = Duration::from_secs(600);
 
-/// Alarms this close together are one continuing harm.
-const CONTINUING: Duration = Duration::from_secs(3);
 /// Three alarms within this are a pattern.
 const RECURRING: Duration = Duration::from_secs(90);
 /// A job that stands out twice within this is guilty, even if no trial reproduces the harm.
@@ -42,8 +40,9 @@ const SURGE_MEMORY: Duration = Duration::from_secs(2 * 3600);
 pub(super) struct Check {
     victim: TaskId,
     alarm: View,
-    /// The victim's usual tail before the alarm.
-    usual: f64,
+    /// The victim's usual tail and mean before the alarm.
+    usual_tail: f64,
+    usual_mean: f64,
     cut_at: Mono,
     /// When the last job was frozen.
     widened_at: Mono,
@@ -69,11 +68,12 @@ impl Search {
             self.since = now;
             return self.next(host);
         }
-        let usual = service.usual_tail();
+        let (usual_tail, usual_mean) = (service.usual_tail(), service.usual_mean());
         Phase::Checking(Box::new(Check {
             victim,
             alarm,
-            usual,
+            usual_tail,
+            usual_mean,
             cut_at: now,
             widened_at: now,
             trial,
@@ -145,15 +145,18 @@ impl Search {
             return self.interrupted(host, trial, finding, passed_by_itself || others_cured_it);
         }
         let lessons = self.lessons.entry(check.victim).or_default();
-        let continuing = lessons.incidents.back().is_some_and(|at| now.since(*at) < CONTINUING);
+        let continuing =
+            Duration::from_secs_f64((1000.0 / service.rate().max(1.0)).clamp(3.0, 30.0));
+        let continues = lessons.incidents.back().is_some_and(|at| now.since(*at) < continuing);
         lessons.incidents.retain(|at| now.since(*at) < RECURRING);
         lessons.incidents.push_back(now);
         // Spikes that keep coming while batch work eats the slack: leave more slack.
         let spiky = lessons.incidents.len() >= 3
-            && check.usual > LEAST_COMFORT
-            && check.usual > quiet.tail * SAME;
+            && check.usual_tail > LEAST_COMFORT
+            && check.usual_tail > quiet.tail * SAME
+            && check.usual_mean > quiet.mean * SAME;
         if spiky {
-            lessons.comfort = (lessons.comfort.min(check.usual) * 0.8).max(LEAST_COMFORT);
+            lessons.comfort = (lessons.comfort.min(check.usual_tail) * 0.8).max(LEAST_COMFORT);
         }
         let suspects = std::mem::take(&mut self.waiting);
         for suspect in suspects {
@@ -163,7 +166,12 @@ impl Search {
             let earlier = noted.then(|| job.implicated.insert(suspect.resource, now)).flatten();
             if earlier.is_some_and(|at| now.since(at) < memory) {
                 self.convict_repeater(host, suspect, finding);
-            } else if suspect.stands_out() || !passed_by_itself || continuing || spiky {
+            } else if suspect.stands_out()
+                || continues
+                || spiky
+                || !was_over
+                || (suspect.clue > Clue::Present && !passed_by_itself)
+            {
                 let text = format!(
                     "frozen, to be let back step by step, because {}",
                     describe(service, &check.alarm)
@@ -210,7 +218,7 @@ impl Search {
 
 /// Long enough for six more misses if the harm went on as it was, so that luck rarely passes for help.
 fn look(service: &Service, harm: &View) -> Duration {
-    let needed = (6 * harm.requests).checked_div(harm.missed).unwrap_or(100).max(20);
+    let needed = (6 * harm.requests).checked_div(harm.missed).unwrap_or(100).max(50);
     let seconds = needed as f64 / service.rate().max(1.0);
     Duration::from_secs_f64(seconds).clamp(LOOK.0, LOOK.1)
 }

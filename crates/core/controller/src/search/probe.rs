@@ -38,7 +38,7 @@ impl Search {
             jobs.flat_map(|(&id, job)| job.caps.iter().map(move |(&r, cap)| (id, job, r, cap)));
         let candidates = caps.filter_map(|(id, job, resource, cap)| {
             // A cap that the job is not pressing on cannot be tested, and may guard against a spike.
-            let binds = job.peak.of(resource) >= 0.6 * cap.allowed()?;
+            let binds = !cap.is_free() && job.presses_on(resource, cap.level);
             let level = self.next_level(host, resource, cap).filter(|_| binds)?;
             Some((
                 cap.settled,
@@ -65,7 +65,9 @@ impl Search {
         let allowed = |hurt: Hurt| {
             let lighter = victim_rate(host, hurt) < hurt.rate * LIGHTER;
             let expired = host.now >= hurt.expires && (!hurt.confirmed || self.may_retry(host.now));
-            lighter || expired || (level * STRIDE <= hurt.level && self.may_retry(host.now))
+            let well_below =
+                level * STRIDE <= hurt.level && (cap.strikes <= 1 || self.may_retry(host.now));
+            lighter || expired || well_below
         };
         (host.now.since(cap.settled) >= SETTLE && cap.hurt.is_none_or(allowed)).then_some(level)
     }

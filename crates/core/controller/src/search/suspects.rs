@@ -25,10 +25,10 @@ pub(super) enum Clue {
     New,
     /// It has been found guilty before.
     Record,
-    /// Its use jumped just before the harm.
-    Surge,
     /// It makes heavy use of the disk or link that the service waits for.
     Shared,
+    /// Its use jumped just before the harm.
+    Surge,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,8 +65,8 @@ impl Suspect {
         let (new, surging) = (now.since(job.changed) < NEWCOMER, job.is_surging(resource));
         let cap = job.cap(resource);
         let clues = [
-            (shared, Clue::Shared),
             (surging && !new, Clue::Surge),
+            (shared, Clue::Shared),
             (cap.strikes > 0, Clue::Record),
             (new, Clue::New),
         ];
@@ -76,6 +76,6 @@ impl Suspect {
 
     /// Whether the measurements point at it, beyond its being there.
     pub fn stands_out(&self) -> bool {
-        self.clue >= Clue::Surge
+        self.clue >= Clue::Shared
     }
 }

@@ -91,7 +91,12 @@ impl Search {
             }
             let view = service.view(trial.since, seen);
             let tolerable = lessons.tolerable(host.now);
-            if view.tail > tolerable && lessons.excuse.is_none() {
+            // A tail from a few hundred requests is noisy, so something steadier must agree.
+            let slowed = lessons.quiet(host.now).is_none_or(|quiet| view.mean > quiet.mean * 1.1);
+            let agreed = slowed
+                || trial.suspect.stands_out()
+                || view.waits.total().as_secs_f64() > view.mean;
+            if view.tail > tolerable && agreed && lessons.excuse.is_none() {
                 let latest = service.view(seen - step, seen).tail;
                 if seen.since(trial.since) < step * STRAINED_STEPS && view.tail <= 1.0 {
                     return Phase::Trying(trial);
@@ -102,7 +107,10 @@ impl Search {
             }
             untouched &= view.tail < tolerable / 3.0;
         }
-        if trial.level >= trial.suspect.goal {
+        if trial.probing && !job.presses_on(trial.suspect.resource, trial.safe) {
+            trial.undo(host);
+            return self.next(host);
+        } else if trial.level >= trial.suspect.goal {
             return self.acquit(host, &trial);
         }
         let stride = if untouched && trial.suspect.resource != Resource::Disk { 4.0 } else { 2.0 };

@@ -47,6 +47,8 @@ impl Search {
             (true, false) => trial.safe,
         };
         let corroborated = slowed || trial.suspect.stands_out();
+        // Any trial but a probe follows an alarm, which the job is now known to have caused.
+        let finding = Finding { broke: finding.broke || !trial.probing, ..finding };
         self.sentence(host, trial.suspect, finding, (trial.level, level), corroborated);
         self.next(host)
     }

@@ -1,0 +1,95 @@
+//! The promise: two bad windows halve all best-effort work, with no exceptions.
+
+use std::time::Duration;
+
+use tailbound_controller::Controller;
+use tailbound_wire::{NoticeKind, Throttle};
+
+use crate::world::{CPU, DISK, NETWORK, SERVICE, World};
+
+const SLOW: Duration = Duration::from_millis(50);
+
+fn busy_host(rate: f64) -> World {
+    let mut world = World::new(1, rate);
+    let [_, _, sender] = [CPU, DISK, NETWORK].map(|appetite| world.add(appetite, 0.0));
+    world.job(sender).buffer = 0.08;
+    world.run(5.0);
+    world
+}
+
+#[test]
+fn every_job_is_halved_in_every_second_of_a_breach_newcomers_too() {
+    for rate in [10.0, 40.0, 8000.0] {
+        let mut world = busy_host(rate);
+        world.delay = SLOW;
+        world.run(2.5);
+        for second in 0..60 {
+            if second == 20 {
+                world.add(CPU, 0.0);
+            }
+            let speeds = world.run(1.0);
+            // A sender's buffers make single seconds uneven.
+            assert!(speeds.values().all(|&speed| speed <= 0.56), "{rate} {second} {speeds:?}");
+        }
+        let speeds = world.run(10.0);
+        assert!(speeds.values().all(|speed| (0.25..0.45).contains(speed)), "{rate} {speeds:?}");
+        assert!(world.notices.iter().any(|notice| notice.kind == NoticeKind::NotBatch));
+        assert!(world.harms().is_empty() && world.evicted.is_empty());
+
+        world.delay = Duration::ZERO;
+        world.run(30.0);
+        assert!(world.run(5.0).values().all(|&speed| speed > 0.99), "{rate}");
+    }
+}
+
+#[test]
+fn spans_that_come_five_seconds_late_still_trigger_it() {
+    let mut world = busy_host(100.0);
+    world.export_every = 50;
+    world.delay = SLOW;
+    world.run(2.0);
+    world.delay = Duration::ZERO;
+    world.run(3.0);
+    assert_eq!(world.controller.throttle(), Throttle::Floor);
+    assert!(world.run(2.0).values().all(|&speed| speed <= 0.5));
+}
+
+#[test]
+fn warm_up_is_no_exception_and_teaches_nothing() {
+    let mut world = World::new(1, 1000.0);
+    world.add_service(Duration::from_secs(60));
+    world.add(CPU, 20.0);
+    world.run(20.0);
+    world.delay = SLOW;
+    world.run(2.5);
+    assert_eq!(world.controller.throttle(), Throttle::Floor);
+    assert!(world.harms().is_empty());
+}
+
+#[test]
+fn the_leader_can_order_it_on_a_host_that_looks_well() {
+    let mut world = busy_host(1000.0);
+    world.controller.order_floor(world.now, SERVICE.1);
+    world.run(0.1);
+    assert!(world.run(2.0).values().all(|&speed| speed <= 0.5));
+}
+
+#[test]
+fn a_restarted_or_paused_agent_holds_it_until_two_good_windows() {
+    let mut world = busy_host(1000.0);
+    for restarted in [false, true] {
+        if restarted {
+            world.controller = Controller::new(world.now, true);
+            world.add_service(Duration::ZERO);
+        } else {
+            world.now = world.now + Duration::from_secs(4);
+        }
+        world.run(0.5);
+        assert!(world.controller.health().at(world.now).is_err(), "old tails must not look new");
+        world.run(1.5);
+        assert_eq!(world.controller.throttle(), Throttle::Floor);
+        world.run(1.5);
+        assert_eq!(world.controller.throttle(), Throttle::None);
+        assert_eq!(world.controller.health().at(world.now), Ok(()));
+    }
+}

@@ -1,0 +1,121 @@
+//! Finding culprits, sparing the innocent, and settling.
+
+use std::time::Duration;
+
+use tailbound_controller::Use;
+use tailbound_model::Resource;
+
+use crate::world::{CPU, DISK, SERVICE, World};
+
+#[test]
+fn the_culprit_is_capped_and_named_and_the_cap_settles() {
+    for seed in 0..5 {
+        let mut world = World::new(seed, 2000.0);
+        let [first, guilty, last] = [0.0, 5.0, 0.0].map(|harm| world.add(CPU, harm));
+        assert!(world.bad_windows_in(20.0) <= 2, "seed {seed}");
+        let harm = world.harms().pop().unwrap();
+        assert_eq!(
+            (harm.culprit, harm.victim, harm.resource),
+            (guilty, SERVICE.1, Resource::Cache)
+        );
+
+        assert!(world.bad_windows_in(3000.0) <= 3, "seed {seed}");
+        let speeds = world.run(60.0);
+        assert!(speeds[&first] > 0.99 && speeds[&last] > 0.99, "seed {seed}: {speeds:?}");
+        // The service is exactly at its target when the culprit runs at 0.41.
+        assert!((0.15..0.41).contains(&speeds[&guilty]), "seed {seed}: {speeds:?}");
+        assert!(world.harms().iter().all(|harm| harm.culprit == guilty));
+    }
+}
+
+#[test]
+fn harm_is_cut_within_three_ticks() {
+    let mut world = World::new(1, 2000.0);
+    let job = world.add(CPU, 0.0);
+    world.run(20.0);
+    world.job(job).harm = 10.0;
+    world.run(0.3);
+    assert!(world.limits[&job].frozen);
+}
+
+#[test]
+fn a_disk_writer_gets_a_disk_cap_and_its_neighbour_is_never_stopped() {
+    let mut world = World::new(1, 1000.0);
+    world.service_use.disk = 4e6;
+    let (hog, writer) = (world.add(CPU, 0.0), world.add(DISK, 60.0));
+    assert!(world.run(60.0)[&hog] > 0.99);
+    let limits = world.limits[&writer];
+    assert!(limits.disk_rate.is_some_and(|rate| rate < 35_000_000) && limits.cpu_quota.is_none());
+    let harm = world.harms().pop().unwrap();
+    assert!(harm.resource == Resource::Disk && harm.kept < 0.035, "{harm:?}");
+}
+
+#[test]
+fn a_quiet_service_is_protected_too() {
+    let mut world = World::new(1, 40.0);
+    let (innocent, guilty) = (world.add(CPU, 0.0), world.add(CPU, 8.0));
+    world.run(60.0);
+    world.windows.clear();
+    let speeds = world.run(600.0);
+    let (all, late) = world.windows.values().fold((0, 0), |sum, w| (sum.0 + w.0, sum.1 + w.1));
+    assert!(late * 200 < all, "{late} of {all} were late");
+    assert!(speeds[&innocent] > 0.95 && speeds[&guilty] < 0.25, "{speeds:?}");
+}
+
+#[test]
+fn hiccups_and_a_naturally_tight_target_cost_innocent_jobs_little() {
+    for (rate, median) in [(8000.0, 1.0), (8000.0, 2.7), (200.0, 1.0), (700.0, 2.4)] {
+        let mut world = World::new(1, rate);
+        world.median = median;
+        let jobs = [world.add(CPU, 0.0), world.add(CPU, 0.0)];
+        for _ in 0..20 {
+            world.run(29.9);
+            world.delay = Duration::from_millis(20);
+            world.run(0.1);
+            world.delay = Duration::ZERO;
+        }
+        let work = jobs.map(|job| world.job(job).work / 600.0);
+        assert!(work.iter().all(|&share| share > 0.95), "{rate} {median}: {work:?}");
+        assert_eq!(world.harms(), [], "{rate} {median}");
+    }
+}
+
+#[test]
+fn a_rare_spike_does_not_come_a_third_time() {
+    let mut world = World::new(1, 1000.0);
+    world.service_use.disk = 4e6;
+    let (steady, spiky) = (world.add(CPU, 0.0), world.add(CPU, 0.0));
+    for round in 0..5 {
+        world.run(590.0);
+        (world.job(spiky).appetite, world.job(spiky).harm) = (DISK, 40.0);
+        let broken = world.bad_windows_in(1.2);
+        (world.job(spiky).appetite, world.job(spiky).harm) = (CPU, 0.0);
+        assert!(round < 2 || broken == 0, "round {round}");
+        world.run(8.8);
+    }
+    assert!([steady, spiky].iter().all(|&job| world.job(job).work > 2900.0));
+    assert_eq!(world.harms().pop().unwrap().culprit, spiky);
+}
+
+#[test]
+fn a_job_that_changes_phase_breaks_few_windows() {
+    let mut world = World::new(1, 2000.0);
+    let job = world.add(CPU, 0.0);
+    let mut broken = 0;
+    for phase in 0..60 {
+        world.job(job).harm = if phase % 2 == 0 { 0.0 } else { 6.0 };
+        broken += world.bad_windows_in(20.0);
+    }
+    assert!(broken <= 4, "{broken} of 1200");
+}
+
+#[test]
+fn a_job_that_harms_at_any_speed_is_evicted_and_one_whose_victim_left_is_freed() {
+    let mut world = World::new(1, 1000.0);
+    let job = world.add(Use { cpu: 4.0, ..CPU }, 1000.0);
+    world.run(400.0);
+    assert_eq!(world.evicted.len(), 1);
+    world.controller.remove(world.now, SERVICE.0);
+    world.run(2.0);
+    assert!(world.run(1.0)[&job] > 0.99);
+}

@@ -1,0 +1,187 @@
+//! A model of one host, for driving the controller through hours in a moment.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tailbound_controller::{
+    Clocks, Controller, Guaranteed, Intake, Limits, Reading, ServiceReading, TICK, Use, Waits,
+};
+use tailbound_model::{JobId, Mono, Quantile, Target, TaskId};
+use tailbound_wire::{Harm, Notice, NoticeKind, Tail};
+
+pub const TARGET: Target = Target { quantile: Quantile::P99, latency: Duration::from_millis(10) };
+pub const SERVICE: (TaskId, JobId) = (TaskId(100), JobId(100));
+
+pub const CPU: Use = Use { cpu: 2.0, disk: 0.0, network: 0.0 };
+pub const DISK: Use = Use { cpu: 0.3, disk: 1e9, network: 0.0 };
+pub const NETWORK: Use = Use { cpu: 0.1, disk: 0.0, network: 5e7 };
+
+const START: Mono = Mono(1_000_000_000_000);
+
+/// A best-effort job.
+#[derive(Clone, Copy, Default)]
+pub struct Batch {
+    /// What it uses when it is free.
+    pub appetite: Use,
+    /// How many times slower it makes the service, beyond 1, when it is free.
+    pub harm: f64,
+    /// Seconds for which it keeps going after a freeze, as a sender does from its socket buffers.
+    pub buffer: f64,
+    pub buffered: f64,
+    /// Seconds of unthrottled work done.
+    pub work: f64,
+}
+
+pub struct World {
+    pub controller: Controller,
+    pub now: Mono,
+    pub jobs: BTreeMap<JobId, Batch>,
+    pub limits: BTreeMap<JobId, Limits>,
+    pub notices: Vec<Notice>,
+    pub evicted: Vec<TaskId>,
+    /// The service's requests a second, its median latency in ms, and a delay added to each request.
+    pub rate: f64,
+    pub median: f64,
+    pub delay: Duration,
+    pub service_use: Use,
+    pub waits: Waits,
+    /// Its spans are exported once in this many ticks.
+    pub export_every: u64,
+    /// The requests and late requests of each second, as a client sees them.
+    pub windows: BTreeMap<u64, (u64, u64)>,
+    unexported: Vec<(Duration, Duration, bool)>,
+    ticks: u64,
+    random: SmallRng,
+}
+
+impl World {
+    pub fn new(seed: u64, rate: f64) -> Self {
+        let mut world = Self {
+            controller: Controller::new(START, false),
+            now: START,
+            jobs: BTreeMap::new(),
+            limits: BTreeMap::new(),
+            notices: Vec::new(),
+            evicted: Vec::new(),
+            rate,
+            median: 1.0,
+            delay: Duration::ZERO,
+            service_use: Use { cpu: 1.0, ..Use::default() },
+            waits: Waits::default(),
+            export_every: 1,
+            windows: BTreeMap::new(),
+            unexported: Vec::new(),
+            ticks: 0,
+            random: SmallRng::seed_from_u64(seed),
+        };
+        world.add_service(Duration::ZERO);
+        world.run(5.0);
+        world
+    }
+
+    pub fn add_service(&mut self, warmup: Duration) {
+        let (name, targets) = ("shop".parse().unwrap(), vec![TARGET]);
+        let spec = Guaranteed { job: SERVICE.1, name, targets, started: self.now, warmup };
+        self.controller.add_guaranteed(SERVICE.0, spec);
+    }
+
+    pub fn add(&mut self, appetite: Use, harm: f64) -> JobId {
+        let id = self.jobs.len() as u64 + 1;
+        self.jobs.insert(JobId(id), Batch { appetite, harm, ..Batch::default() });
+        self.controller.add_best_effort(self.now, TaskId(id), JobId(id), "batch".parse().unwrap());
+        JobId(id)
+    }
+
+    pub fn job(&mut self, job: JobId) -> &mut Batch {
+        self.jobs.get_mut(&job).unwrap()
+    }
+
+    /// Runs for a while, and returns each job's speed meanwhile as a share of its unthrottled speed.
+    pub fn run(&mut self, seconds: f64) -> BTreeMap<JobId, f64> {
+        let before = self.jobs.clone();
+        (0..(seconds * 10.0).round() as u64).for_each(|_| self.tick());
+        self.jobs.iter().map(|(id, job)| (*id, (job.work - before[id].work) / seconds)).collect()
+    }
+
+    /// Runs for a while, and returns how many windows a client saw break.
+    pub fn bad_windows_in(&mut self, seconds: f64) -> usize {
+        self.windows.clear();
+        self.run(seconds);
+        self.windows.values().filter(|(all, late)| TARGET.quantile.is_over(*late, *all)).count()
+    }
+
+    pub fn harms(&self) -> Vec<Harm> {
+        let harm =
+            |n: &Notice| if let NoticeKind::Harm(h) = &n.kind { Some(h.clone()) } else { None };
+        self.notices.iter().filter_map(harm).collect()
+    }
+
+    pub fn tail(&self) -> Tail {
+        self.controller.residents()[0].tail
+    }
+
+    fn tick(&mut self) {
+        let seconds = TICK.as_secs_f64();
+        let (mut reading, mut slowdown) =
+            (Reading { window_start: START, ..Reading::default() }, 1.0);
+        for (id, job) in &mut self.jobs {
+            let speed = job.advance(self.limits.get(id).copied().unwrap_or_default(), seconds);
+            let Use { cpu, disk, network } = job.appetite;
+            reading.jobs.insert(
+                *id,
+                Use { cpu: cpu * speed, disk: disk * speed, network: network * speed },
+            );
+            slowdown += job.harm * speed;
+        }
+        // An export holds what had ended by the start of this tick.
+        let mut intake = Intake::new(vec![TARGET]);
+        self.ticks += 1;
+        if self.ticks.is_multiple_of(self.export_every) {
+            let wall = Duration::from_nanos(self.now.0);
+            intake.record(Clocks { now: self.now, wall, fleet: wall }, self.unexported.drain(..));
+        }
+        self.serve(slowdown);
+        self.now = self.now + TICK;
+        let service =
+            ServiceReading { pieces: intake.take(), used: self.service_use, waits: self.waits };
+        reading.services.insert(SERVICE.0, service);
+        let decision = self.controller.tick(self.now, reading);
+        self.limits = decision.limits;
+        self.notices.extend(decision.notices);
+        self.evicted.extend(decision.evictions.into_iter().map(|(task, _)| task));
+    }
+
+    /// One tick's requests. Their latency is half fixed and half exponential, so p99 is 3.3 medians.
+    fn serve(&mut self, slowdown: f64) {
+        let count = (self.rate * TICK.as_secs_f64() + self.random.random::<f64>()) as u64;
+        for _ in 0..count {
+            let spread = (1.0 - self.random.random::<f64>().max(1e-12).ln()) / 1.7;
+            let latency =
+                self.delay + Duration::from_secs_f64(self.median * slowdown * spread / 1e3);
+            let end = Duration::from_nanos(self.now.0) + TICK.mul_f64(self.random.random());
+            let (all, late) = self.windows.entry(end.as_secs()).or_default();
+            (*all, *late) = (*all + 1, *late + u64::from(latency > TARGET.latency));
+            self.unexported.push((end, latency, false));
+        }
+    }
+}
+
+impl Batch {
+    /// Works for one tick, and returns its speed.
+    fn advance(&mut self, limits: Limits, seconds: f64) -> f64 {
+        let allowed = [
+            limits.cpu_quota.map(|quota| quota.cores() / self.appetite.cpu),
+            limits.disk_rate.map(|rate| rate as f64 / self.appetite.disk),
+            limits.network_rate.map(|rate| rate as f64 / self.appetite.network),
+        ];
+        let mut speed = allowed.into_iter().flatten().fold(1.0, f64::min);
+        if limits.frozen {
+            speed = speed.min(self.buffered / seconds);
+            self.buffered -= speed * seconds;
+        } else {
+            self.buffered = self.buffer;
+        }
+        self.work += speed * seconds;
+        speed
+    }
+}

@@ -1,0 +1,125 @@
+//! The same behaviour from the best back end that this user has, and from process controls.
+
+use std::{
+    fs,
+    os::unix::process::CommandExt,
+    process::{Child, Command},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use tailbound_isolation::{Config, Isolation, Result, TaskGroup, TaskKey};
+use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
+
+const BATCH: TaskKey = TaskKey { task: TaskId(1), job: JobId(7), committed: false };
+const SERVICE: TaskKey = TaskKey { task: TaskId(2), job: JobId(8), committed: true };
+const SIZE: Resources = Resources { cpu: Millicores(500), memory: Memory::mib(64) };
+/// Two processes, one of them busy.
+const SPIN: &str = "sleep 600 & while :; do :; done";
+
+type Open = fn(&Config) -> Result<Isolation>;
+
+struct Host {
+    isolation: Isolation,
+    config: Config,
+    children: Vec<Child>,
+}
+
+impl Host {
+    fn open(open: Open, name: &str) -> Self {
+        let config =
+            Config { key: format!("test-{}-{name}", std::process::id()), cpus: None, link: None };
+        Self { isolation: open(&config).unwrap(), config, children: Vec::new() }
+    }
+
+    fn start(&mut self, key: TaskKey, script: &str) -> TaskGroup {
+        let group = self.isolation.task(key);
+        group.create(SIZE).unwrap();
+        let (joiner, mut command) = (group.joiner().unwrap(), Command::new("sh"));
+        // SAFETY: `join` is async-signal-safe.
+        unsafe { command.pre_exec(move || joiner.join()) };
+        self.children.push(command.args(["-c", script]).spawn().unwrap());
+        group
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.isolation.teardown().unwrap();
+        self.children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        sleep(Duration::from_millis(20));
+    }
+}
+
+fn runs(group: &TaskGroup) -> bool {
+    let before = group.cpu_time().unwrap();
+    sleep(Duration::from_millis(300));
+    group.cpu_time().unwrap() > before
+}
+
+fn allowed_cpus(pid: u32) -> String {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap().trim().into()
+}
+
+fn knobs_touch_only_batch_work_and_tasks_are_found_again(open: Open, name: &str) {
+    let mut host = Host::open(open, name);
+    let (batch, service) = (host.start(BATCH, SPIN), host.start(SERVICE, SPIN));
+    eventually("both have forked", || {
+        [&batch, &service].iter().all(|g| g.pids().unwrap().len() == 2)
+    });
+    eventually("the batch task runs", || runs(&batch));
+
+    let (job, cpus) = (host.isolation.batch_job(BATCH.job), host.isolation.cpus().clone());
+    job.set_cores(Some(1)).unwrap();
+    job.set_cpu_quota(Some(Millicores(500))).unwrap();
+    job.set_disk_rate(Some(1 << 20)).unwrap();
+    assert_eq!(allowed_cpus(host.children[0].id()), cpus.last(1).to_string());
+    assert_eq!(allowed_cpus(host.children[1].id()), cpus.to_string());
+    job.set_cores(None).unwrap();
+
+    job.set_frozen(true).unwrap();
+    eventually("the batch task stands still", || !runs(&batch));
+    eventually("the service runs", || runs(&service));
+
+    let again = open(&host.config).unwrap();
+    assert_eq!(again.tasks(), [SERVICE, BATCH]);
+    assert!(again.task(BATCH).remove().is_err());
+    eventually("the frozen task is killed", || {
+        again.task(BATCH).kill().unwrap();
+        batch.is_empty().unwrap()
+    });
+    eventually("its group is removed", || batch.remove().is_ok());
+    assert_eq!(again.tasks(), [SERVICE]);
+
+    again.teardown().unwrap();
+    assert!(service.is_empty().unwrap() && again.tasks().is_empty());
+}
+
+#[test]
+fn with_the_best_back_end() {
+    knobs_touch_only_batch_work_and_tasks_are_found_again(Isolation::open, "best");
+}
+
+#[test]
+fn with_process_controls() {
+    knobs_touch_only_batch_work_and_tasks_are_found_again(Isolation::open_without_cgroups, "plain");
+}
+
+#[test]
+fn a_task_over_its_memory_is_killed_or_the_gap_is_reported() {
+    let mut host = Host::open(Isolation::open, "memory");
+    if host.isolation.missing_controls().iter().any(|gap| gap.contains("memory limits")) {
+        assert_eq!(host.start(SERVICE, "true").oom_kills(), 0);
+        return;
+    }
+    let hog = host.start(SERVICE, "head -c 200000000 /dev/zero | tail");
+    eventually("the kernel kills it", || hog.oom_kills() > 0);
+}
