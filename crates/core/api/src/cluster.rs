@@ -23,7 +23,7 @@ bodies! {
     pub struct Member {
         /// Its name.
         pub name: String,
-        /// Where other nodes reach it.
+        /// The URL of its API.
         pub address: String,
         /// False while a new server catches up.
         pub voter: bool,
@@ -41,6 +41,10 @@ bodies! {
         pub leader: Option<String>,
         /// The last log position that it has applied.
         pub index: u64,
+        /// The end of its log.
+        pub last_index: u64,
+        /// Why it stands aside, and what an operator can do.
+        pub hold: Option<String>,
     }
 
     /// The answer to `GET /v1/fleet`: one screen's worth of the whole cluster.

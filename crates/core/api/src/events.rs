@@ -55,9 +55,6 @@ bodies! {
         pub cpu: Option<f64>,
         /// The bytes granted, freed or budgeted.
         pub memory: Option<u64>,
-        /// For a placement, an upper bound on the age of the measurements behind it.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        pub measurement_age_ms: Option<u64>,
         /// The evidence, for people.
         pub reason: Option<String>,
     }

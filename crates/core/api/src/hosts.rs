@@ -42,7 +42,8 @@ bodies! {
         pub usage: Option<Usage>,
         /// Controls that it lacks.
         pub missing_controls: Vec<String>,
-        /// What keeps a drain from finishing. Only `GET /v1/hosts/NAME` fills it.
+        /// The services that could not be replaced elsewhere now, and why.
+        /// Only `GET /v1/hosts/NAME` fills it.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub drain_blockers: Vec<String>,
     }

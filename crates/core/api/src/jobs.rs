@@ -27,7 +27,7 @@ inputs! {
     /// The body of `POST /v1/jobs/NAME/rollback`.
     #[derive(Default)]
     pub struct Rollback {
-        /// The version to return to; by default, the one before the present one.
+        /// Must be absent: only the last good version is kept.
         pub version: Option<u64>,
     }
 
@@ -80,7 +80,7 @@ bodies! {
     pub struct FieldChange {
         /// Its path, such as `env.MODE`.
         pub field: String,
-        /// Its present value.
+        /// Its present value, as a job file spells it.
         pub from: Option<serde_json::Value>,
         /// Its new value.
         pub to: Option<serde_json::Value>,

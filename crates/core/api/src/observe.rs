@@ -35,6 +35,15 @@ inputs! {
         /// The longest time to hold it, in seconds; by default 30.
         pub wait: Option<u64>,
     }
+
+    /// The query of `GET /v1/discovery/prometheus`.
+    #[derive(Default)]
+    pub struct TargetQuery {
+        /// Only this job.
+        pub job: Option<JobName>,
+        /// Give this named port in place of `PORT`, and leave out tasks that lack it.
+        pub port: Option<String>,
+    }
 }
 
 bodies! {
@@ -51,6 +60,8 @@ bodies! {
     pub struct Window {
         /// Its first second.
         pub start: u64,
+        /// Its length: `step`, unless the range ends sooner or old seconds were merged into minutes.
+        pub seconds: u64,
         /// All requests.
         pub count: u64,
         /// The failed ones.
@@ -65,7 +76,9 @@ bodies! {
         pub max_ms: Option<f64>,
         /// The share of the replicas' measurements that has arrived, from 0 to 1.
         pub coverage: f64,
-        /// One for each target of the promise.
+        /// How many of its seconds were over a target.
+        pub bad_seconds: u32,
+        /// One for each target that was promised throughout the window.
         pub targets: Vec<TargetCount>,
     }
 

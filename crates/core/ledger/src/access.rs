@@ -1,6 +1,6 @@
 //! Who may do what, and the secrets that jobs use.
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{Secret, UnixMillis};
 
@@ -26,6 +26,8 @@ pub struct Token {
     pub role: Role,
     /// When it was made.
     pub created: UnixMillis,
+    /// When it stops working.
+    pub expires: Option<UnixMillis>,
 }
 
 /// The cluster's credentials.
@@ -35,8 +37,8 @@ pub struct Access {
     pub authority: Option<Secret>,
     /// API tokens, by the SHA-256 of their text.
     pub tokens: OrdMap<[u8; 32], Token>,
-    /// The nodes that have been given a certificate.
-    pub enrolled: OrdSet<String>,
+    /// The key that claimed each node name, such as `agent/web-1`, with an open join token.
+    pub enrolled: OrdMap<String, String>,
     /// Secrets, by name.
     pub secrets: OrdMap<String, Secret>,
 }
@@ -50,8 +52,13 @@ pub enum AccessChange {
     AddToken([u8; 32], Token),
     /// Removes the token of this name.
     RevokeToken(String),
-    /// Claims a node name; refused if it is taken.
-    Enrol(String),
+    /// Claims a node name; refused if another key has it.
+    Enrol {
+        /// The node's role and name.
+        node: String,
+        /// Names the node's key.
+        key: String,
+    },
     /// Frees a node name.
     Unenrol(String),
     /// Creates or changes a secret. Tasks see a change at their next start.
@@ -75,8 +82,8 @@ impl Access {
                 self.tokens.insert(*hash, token.clone());
             }
             AccessChange::RevokeToken(name) => self.revoke(name)?,
-            AccessChange::Enrol(node) => {
-                if self.enrolled.insert(node.clone()).is_some() {
+            AccessChange::Enrol { node, key } => {
+                if self.enrolled.entry(node.clone()).or_insert_with(|| key.clone()) != key {
                     return invalid(format!(
                         "{node} is already enrolled; use a join token made for that name"
                     ));
@@ -99,10 +106,11 @@ impl Access {
         let Some((&hash, token)) = self.tokens.iter().find(|(_, token)| token.name == name) else {
             return Err(Refusal::Invalid(format!("there is no token named {name}")));
         };
-        let admins = self.tokens.values().filter(|token| token.role == Role::Admin).count();
-        if token.role == Role::Admin && admins == 1 {
+        let lasting_admin = |token: &Token| token.role == Role::Admin && token.expires.is_none();
+        if lasting_admin(token) && self.tokens.values().filter(|it| lasting_admin(it)).count() == 1
+        {
             return Err(Refusal::Invalid(format!(
-                "{name} is the last admin token; create another one first"
+                "{name} is the last admin token that never expires; create another one first"
             )));
         }
         self.tokens.remove(&hash);

@@ -1,10 +1,44 @@
-//! The server replica and its HTTP API.
+//! The server replica and its HTTP API: a thin shell around the ledger and the planner.
+//!
+//! ```text
+//! clients --> http (gate: quorum, token, leader) --> routes --reads--> views of a Ledger clone
+//!                                                      | writes
+//!                                                      v
+//! relays --> Hub --digests--> measurements --> admission lane --+
+//!             ^  \--hellos, reports----------> batch lane ------+--> Consensus --> Ledger
+//!             +------------------ publisher <-------------------------------------+
+//! ```
+//!
+//! Every replica runs all of these. The lanes and the publisher act only while it leads.
+
+mod credentials;
+mod fleet;
+mod folder;
+mod http;
+mod lanes;
+mod measurements;
+mod metrics;
+mod options;
+mod publisher;
+mod replica;
+mod routes;
+mod startup;
+mod views;
+
+use std::process::ExitCode;
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Run one replica of the scheduler, with the HTTP API
+    Server(options::Options),
+}
 
 /// Runs one of this crate's subcommands.
-pub fn run(command: Command) -> anyhow::Result<std::process::ExitCode> {
-    match command {}
+pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(startup::run(options));
+    // The lanes' threads never end, and hold nothing that is not in the log.
+    runtime.shutdown_background();
+    result.map(|()| ExitCode::SUCCESS)
 }

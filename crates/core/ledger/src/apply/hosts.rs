@@ -123,6 +123,7 @@ impl Ledger {
         for task in self.tasks_on(id) {
             self.abandon(&task, "its host was forgotten");
         }
+        self.access.enrolled.remove(&format!("agent/{}", self.host(id).name()));
         self.set_standing(id, Standing::Forgotten);
         self.host_mut(id).draining = false;
         self.reassign(id);

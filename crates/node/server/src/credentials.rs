@@ -1,0 +1,104 @@
+//! API tokens, and each server's copy of the certificate authority.
+
+use std::{fmt::Display, fs, io, path::PathBuf, sync::OnceLock};
+
+use anyhow::Context;
+use axum::http::StatusCode;
+use ring::digest;
+use tailbound_api::Role;
+use tailbound_ledger::{self as ledger, Ledger};
+use tailbound_transport::{Authority, DataDir, clock, write_private};
+
+use crate::http::{ApiError, ApiResult};
+
+/// Lets people and secret scanners tell an API token from a join token.
+const TOKEN_PREFIX: &str = "tb_";
+
+/// The text of a token made from 32 unguessable bytes.
+pub fn token_text(secret: [u8; 32]) -> String {
+    format!("{TOKEN_PREFIX}{}", hex::encode(secret))
+}
+
+/// The SHA-256 of `bytes`. The ledger holds only this of a token.
+pub fn hash(bytes: impl AsRef<[u8]>) -> [u8; 32] {
+    let digest = digest::digest(&digest::SHA256, bytes.as_ref());
+    digest.as_ref().try_into().expect("SHA-256 yields 32 bytes")
+}
+
+/// The name of `token`, if it has at least the role `needed`.
+pub fn authorize(ledger: &Ledger, token: &str, needed: Role) -> ApiResult<String> {
+    let tokens = &ledger.access().tokens;
+    if tokens.is_empty() {
+        return Err(ApiError::no_quorum("this server has not loaded the cluster's state yet"));
+    }
+    let Some(held) = tokens.get(&hash(token)) else {
+        return Err(unauthenticated("this token is not one of the cluster's, or was revoked"));
+    };
+    if held.expires.is_some_and(|expires| expires < clock::wall()) {
+        return Err(unauthenticated(format!("the token {} has expired; get a new one", held.name)));
+    }
+    let role = api_role(held.role);
+    if role < needed {
+        let message = format!("the token {} has the role {role}; this needs {needed}", held.name);
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", message).at("Authorization"));
+    }
+    Ok(held.name.clone())
+}
+
+/// A missing or wrong token.
+pub fn unauthenticated(message: impl Display) -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, "unauthenticated", message).at("Authorization")
+}
+
+pub fn api_role(role: ledger::Role) -> Role {
+    match role {
+        ledger::Role::Reader => Role::Reader,
+        ledger::Role::Deployer => Role::Deployer,
+        ledger::Role::Admin => Role::Admin,
+    }
+}
+
+pub fn ledger_role(role: Role) -> ledger::Role {
+    match role {
+        Role::Reader => ledger::Role::Reader,
+        Role::Deployer => ledger::Role::Deployer,
+        Role::Admin => ledger::Role::Admin,
+    }
+}
+
+/// The authority, kept in a file beside the log that also holds it.
+///
+/// After a power cut, restarted servers apply nothing until they have heard from every member. A
+/// member that lost its disk needs a certificate before it can be heard, so the others must be
+/// able to sign one without their ledgers.
+pub struct AuthorityCopy {
+    path: PathBuf,
+    held: OnceLock<Authority>,
+}
+
+impl AuthorityCopy {
+    /// Reads the copy in `dir`. A damaged one is replaced from the ledger later.
+    pub fn open(dir: &DataDir) -> anyhow::Result<Self> {
+        let path = dir.path().join("authority.key");
+        let stored = match fs::read(&path) {
+            Ok(pem) => Authority::from_pem(&String::from_utf8_lossy(&pem)).ok(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => return Err(error).context(format!("reading {}", path.display())),
+        };
+        Ok(Self { path, held: stored.map(OnceLock::from).unwrap_or_default() })
+    }
+
+    /// Holds `pem`, and stores it.
+    pub fn keep(&self, pem: &str) -> anyhow::Result<&Authority> {
+        let authority = Authority::from_pem(pem)?;
+        let held = self.held.get_or_init(|| authority);
+        write_private(&self.path, pem.as_bytes())
+            .with_context(|| format!("writing {}", self.path.display()))?;
+        Ok(held)
+    }
+
+    /// The authority, unless this server has only just joined.
+    pub fn get(&self) -> ApiResult<&Authority> {
+        self.held.get().ok_or_else(|| ApiError::no_quorum("this server is still joining"))
+    }
+}

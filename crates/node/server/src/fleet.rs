@@ -1,0 +1,101 @@
+//! The whole cluster in one summary, for `top`, the dashboard and the metrics.
+
+use tailbound_api::{Fleet, Harvest, HostCounts, PromiseStatus};
+use tailbound_ledger::{EventKind, Job, Standing};
+use tailbound_model::{MAX_MEASUREMENT_AGE, PromiseState, Resources, Target};
+use tailbound_planner::Survey;
+use tailbound_sketch::Summary;
+use tailbound_wire::Throttle;
+
+use crate::{
+    replica::Replica,
+    views::{self, millis},
+};
+
+/// Tails and rates are taken over this many seconds.
+const RECENT_SECONDS: u64 = 10;
+
+/// The newest seconds are left out, since their spans are still on their way.
+const ARRIVING_SECONDS: u64 = 2;
+
+const MAX_REFUSALS: usize = 10;
+
+/// Refusals are looked for among this many of the newest events.
+const SEARCHED_EVENTS: usize = 20_000;
+
+/// From the state that most needs an operator to the one that least does.
+pub const WORST_FIRST: [PromiseState; 6] = [
+    PromiseState::Broken,
+    PromiseState::AtRisk,
+    PromiseState::OverRate,
+    PromiseState::Unmeasured,
+    PromiseState::Probation,
+    PromiseState::Holding,
+];
+
+pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
+    let ledger = survey.ledger;
+    let (mut hosts, mut harvest) = (HostCounts::default(), Harvest::default());
+    let (mut budget, mut committed) = (Resources::default(), Resources::default());
+    for host in ledger.hosts_after("") {
+        budget += host.budget;
+        committed += host.committed;
+        hosts.total += 1;
+        hosts.lost += u32::from(host.standing == Standing::Lost);
+        hosts.draining += u32::from(host.draining);
+        let fresh = survey.age(host).is_some_and(|age| age <= MAX_MEASUREMENT_AGE);
+        let Some(digest) = survey.digest(host).filter(|_| fresh) else {
+            hosts.stale += 1;
+            continue;
+        };
+        hosts.throttled += u32::from(digest.throttle != Throttle::None);
+        harvest.committed_cpu += digest.committed_cpu.cores();
+        harvest.best_effort_cpu += digest.best_effort_cpu.cores();
+        harvest.leftover_cpu += (host.budget.cpu - digest.committed_cpu - digest.other_cpu).cores();
+    }
+    let now = replica.hub.now();
+    let to = (now.0 / 1000).saturating_sub(ARRIVING_SECONDS);
+    let promises = views::services(ledger).filter_map(|job| promise(replica, survey, job, to));
+    let mut promises: Vec<_> = promises.collect();
+    let severity = |promise: &PromiseStatus| WORST_FIRST.iter().position(|it| *it == promise.state);
+    let closeness = |promise: &PromiseStatus| promise.tail_ms.unwrap_or(0.0) / promise.target_ms;
+    promises
+        .sort_by(|a, b| severity(a).cmp(&severity(b)).then(closeness(b).total_cmp(&closeness(a))));
+    let events = ledger.recent_events().take(SEARCHED_EVENTS);
+    let refusals = events.filter(|event| event.kind == EventKind::Refused).take(MAX_REFUSALS);
+    Fleet {
+        time: now.seconds(),
+        leader: replica.leader_name().unwrap_or_default(),
+        hosts,
+        tasks: views::counts(ledger.counts()),
+        budget: budget.into(),
+        committed: committed.into(),
+        harvest,
+        promises,
+        refusals: refusals.map(views::event).collect(),
+    }
+}
+
+fn promise(replica: &Replica, survey: &Survey, job: &Job, to: u64) -> Option<PromiseStatus> {
+    let promise = job.spec().template.promise.as_ref()?;
+    let assessment = survey.assess(job);
+    let seconds = replica.hub.latency(job.id, to.saturating_sub(RECENT_SECONDS), to, 1);
+    let recent: Summary = seconds.iter().map(|second| &second.sketch).collect();
+    let tail_ms = |target: &Target| recent.quantile(target.quantile).map(millis);
+    let closeness = |target: &Target| tail_ms(target).unwrap_or(0.0) / millis(target.latency);
+    let tightest = promise.targets.iter().max_by(|a, b| closeness(a).total_cmp(&closeness(b)))?;
+    let ready = survey.ledger.tasks_of(job).filter(|(task, host)| task.is_ready(host));
+    Some(PromiseStatus {
+        job: job.name().clone(),
+        promise: promise.to_string(),
+        state: assessment.state?,
+        reason: assessment.reason,
+        quantile: tightest.quantile.share(),
+        target_ms: millis(tightest.latency),
+        tail_ms: tail_ms(tightest),
+        rate: recent.count() as f64 / seconds.len().max(1) as f64,
+        promised_rate: promise.rate,
+        ready: ready.count() as u32,
+        wanted: job.current.replicas,
+    })
+}

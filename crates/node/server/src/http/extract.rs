@@ -1,0 +1,99 @@
+//! Extractors whose rejections are API errors that name the field.
+
+use std::{fmt::Display, str::FromStr, time::Duration};
+
+use axum::{
+    body::{Body, Bytes},
+    extract::{FromRequest, FromRequestParts, Path, Request},
+    http::{StatusCode, request::Parts},
+};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::de::DeserializeOwned;
+use tailbound_jobfile::limits::MAX_FILE_BYTES;
+
+use super::{ApiError, ApiResult};
+
+/// A client that trickles its body must not hold a request slot for ever.
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The `{name}` in the path.
+pub struct Name<T>(pub T);
+
+impl<T: FromStr<Err: Display>, S: Send + Sync> FromRequestParts<S> for Name<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let Path(text) = Path::<String>::from_request_parts(parts, state)
+            .await
+            .map_err(|_| ApiError::invalid("name", "write the name in the path as plain ASCII"))?;
+        text.parse().map(Name).map_err(|error| ApiError::invalid("name", error))
+    }
+}
+
+/// The query string. An empty value means the same as leaving the parameter out.
+pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        let pairs = parts.uri.query().unwrap_or_default().split('&');
+        let given =
+            pairs.filter(|pair| pair.split_once('=').is_none_or(|(_, value)| !value.is_empty()));
+        let query = given.collect::<Vec<_>>().join("&");
+        let reader = serde_urlencoded::Deserializer::new(form_urlencoded::parse(query.as_bytes()));
+        serde_path_to_error::deserialize(reader).map(Query).map_err(|error| {
+            let cause = error.inner().to_string();
+            // The standard library's messages for numbers do not say what was expected.
+            let fix = match cause.as_str() {
+                "invalid float literal" => "give a number, such as a time in Unix seconds",
+                "invalid digit found in string" => "give a whole number that is not negative",
+                "number too large to fit in target type" => "give a smaller number",
+                other => other,
+            };
+            ApiError::invalid(field_name(error.path(), "query"), fix)
+        })
+    }
+}
+
+/// A JSON body, whatever its `Content-Type` claims. No body means the same as `{}`.
+pub struct Input<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Input<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
+        parse_json(&read_body(request.into_body()).await?).map(Input)
+    }
+}
+
+/// Reads a body as [`Input`] does.
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii();
+    let value = serde_json::from_slice(if text.is_empty() { b"{}" } else { text })
+        .map_err(|error| ApiError::invalid("body", format!("send one JSON object ({error})")))?;
+    serde_path_to_error::deserialize::<serde_json::Value, T>(value)
+        .map_err(|error| ApiError::invalid(field_name(error.path(), "body"), error.inner()))
+}
+
+fn field_name(path: &serde_path_to_error::Path, whole: &str) -> String {
+    if path.iter().next().is_some() { path.to_string() } else { whole.into() }
+}
+
+/// Reads a whole body, within the limits of size and time.
+pub async fn read_body(body: Body) -> ApiResult<Bytes> {
+    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, MAX_FILE_BYTES).collect()).await {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => {
+            let message = format!(
+                "body: send at most {MAX_FILE_BYTES} bytes; keep large data in files on the hosts"
+            );
+            Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message).at("body"))
+        }
+        Ok(Err(error)) => Err(ApiError::invalid("body", format!("send all of it ({error})"))),
+        Err(_) => {
+            let message = format!("body: send all of it within {BODY_TIMEOUT:?}");
+            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "too_slow", message).at("body"))
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Passing a write from a follower to the leader, with the caller's own token.
+
+use std::time::Duration;
+
+use axum::{
+    body::{Body, Bytes},
+    http::{HeaderName, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use tailbound_api::IDEMPOTENCY_KEY;
+use tailbound_consensus::Leader;
+use tailbound_transport::{Identity, https};
+
+use super::ApiError;
+use crate::replica::Replica;
+
+/// Marks a forwarded request, which is never forwarded again.
+pub const FORWARDED: HeaderName = HeaderName::from_static("tailbound-forwarded");
+
+const REQUEST_HEADERS: [HeaderName; 3] =
+    [header::AUTHORIZATION, header::IF_MATCH, HeaderName::from_static(IDEMPOTENCY_KEY)];
+
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// Longer than the leader's own limits, so that its answer is the one that the caller gets.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A follower's connections to the leader.
+pub struct Forwarder(reqwest::Client);
+
+impl Replica {
+    /// The leader's answer to a write, or `None` if this server leads.
+    pub async fn forward(&self, parts: &Parts, body: &Bytes) -> Option<Response> {
+        let mut leaders = self.consensus.leader();
+        let leader = leaders.borrow().clone();
+        let leader = match leader {
+            Some(leader) if leader.is_me => return None,
+            Some(leader) if !parts.headers.contains_key(FORWARDED) => leader,
+            _ => return Some(ApiError::electing().into_response()),
+        };
+        // A paused leader never answers, so its successor's election ends the wait.
+        let replaced = async {
+            leaders
+                .wait_for(|now| now.as_ref().is_some_and(|now| now.term > leader.term))
+                .await
+                .ok();
+        };
+        let maybe_sent = tokio::select! {
+            answer = self.forwarder.exchange(&leader, parts, body.clone()) => match answer {
+                Ok(response) => return Some(response),
+                Err(error) => !error.is_connect(),
+            },
+            () = replaced => true,
+        };
+        let (name, address) = (&leader.member.name, &leader.member.api_address);
+        let error = if maybe_sent {
+            ApiError::unknown(format!("the leader, {name}, did not answer"))
+        } else {
+            ApiError::no_quorum(format!("the leader, {name}, cannot be reached at {address}"))
+        };
+        Some(error.into_response())
+    }
+}
+
+impl Forwarder {
+    pub fn new(identity: &Identity) -> anyhow::Result<Self> {
+        let client = https::client(Some(identity.authority_pem()))?
+            .http1_only()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(ANSWER_TIMEOUT);
+        Ok(Self(client.build()?))
+    }
+
+    async fn exchange(
+        &self,
+        leader: &Leader,
+        parts: &Parts,
+        body: Bytes,
+    ) -> reqwest::Result<Response> {
+        let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
+        let url = format!("{}{path}", leader.member.api_address);
+        let mut request = self.0.request(parts.method.clone(), url).header(FORWARDED, "1");
+        for (name, value) in parts.headers.iter().filter(|(name, _)| REQUEST_HEADERS.contains(name))
+        {
+            request = request.header(name, value);
+        }
+        let mut answer = request.body(body).send().await?;
+        let (status, headers) = (answer.status(), std::mem::take(answer.headers_mut()));
+        let mut response = Response::new(Body::from(answer.bytes().await?));
+        *response.status_mut() = status;
+        *response.headers_mut() = headers;
+        Ok(response)
+    }
+}

@@ -1,0 +1,157 @@
+//! What happens between a request's arrival and its handler: the quorum, the token and the leader.
+//!
+//! The quorum is confirmed first, on whichever server the request reached. That makes the token
+//! check and every read linearizable, and lets the minority side of a partition refuse a write
+//! before anything could have carried it into a log.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    body::Body,
+    extract::{Request, State},
+    http::{HeaderMap, StatusCode, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use tailbound_api::Role;
+use tailbound_ledger::Ledger;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Access, ApiError, ApiResult, Route, forward::FORWARDED, read_body};
+use crate::{credentials, metrics::RouteMeter, replica::Replica};
+
+/// Requests in progress on one server, long polls included.
+pub const MAX_REQUESTS: usize = 10_000;
+
+/// A request that has not been handed on by now is refused.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// The follower that forwarded a request has used some of its patience, and will try again.
+const FORWARDED_PATIENCE: Duration = Duration::from_millis(750);
+
+/// A 503 is promised within 5 s, so a later one is reported as the weaker 504.
+const LATEST_REFUSAL: Duration = Duration::from_millis(4_900);
+
+/// The pause before looking for the leader again.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// What the gate hands to a handler.
+#[derive(Clone)]
+pub struct Cleared {
+    /// Holds every write acknowledged before the request arrived, unless the route is local.
+    pub ledger: Arc<Ledger>,
+    /// The name of the caller's token.
+    pub caller: String,
+    /// When a write that has not been proposed is refused.
+    pub deadline: Instant,
+}
+
+/// The gate of one route.
+pub struct Gate {
+    replica: Arc<Replica>,
+    access: Access,
+    meter: RouteMeter,
+}
+
+/// Runs one request through its route's gate.
+pub async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
+    let arrived = Instant::now();
+    let answer = match gate.replica.request_slots.try_acquire() {
+        Ok(_slot) => gate.answer(request, next, arrived).await,
+        Err(_) => Err(ApiError::overloaded("requests in progress", MAX_REQUESTS)),
+    };
+    let response = answer.into_response();
+    gate.meter.record(response.status(), arrived.elapsed());
+    response
+}
+
+impl Gate {
+    pub fn new(replica: &Arc<Replica>, route: &Route) -> Self {
+        let meter = replica.metrics.route(route.request);
+        Self { replica: replica.clone(), access: route.access, meter }
+    }
+
+    async fn answer(
+        &self,
+        mut request: Request,
+        next: Next,
+        arrived: Instant,
+    ) -> ApiResult<Response> {
+        let Some(role) = self.access.role() else { return Ok(next.run(request).await) };
+        let cleared = self.clear(request.headers(), role, deadline(request.headers())).await?;
+        if let Access::Local(_) | Access::Read(_) = self.access {
+            request.extensions_mut().insert(cleared);
+            return Ok(next.run(request).await);
+        }
+        let response = self.answer_at_leader(request, next, cleared, role).await.into_response();
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE
+            && arrived.elapsed() > LATEST_REFUSAL
+        {
+            return Err(ApiError::unknown("the quorum was lost during the request"));
+        }
+        Ok(response)
+    }
+
+    /// Confirms the quorum and checks the token.
+    async fn clear(
+        &self,
+        headers: &HeaderMap,
+        role: Role,
+        deadline: Instant,
+    ) -> ApiResult<Cleared> {
+        let token = bearer(headers)?;
+        let ledger = match self.access {
+            Access::Local(_) => self.replica.applied(),
+            _ => timeout_at(deadline, self.replica.confirmed())
+                .await
+                .map_err(|_| ApiError::no_quorum(tailbound_consensus::Refusal::NoQuorum))??,
+        };
+        let caller = credentials::authorize(&ledger, token, role)?;
+        Ok(Cleared { ledger: Arc::new(ledger), caller, deadline })
+    }
+
+    /// Runs the handler here or forwards the request, and tries again for as long as each attempt
+    /// is known to have been turned away.
+    async fn answer_at_leader(
+        &self,
+        request: Request,
+        next: Next,
+        mut cleared: Cleared,
+        role: Role,
+    ) -> ApiResult<Response> {
+        let (parts, body) = request.into_parts();
+        let body = read_body(body).await?;
+        let (forwarded, deadline) = (parts.headers.contains_key(FORWARDED), cleared.deadline);
+        loop {
+            let response = match self.replica.forward(&parts, &body).await {
+                Some(leaders_answer) => leaders_answer,
+                None => {
+                    let mut request = Request::from_parts(parts.clone(), Body::from(body.clone()));
+                    request.extensions_mut().insert(cleared);
+                    next.clone().run(request).await
+                }
+            };
+            if response.status() != StatusCode::SERVICE_UNAVAILABLE
+                || forwarded
+                || Instant::now() + FORWARDED_PATIENCE > deadline
+            {
+                return Ok(response);
+            }
+            sleep(RETRY_PAUSE).await;
+            cleared = self.clear(&parts.headers, role, deadline).await?;
+        }
+    }
+}
+
+/// When a request that has just arrived is refused, if it has not been handed on.
+pub fn deadline(headers: &HeaderMap) -> Instant {
+    Instant::now() + if headers.contains_key(FORWARDED) { FORWARDED_PATIENCE } else { PATIENCE }
+}
+
+fn bearer(headers: &HeaderMap) -> ApiResult<&str> {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.trim().split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
+        _ => Err(credentials::unauthenticated("send the header `Authorization: Bearer TOKEN`")),
+    }
+}

@@ -1,0 +1,16 @@
+//! HTTP plumbing that knows nothing of any one route.
+
+mod error;
+mod extract;
+mod forward;
+mod gate;
+pub mod listen;
+pub mod openapi;
+pub mod paging;
+mod route;
+
+pub use error::{ApiError, ApiResult};
+pub use extract::{Input, Name, Query, parse_json, read_body};
+pub use forward::Forwarder;
+pub use gate::{Cleared, MAX_REQUESTS, deadline};
+pub use route::{Access, Route, router};

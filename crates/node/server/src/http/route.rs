@@ -1,0 +1,115 @@
+//! One row of the route table, from which both the router and the OpenAPI document are built.
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    handler::Handler,
+    http::{Method, StatusCode, Uri},
+    middleware,
+    routing::{MethodFilter, MethodRouter, on},
+};
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use tailbound_api::Role;
+
+use super::{ApiError, gate};
+use crate::replica::Replica;
+
+type SchemaOf = fn(&mut SchemaGenerator) -> Schema;
+
+/// Who may call a route, and which server answers it.
+#[derive(Clone, Copy)]
+pub enum Access {
+    /// Anyone; no quorum is needed.
+    Open,
+    /// Answered from what this replica has applied, so that it works without a quorum.
+    Local(Role),
+    /// Answered by any replica, after it has confirmed the quorum and caught up.
+    Read(Role),
+    /// Committed by the leader.
+    Write(Role),
+}
+
+impl Access {
+    /// The least role that may call the route.
+    pub fn role(self) -> Option<Role> {
+        match self {
+            Self::Open => None,
+            Self::Local(role) | Self::Read(role) | Self::Write(role) => Some(role),
+        }
+    }
+}
+
+/// A handler with its access rule and its description.
+pub struct Route {
+    pub request: &'static str,
+    pub method: Method,
+    pub path: &'static str,
+    pub access: Access,
+    pub summary: &'static str,
+    pub query: Option<SchemaOf>,
+    pub body: Option<SchemaOf>,
+    pub answer: Option<SchemaOf>,
+    handler: MethodRouter<Arc<Replica>>,
+}
+
+impl Route {
+    /// `request` is a method and a path, such as `GET /v1/jobs/{name}`.
+    pub fn new<T: 'static>(
+        request: &'static str,
+        access: Access,
+        handler: impl Handler<T, Arc<Replica>>,
+    ) -> Self {
+        let (method, path) = request.split_once(' ').expect("a method, a space and a path");
+        let method: Method = method.parse().expect("a method");
+        let handler = on(MethodFilter::try_from(method.clone()).expect("a known method"), handler);
+        Self {
+            request,
+            method,
+            path,
+            access,
+            summary: "",
+            query: None,
+            body: None,
+            answer: None,
+            handler,
+        }
+    }
+
+    pub fn summary(self, summary: &'static str) -> Self {
+        Self { summary, ..self }
+    }
+
+    pub fn query<T: JsonSchema>(self) -> Self {
+        Self { query: Some(T::json_schema), ..self }
+    }
+
+    pub fn body<T: JsonSchema>(self) -> Self {
+        Self { body: Some(SchemaGenerator::subschema_for::<T>), ..self }
+    }
+
+    pub fn answer<T: JsonSchema>(self) -> Self {
+        Self { answer: Some(SchemaGenerator::subschema_for::<T>), ..self }
+    }
+}
+
+/// Puts each route behind its gate.
+pub fn router(routes: Vec<Route>, replica: &Arc<Replica>) -> Router {
+    let gated = routes.into_iter().fold(Router::new(), |router, route| {
+        let gate = gate::Gate::new(replica, &route);
+        let layer = middleware::from_fn_with_state(Arc::new(gate), gate::pass);
+        router.route(route.path, route.handler.route_layer(layer))
+    });
+    gated.fallback(no_route).method_not_allowed_fallback(no_method).with_state(replica.clone())
+}
+
+async fn no_route(uri: Uri) -> ApiError {
+    let message = format!("there is no route {}; GET /v1/openapi.json lists them", uri.path());
+    ApiError::new(StatusCode::NOT_FOUND, "no_route", message)
+}
+
+async fn no_method(method: Method, uri: Uri) -> ApiError {
+    let message =
+        format!("{} does not take {method}; use a method in the Allow header", uri.path());
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", message)
+}

@@ -1,0 +1,77 @@
+//! The leader's two planning loops.
+//!
+//! Each takes the applied ledger, drafts commands on a clone of it, proposes them as one entry and
+//! waits for the outcomes. What arrives meanwhile shares the next entry. The two entries in flight
+//! may clash; the ledger then answers with a conflict, and that command is planned again.
+
+mod admission;
+mod batch;
+mod submission;
+
+use std::{sync::Arc, time::Instant};
+
+pub use submission::{Admission, Submissions, queue};
+use tailbound_consensus::ProposeError;
+use tailbound_hierarchy::Request;
+use tailbound_ledger::{Draft, Outcome};
+use tailbound_planner::Tenure;
+use tailbound_transport::clock;
+use tokio::{runtime::Handle, sync::mpsc, task::JoinSet};
+
+use crate::{metrics::LaneMeter, replica::Replica};
+
+/// Gives each lane a thread, so that planning and serving requests cannot starve each other.
+pub fn spawn(
+    parts: &mut JoinSet<()>,
+    replica: &Arc<Replica>,
+    submissions: Submissions,
+    requests: mpsc::Receiver<Request>,
+) {
+    let admission = admission::run(replica.clone(), submissions);
+    parts.spawn_blocking(|| Handle::current().block_on(admission));
+    let batch = batch::run(replica.clone(), requests);
+    parts.spawn_blocking(|| Handle::current().block_on(batch));
+}
+
+/// One lane during one term as leader.
+struct Lead<'a> {
+    replica: &'a Replica,
+    term: u64,
+    tenure: Tenure,
+    meter: LaneMeter,
+}
+
+impl<'a> Lead<'a> {
+    /// Waits until this replica leads and has applied everything from earlier terms.
+    async fn begin(replica: &'a Replica, lane: &'static str) -> Self {
+        let mut leaders = replica.consensus.leader();
+        loop {
+            match replica.leading_term() {
+                Some(term) if let Ok(ledger) = replica.confirmed().await => {
+                    let tenure = Tenure::begin(&ledger, clock::now());
+                    return Self { replica, term, tenure, meter: replica.metrics.lane(lane) };
+                }
+                Some(_) => tokio::time::sleep(std::time::Duration::from_millis(20)).await,
+                None => drop(leaders.changed().await),
+            }
+        }
+    }
+
+    fn is_current(&self) -> bool {
+        self.replica.leading_term() == Some(self.term)
+    }
+
+    fn draft(&self) -> Draft {
+        self.tenure.draft(self.replica.applied(), clock::now(), clock::wall())
+    }
+
+    /// Returns once the next draft would see this one's effects.
+    async fn commit(&self, draft: Draft) -> Result<Vec<Outcome>, ProposeError> {
+        let began = Instant::now();
+        let committed = self.replica.consensus.propose(&draft.finish()).await?;
+        let mut applied = self.replica.consensus.applied();
+        applied.wait_for(|applied| applied.version.index >= committed.index).await.ok();
+        self.meter.record(&committed.output, began.elapsed());
+        Ok(committed.output)
+    }
+}

@@ -1,0 +1,114 @@
+//! The queue between the routes and the admission lane.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use tailbound_ledger::{Receipt, RequestKey};
+use tailbound_planner::Request;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, timeout, timeout_at},
+};
+
+use crate::http::{ApiError, ApiResult};
+
+/// About a second of admissions.
+const MAX_QUEUED: usize = 4_096;
+
+/// How long a client waits, past its deadline, for a write that may have been proposed.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The routes' end of the queue.
+pub struct Admission(mpsc::Sender<Submission>);
+
+/// The lane's end of the queue.
+pub type Submissions = mpsc::Receiver<Submission>;
+
+/// A client's write, on its way to the log.
+pub struct Submission {
+    pub request: Request,
+    pub if_version: Option<u32>,
+    pub key: Option<RequestKey>,
+    /// Set by whichever comes first: the lane that plans it, or the route that gives up on it.
+    taken: Arc<AtomicBool>,
+    reply: oneshot::Sender<ApiResult<Receipt>>,
+}
+
+/// Makes both ends.
+pub fn queue() -> (Admission, Submissions) {
+    let (sender, receiver) = mpsc::channel(MAX_QUEUED);
+    (Admission(sender), receiver)
+}
+
+impl Admission {
+    /// Call it after confirming the quorum. A write still queued at `deadline` is withdrawn.
+    pub async fn submit(
+        &self,
+        request: Request,
+        if_version: Option<u32>,
+        key: Option<RequestKey>,
+        deadline: Instant,
+    ) -> ApiResult<Receipt> {
+        let (taken, (reply, mut outcome)) = (Arc::<AtomicBool>::default(), oneshot::channel());
+        self.0
+            .try_send(Submission { request, if_version, key, taken: taken.clone(), reply })
+            .map_err(|_| ApiError::overloaded("writes waiting", MAX_QUEUED))?;
+        let outcome = match timeout_at(deadline, &mut outcome).await {
+            Ok(outcome) => outcome.ok(),
+            Err(_) if !taken.swap(true, Ordering::SeqCst) => {
+                return Err(ApiError::no_quorum("the leader cannot commit at present"));
+            }
+            Err(_) => timeout(OUTCOME_TIMEOUT, outcome).await.ok().and_then(Result::ok),
+        };
+        outcome.unwrap_or_else(|| Err(ApiError::unknown("the write was not committed in time")))
+    }
+}
+
+impl Submission {
+    /// Takes it for planning, unless its client has been told that it will never be applied.
+    pub fn claim(self) -> Option<Self> {
+        (!self.taken.swap(true, Ordering::SeqCst)).then_some(self)
+    }
+
+    /// Whether its client has gone away.
+    pub fn is_abandoned(&self) -> bool {
+        self.reply.is_closed()
+    }
+
+    pub fn answer(self, outcome: ApiResult<Receipt>) {
+        self.reply.send(outcome).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::http::StatusCode;
+
+    use super::*;
+
+    async fn submit(admission: &Admission) -> StatusCode {
+        let request = Request::Stop { job: "web".parse().unwrap() };
+        let deadline = Instant::now() + Duration::from_secs(4);
+        admission.submit(request, None, None, deadline).await.unwrap_err().status
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_write_can_no_longer_be_planned() {
+        let (admission, mut submissions) = queue();
+        assert_eq!(submit(&admission).await, StatusCode::SERVICE_UNAVAILABLE);
+        assert!(submissions.recv().await.unwrap().claim().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_the_lane_took_is_never_refused() {
+        let (admission, mut submissions) = queue();
+        let stuck_lane = async { submissions.recv().await.unwrap().claim() };
+        let (status, _held) = tokio::join!(submit(&admission), stuck_lane);
+        assert_eq!(status, StatusCode::GATEWAY_TIMEOUT);
+    }
+}

@@ -1,0 +1,179 @@
+//! Metrics of each promise: its state, its merged latency, and its good and total requests.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use prometheus_client::{
+    encoding::{NativeHistogram, NativeHistogramBuckets, NoLabelSet},
+    metrics::MetricType,
+};
+use tailbound_api::{Fleet, PromiseStatus};
+use tailbound_ledger::Ledger;
+use tailbound_model::{JobId, Target};
+use tailbound_sketch::{Bucket, SCALE, Summary, Tally};
+
+use super::writer::{Labels, Writer, by};
+use crate::{fleet::WORST_FIRST, views};
+
+/// For scrapers without native histograms: 2^-10 s (about 1 ms) to 16 s. Powers of two are edges
+/// of the sketch's own buckets, so these counts are exact too.
+const CLASSIC_EXPONENTS: std::ops::RangeInclusive<i32> = -10..=4;
+
+/// A guaranteed job, and its requests since this server started.
+struct Service<'a> {
+    labels: Labels,
+    targets: &'a [Target],
+    requests: Summary,
+}
+
+pub fn write(
+    out: &mut Writer,
+    fleet: &Fleet,
+    ledger: &Ledger,
+    totals: Vec<(JobId, Summary)>,
+) -> fmt::Result {
+    standings(out, &fleet.promises)?;
+    let mut totals: BTreeMap<_, _> = totals.into_iter().collect();
+    let services = views::services(ledger).filter_map(|job| {
+        let targets = &job.spec().template.promise.as_ref()?.targets;
+        let requests = totals.remove(&job.id).unwrap_or_default();
+        Some(Service { labels: by("service", job.name()), targets, requests })
+    });
+    let services: Vec<_> = services.collect();
+    objectives(out, &services)?;
+    let errors = services.iter().map(|service| (service.labels.clone(), service.requests.errors()));
+    out.counters("service_errors", "Requests that failed.", errors)?;
+    latencies(out, &services)
+}
+
+fn standings(out: &mut Writer, promises: &[PromiseStatus]) -> fmt::Result {
+    let states = promises.iter().flat_map(|promise| {
+        WORST_FIRST.map(|state| {
+            let labels = [by("service", &promise.job), by("state", state)].concat();
+            (labels, f64::from(promise.state == state))
+        })
+    });
+    out.gauges("promise_state", "1 for the state that the promise is in.", states)?;
+    let each = |value: fn(&PromiseStatus) -> f64| {
+        promises.iter().map(move |promise| (by("service", &promise.job), value(promise)))
+    };
+    out.gauges(
+        "promise_rate",
+        "The promised requests per second.",
+        each(|it| it.promised_rate as f64),
+    )?;
+    out.gauges(
+        "service_replicas_ready",
+        "Replicas that may get traffic.",
+        each(|it| it.ready.into()),
+    )?;
+    out.gauges("service_replicas_wanted", "Replicas wanted.", each(|it| it.wanted.into()))
+}
+
+fn objectives(out: &mut Writer, services: &[Service]) -> fmt::Result {
+    let tallies = services.iter().flat_map(|service| {
+        service.targets.iter().map(|&target| {
+            let labels = [service.labels.clone(), by("target", target.quantile)].concat();
+            let none_yet = Tally { target, judged: 0, over: 0, missed: 0 };
+            (labels, service.requests.tally(target).copied().unwrap_or(none_yet))
+        })
+    });
+    let gauge = |value: fn(Target) -> f64| {
+        tallies.clone().map(move |(labels, it)| (labels, value(it.target)))
+    };
+    let help = "The share of requests that must be good.";
+    out.gauges("promise_objective_ratio", help, gauge(|target| target.quantile.share()))?;
+    let help = "The longest that a good request takes.";
+    out.gauges("promise_target_seconds", help, gauge(|target| target.latency.as_secs_f64()))?;
+    let total = tallies.clone().map(|(labels, tally)| (labels, tally.judged));
+    out.counters("promise_requests", "Requests judged against the target.", total)?;
+    let good = tallies.map(|(labels, tally)| (labels, tally.judged - tally.missed));
+    out.counters("promise_good_requests", "Requests that were on time and did not fail.", good)
+}
+
+fn latencies(out: &mut Writer, services: &[Service]) -> fmt::Result {
+    let (name, help) = ("tailbound_service_latency_seconds", "Span durations over all replicas.");
+    let mut family = out.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    for Service { labels, requests, .. } in services {
+        let sparse = Sparse::of(requests);
+        let native = NativeHistogram {
+            schema: SCALE,
+            zero_threshold: Duration::from_nanos(1).as_secs_f64() / 2.0,
+            zero_count: sparse.zeros,
+            negative: NativeHistogramBuckets { spans: &[], deltas: &[] },
+            positive: NativeHistogramBuckets { spans: &sparse.spans, deltas: &sparse.deltas },
+            created: None,
+        };
+        let (sum, count) = (requests.sum().as_secs_f64(), requests.count());
+        family.encode_family(labels)?.encode_histogram_with_native::<NoLabelSet>(
+            sum,
+            count,
+            &classic(requests),
+            None,
+            native,
+        )?;
+    }
+    Ok(())
+}
+
+/// Each classic bucket's upper edge and its own count; the encoder accumulates them.
+fn classic(requests: &Summary) -> Vec<(f64, u64)> {
+    let edges = CLASSIC_EXPONENTS.map(|exponent| 2f64.powi(exponent)).chain([f64::MAX]);
+    let mut classic: Vec<_> = edges.map(|edge| (edge, 0)).collect();
+    for (bucket, count) in requests.histogram().buckets() {
+        let position =
+            classic.partition_point(|(edge, _)| *edge < bucket.upper_seconds().min(f64::MAX));
+        classic[position].1 += count;
+    }
+    classic
+}
+
+/// Buckets as a native histogram lays them out: runs of neighbours, and each count as a change.
+#[derive(Debug, Default, PartialEq)]
+struct Sparse {
+    zeros: u64,
+    /// The gap since the previous run, and the length.
+    spans: Vec<(i32, u32)>,
+    deltas: Vec<i64>,
+}
+
+impl Sparse {
+    fn of(requests: &Summary) -> Self {
+        let (mut sparse, mut next_index, mut previous) = (Self::default(), 0, 0);
+        for (bucket, count) in requests.histogram().buckets() {
+            if bucket == Bucket::UNDERFLOW {
+                sparse.zeros = count;
+                continue;
+            }
+            let gap = bucket.native_index() - next_index;
+            match sparse.spans.last_mut() {
+                Some((_, length)) if gap == 0 => *length += 1,
+                _ => sparse.spans.push((gap, 1)),
+            }
+            sparse.deltas.push(count as i64 - previous);
+            (next_index, previous) = (bucket.native_index() + 1, count as i64);
+        }
+        sparse
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailbound_sketch::Recorder;
+
+    use super::*;
+
+    #[test]
+    fn both_layouts_put_a_duration_under_its_upper_edge() {
+        let mut recorder = Recorder::new(&[]);
+        for (millis, count) in [(0, 4), (500, 3), (510, 1), (1000, 2), (60_000_000_000, 1)] {
+            recorder.record_many(Duration::from_millis(millis), false, count);
+        }
+        let requests = recorder.summary();
+        let sparse = Sparse::of(&requests);
+        assert_eq!((sparse.zeros, &sparse.spans[..2]), (4, &[(-32, 2), (30, 1)][..]));
+        assert_eq!(sparse.deltas, [3, -2, 1, -1]);
+        let filled: Vec<_> =
+            classic(&requests).into_iter().filter(|(_, count)| *count > 0).collect();
+        assert_eq!(filled, [(1.0 / 1024.0, 4), (0.5, 3), (1.0, 3), (f64::MAX, 1)]);
+    }
+}

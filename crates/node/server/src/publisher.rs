@@ -1,0 +1,47 @@
+//! Telling the hub who the servers are, whether this one leads, and what each host should run.
+
+use std::sync::Arc;
+
+use tailbound_ledger::Standing;
+
+use crate::replica::Replica;
+
+/// Follows the applied ledger for as long as the server runs.
+pub async fn run(replica: Arc<Replica>) {
+    let (mut applied, mut leader) = (replica.consensus.applied(), replica.consensus.leader());
+    let (mut members, mut term, mut unpublished) = (Vec::new(), None, 0);
+    loop {
+        let seats = replica.consensus.members();
+        if seats != members {
+            let feeds = seats.iter().filter_map(|seat| {
+                let (name, address) =
+                    (seat.member.name.parse().ok()?, seat.member.feed_address.clone());
+                Some(tailbound_hierarchy::Member { name, address })
+            });
+            replica.hub.set_members(feeds.collect());
+            members = seats;
+        }
+        if term != replica.leading_term() {
+            (term, unpublished) = (replica.leading_term(), 0);
+            replica.hub.set_leading(term.is_some());
+        }
+        let ledger = replica.applied();
+        for host in ledger.assignments_changed_from(unpublished) {
+            if term.is_some() {
+                replica.hub.publish(host.name(), ledger.assignment(host));
+            }
+            if host.standing == Standing::Forgotten {
+                replica.hub.forget(host.name());
+            }
+            tokio::task::consume_budget().await;
+        }
+        unpublished = ledger.version().index + 1;
+        let changed = tokio::select! {
+            changed = applied.changed() => changed,
+            changed = leader.changed() => changed,
+        };
+        if changed.is_err() {
+            return;
+        }
+    }
+}

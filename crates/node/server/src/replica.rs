@@ -1,0 +1,70 @@
+//! What a running server's parts share.
+
+use serde::{Deserialize, Serialize};
+use tailbound_consensus::{Consensus, Member, StateMachine};
+use tailbound_hierarchy::Hub;
+use tailbound_ledger::{Entry, Ledger, Outcome};
+use tailbound_transport::Identity;
+use tokio::sync::Semaphore;
+
+use crate::{
+    folder::Folder,
+    http::{ApiError, ApiResult, Forwarder},
+    lanes::Admission,
+    measurements::Measurements,
+    metrics::Metrics,
+};
+
+/// The ledger, as the consensus crate replicates it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Replicated(pub Ledger);
+
+impl StateMachine for Replicated {
+    type Command = Entry;
+    type Output = Vec<Outcome>;
+
+    fn apply(&mut self, index: u64, entry: &Entry) -> Vec<Outcome> {
+        self.0.apply(index, entry)
+    }
+
+    fn begin_epoch(&mut self, epoch: u64) {
+        self.0.begin_epoch(epoch);
+    }
+}
+
+/// One running server.
+pub struct Replica {
+    pub me: Member,
+    pub identity: Identity,
+    pub folder: Folder,
+    pub consensus: Consensus<Replicated>,
+    pub hub: Hub,
+    pub admission: Admission,
+    pub measurements: Measurements,
+    pub metrics: Metrics,
+    pub forwarder: Forwarder,
+    pub request_slots: Semaphore,
+}
+
+impl Replica {
+    /// What this replica has applied, which may lag by any amount.
+    pub fn applied(&self) -> Ledger {
+        self.consensus.applied().borrow().state.0.clone()
+    }
+
+    /// Confirms the quorum, and returns a ledger with everything committed before the call.
+    pub async fn confirmed(&self) -> ApiResult<Ledger> {
+        Ok(self.consensus.read().await.map_err(ApiError::no_quorum)?.state.0)
+    }
+
+    /// The term in which this replica believes that it leads.
+    pub fn leading_term(&self) -> Option<u64> {
+        let leader = self.consensus.leader();
+        leader.borrow().as_ref().filter(|leader| leader.is_me).map(|leader| leader.term)
+    }
+
+    /// The leader's name, as last heard.
+    pub fn leader_name(&self) -> Option<String> {
+        self.consensus.leader().borrow().as_ref().map(|leader| leader.member.name.clone())
+    }
+}

@@ -1,0 +1,96 @@
+//! API tokens and secrets.
+
+use std::sync::Arc;
+
+use axum::{Extension, Json, extract::State};
+use tailbound_api::{
+    Committed, IssuedToken, NewSecret, NewToken, SecretInfo, SecretList, TokenInfo, TokenList,
+};
+use tailbound_ledger::{AccessChange, Token};
+use tailbound_model::{JobName, UnixMillis};
+use tailbound_planner::Request;
+use tailbound_transport::clock;
+
+use super::write::Write;
+use crate::{
+    credentials,
+    http::{ApiError, ApiResult, Cleared, Input, Name},
+    replica::Replica,
+};
+
+/// Tokens and secrets follow the same naming rule as jobs.
+type Label = JobName;
+
+/// Linux refuses to start a process with a variable of 128 KiB.
+const MAX_SECRET_BYTES: usize = 64 << 10;
+
+/// Ten years.
+const MAX_TTL_SECONDS: u64 = 10 * 365 * 24 * 3600;
+
+/// When something issued now for `ttl_seconds` ends.
+pub fn expiry(ttl_seconds: u64) -> ApiResult<UnixMillis> {
+    match ttl_seconds {
+        1..=MAX_TTL_SECONDS => Ok(UnixMillis(clock::wall().0 + ttl_seconds * 1000)),
+        _ => Err(ApiError::invalid("ttl_seconds", format!("give 1 to {MAX_TTL_SECONDS}"))),
+    }
+}
+
+pub async fn list_tokens(Extension(cleared): Extension<Cleared>) -> Json<TokenList> {
+    let tokens = cleared.ledger.access().tokens.values().map(|token| TokenInfo {
+        name: token.name.clone(),
+        role: credentials::api_role(token.role),
+        expires: token.expires.map(UnixMillis::seconds),
+    });
+    let mut tokens: Vec<_> = tokens.collect();
+    tokens.sort_by(|a, b| a.name.cmp(&b.name));
+    Json(TokenList { tokens })
+}
+
+pub async fn create_token(
+    State(replica): State<Arc<Replica>>,
+    write: Write,
+    Input(new): Input<NewToken>,
+) -> ApiResult<Json<IssuedToken>> {
+    new.name.parse::<Label>().map_err(|error| ApiError::invalid("name", error))?;
+    // The ledger keeps only a hash, so a repeat under the same key must derive the same text.
+    let authority = replica.folder.authority.get()?.to_pem();
+    let nonce = write.key.unwrap_or_else(rand::random);
+    let seed = format!("{nonce} {} {} {authority}", write.cleared.caller, new.name);
+    let text = credentials::token_text(credentials::hash(seed));
+    let hash = credentials::hash(&text);
+    let token = Token {
+        name: new.name.clone(),
+        role: credentials::ledger_role(new.role),
+        created: clock::wall(),
+        expires: new.ttl_seconds.map(expiry).transpose()?,
+    };
+    let expires = token.expires.map(UnixMillis::seconds);
+    write.commit(Request::Access(AccessChange::AddToken(hash, token)), (&new, hash)).await?;
+    Ok(Json(IssuedToken { token: text, expires }))
+}
+
+pub async fn revoke_token(write: Write, Name(name): Name<Label>) -> ApiResult<Json<Committed>> {
+    write.simply(Request::Access(AccessChange::RevokeToken(name.to_string())), ()).await
+}
+
+pub async fn list_secrets(Extension(cleared): Extension<Cleared>) -> Json<SecretList> {
+    let names = cleared.ledger.access().secrets.keys();
+    Json(SecretList { secrets: names.map(|name| SecretInfo { name: name.clone() }).collect() })
+}
+
+pub async fn set_secret(
+    write: Write,
+    Name(name): Name<Label>,
+    Input(new): Input<NewSecret>,
+) -> ApiResult<Json<Committed>> {
+    if new.value.expose().len() > MAX_SECRET_BYTES || new.value.expose().contains('\0') {
+        let fix = format!("give at most {MAX_SECRET_BYTES} bytes with no NUL; encode binary data");
+        return Err(ApiError::invalid("value", fix));
+    }
+    let change = AccessChange::SetSecret(name.to_string(), new.value.clone());
+    write.simply(Request::Access(change), &new).await
+}
+
+pub async fn remove_secret(write: Write, Name(name): Name<Label>) -> ApiResult<Json<Committed>> {
+    write.simply(Request::Access(AccessChange::RemoveSecret(name.to_string())), ()).await
+}

@@ -1,0 +1,102 @@
+//! The servers: who they are, how they are, removing one, and backups.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json,
+    body::Body,
+    extract::State,
+    http::header,
+    response::{IntoResponse, Response},
+};
+use tailbound_api::{Cluster, Committed, Fleet, Health, Member};
+use tailbound_consensus::BackupError;
+use tailbound_transport::NodeName;
+use tokio::sync::Mutex;
+use tokio_util::io::ReaderStream;
+
+use super::aside;
+use crate::{
+    fleet,
+    http::{ApiError, ApiResult, Cleared, Name},
+    replica::Replica,
+    views,
+};
+
+pub async fn read(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+) -> ApiResult<Json<Cluster>> {
+    let members = replica.consensus.members().into_iter().map(|seat| Member {
+        name: seat.member.name,
+        address: seat.member.api_address,
+        voter: seat.voter,
+    });
+    Ok(Json(Cluster {
+        leader: replica.leader_name().ok_or_else(ApiError::electing)?,
+        server: replica.me.name.clone(),
+        index: ledger.version().index,
+        tasks: views::counts(ledger.counts()),
+        members: members.collect(),
+    }))
+}
+
+pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
+    let status = replica.consensus.status();
+    Json(Health {
+        server: replica.me.name.clone(),
+        version: env!("CARGO_PKG_VERSION").into(),
+        peer_address: replica.me.peer_address.clone(),
+        leader: replica.leader_name(),
+        index: status.applied_index,
+        last_index: status.last_index,
+        hold: status.hold.map(|hold| hold.to_string()),
+    })
+}
+
+pub async fn fleet(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+) -> ApiResult<Json<Fleet>> {
+    aside(move || {
+        Ok(replica.measurements.survey(&ledger, |survey| fleet::summarise(&replica, &survey)))
+    })
+    .await
+}
+
+pub async fn remove_member(
+    State(replica): State<Arc<Replica>>,
+    Extension(cleared): Extension<Cleared>,
+    Name(name): Name<NodeName>,
+) -> ApiResult<Json<Committed>> {
+    if !replica.consensus.members().iter().any(|seat| seat.member.name == name.as_str()) {
+        return Err(ApiError::not_found("server", name, "/v1/cluster"));
+    }
+    replica.consensus.remove(name.as_str()).await?;
+    tracing::info!(target: "audit", token = cleared.caller, "removed the server {name}");
+    Ok(Json(Committed { index: replica.consensus.status().applied_index }))
+}
+
+pub async fn snapshot(
+    State(replica): State<Arc<Replica>>,
+    Extension(cleared): Extension<Cleared>,
+) -> ApiResult<Response> {
+    static WRITING: Mutex<()> = Mutex::const_new(());
+    let _only_one =
+        WRITING.try_lock().map_err(|_| ApiError::overloaded("backup in progress", 1))?;
+    let path = replica.folder.dir.path().join("backup.partial");
+    replica.consensus.backup(&path).await.map_err(|error| match error {
+        BackupError::Refused(refusal) => refusal.into(),
+        BackupError::Storage(error) => ApiError::internal(error),
+    })?;
+    // The open file outlives its name, so a download that is cut short leaves nothing behind.
+    let file = tokio::fs::File::open(&path).await.map_err(ApiError::internal)?;
+    tokio::fs::remove_file(&path).await.map_err(ApiError::internal)?;
+    let length = file.metadata().await.map_err(ApiError::internal)?.len();
+    tracing::info!(target: "audit", token = cleared.caller, "took a backup");
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
+        (header::CONTENT_LENGTH, length.to_string()),
+    ];
+    Ok((headers, Body::from_stream(ReaderStream::with_capacity(file, 1 << 18))).into_response())
+}

@@ -1,0 +1,63 @@
+//! Reading, draining and forgetting hosts.
+
+use std::sync::Arc;
+
+use axum::{Extension, Json, extract::State};
+use tailbound_api::{Committed, Host, HostList, PageQuery};
+use tailbound_ledger::Refusal;
+use tailbound_model::HostName;
+use tailbound_planner::Request;
+
+use super::{aside, write::Write};
+use crate::{
+    http::{ApiResult, Cleared, Name, Query, paging},
+    replica::Replica,
+    views,
+};
+
+pub async fn list(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Query(query): Query<PageQuery>,
+) -> ApiResult<Json<HostList>> {
+    let size = paging::size("limit", query.limit)?;
+    let after: Option<HostName> = paging::after(query.page.as_deref())?;
+    aside(move || {
+        let hosts = ledger.hosts_after(after.as_ref().map_or("", HostName::as_str));
+        let (hosts, next) = replica.measurements.survey(&ledger, |survey| {
+            paging::cut(hosts.map(|host| views::host(&survey, host)), size, |host| {
+                host.name.clone()
+            })
+        });
+        Ok(HostList { index: ledger.version().index, hosts, next })
+    })
+    .await
+}
+
+pub async fn read(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Name(name): Name<HostName>,
+) -> ApiResult<Json<Host>> {
+    aside(move || {
+        let host = ledger.host_named(name.as_str()).ok_or(Refusal::UnknownHost(name))?;
+        Ok(replica.measurements.survey(&ledger, |survey| {
+            let blockers = survey.drain_blockers(host).into_iter();
+            let drain_blockers = blockers.map(|(job, reason)| format!("{job}: {reason}")).collect();
+            Host { drain_blockers, ..views::host(&survey, host) }
+        }))
+    })
+    .await
+}
+
+pub async fn drain(write: Write, Name(host): Name<HostName>) -> ApiResult<Json<Committed>> {
+    write.simply(Request::Drain { host }, ()).await
+}
+
+pub async fn undrain(write: Write, Name(host): Name<HostName>) -> ApiResult<Json<Committed>> {
+    write.simply(Request::Undrain { host }, ()).await
+}
+
+pub async fn forget(write: Write, Name(host): Name<HostName>) -> ApiResult<Json<Committed>> {
+    write.simply(Request::Forget { host }, ()).await
+}

@@ -1,0 +1,64 @@
+//! Reading jobs.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json,
+    extract::State,
+    http::{HeaderName, header},
+};
+use tailbound_api::{Job, JobList, JobQuery, PageQuery};
+use tailbound_model::{JobName, TaskId};
+
+use super::{aside, find_job};
+use crate::{
+    http::{ApiResult, Cleared, Name, Query, paging},
+    replica::Replica,
+    views,
+};
+
+pub async fn list(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Query(query): Query<JobQuery>,
+) -> ApiResult<Json<JobList>> {
+    let size = paging::size("limit", query.limit)?;
+    let after: Option<JobName> = paging::after(query.page.as_deref())?;
+    aside(move || {
+        let jobs = ledger.jobs_after(after.as_ref().map_or("", JobName::as_str));
+        let jobs = jobs.filter(|job| !job.stopped || query.all == Some(true));
+        let (jobs, next) = paging::cut(jobs, size, |job| job.name().clone());
+        let jobs = replica.measurements.survey(&ledger, |survey| {
+            jobs.into_iter().map(|job| views::job_summary(&survey, job)).collect()
+        });
+        Ok(JobList { jobs, next })
+    })
+    .await
+}
+
+pub async fn read(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Name(name): Name<JobName>,
+    Query(query): Query<PageQuery>,
+) -> ApiResult<([(HeaderName, String); 1], Json<Job>)> {
+    let size = paging::size("limit", query.limit)?;
+    let after = TaskId(paging::after(query.page.as_deref())?.unwrap_or(0));
+    let job = aside(move || {
+        let job = find_job(&ledger, &name)?;
+        let tasks = ledger.list_tasks(job, after, size + 1).into_iter();
+        let tasks = tasks.map(|task| views::task(&ledger, job, task));
+        let (tasks, next) = paging::cut(tasks, size, |task| task.id);
+        Ok(Job {
+            summary: replica
+                .measurements
+                .survey(&ledger, |survey| views::job_summary(&survey, job)),
+            spec: tailbound_jobfile::to_json(job.spec()),
+            rollout: (!job.spec().shape.is_batch()).then(|| views::rollout(job)),
+            tasks,
+            next,
+        })
+    })
+    .await?;
+    Ok(([(header::ETAG, format!("\"{}\"", job.summary.version))], job))
+}

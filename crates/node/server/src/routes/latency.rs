@@ -1,0 +1,91 @@
+//! `GET /v1/jobs/NAME/latency`.
+
+use std::sync::Arc;
+
+use axum::{Extension, Json, extract::State};
+use tailbound_api::{Latency, LatencyQuery, TargetCount, Window};
+use tailbound_model::{JobName, Quantile, Target};
+
+use super::find_job;
+use crate::{
+    http::{ApiError, ApiResult, Cleared, Name, Query, paging},
+    replica::Replica,
+    views::millis,
+};
+
+/// The span of time when `from` is left out.
+const DEFAULT_SECONDS: u64 = 60;
+
+/// An hour of one-second windows fits one page.
+const PAGE_WINDOWS: usize = 3_600;
+
+/// In the year 5138. A larger time was surely given in milliseconds.
+const LATEST_TIME: f64 = 1e11;
+
+pub async fn read(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Name(name): Name<JobName>,
+    Query(query): Query<LatencyQuery>,
+) -> ApiResult<Json<Latency>> {
+    let job = find_job(&ledger, &name)?;
+    let step = query.step.unwrap_or(1);
+    if step == 0 || step as f64 > LATEST_TIME {
+        return Err(ApiError::invalid("step", "give a whole number of seconds, 1 or more"));
+    }
+    let now = replica.hub.now().0 / 1000;
+    let (from, to) = (time("from", query.from)?, time("to", query.to)?);
+    if from.zip(to).is_some_and(|(from, to)| from > to) {
+        return Err(ApiError::invalid("from", "give a time that is not after `to`"));
+    }
+    let to = to.map_or(now, |to| to.ceil() as u64);
+    let from = paging::after(query.page.as_deref())?
+        .or(from.map(|from| from as u64))
+        .unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
+    let targets = job.spec().template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);
+    let stored = replica.hub.latency(job.id, from.min(to), to, step);
+    let next = stored.get(PAGE_WINDOWS).map(|first_left_out| first_left_out.start.to_string());
+    let windows = stored.iter().take(PAGE_WINDOWS).map(|stored| window(stored, targets));
+    Ok(Json(Latency { windows: windows.collect(), next }))
+}
+
+fn time(field: &str, given: Option<f64>) -> ApiResult<Option<f64>> {
+    match given {
+        Some(time) if !(0.0..LATEST_TIME).contains(&time) => {
+            Err(ApiError::invalid(field, "give a time in Unix seconds, not milliseconds"))
+        }
+        _ => Ok(given),
+    }
+}
+
+/// A window lists the targets that all its requests were judged against, which are those of the
+/// promise of its own time. So `over` is always exact.
+fn window(stored: &tailbound_hierarchy::Window, promised: &[Target]) -> Window {
+    let sketch = &stored.sketch;
+    let quantile = |quantile| sketch.quantile(quantile).map(millis);
+    let count = |target: Target, over| TargetCount {
+        quantile: target.quantile.share(),
+        target_ms: millis(target.latency),
+        over,
+        measured_ms: quantile(target.quantile),
+    };
+    let targets = if sketch.is_empty() {
+        promised.iter().map(|target| count(*target, 0)).collect()
+    } else {
+        let whole = sketch.tallies().iter().filter(|tally| tally.judged == sketch.count());
+        whole.map(|tally| count(tally.target, tally.over)).collect()
+    };
+    Window {
+        start: stored.start,
+        seconds: stored.seconds,
+        count: sketch.count(),
+        errors: sketch.errors(),
+        p50_ms: quantile(Quantile::P50),
+        p99_ms: quantile(Quantile::P99),
+        p999_ms: quantile(Quantile::P999),
+        max_ms: sketch.max().map(millis),
+        coverage: stored.coverage,
+        bad_seconds: stored.bad_seconds,
+        targets,
+    }
+}

@@ -1,0 +1,226 @@
+//! Every route of the API, with the role that it needs.
+
+mod access;
+mod changes;
+mod cluster;
+mod discovery;
+mod enrolment;
+mod events;
+mod hosts;
+mod jobs;
+mod latency;
+mod logs;
+mod watch;
+mod why;
+mod write;
+
+use std::{borrow::Cow, sync::LazyLock};
+
+use axum::Json;
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde_json::Value;
+use tailbound_api::{
+    self as api,
+    Role::{Admin, Deployer, Reader},
+};
+use tailbound_ledger::{Job, Ledger, Refusal};
+use tailbound_model::JobName;
+use tokio::{sync::Semaphore, task::spawn_blocking};
+
+use crate::{
+    http::{
+        Access::{Local, Open, Read, Write},
+        ApiError, ApiResult, Route, openapi,
+    },
+    metrics,
+};
+
+/// The whole API.
+pub fn table() -> Vec<Route> {
+    [job_writes(), job_reads(), fleet(), servers(), credentials()].into_iter().flatten().collect()
+}
+
+fn job_writes() -> Vec<Route> {
+    vec![
+        Route::new("PUT /v1/jobs/{name}", Write(Deployer), changes::submit)
+            .summary("Submit a job, or a new version of it")
+            .body::<JobFile>()
+            .answer::<api::Applied>(),
+        Route::new("DELETE /v1/jobs/{name}", Write(Deployer), changes::stop)
+            .summary("Stop a job")
+            .answer::<api::Committed>(),
+        Route::new("POST /v1/jobs/{name}/plan", Read(Reader), changes::plan)
+            .summary("Show what submitting a job would do")
+            .body::<JobFile>()
+            .answer::<api::Plan>(),
+        Route::new("POST /v1/jobs/{name}/run", Write(Deployer), changes::run)
+            .summary("Start a new run of a batch job")
+            .body::<JobFile>()
+            .answer::<api::Applied>(),
+        Route::new("POST /v1/jobs/{name}/scale", Write(Deployer), changes::scale)
+            .summary("Change a service's number of replicas")
+            .body::<api::Scale>()
+            .answer::<api::Applied>(),
+        Route::new("POST /v1/jobs/{name}/restart", Write(Deployer), changes::restart)
+            .summary("Replace every task in a rolling deploy")
+            .answer::<api::Applied>(),
+        Route::new("POST /v1/jobs/{name}/rollback", Write(Deployer), changes::roll_back)
+            .summary("Return to the last version whose rollout completed")
+            .answer::<api::Applied>(),
+    ]
+}
+
+fn job_reads() -> Vec<Route> {
+    vec![
+        Route::new("GET /v1/jobs", Read(Reader), jobs::list)
+            .summary("List jobs")
+            .query::<api::JobQuery>()
+            .answer::<api::JobList>(),
+        Route::new("GET /v1/jobs/{name}", Read(Reader), jobs::read)
+            .summary("Read a job and its tasks")
+            .query::<api::PageQuery>()
+            .answer::<api::Job>(),
+        Route::new("GET /v1/jobs/{name}/why", Read(Reader), why::explain)
+            .summary("Explain a job's refusals, throttles, moves and resizes")
+            .query::<api::WhyQuery>()
+            .answer::<api::Why>(),
+        Route::new("GET /v1/jobs/{name}/latency", Read(Reader), latency::read)
+            .summary("Read a service's latency, merged over its replicas")
+            .query::<api::LatencyQuery>()
+            .answer::<api::Latency>(),
+        Route::new("GET /v1/jobs/{name}/logs", Read(Reader), logs::read)
+            .summary("Read tasks' output")
+            .query::<api::LogQuery>()
+            .answer::<api::Logs>(),
+        Route::new("GET /v1/jobs/{name}/endpoints", Read(Reader), discovery::endpoints)
+            .summary("Read or watch a job's ready endpoints")
+            .query::<api::WatchQuery>()
+            .answer::<api::Endpoints>(),
+        Route::new("GET /v1/discovery/traefik", Read(Reader), discovery::traefik)
+            .summary("Ready endpoints, for Traefik's HTTP provider"),
+        Route::new("GET /v1/discovery/prometheus", Read(Reader), discovery::prometheus)
+            .summary("Ready endpoints, for Prometheus's http_sd")
+            .query::<api::TargetQuery>(),
+    ]
+}
+
+fn fleet() -> Vec<Route> {
+    vec![
+        Route::new("GET /v1/hosts", Read(Reader), hosts::list)
+            .summary("List hosts")
+            .query::<api::PageQuery>()
+            .answer::<api::HostList>(),
+        Route::new("GET /v1/hosts/{name}", Read(Reader), hosts::read)
+            .summary("Read a host, and what would block its drain")
+            .answer::<api::Host>(),
+        Route::new("POST /v1/hosts/{name}/drain", Write(Admin), hosts::drain)
+            .summary("Empty a host, starting replacements first")
+            .answer::<api::Committed>(),
+        Route::new("POST /v1/hosts/{name}/undrain", Write(Admin), hosts::undrain)
+            .summary("Let a drained host take work again")
+            .answer::<api::Committed>(),
+        Route::new("POST /v1/hosts/{name}/forget", Write(Admin), hosts::forget)
+            .summary("Write off a host and everything on it")
+            .answer::<api::Committed>(),
+        Route::new("GET /v1/events", Read(Reader), events::list)
+            .summary("Read or follow the cluster's history")
+            .query::<api::EventQuery>()
+            .answer::<api::EventList>(),
+        Route::new("GET /v1/fleet", Read(Reader), cluster::fleet)
+            .summary("Summarise promises, hosts, harvest and refusals")
+            .answer::<api::Fleet>(),
+    ]
+}
+
+fn servers() -> Vec<Route> {
+    vec![
+        Route::new("GET /v1/cluster", Read(Reader), cluster::read)
+            .summary("Read the leader, the servers and the task counts")
+            .answer::<api::Cluster>(),
+        Route::new("DELETE /v1/cluster/members/{name}", Read(Admin), cluster::remove_member)
+            .summary("Remove a server")
+            .answer::<api::Committed>(),
+        Route::new("GET /v1/cluster/snapshot", Read(Admin), cluster::snapshot)
+            .summary("Download a backup, which holds the cluster's secrets"),
+        Route::new("GET /v1/health", Open, cluster::health)
+            .summary("Ask one server how it is")
+            .answer::<api::Health>(),
+        Route::new("GET /metrics", Local(Reader), metrics::scrape).summary("Prometheus metrics"),
+        Route::new("GET /v1/openapi.json", Open, describe).summary("This document"),
+    ]
+}
+
+fn credentials() -> Vec<Route> {
+    vec![
+        Route::new("GET /v1/tokens", Read(Admin), access::list_tokens)
+            .summary("List API tokens")
+            .answer::<api::TokenList>(),
+        Route::new("POST /v1/tokens", Write(Admin), access::create_token)
+            .summary("Make an API token")
+            .body::<api::NewToken>()
+            .answer::<api::IssuedToken>(),
+        Route::new("DELETE /v1/tokens/{name}", Write(Admin), access::revoke_token)
+            .summary("Revoke an API token")
+            .answer::<api::Committed>(),
+        Route::new("GET /v1/secrets", Read(Deployer), access::list_secrets)
+            .summary("List the names of secrets")
+            .answer::<api::SecretList>(),
+        Route::new("PUT /v1/secrets/{name}", Write(Deployer), access::set_secret)
+            .summary("Set a secret")
+            .body::<api::NewSecret>()
+            .answer::<api::Committed>(),
+        Route::new("DELETE /v1/secrets/{name}", Write(Deployer), access::remove_secret)
+            .summary("Remove a secret that no job uses")
+            .answer::<api::Committed>(),
+        Route::new("POST /v1/join-tokens", Read(Admin), enrolment::create_token)
+            .summary("Make a token with which nodes can join")
+            .body::<api::NewJoinToken>()
+            .answer::<api::IssuedToken>(),
+        Route::new("POST /v1/join", Open, enrolment::join)
+            .summary("Trade a join token or a certificate for a certificate; nodes call this"),
+    ]
+}
+
+async fn describe() -> Json<&'static Value> {
+    static DOCUMENT: LazyLock<Value> = LazyLock::new(|| openapi::document(&table()));
+    Json(&DOCUMENT)
+}
+
+/// Stands for the job file's fields in the OpenAPI document.
+struct JobFile;
+
+impl JsonSchema for JobFile {
+    fn schema_name() -> Cow<'static, str> {
+        "JobFile".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        let mut schema =
+            Schema::try_from(tailbound_jobfile::schema()).expect("a schema is an object");
+        schema.remove("$schema");
+        // The path gives the name.
+        if let Some(Value::Array(required)) = schema.get_mut("required") {
+            required.retain(|field| field != "name");
+        }
+        schema
+    }
+}
+
+fn find_job<'a>(ledger: &'a Ledger, name: &JobName) -> ApiResult<&'a Job> {
+    ledger.job_named(name.as_str()).ok_or_else(|| Refusal::UnknownJob(name.clone()).into())
+}
+
+/// Builds an answer whose cost grows with the cluster. Readers get half the cores and none of the
+/// threads that carry writes and measurements, so no dashboard can delay an admission.
+pub async fn aside<T: Send + 'static>(
+    build: impl FnOnce() -> ApiResult<T> + Send + 'static,
+) -> ApiResult<Json<T>> {
+    static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
+        Semaphore::new(
+            std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2)),
+        )
+    });
+    let turn = TURNS.acquire().await.map_err(ApiError::internal)?;
+    let built = spawn_blocking(move || (build(), drop(turn)).0).await;
+    built.map_err(ApiError::internal)?.map(Json)
+}

@@ -1,0 +1,95 @@
+//! What every write has in common: its idempotency key, its precondition and its way to the log.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    extract::FromRequestParts,
+    http::{HeaderValue, header, request::Parts},
+};
+use serde::Serialize;
+use tailbound_api::{Committed, IDEMPOTENCY_KEY};
+use tailbound_ledger::{Receipt, RequestKey};
+use tailbound_planner::Request;
+
+use crate::{
+    credentials,
+    http::{ApiError, ApiResult, Cleared},
+    replica::Replica,
+};
+
+const MAX_KEY_BYTES: usize = 256;
+
+/// A write that has passed the gate, on the leader.
+pub struct Write {
+    pub cleared: Cleared,
+    /// A hash of the `Idempotency-Key`.
+    pub key: Option<u128>,
+    /// The version that `If-Match` requires.
+    if_version: Option<u32>,
+    /// The method and the path.
+    line: String,
+    replica: Arc<Replica>,
+}
+
+impl FromRequestParts<Arc<Replica>> for Write {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, replica: &Arc<Replica>) -> ApiResult<Self> {
+        Ok(Self {
+            cleared: parts.extensions.remove().expect("the gate clears every write"),
+            key: parts.headers.get(IDEMPOTENCY_KEY).map(key).transpose()?,
+            if_version: parts.headers.get(header::IF_MATCH).map(version).transpose()?,
+            line: format!("{} {}", parts.method, parts.uri.path()),
+            replica: replica.clone(),
+        })
+    }
+}
+
+impl Write {
+    /// Commits `request`. `meaning` is its parsed body, so that a repeat is recognised however its
+    /// JSON is spelt.
+    pub async fn commit(self, request: Request, meaning: impl Serialize) -> ApiResult<Receipt> {
+        let key = self.key.map(|id| {
+            let whole = serde_json::to_vec(&(&self.line, self.if_version, meaning));
+            let hash = credentials::hash(whole.expect("request bodies are plain data"));
+            RequestKey { id, fingerprint: u64::from_be_bytes(prefix(hash)) }
+        });
+        drop(self.cleared.ledger);
+        let receipt = self
+            .replica
+            .admission
+            .submit(request, self.if_version, key, self.cleared.deadline)
+            .await?;
+        tracing::info!(target: "audit", token = self.cleared.caller, index = receipt.index, "{}", self.line);
+        Ok(receipt)
+    }
+
+    /// As [`Write::commit`], for a write that answers with its index alone.
+    pub async fn simply(
+        self,
+        request: Request,
+        meaning: impl Serialize,
+    ) -> ApiResult<Json<Committed>> {
+        Ok(Json(Committed { index: self.commit(request, meaning).await?.index }))
+    }
+}
+
+fn prefix<const N: usize>(hash: [u8; 32]) -> [u8; N] {
+    std::array::from_fn(|position| hash[position])
+}
+
+fn key(value: &HeaderValue) -> ApiResult<u128> {
+    if !(1..=MAX_KEY_BYTES).contains(&value.len()) {
+        let fix = format!("give 1 to {MAX_KEY_BYTES} bytes, such as a random UUID");
+        return Err(ApiError::invalid("Idempotency-Key", fix));
+    }
+    Ok(u128::from_be_bytes(prefix(credentials::hash(value))))
+}
+
+fn version(value: &HeaderValue) -> ApiResult<u32> {
+    let text = value.to_str().unwrap_or_default();
+    text.trim_start_matches("W/").trim_matches('"').parse().map_err(|_| {
+        ApiError::invalid("If-Match", "give the job's version, or 0 if the job must not exist yet")
+    })
+}

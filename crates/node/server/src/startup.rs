@@ -1,0 +1,124 @@
+//! Starting a server's parts, and stopping when told to or when one of them fails.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use tailbound_consensus::{Config, Consensus, Source};
+use tailbound_hierarchy::{Hub, HubEvents};
+use tailbound_transport::{Listener, enrol, https};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    task::JoinSet,
+};
+
+use crate::{
+    folder::Folder,
+    http::{self, Forwarder, MAX_REQUESTS},
+    lanes, measurements,
+    options::{Options, Port, Ports},
+    publisher,
+    replica::Replica,
+    routes,
+};
+
+/// Does what the command line asks.
+pub async fn run(options: Options) -> Result<()> {
+    let ports = options.ports()?;
+    let folder = Folder::open(&options)?;
+    if let Some(backup) = &options.restore {
+        return folder.restore(&Source::Backup(backup.clone()), &options, &ports);
+    }
+    if options.recover {
+        return folder.restore(&Source::OwnData, &options, &ports);
+    }
+    tailbound_hierarchy::raise_file_limit()?;
+
+    let identity = folder.identity(&options, &ports).await?;
+    let config = Config {
+        dir: folder.log_path(),
+        me: ports.member(identity.name().as_str()),
+        seeds: folder.seeds(&identity, &options.node.join).await?,
+        listen: ports.peer.bind,
+        identity: identity.clone(),
+        init: folder.is_initialising(),
+    };
+    let me = config.me.clone();
+    let consensus = Consensus::start(config).await?;
+    if folder.is_initialising() {
+        folder.finish_initialising(&consensus).await?;
+    }
+    if options.init_only {
+        consensus.shutdown().await;
+        return Ok(());
+    }
+
+    let feed = Listener::bind(ports.feed.bind, &identity, Hub::CALLERS)
+        .with_context(|| busy("--feed", &ports.feed))?;
+    let (hub, events) = Hub::start(identity.clone(), feed);
+    let (admission, submissions) = lanes::queue();
+    let replica = Arc::new(Replica {
+        me,
+        forwarder: Forwarder::new(&identity)?,
+        identity,
+        folder,
+        consensus,
+        hub,
+        admission,
+        measurements: Default::default(),
+        metrics: Default::default(),
+        request_slots: tokio::sync::Semaphore::new(MAX_REQUESTS),
+    });
+    let result = serve(&replica, &ports, events, submissions).await;
+    replica.consensus.shutdown().await;
+    result
+}
+
+async fn serve(
+    replica: &Arc<Replica>,
+    ports: &Ports,
+    events: HubEvents,
+    submissions: lanes::Submissions,
+) -> Result<()> {
+    let api = http::listen::bind(ports.api.bind).with_context(|| busy("--api", &ports.api))?;
+    let tls = ports.api_has_tls().then(|| https::server_config(&replica.identity));
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+
+    let mut parts = JoinSet::new();
+    parts.spawn(http::listen::serve(api, tls, http::router(routes::table(), replica)));
+    parts.spawn(measurements::follow(replica.clone(), events.digests));
+    parts.spawn(publisher::run(replica.clone()));
+    parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
+    lanes::spawn(&mut parts, replica, submissions, events.requests);
+    tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);
+
+    tokio::select! {
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        // A leader with a dead lane would hold the lead and do nothing with it.
+        ended = parts.join_next() => Err(anyhow!("a part of the server stopped: {ended:?}")),
+    }
+}
+
+/// Copies the authority out of the ledger, then renews this server's certificate with it.
+async fn keep_credentials(replica: Arc<Replica>, names: Vec<String>) {
+    let authority = &replica.folder.authority;
+    let mut applied = replica.consensus.applied();
+    while authority.get().is_err() {
+        if let Some(pem) = &replica.applied().access().authority {
+            if let Err(error) = authority.keep(pem.expose()) {
+                tracing::warn!("cannot keep a copy of the authority: {error:#}");
+            }
+            break;
+        }
+        if applied.changed().await.is_err() {
+            return;
+        }
+    }
+    let pem = || authority.get().ok().map(|authority| authority.to_pem());
+    enrol::renew_locally(replica.identity.clone(), replica.folder.dir.clone(), names, pem).await;
+}
+
+fn busy(flag: &str, port: &Port) -> String {
+    format!("cannot listen on {}; choose another address with {flag}", port.bind)
+}

@@ -1,0 +1,194 @@
+//! The ledger's contents as API bodies.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailbound_api as api;
+use tailbound_ledger::{
+    Event, Host, Job, JobState, Ledger, Listed, Placement, Rollout, Standing, Task, TaskCounts,
+};
+use tailbound_model::{JobId, TaskState};
+use tailbound_planner::Survey;
+use tailbound_wire::{Phase, Tail, Throttle};
+
+pub fn millis(duration: Duration) -> f64 {
+    duration.as_nanos() as f64 / 1e6
+}
+
+/// The services that are not stopped.
+pub fn services(ledger: &Ledger) -> impl Iterator<Item = &Job> {
+    ledger.tended_from(JobId(0)).filter(|job| !job.spec().shape.is_batch())
+}
+
+pub fn event(event: &Event) -> api::Event {
+    api::Event {
+        sequence: event.sequence,
+        index: event.index,
+        time: event.time.seconds(),
+        kind: event.kind.name().into(),
+        job: event.job.clone(),
+        task: event.task,
+        host: event.host.clone(),
+        cpu: event.amount.map(|amount| amount.cpu.cores()),
+        memory: event.amount.map(|amount| amount.memory.0),
+        reason: event.reason.as_deref().map(Into::into),
+    }
+}
+
+pub fn counts(counts: TaskCounts) -> api::TaskCounts {
+    let TaskCounts { queued, placed, running, succeeded, failed } = counts;
+    api::TaskCounts { queued, placed, running, succeeded, failed }
+}
+
+pub fn placement(placement: Placement) -> api::Placement {
+    let Placement { task, host, measurement_age_ms } = placement;
+    api::Placement { task, host, measurement_age_ms: Some(measurement_age_ms.into()) }
+}
+
+pub fn job_summary<'a>(survey: &Survey<'a>, job: &'a Job) -> api::JobSummary {
+    let mut counts = api::TaskCounts {
+        queued: job.queued(),
+        succeeded: job.succeeded,
+        failed: job.failed,
+        ..Default::default()
+    };
+    let mut ready = 0;
+    for (task, host) in survey.ledger.tasks_of(job) {
+        ready += u32::from(task.is_ready(host));
+        counts.placed += u64::from(task.state(host) == TaskState::Placed);
+        counts.running += u64::from(task.state(host) == TaskState::Running);
+    }
+    api::JobSummary {
+        name: job.name().clone(),
+        version: job.current.version.into(),
+        class: job.class(),
+        batch: job.spec().shape.is_batch(),
+        state: match job.state() {
+            JobState::Queued => api::JobState::Pending,
+            JobState::Deploying => api::JobState::Deploying,
+            JobState::Running => api::JobState::Running,
+            JobState::Scheduled => api::JobState::Scheduled,
+            JobState::Succeeded => api::JobState::Succeeded,
+            JobState::Failed => api::JobState::Failed,
+            JobState::Stopping => api::JobState::Stopping,
+            JobState::Stopped => api::JobState::Stopped,
+        },
+        promise: job.spec().template.promise.as_ref().map(ToString::to_string),
+        promise_state: survey.assess(job).state,
+        wanted: job.current.replicas,
+        ready,
+        counts,
+    }
+}
+
+/// While the version that undid a failed one is current, the failure is the news.
+pub fn rollout(job: &Job) -> api::Rollout {
+    let version = job.current.version;
+    let went_back = job.stable.as_ref().is_some_and(|stable| stable.spec == job.current.spec);
+    if let Some(failed) = &job.failed_version
+        && (failed.version == version || failed.version + 1 == version && went_back)
+    {
+        let (version, reason) = (failed.version.into(), Some(failed.reason.clone()));
+        return api::Rollout { version, state: api::RolloutState::Failed, reason };
+    }
+    let state = match job.rollout {
+        Rollout::Rolling | Rollout::RollingBack => api::RolloutState::InProgress,
+        Rollout::Complete => api::RolloutState::Complete,
+        Rollout::Failed => api::RolloutState::Failed,
+    };
+    api::Rollout { version: version.into(), state, reason: job.blocked.clone() }
+}
+
+pub fn task(ledger: &Ledger, job: &Job, listed: Listed) -> api::Task {
+    let plain = |index, state| api::Task {
+        id: listed.id(),
+        index,
+        outdated: false,
+        host: None,
+        state,
+        ready: false,
+        address: None,
+        ports: BTreeMap::new(),
+        pid: None,
+        cpu: job.size().cpu.cores(),
+        memory: job.size().memory.0,
+        restarts: 0,
+        reason: None,
+    };
+    match listed {
+        Listed::Queued(task) => plain(task.index, TaskState::Queued),
+        Listed::Finished(task) => api::Task {
+            host: Some(ledger.host(task.host).name().clone()),
+            reason: task.reason.as_deref().cloned(),
+            ..plain(task.index, task.state)
+        },
+        Listed::Live(task) => {
+            let host = ledger.host(task.host);
+            let (address, ports) = endpoint(task, host).map(|at| (at.address, at.ports)).unzip();
+            api::Task {
+                outdated: task.revision != job.current.revision,
+                host: Some(host.name().clone()),
+                ready: task.is_ready(host),
+                address,
+                ports: ports.unwrap_or_default(),
+                pid: if let Some(Phase::Running { pid, .. }) = task.phase { pid } else { None },
+                cpu: task.size.cpu.cores(),
+                memory: task.size.memory.0,
+                restarts: task.restarts,
+                reason: task.trouble().map(Into::into),
+                ..plain(task.index, task.state(host))
+            }
+        }
+    }
+}
+
+fn endpoint(task: &Task, host: &Host) -> Option<api::Endpoint> {
+    let Some(Phase::Running { port, ports, .. }) = &task.phase else { return None };
+    let address = address(&host.hello.address, *port);
+    Some(api::Endpoint { task: task.id, host: host.name().clone(), address, ports: ports.clone() })
+}
+
+/// `host:port`, with an IPv6 address in brackets.
+pub fn address(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+/// The job's tasks that may get traffic.
+pub fn endpoints<'a>(ledger: &'a Ledger, job: &'a Job) -> impl Iterator<Item = api::Endpoint> + 'a {
+    let ready = ledger.tasks_of(job).filter(|(task, host)| task.is_ready(host));
+    ready.filter_map(|(task, host)| endpoint(task, host))
+}
+
+pub fn host(survey: &Survey, host: &Host) -> api::Host {
+    let digest = survey.digest(host);
+    let usage = digest.map(|digest| {
+        let tails = digest.residents.iter().filter_map(|resident| match resident.tail {
+            Tail::Measured { recent, .. } => Some(recent),
+            Tail::Idle | Tail::Unmeasured => None,
+        });
+        api::Usage {
+            committed_cpu: digest.committed_cpu.cores(),
+            best_effort_cpu: digest.best_effort_cpu.cores(),
+            memory: digest.memory_used.0,
+            worst_tail: tails.reduce(f32::max),
+        }
+    });
+    api::Host {
+        name: host.name().clone(),
+        state: match (host.standing, host.draining) {
+            (Standing::Lost | Standing::Forgotten, _) => api::HostState::Lost,
+            (Standing::Present, false) => api::HostState::Ready,
+            (Standing::Present, true) if host.tasks.is_empty() => api::HostState::Drained,
+            (Standing::Present, true) => api::HostState::Draining,
+        },
+        address: host.hello.address.clone(),
+        labels: host.hello.labels.clone(),
+        budget: host.budget.into(),
+        committed: host.committed.into(),
+        tasks: host.tasks.len() as u32,
+        measurement_age_ms: survey.age(host).map(|age| millis(age).ceil() as u64),
+        throttled: digest.is_some_and(|digest| digest.throttle != Throttle::None),
+        usage,
+        missing_controls: host.hello.missing_controls.clone(),
+        drain_blockers: Vec::new(),
+    }
+}
