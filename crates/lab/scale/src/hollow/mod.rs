@@ -6,6 +6,7 @@ pub(crate) mod traffic;
 use std::{collections::BTreeMap, process::ExitCode, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
+use rustix::process::{Resource, getrlimit};
 use tailbound_hierarchy::{LogChunk, Uplink, parse_address};
 use tailbound_model::{HostName, Incarnation, Memory, Millicores, Resources};
 use tailbound_transport::{
@@ -26,6 +27,8 @@ const CAPACITY: Resources = Resources { cpu: Millicores(32_000), memory: Memory:
 const CLOSE_AFTER_MILLIS: std::ops::Range<u64> = 300..400;
 /// Hosts start at 2,000 a second, so that one machine's cores keep up with the handshakes.
 const STARTS_PER_PAUSE: (usize, Duration) = (20, Duration::from_millis(10));
+/// A host that changes relays holds two connections for a moment.
+const FILES_PER_HOST: u64 = 2;
 /// Hosts are labelled with these zones in turn.
 const ZONES: [&str; 3] = ["a", "b", "c"];
 
@@ -47,6 +50,10 @@ pub struct Args {
     /// Hosts are named PREFIX-1, PREFIX-2 and so on; the join token must allow "PREFIX-*"
     #[arg(long, default_value = "hollow")]
     prefix: HostName,
+
+    /// The first host's number, for a fleet that is spread over several processes
+    #[arg(long, default_value_t = 1)]
+    first: u32,
 }
 
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
@@ -61,7 +68,15 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
 
 async fn serve(args: Args) -> Result<()> {
     ensure!(!args.node.join.is_empty(), "hollow hosts enrol at every start, so they need --join");
-    let names = (1..=args.hosts).map(|number| format!("{}-{number}", args.prefix).parse());
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!(
+        u64::from(args.hosts) * FILES_PER_HOST <= files,
+        "the limit of {files} open files allows {} hosts in one process; raise it, or start several with --first",
+        files / FILES_PER_HOST
+    );
+    let names = (args.first..)
+        .take(args.hosts as usize)
+        .map(|number| format!("{}-{number}", args.prefix).parse());
     let names: Vec<HostName> = names.collect::<Result<_, _>>()?;
     let identities = join_many(&args.node.join, &args.node.token()?, &names).await?;
     tracing::info!("{} hollow hosts have enrolled", identities.len());
