@@ -68,6 +68,8 @@ enum Lab {
     #[command(flatten)]
     Bench(tailbound_bench::Command),
     #[command(flatten)]
+    Admission(tailbound_admission::Command),
+    #[command(flatten)]
     Scale(tailbound_scale::Command),
     #[command(flatten)]
     Chaos(tailbound_chaos::Command),
@@ -96,6 +98,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Janitor(command) => tailbound_devcluster::run(command),
         Command::Lab(Lab::Workloads(command)) => tailbound_workloads::run(command),
         Command::Lab(Lab::Bench(command)) => tailbound_bench::run(command),
+        Command::Lab(Lab::Admission(command)) => tailbound_admission::run(command),
         Command::Lab(Lab::Scale(command)) => tailbound_scale::run(command),
         Command::Lab(Lab::Chaos(command)) => tailbound_chaos::run(command),
         Command::Lab(Lab::Sim(command)) => tailbound_sim::run(command),

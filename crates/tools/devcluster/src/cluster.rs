@@ -174,6 +174,12 @@ impl Cluster {
         Ok(fs::create_dir(folder)?)
     }
 
+    /// The command line that the node's next start uses.
+    pub fn argv_mut(&mut self, name: &str) -> &mut [String] {
+        let position = self.position(name);
+        &mut self.manifest.nodes[position].argv
+    }
+
     /// Starts a node, killing it first if it runs. It does not wait for the node to be ready.
     pub fn restart(&mut self, name: &str) -> Result<()> {
         self.kill(name)?;

@@ -1,0 +1,35 @@
+//! Trials of admission on real processes: packing, sizing and herding.
+//!
+//! Each starts local clusters of its own, prints its findings as JSON lines, and fails if the
+//! requirement is not met. Hosts take the machine's first CPUs, so give it twice as many.
+
+mod herding;
+mod lag;
+mod packing;
+mod service;
+mod sizing;
+
+use std::process::ExitCode;
+
+/// The subcommands that this crate adds to the program.
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Admit quiet services until one is refused, drive them all, and compare with the best packing
+    Packing(packing::Options),
+    /// Declare a service with the wrong CPU, and see where its reservation ends up on a full host
+    Sizing(sizing::Options),
+    /// Submit 200 jobs at once while the reports of hot hosts lag
+    Herding(herding::Options),
+}
+
+/// Runs one of this crate's subcommands.
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    let met = tokio::runtime::Runtime::new()?.block_on(async {
+        match command {
+            Command::Packing(options) => packing::run(&options).await,
+            Command::Sizing(options) => sizing::run(&options).await,
+            Command::Herding(options) => herding::run(&options).await,
+        }
+    })?;
+    Ok(if met { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

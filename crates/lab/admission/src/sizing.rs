@@ -1,0 +1,57 @@
+//! Does a wrong first guess of CPU end up right?
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::service::{Service, one_host, submit};
+
+/// The time given to learn the size: the 45 windows that a shrink needs, and some.
+const LEARNING: Duration = Duration::from_secs(60);
+
+/// The flags of `lab sizing`.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    service: Service,
+    /// The host's CPUs.
+    #[arg(long, default_value_t = 4)]
+    cpus: u32,
+    /// The `cpu` that the service declares.
+    #[arg(long)]
+    declare: f64,
+}
+
+pub async fn run(&Options { service, cpus, declare }: &Options) -> Result<bool> {
+    let mut smallest = 1;
+    while smallest < cpus && !service.held(service.force(smallest, 1).await?) {
+        smallest += 1;
+    }
+
+    let cluster = one_host(cpus).await?;
+    let client = cluster.client();
+    let hog =
+        format!("command = ['tailbound', 'lab', 'batch', '--kind', 'cpu', '--threads', '{cpus}']");
+    let address = service.start(client, "service", declare, true).await?.context("refused")?;
+    submit(client, &format!("name = 'batch'\n{hog}")).await?;
+    let traffic = service.drive(address, 1.0);
+    sleep(LEARNING).await;
+    let reserved = client.job("service").await?.tasks[0].cpu;
+    // Whatever is left of the budget goes to committed work that uses all that it can get.
+    let rest = f64::from(cpus) - reserved;
+    let filled = rest > 0.0
+        && submit(client, &format!("name = 'rest'\nclass = 'reserved'\ncpu = {rest:.3}\n{hog}"))
+            .await?;
+    drop(traffic);
+
+    let seen = service.judge(&[address]).await;
+    let met = filled && service.held(seen) && reserved <= 1.5 * f64::from(smallest);
+    println!(
+        "{}",
+        json!({"declared": declare, "reserved": reserved, "smallest_cpu_set": smallest, "host_filled": filled,
+               "p99_ms": seen.p99_ms, "bad_share": seen.bad_share, "met": met})
+    );
+    Ok(met)
+}
