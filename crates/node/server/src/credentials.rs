@@ -88,11 +88,13 @@ impl AuthorityCopy {
         Ok(Self { path, held: stored.map(OnceLock::from).unwrap_or_default() })
     }
 
-    /// Holds `pem`, and stores it.
+    /// Holds `pem`, and stores it beside the public `ca.pem` that clients need.
     pub fn keep(&self, pem: &str) -> anyhow::Result<&Authority> {
         let authority = Authority::from_pem(pem)?;
+        let certificate = authority.certificate_pem().to_owned();
         let held = self.held.get_or_init(|| authority);
-        write_private(&self.path, pem.as_bytes())
+        write_private(&self.path.with_file_name("ca.pem"), certificate.as_bytes())
+            .and_then(|()| write_private(&self.path, pem.as_bytes()))
             .with_context(|| format!("writing {}", self.path.display()))?;
         Ok(held)
     }

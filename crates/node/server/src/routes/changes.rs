@@ -95,13 +95,7 @@ fn rehearse(replica: &Replica, ledger: &Ledger, spec: Arc<JobSpec>) -> ApiResult
     let diff = tailbound_jobfile::diff(present.map(|job| job.spec()), &spec).into_iter();
     let mut plan = Plan {
         version: present.map_or(0, |job| job.current.version.into()),
-        diff: diff
-            .map(|it| FieldChange {
-                field: it.field,
-                from: it.old.map(Into::into),
-                to: it.new.map(Into::into),
-            })
-            .collect(),
+        diff: diff.map(|it| FieldChange { field: it.field, from: it.old, to: it.new }).collect(),
         placements: Vec::new(),
         displaced: Vec::new(),
         refusal: None,
