@@ -18,6 +18,8 @@ const SETTLE_SECONDS: u64 = 4;
 const MAX_CATCH_UP_SECONDS: u64 = 600;
 /// Windows further ahead come from a host with a wrong clock that has not heard a beacon yet.
 const MAX_AHEAD_SECONDS: u64 = 30;
+/// A replica that has just started hears from every host within this time.
+const STARTING_SECONDS: u64 = 30;
 /// A job's totals are dropped when it has had no tasks for this long.
 const TOTALS_SECONDS: u64 = 600;
 
@@ -38,6 +40,8 @@ pub struct HistoryCounts {
 #[derive(Debug)]
 pub struct History {
     replica: Incarnation,
+    /// The fleet second in which it began, until it has copied a peer's history.
+    began: Option<u64>,
     state: Snapshot,
     breaches: Breaches,
     comparison: Comparison,
@@ -55,6 +59,7 @@ impl History {
         let settled = now_second.saturating_sub(SETTLE_SECONDS);
         Self {
             replica,
+            began: Some(now_second),
             state: Snapshot { settled, ..Snapshot::default() },
             breaches: Breaches::default(),
             comparison: Comparison::default(),
@@ -68,6 +73,7 @@ impl History {
     /// Counts a bundle unless any of it has been counted, and yields receipts for its hosts.
     pub fn handle_bundle(&mut self, now_second: u64, bundle: Bundle) -> Vec<Down> {
         let Bundle { contributors, cells } = bundle;
+        let skipped = self.state.admission.skipped;
         let admitted = self.state.admission.admit(now_second, &contributors);
         let receipt = |one: &Contributor| {
             let (replica, through) = (self.replica, self.state.admission.through(one));
@@ -79,6 +85,12 @@ impl History {
             return receipts;
         }
 
+        // Hosts were reporting before they heard of this replica, and it cannot tell how much.
+        if self.state.admission.skipped > skipped
+            && self.began.is_some_and(|began| now_second < began + STARTING_SECONDS)
+        {
+            self.state.store.blind_until = now_second;
+        }
         let horizon = now_second + MAX_AHEAD_SECONDS;
         for Contributor { host, closes, bad, .. } in contributors {
             bad.into_iter().for_each(|window| self.breaches.handle_bad(window, &host));
@@ -199,7 +211,9 @@ impl History {
         self.filling = false;
         self.comparison = Comparison::default();
         self.counts.refills += u64::from(copy.is_some());
-        Some(std::mem::replace(&mut self.state, copy?))
+        let replaced = std::mem::replace(&mut self.state, copy?);
+        self.began = None;
+        Some(replaced)
     }
 
     /// A cheap copy for a peer.

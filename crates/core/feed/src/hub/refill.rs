@@ -69,15 +69,23 @@ pub struct HistoryPiece(Piece);
 enum Piece {
     Slice(u64, Slice),
     Rosters(Rosters),
-    Last { admission: Admission, rolled_until: u64, settled: u64 },
+    Last { admission: Admission, rolled_until: u64, blind_until: u64, settled: u64 },
 }
 
 impl Snapshot {
     /// Cuts it into frames.
     pub fn into_pieces(self) -> impl Iterator<Item = HistoryPiece> {
-        let Self { admission, rosters, store: Store { slices, rolled_until }, settled } = self;
+        let Self {
+            admission,
+            rosters,
+            store: Store { slices, rolled_until, blind_until },
+            settled,
+        } = self;
         let slices = slices.into_iter().map(|(at, slice)| Piece::Slice(at, slice));
-        let rest = [Piece::Rosters(rosters), Piece::Last { admission, rolled_until, settled }];
+        let rest = [
+            Piece::Rosters(rosters),
+            Piece::Last { admission, rolled_until, blind_until, settled },
+        ];
         slices.chain(rest).map(HistoryPiece)
     }
 
@@ -86,9 +94,9 @@ impl Snapshot {
         match piece {
             Piece::Slice(at, slice) => drop(self.store.slices.insert(at, slice)),
             Piece::Rosters(rosters) => self.rosters = rosters,
-            Piece::Last { admission, rolled_until, settled } => {
+            Piece::Last { admission, rolled_until, blind_until, settled } => {
                 (self.admission, self.store.rolled_until) = (admission, rolled_until);
-                self.settled = settled;
+                (self.store.blind_until, self.settled) = (blind_until, settled);
                 return true;
             }
         }

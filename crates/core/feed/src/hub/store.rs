@@ -81,6 +81,8 @@ pub(super) struct Store {
     pub slices: BTreeMap<u64, Slice>,
     /// A whole minute.
     pub rolled_until: u64,
+    /// Seconds before this one lack an unknown share of their requests.
+    pub blind_until: u64,
 }
 
 impl Store {
@@ -168,7 +170,12 @@ impl Store {
                 sum.add(stored, verdicts, expected);
             }
         }
-        sums.into_iter().map(|(span, sum)| sum.window(span)).collect()
+        let window = |(span, sum): (Range<u64>, Sum)| {
+            let seen = span.end.saturating_sub(self.blind_until.max(span.start));
+            let window = sum.window(span);
+            Window { coverage: window.coverage * (seen as f64 / window.seconds as f64), ..window }
+        };
+        sums.into_iter().map(window).collect()
     }
 }
 

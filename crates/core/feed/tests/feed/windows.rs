@@ -92,6 +92,21 @@ fn each_replica_in_turn_restarts_and_the_history_survives() {
 }
 
 #[test]
+fn a_replica_that_has_just_restarted_does_not_claim_the_time_before() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    steady(&mut fleet, 50);
+    fleet.replicas[2] = fleet.new_replica();
+    for _ in 0..15 {
+        steady(&mut fleet, 1);
+        let range = EPOCH..fleet.second() - 1;
+        let sent = (range.end - range.start) * HOSTS as u64 * PER_HOST;
+        for whole in fleet.replicas[2].history.latency(JOB, range, 3600) {
+            assert!(whole.coverage <= whole.sketch.count() as f64 / sent as f64, "{whole:?}");
+        }
+    }
+}
+
+#[test]
 fn late_spans_join_their_own_window_and_the_totals() {
     let mut fleet = Fleet::new(1, 1);
     steady(&mut fleet, 20);
