@@ -1,20 +1,30 @@
 //! `lab load`.
 
-use std::{net::SocketAddr, thread, time::Duration};
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    sync::mpsc,
+    time::Duration,
+};
 
+use anyhow::{Context, ensure};
 use serde_json::json;
+use tailbound_client::api::{Endpoint, WatchQuery};
+use tailbound_devcluster::{Manifest, registry};
 use tailbound_model::{Quantile, Target};
 use tailbound_sketch::Summary;
 
-use super::{Client, Plan, Shape};
+use super::{Client, Plan, Shape, follow};
 use crate::flags;
 
 /// The flags of `lab load`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// The replicas' addresses, comma-separated.
-    #[arg(long, value_delimiter = ',', required = true)]
+    #[arg(long, value_delimiter = ',', required_unless_present = "job")]
     to: Vec<SocketAddr>,
+    /// Send to this job's ready replicas instead, following them as they change.
+    #[arg(long, conflicts_with = "to")]
+    job: Option<String>,
     /// Requests a second at the peak.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=200_000))]
     rate: u32,
@@ -39,12 +49,28 @@ pub(crate) fn run(options: Options) -> anyhow::Result<()> {
     let Options { shape, timeout, seed, .. } = options;
     let targets = vec![Target { quantile: Quantile::P99, latency: options.target }];
     let plan = Plan { rate: options.rate.into(), shape, targets, timeout, seed };
-    let client = Client::start(plan, options.to);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let (changes, changed) = mpsc::channel();
+    let endpoints = match options.job {
+        Some(job) => {
+            let cluster = tailbound_client::Client::new(find_cluster()?)?;
+            let ready = runtime.block_on(cluster.endpoints(&job, WatchQuery::default()))?.endpoints;
+            ensure!(!ready.is_empty(), "{job} has no ready replica yet");
+            let changes = changes.clone();
+            runtime.spawn(follow(cluster, job, move |ready| drop(changes.send(addresses(ready)))));
+            addresses(&ready)
+        }
+        None => options.to,
+    };
+    let client = Client::start(plan, endpoints);
     client.end_after(Duration::from_secs(options.seconds.into()));
 
     let mut printed = 0;
     while printed < options.seconds as usize {
-        thread::sleep(Duration::from_millis(100));
+        if let Ok(endpoints) = changed.recv_timeout(Duration::from_millis(100)) {
+            client.set_endpoints(endpoints);
+        }
         for window in client.windows_from(printed) {
             print(&json!(printed), &window);
             printed += 1;
@@ -52,6 +78,22 @@ pub(crate) fn run(options: Options) -> anyhow::Result<()> {
     }
     print(&json!("all"), &client.finish().iter().collect());
     Ok(())
+}
+
+fn find_cluster() -> anyhow::Result<tailbound_client::Target> {
+    if let Some(named) = tailbound_client::Target::from_env()? {
+        return Ok(named);
+    }
+    let dev = registry::running().into_iter().next();
+    Manifest::read(&dev.context("set TAILBOUND_ADDR and TAILBOUND_TOKEN, or run `tailbound dev`")?)?
+        .target()
+}
+
+fn addresses(endpoints: &[Endpoint]) -> Vec<SocketAddr> {
+    endpoints
+        .iter()
+        .filter_map(|endpoint| endpoint.address.to_socket_addrs().ok()?.next())
+        .collect()
 }
 
 fn print(second: &serde_json::Value, window: &Summary) {

@@ -6,6 +6,7 @@
 mod command;
 mod connection;
 mod driver;
+mod follow;
 mod plan;
 
 use std::{
@@ -17,6 +18,7 @@ use std::{
 
 pub use command::Options;
 pub(crate) use command::run;
+pub use follow::follow;
 use parking_lot::Mutex;
 pub use plan::{Plan, Shape};
 use tailbound_sketch::Summary;
