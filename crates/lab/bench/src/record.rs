@@ -1,6 +1,7 @@
 //! What one machine measured in one segment. Each record is a file of its own.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
 };
@@ -43,6 +44,9 @@ pub(crate) struct Record {
     pub measured: Measured,
 }
 
+/// The services that were not admitted, by position, with the reason.
+pub(crate) type Refusals = BTreeMap<usize, String>;
+
 /// Services and batch jobs are in the scenario's order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Measured {
@@ -52,8 +56,7 @@ pub(crate) struct Measured {
     pub work: Vec<Vec<u64>>,
     /// The cores that the services used on average. Measured when they run alone.
     pub service_cores: f64,
-    /// Why any service was not admitted.
-    pub refusals: Vec<String>,
+    pub refusals: Refusals,
 }
 
 impl Record {

@@ -25,7 +25,9 @@ const BUILT_IN: &[(&str, &str)] = &built_in![
     "crowded",
     "fleet",
     "spike",
-    "fleet-day"
+    "fleet-day",
+    "packing",
+    "sizing"
 ];
 
 #[derive(Debug, Deserialize)]
@@ -37,6 +39,9 @@ pub(crate) struct Scenario {
     /// Seconds after the batch jobs arrive that are not scored.
     #[serde(default)]
     pub unscored: usize,
+    /// More services are offered than can fit, so a refusal is no fault.
+    #[serde(default)]
+    pub overbooked: bool,
     #[serde(rename = "service")]
     pub services: Vec<Service>,
     #[serde(rename = "batch")]

@@ -51,6 +51,7 @@ impl Segment<'_> {
 
         rig.clock.meet(times.settle)?;
         let clients = self.start_clients(services, &specs, scheduler)?;
+        refusals.keys().for_each(|&service| clients[service].end_after(Duration::ZERO));
         let jobs = self.jobs(rig.wiring())?;
         if *self.part == Part::Reference {
             scheduler.start_batch(&jobs)?;

@@ -14,10 +14,11 @@ pub(crate) use tailbound::Tailbound;
 use tailbound_model::JobSpec;
 use tailbound_sketch::Summary;
 
+use crate::record::Refusals;
+
 /// Every machine makes the same calls at the same times. Dropping it removes all that it started.
 pub(crate) trait Scheduler {
-    /// Returns the reasons for any that were refused.
-    fn start_services(&mut self, services: &[JobSpec]) -> Result<Vec<String>>;
+    fn start_services(&mut self, services: &[JobSpec]) -> Result<Refusals>;
 
     fn start_batch(&mut self, jobs: &[JobSpec]) -> Result<()>;
 

@@ -14,6 +14,7 @@ use tailbound_sketch::Summary;
 
 use super::Scheduler;
 use crate::{
+    record::Refusals,
     rig::{Link, Rig},
     rivals::{Controller, Limit, Rival, Second, placement::Placer},
 };
@@ -106,8 +107,16 @@ impl<'a> Plain<'a> {
 }
 
 impl Scheduler for Plain<'_> {
-    fn start_services(&mut self, services: &[JobSpec]) -> Result<Vec<String>> {
+    fn start_services(&mut self, services: &[JobSpec]) -> Result<Refusals> {
+        let (mut refusals, mut free) = (Refusals::new(), self.rig.cpus.count() as f64);
         for (job, (spec, hosts)) in (0..).zip(services.iter().zip(self.placer.place(services))) {
+            let here = hosts.iter().filter(|&&host| host == self.rig.host).count();
+            free -= spec.cpu.cores() * here as f64;
+            if free < -f64::from(f32::EPSILON) {
+                refusals.insert(job as usize, "the host's CPUs are all reserved".to_owned());
+                self.replicas.push(Vec::new());
+                continue;
+            }
             let mut replicas = vec![None; hosts.len()];
             for (replica, _) in replicas.iter_mut().zip(hosts).filter(|(_, h)| *h == self.rig.host)
             {
@@ -117,7 +126,7 @@ impl Scheduler for Plain<'_> {
             }
             self.replicas.push(replicas);
         }
-        Ok(Vec::new())
+        Ok(refusals)
     }
 
     fn start_batch(&mut self, jobs: &[JobSpec]) -> Result<()> {

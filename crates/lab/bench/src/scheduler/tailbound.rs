@@ -14,16 +14,17 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tailbound_client::{
     Client, Target,
-    api::{EventQuery, NewJoinToken, NodeRole, WatchQuery},
+    api::{Endpoint, EventQuery, NewJoinToken, NodeRole},
 };
 use tailbound_devcluster::{Cluster, Config, NodeOptions};
 use tailbound_model::{JobName, JobSpec};
 use tailbound_sketch::Summary;
+use tailbound_workloads::load::follow;
 use tempfile::TempDir;
 use tokio::{runtime::Runtime, time};
 
 use super::{Meeting, Scheduler, agent::Agent, handover::Invitation};
-use crate::rig::Rig;
+use crate::{record::Refusals, rig::Rig};
 
 const PATIENCE: Duration = Duration::from_secs(Tailbound::SETUP_SECONDS);
 const POLL: Duration = Duration::from_millis(200);
@@ -123,44 +124,25 @@ async fn found(rig: &Rig, meeting: Option<&Meeting>, dir: &Path) -> Result<(Clus
     Ok((cluster, invitation))
 }
 
-/// Keeps `replicas` equal to the job's ready endpoints, as a load balancer would.
-async fn follow(client: Client, job: JobName, host: String, replicas: Replicas) {
-    let mut tag = None;
-    loop {
-        match client.endpoints(job.as_str(), WatchQuery { tag: tag.take(), wait: Some(10) }).await {
-            Ok(mut answer) => {
-                answer.endpoints.sort_by_key(|endpoint| endpoint.task);
-                let ready = answer.endpoints.iter();
-                let ready =
-                    ready.map(|e| e.address.parse().ok().filter(|_| e.host.as_str() == host));
-                *replicas.lock() = ready.collect();
-                tag = Some(answer.tag);
-            }
-            Err(_) => time::sleep(POLL).await,
-        }
-    }
-}
-
 impl Scheduler for Tailbound {
-    fn start_services(&mut self, services: &[JobSpec]) -> Result<Vec<String>> {
-        let mut refusals = Vec::new();
-        for spec in services {
+    fn start_services(&mut self, services: &[JobSpec]) -> Result<Refusals> {
+        let mut refusals = Refusals::new();
+        for (index, spec) in services.iter().enumerate() {
             if self.cluster.is_some() {
                 match self.runtime.block_on(self.client.apply(spec, None)) {
                     Err(error) if error.status() == Some(REFUSED) => {
-                        refusals.push(format!("{}: {error}", spec.name));
+                        refusals.insert(index, error.to_string());
                     }
                     outcome => drop(outcome?),
                 }
             }
-            let (name, replicas) = (spec.name.clone(), Replicas::default());
-            self.runtime.spawn(follow(
-                self.client.clone(),
-                name.clone(),
-                self.host.clone(),
-                replicas.clone(),
-            ));
-            self.services.push((name, replicas));
+            let (host, replicas) = (self.host.clone(), Replicas::default());
+            self.services.push((spec.name.clone(), replicas.clone()));
+            self.runtime.spawn(follow(self.client.clone(), spec.name.to_string(), move |ready| {
+                let here =
+                    |e: &Endpoint| e.address.parse().ok().filter(|_| e.host.as_str() == host);
+                *replicas.lock() = ready.iter().map(here).collect();
+            }));
         }
         Ok(refusals)
     }

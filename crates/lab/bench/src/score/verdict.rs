@@ -38,7 +38,7 @@ impl Windows {
         }
         match pooled.last_mut() {
             Some(last) => last.merge(&pool),
-            None => pooled.push(pool),
+            None => pooled.extend((!pool.is_empty()).then_some(pool)),
         }
         let bad = pooled.iter().filter(|window| window.is_breach()).count() as u64;
         Self { count: pooled.len() as u64, bad, requests: pooled.iter().collect() }
@@ -87,11 +87,12 @@ pub(super) struct Verdict {
     pub jobs: Vec<JobName>,
     pub runs: Vec<Outcome>,
     pub refusals: Vec<String>,
+    overbooked: bool,
 }
 
 impl Verdict {
     pub fn holds(&self) -> bool {
-        self.refusals.is_empty() && self.promises.iter().all(Promise::holds)
+        (self.overbooked || self.refusals.is_empty()) && self.promises.iter().all(Promise::holds)
     }
 
     pub fn harvest(&self) -> f64 {
@@ -127,6 +128,7 @@ impl Verdict {
             jobs: trial.scenario.jobs.iter().map(|job| job.name.clone()).collect(),
             runs: Vec::new(),
             refusals: Vec::new(),
+            overbooked: trial.scenario.overbooked,
         }
     }
 
@@ -142,7 +144,9 @@ impl Verdict {
         }
         let harvests = (0..self.jobs.len()).map(|job| harvest(trial, run, job)).collect();
         self.runs.push(Outcome { harvests, bad_share });
-        self.refusals.extend(run.measured.refusals.iter().cloned());
+        for (&service, reason) in &run.measured.refusals {
+            self.refusals.push(format!("{}: {reason}", self.promises[service].service));
+        }
     }
 }
 
@@ -201,7 +205,7 @@ mod tests {
         windows[..bad].iter_mut().for_each(|second| second.merge(&window(20, 50)));
         let work = speeds.map(|speed| vec![speed; 200]).into();
         let measured =
-            Measured { windows: vec![windows], work, service_cores: 1.0, refusals: Vec::new() };
+            Measured { windows: vec![windows], work, service_cores: 1.0, refusals: [].into() };
         Run { part, start: 0, cpus: 4, measured }
     }
 
@@ -239,7 +243,7 @@ mod tests {
         assert!(!verdict(0, swamped).holds());
 
         let mut refused = shared(0);
-        refused.measured.refusals.push("no room".into());
+        refused.measured.refusals.insert(0, "no room".into());
         assert_eq!(verdict(0, refused).score(), 0.0);
     }
 
