@@ -84,6 +84,11 @@ impl Controller {
         }
     }
 
+    /// Switches to the AIMD design, for comparison.
+    pub fn use_aimd(&mut self) {
+        self.search.aimd = true;
+    }
+
     /// Starts protecting a task, or takes note of its restart or changed promise.
     pub fn add_guaranteed(&mut self, task: TaskId, spec: Guaranteed) {
         let service = self.services.entry(task).or_insert_with(|| Service::new(spec.clone()));

@@ -72,6 +72,9 @@ impl Control {
     pub fn run(mut self, inbox: &mpsc::Receiver<Command>) {
         let _unprivileged =
             rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE);
+        if crate::experiment("aimd") {
+            self.controller.use_aimd();
+        }
         self.undo_keeper();
         loop {
             let wait = self.next_tick().since(clock::now());

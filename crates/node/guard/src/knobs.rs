@@ -31,6 +31,7 @@ impl Knobs {
     pub fn set_frozen(&mut self, wanted: Limits) {
         if wanted.frozen && self.differs(wanted, |limits| limits.frozen) {
             let result = self.group.set_frozen(true);
+            tracing::debug!(job = %self.group.job(), "frozen");
             self.applied.iter_mut().for_each(|applied| applied.frozen = result.is_ok());
             self.note(result);
         }
@@ -38,6 +39,9 @@ impl Knobs {
 
     /// Sets the caps, and then thaws the job if it may run.
     pub fn apply(&mut self, wanted: Limits) {
+        if self.applied != Some(wanted) {
+            tracing::debug!(job = %self.group.job(), ?wanted, "limits");
+        }
         let group = &self.group;
         let results = [
             self.differs(wanted, |l| l.cores).then(|| group.set_cores(wanted.cores)),

@@ -148,6 +148,7 @@ pub(crate) struct Port {
 
 /// What a [`Port`] shows at one tick.
 pub(crate) struct PortSample {
+    pub waiting: u32,
     pub sent: u64,
     /// The age of the oldest unread request.
     pub wait: Duration,
@@ -189,7 +190,10 @@ impl Port {
             unaccepted = oldest(|socket| socket.inode == 0);
             self.wait_per_place = unaccepted / places.max(1);
         }
+        let waiting =
+            self.unaccepted + seen.iter().filter(|s| s.unread > 0 && s.inode != 0).count() as u32;
         PortSample {
+            waiting,
             sent,
             wait: unread.max(unaccepted),
             behind_link: behind_link || self.behind_link,

@@ -126,6 +126,11 @@ pub struct JobGroup {
 }
 
 impl JobGroup {
+    /// Which job this is.
+    pub fn job(&self) -> JobId {
+        self.job
+    }
+
     /// The CPU time that the job has used since it came to this host.
     pub fn cpu_time(&self) -> Result<Duration> {
         self.host.backend.cpu_time(batch_job(self.job))

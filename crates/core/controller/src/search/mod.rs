@@ -12,6 +12,7 @@
 //! Freezing first is what keeps windows whole: it is certain to stop harm from any resource, and the
 //! way back then approaches the harmful level from below, where slack shrinks before a window breaks.
 
+mod aimd;
 mod check;
 mod probe;
 mod suspects;
@@ -104,6 +105,7 @@ impl Lessons {
 
 #[derive(Debug, Default)]
 pub(crate) struct Search {
+    pub aimd: bool,
     phase: Phase,
     /// Frozen jobs that wait for their turn, least suspicious first.
     waiting: VecDeque<Suspect>,
@@ -131,6 +133,9 @@ impl Search {
                 let recovered = service.windows.bad() & 0b111 == 0;
                 lessons.excuse.take_if(|e| recovered && host.now.since(e.since).as_secs() >= 3);
             }
+        }
+        if self.aimd {
+            return self.step_aimd(host);
         }
         self.phase = match std::mem::take(&mut self.phase) {
             Phase::Checking(check) => self.check(host, check),

@@ -158,7 +158,7 @@ impl Search {
     }
 }
 
-fn report_harm(host: &mut Host, culprit: JobId, resource: Resource, text: String) {
+pub(super) fn report_harm(host: &mut Host, culprit: JobId, resource: Resource, text: String) {
     let cap = &host.jobs[&culprit].caps[&resource];
     let Some(Hurt { victim, .. }) = cap.hurt else { return };
     let harm = Harm { culprit, victim, resource, kept: cap.level as f32 };
