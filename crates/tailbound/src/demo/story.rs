@@ -13,7 +13,7 @@ use crate::terminal::{
 /// One good window may be luck.
 const RECOVERY_WINDOWS: usize = 3;
 /// The routine of starting a task, which tells the viewer nothing.
-const DULL_EVENTS: [&str; 6] = ["submitted", "accepted", "placed", "started", "running", "ready"];
+const DULL_EVENTS: [&str; 4] = ["submitted", "reserved", "rolled_out", "run_started"];
 
 /// What was read from the batch jobs and the cluster at the end of a second.
 pub struct Second {

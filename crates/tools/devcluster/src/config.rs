@@ -19,7 +19,7 @@ pub struct Config {
     pub hosts: usize,
     /// The CPUs of the first hosts, such as `0-3`. The other hosts share out what is left.
     pub host_cpus: Vec<String>,
-    /// Simulated hosts, all in one process named `hollow`.
+    /// Simulated hosts, 5,000 to a process. The processes are `hollow`, `hollow-b` and so on.
     pub hollow: usize,
     /// More flags for every agent.
     pub agent_args: Vec<String>,

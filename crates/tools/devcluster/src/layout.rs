@@ -14,6 +14,9 @@ use crate::{Config, Node, Role, ports::Ports};
 const MIN_HOST_CPUS: usize = 4;
 const MAX_SERVERS: usize = 7;
 const MAX_PROCESSES: usize = 500;
+/// Each has a connection of its own, and a process may open only so many files.
+const HOLLOW_PER_PROCESS: usize = 5_000;
+const MAX_HOLLOW: usize = 100_000;
 
 /// What the names of hollow hosts start with.
 pub(crate) const HOLLOW: &str = "hollow";
@@ -36,6 +39,7 @@ pub(crate) fn check(config: &Config) -> Result<()> {
         config.host_cpus.len(),
         config.hosts
     );
+    ensure!(config.hollow <= MAX_HOLLOW, "--hollow must be at most {MAX_HOLLOW}");
     host_cpus(config).map(drop)
 }
 
@@ -84,9 +88,12 @@ pub(crate) fn nodes(config: &Config, dir: &Path, ports: &mut Ports) -> Result<Ve
             vec![("--relays", relays.clone()), ("--cpus", cpus), ("--advertise", advertise)];
         nodes.push(layout.node_with_metrics(name, Role::Agent, flags)?);
     }
-    if config.hollow > 0 {
-        let flags = vec![("--relays", relays), ("--hosts", config.hollow.to_string())];
-        nodes.push(layout.node(HOLLOW, Role::Hollow, flags)?);
+    for (before, letter) in (0..config.hollow).step_by(HOLLOW_PER_PROCESS).zip('a'..='z') {
+        let name = if before == 0 { HOLLOW.to_owned() } else { format!("{HOLLOW}-{letter}") };
+        let hosts = HOLLOW_PER_PROCESS.min(config.hollow - before).to_string();
+        let first = (before + 1).to_string();
+        let flags = vec![("--relays", relays.clone()), ("--hosts", hosts), ("--first", first)];
+        nodes.push(layout.node(&name, Role::Hollow, flags)?);
     }
     Ok(nodes)
 }

@@ -54,7 +54,7 @@ pub enum Role {
     Relay,
     /// A host's agent.
     Agent,
-    /// The process that simulates the hollow hosts.
+    /// A process that simulates hollow hosts.
     Hollow,
 }
 
