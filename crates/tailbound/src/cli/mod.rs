@@ -88,13 +88,10 @@ pub enum Command {
         #[command(flatten)]
         writing: Writing,
     },
-    /// Deploy an earlier version again
+    /// Deploy the last good version before this one again
     Rollback {
         /// The service
         job: JobName,
-        /// The version to return to [default: the previous one]
-        #[arg(long, value_name = "N")]
-        to: Option<u64>,
         #[command(flatten)]
         waiting: Waiting,
         #[command(flatten)]
@@ -156,9 +153,9 @@ pub async fn run(command: Command) -> Outcome {
             let applied = session.client.restart(job.as_str()).await?;
             changes::report(&session, &job, applied, waiting).await
         }
-        Command::Rollback { job, to, waiting, writing } => {
+        Command::Rollback { job, waiting, writing } => {
             let session = writing.connect()?;
-            let applied = session.client.rollback(job.as_str(), to).await?;
+            let applied = session.client.rollback(job.as_str()).await?;
             changes::report(&session, &job, applied, waiting).await
         }
         Command::Stop { job, waiting, writing } => {

@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use tailbound_api::{
     Applied, Cluster, Committed, Endpoints, EventList, EventQuery, Fleet, Health, Host, HostList,
     IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery, Logs, NewJoinToken,
-    NewSecret, NewToken, PageQuery, Plan, Rollback, Scale, SecretList, TokenList, WatchQuery, Why,
-    WhyQuery, Window,
+    NewSecret, NewToken, PageQuery, Plan, Scale, SecretList, TokenList, WatchQuery, Why, WhyQuery,
+    Window,
 };
 use tailbound_model::{JobSpec, Secret};
 
@@ -60,10 +60,9 @@ impl Client {
         self.post(&["jobs", job, "restart"]).await
     }
 
-    /// Deploys an earlier version again; by default the previous one.
-    pub async fn rollback(&self, job: &str, version: Option<u64>) -> Result<Applied, Error> {
-        let body = Rollback { version };
-        self.write(Method::POST, &["jobs", job, "rollback"], |request| request.json(&body)).await
+    /// Deploys the last good version before the present one again.
+    pub async fn rollback(&self, job: &str) -> Result<Applied, Error> {
+        self.post(&["jobs", job, "rollback"]).await
     }
 
     /// Every job.

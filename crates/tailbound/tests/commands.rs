@@ -1,0 +1,207 @@
+//! The client commands as a user runs them, against real clusters.
+
+mod common;
+
+use std::{
+    io::{BufRead, BufReader, Write},
+    process::{Command, Stdio},
+};
+
+use serde_json::Value;
+use tailbound_devcluster::Cluster;
+
+const WEB: &str = r#"
+name = "web"
+class = "reserved"
+command = ["tailbound", "lab", "service"]
+cpu = 0.1
+memory = "64MiB"
+ready = { http = "/ready" }
+"#;
+
+#[derive(Debug)]
+struct Ran {
+    code: i32,
+    out: String,
+    err: String,
+}
+
+impl Ran {
+    #[track_caller]
+    fn exits(self, code: i32) -> Self {
+        assert_eq!(self.code, code, "{self:#?}");
+        self
+    }
+
+    #[track_caller]
+    fn says(self, text: &str) -> Self {
+        assert!(self.out.contains(text) || self.err.contains(text), "no {text:?} in {self:#?}");
+        self
+    }
+
+    #[track_caller]
+    fn json(self) -> Value {
+        serde_json::from_str(&self.out).unwrap_or_else(|_| panic!("no JSON in {self:#?}"))
+    }
+}
+
+fn run(mut command: Command, line: &str, input: &str) -> Ran {
+    command.args(line.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    let output = child.wait_with_output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Ran { code: output.status.code().unwrap(), out: text(output.stdout), err: text(output.stderr) }
+}
+
+async fn cluster(hosts: usize) -> Cluster {
+    let mut config = common::small_config(hosts);
+    config.agent_args = vec!["--drain-delay=0s".into()];
+    common::start(config).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_service_is_planned_deployed_changed_and_stopped() {
+    let cluster = cluster(2).await;
+    let tailbound = |line: &str, input: &str| run(cluster.command(), line, input);
+    tailbound("plan -", WEB).exits(0).says("web is new").says("--if-version 0");
+    tailbound("status web", "").exits(2).says("no job");
+    tailbound("apply - --wait", WEB).exits(0).says(&cluster.client().server()).says("1 of 1 ready");
+    tailbound("apply -", WEB).exits(0).says("No change");
+
+    let changed = format!("{WEB}env.MODE = 'new'");
+    tailbound("plan -", &changed).exits(0).says("+ env.MODE = \"new\"");
+    tailbound("apply - --if-version 7", &changed).exits(1);
+    tailbound("apply - --if-version 1 --wait", &changed).exits(0).says("version 2 is rolled out");
+    tailbound("rollback web --wait", "").exits(0);
+    assert_eq!(tailbound("status web --json", "").json()["spec"]["env"], Value::Null);
+
+    tailbound("scale web 2 --wait", "").exits(0).says("2 of 2 ready");
+    let before = common::ready_tasks(&cluster, "web", 2).await;
+    tailbound("restart web --wait", "").exits(0);
+    let after = common::ready_tasks(&cluster, "web", 2).await;
+    assert!(after.iter().all(|task| before.iter().all(|old| old.id != task.id)));
+
+    tailbound("host drain host-1 --wait", "").exits(0).says("host-1 is drained");
+    assert_eq!(tailbound("host show host-1 --json", "").json()["tasks"], 0);
+    tailbound("host undrain host-1", "").exits(0);
+    tailbound("top", "").exits(0).says("2 running");
+    tailbound("stop web --wait", "").exits(0).says("web has stopped");
+    tailbound("events --job web", "").exits(0).says("job_stopped");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exit_codes_tell_refused_bad_unknown_and_failed_apart() {
+    let mut cluster = cluster(1).await;
+    let tailbound = |line: &str, input: &str| run(cluster.command(), line, input);
+    let huge = WEB.replace("0.1", "1000");
+    tailbound("plan -", &huge).exits(1);
+    assert_eq!(tailbound("apply - --json", &huge).exits(1).json()["error"]["code"], "refused");
+    tailbound("why web", "").exits(0).says("refused");
+    let error = tailbound("apply - --json", &format!("{WEB}replica = 2")).exits(2).says("^^^^^^^");
+    assert_eq!(error.json()["error"]["field"], "replica");
+
+    tailbound("apply - --wait", WEB).exits(0);
+    let crashing = WEB.replace("\"service\"", "\"no-such-command\"");
+    tailbound("apply - --wait", &crashing).exits(4).says("version 2 was not rolled out");
+    tailbound("wait web", "").exits(4);
+    let endless = "name = 'endless'\ncommand = ['sleep', '1000']\ntasks = 1";
+    tailbound("run - --wait --timeout 1s", endless).exits(3);
+
+    cluster.pause("server-1").unwrap();
+    let unknown = tailbound("stop endless", "").exits(3).says("--key");
+    cluster.resume("server-1").unwrap();
+    let key = unknown.err.split_whitespace().last().unwrap();
+    tailbound(&format!("stop endless --key {key}"), "").exits(0);
+    cluster.kill("server-1").unwrap();
+    run(cluster.command(), "stop web", "").exits(1).says("nothing changed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_run_is_new_and_its_output_stays_text() {
+    let cluster = cluster(1).await;
+    let tailbound = |line: &str, input: &str| run(cluster.command(), line, input);
+    let job = r#"name = "say"
+        command = ["/bin/sh", "-c", 'printf "\033[2Jkey of %s\n" ${#KEY}']
+        tasks = 2
+        secrets.KEY = "key""#;
+    tailbound("secret set key", "hunter2\n").exits(0);
+    tailbound("run - --wait", job).exits(0).says("2 of 2 succeeded");
+    tailbound("run - --wait", job).exits(0).says("2 of 2 succeeded");
+    assert_eq!(tailbound("cluster members --json", "").json()["tasks"]["succeeded"], 4);
+    let logs = tailbound("logs say", "").exits(0).says("\\u{1b}[2Jkey of 7");
+    assert!(!logs.out.contains('\x1b'));
+    tailbound("run - --wait", "name = 'no'\ncommand = ['false']\ntasks = 1")
+        .exits(4)
+        .says("1 failed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_followed_log_arrives_in_order_and_ends_quietly_with_its_reader() {
+    let cluster = cluster(1).await;
+    let counter = "n=0; while :; do n=$((n+1)); echo $n; sleep 0.1; done";
+    common::submit(&cluster, &format!("name = 'count'\ncommand = ['sh', '-c', '{counter}']")).await;
+    let mut command = cluster.command();
+    command.args(["logs", "count", "--follow"]).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    let lines = BufReader::new(child.stdout.take().unwrap()).lines().take(20);
+    let numbers = lines.map(|line| line.unwrap().rsplit(' ').next().unwrap().parse().unwrap());
+    assert_eq!(numbers.collect::<Vec<u32>>(), (1..=20).collect::<Vec<_>>());
+    let output = child.wait_with_output().unwrap();
+    assert!(output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("pipe"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_token_only_reads_until_it_is_revoked() {
+    let cluster = cluster(1).await;
+    let token = run(cluster.command(), "token create viewer --role reader", "").exits(0).out;
+    let as_viewer = |line: &str| {
+        let mut command = cluster.command();
+        command.env("TAILBOUND_TOKEN", &token);
+        run(command, line, "")
+    };
+    as_viewer("hosts").exits(0).says("host-1");
+    as_viewer("doctor").exits(0).says("1 of 1 host");
+    as_viewer("join-token agent").exits(1);
+    run(cluster.command(), "token revoke viewer", "").exits(0);
+    as_viewer("hosts").exits(1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_backup_has_the_jobs_of_its_time() {
+    let mut cluster = cluster(1).await;
+    let backup = cluster.dir().join("backup").display().to_string();
+    run(cluster.command(), "apply - --wait", WEB).exits(0);
+    run(cluster.command(), &format!("snapshot save {backup}"), "").exits(0);
+    run(cluster.command(), "stop web", "").exits(0);
+
+    cluster.wipe("server-1").unwrap();
+    let flags =
+        cluster.node("server-1").argv[2..].chunks(2).filter(|flag| !flag[0].starts_with("--join"));
+    let flags = flags.flatten().cloned().collect::<Vec<_>>().join(" ");
+    run(cluster.command(), &format!("snapshot restore {backup} {flags}"), "").exits(0);
+    cluster.restart("server-1").unwrap();
+    common::ready_tasks(&cluster, "web", 1).await;
+}
+
+#[test]
+fn the_templates_and_examples_are_valid_and_never_overwritten() {
+    let dir = tempfile::tempdir().unwrap();
+    let tailbound = |line: &str| {
+        let mut command = Command::new(common::PROGRAM);
+        command.current_dir(dir.path());
+        run(command, line, "")
+    };
+    tailbound("init web").exits(0);
+    tailbound("init nightly --batch").exits(0);
+    tailbound("init web --batch").exits(2).says("exists");
+    tailbound("validate web.toml nightly.toml").exits(0).says("web, 2 replicas").says("4 tasks");
+    for example in
+        std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples")).unwrap()
+    {
+        std::fs::copy(example.unwrap().path(), dir.path().join("example")).unwrap();
+        tailbound("validate example").exits(0);
+    }
+    assert_eq!(tailbound("schema").json()["properties"]["tasks"]["maximum"], 1_000_000);
+    tailbound("completions bash").exits(0).says("join-token");
+}

@@ -1,0 +1,116 @@
+//! `tailbound dev` and `tailbound demo` start from nothing, and leave nothing behind.
+
+mod common;
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tailbound_client::Client;
+use tailbound_devcluster::Manifest;
+
+/// Ends with its test, so that its janitor cleans up after a failure too.
+struct Foreground(Child);
+
+impl Foreground {
+    fn interrupt(&mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::INT).unwrap();
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
+impl Drop for Foreground {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+/// A command that can find only the dev cluster of this test.
+fn tailbound(home: &Path) -> Command {
+    let mut command = Command::new(common::PROGRAM);
+    command.env("XDG_STATE_HOME", home).env_remove("TAILBOUND_ADDR").env_remove("TAILBOUND_TOKEN");
+    command
+}
+
+async fn dev(home: &Path) -> (Foreground, Manifest) {
+    let dir = home.join("cluster");
+    let child = tailbound(home).args(["dev", "--hosts", "1", "--dir"]).arg(&dir).spawn().unwrap();
+    let dev = Foreground(child);
+    (dev, common::eventually("cluster.json", async || Manifest::read(&dir).ok()).await)
+}
+
+async fn sleeper_pid(manifest: &Manifest) -> u32 {
+    let client = Client::new(manifest.target().unwrap()).unwrap();
+    common::eventually("a running task", async || {
+        let tasks = client.job("sleeper").await.ok()?.tasks;
+        tasks.iter().filter_map(|task| task.pid).find(|pid| is_alive(*pid))
+    })
+    .await
+}
+
+fn is_alive(pid: u32) -> bool {
+    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty())
+}
+
+fn descendants(pid: u32) -> Vec<u32> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let lists =
+        threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
+    let children = lists.collect::<Vec<_>>().join(" ");
+    let children = children.split_whitespace().map(|child| child.parse().unwrap());
+    children.flat_map(|child| [vec![child], descendants(child)].concat()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dev_cluster_is_found_removed_and_started_again() {
+    let home = tempfile::tempdir().unwrap();
+    let home = home.path();
+    let job = home.join("job.toml");
+    fs::write(&job, "name = 'sleeper'\ncommand = ['sleep', '1000']\ncpu = 0.1").unwrap();
+    let apply = || tailbound(home).arg("apply").arg(&job).status().unwrap().code();
+
+    let (mut first, manifest) = dev(home).await;
+    assert_eq!(apply(), Some(0));
+    let task = sleeper_pid(&manifest).await;
+    let agent = manifest.nodes.last().unwrap();
+    kill_process(Pid::from_raw(agent.pid as i32).unwrap(), Signal::KILL).unwrap();
+    common::eventually("the agent's end", async || {
+        (!Path::new(&format!("/proc/{}", agent.pid)).exists()).then_some(())
+    })
+    .await;
+    let mut by_hand =
+        Foreground(Command::new(&agent.argv[0]).args(&agent.argv[1..]).spawn().unwrap());
+    first.interrupt();
+    assert!(by_hand.0.try_wait().unwrap().is_some());
+    assert!(!is_alive(task) && manifest.nodes.iter().all(|node| !is_alive(node.pid)));
+    assert_eq!(apply(), Some(2), "a stopped cluster is no longer found");
+
+    let (second, manifest) = dev(home).await;
+    let mut pids = descendants(second.0.id());
+    pids.push(sleeper_pid(&manifest).await);
+    drop(second);
+    common::eventually("the janitor", async || {
+        pids.iter().all(|pid| !is_alive(*pid)).then_some(())
+    })
+    .await;
+}
+
+#[test]
+fn an_interrupted_demo_leaves_no_process() {
+    let home = tempfile::tempdir().unwrap();
+    let mut command = tailbound(home.path());
+    let mut demo = Foreground(
+        command.args(["demo", "--seconds", "8"]).stdout(Stdio::piped()).spawn().unwrap(),
+    );
+    let mut lines = BufReader::new(demo.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.starts_with("Admitted checkout: p99 under 25 ms")));
+    assert!(lines.any(|line| line.starts_with("BATCH")));
+    let pids = descendants(demo.0.id());
+    assert!(pids.len() >= 8, "six nodes, the janitor and the keeper at least: {pids:?}");
+    demo.interrupt();
+    assert!(pids.into_iter().all(|pid| !is_alive(pid)));
+}
