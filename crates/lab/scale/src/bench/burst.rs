@@ -31,7 +31,7 @@ pub struct Args {
     /// Service tasks that are running beforehand [default: 15 for each host]
     #[arg(long)]
     service_tasks: Option<u32>,
-    /// Batch tasks in the burst, in jobs of about 40 on average
+    /// Batch tasks in the burst, in jobs of about 70 on average
     #[arg(long, default_value_t = 200_000)]
     tasks: u32,
 }

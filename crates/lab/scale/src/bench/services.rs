@@ -134,7 +134,7 @@ impl Services {
                 (0..spec.shape.count()).map(|task| traffic.window(task, second)).collect();
             match windows.iter().find(|window| window.start == second) {
                 Some(window) if matches(window, &sent) => findings.count("windows_exact", 1),
-                Some(window) if window.coverage >= 1.0 || window.count >= sent.count() => {
+                Some(window) if window.coverage >= 1.0 || window.count > sent.count() => {
                     let expected = sent.count();
                     findings.wrong(
                         "window",

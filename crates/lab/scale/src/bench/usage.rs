@@ -5,8 +5,6 @@ use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path, time
 use serde::Serialize;
 use tailbound_devcluster::{Node, Role};
 
-use super::findings::round;
-
 const MIB: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -47,7 +45,7 @@ impl Meter {
             let cores =
                 before.map_or(0.0, |(then, used)| (cpu - used) / (now - then).as_secs_f64());
             let disk_mib = (node.role == Role::Server).then(|| disk_bytes(&node.data_dir) / MIB);
-            let cores = round(cores * 10.0) / 10.0;
+            let cores = (cores * 1000.0).round() / 1000.0;
             Some((node.name.clone(), Usage { cores, rss_mib: resident / MIB, disk_mib }))
         };
         nodes.iter().filter_map(usage).collect()
