@@ -1,0 +1,151 @@
+//! After two bad windows, every best-effort job's real progress is halved within 5 s, whatever it
+//! is bound by and whether or not any server is alive. The guaranteed task's limits never change.
+
+mod common;
+
+use std::{
+    fs,
+    net::{SocketAddr, TcpListener},
+    thread,
+    time::{Duration, Instant},
+};
+
+use tailbound_devcluster::Cluster;
+use tailbound_workloads::{
+    Meter, batch,
+    load::{Client, Plan},
+    service::set_delay,
+};
+use tokio::time::sleep;
+
+/// The target is loose so that a busy machine does not break it.
+const SERVICE: &str = r#"
+    name = "shop"
+    command = ["$TAILBOUND", "lab", "service", "--kind", "cpu"]
+    promise = "p99 under 300 ms at 50 requests per second"
+    cpu = 0.5
+    ready = { http = "/ready" }
+"#;
+const DELAY: Duration = Duration::from_millis(350);
+const KINDS: [&str; 3] = ["cpu", "buffered", "network"];
+
+/// Two whole windows are bad by this long after the delay begins, however they are aligned.
+const TWO_WINDOWS: Duration = Duration::from_millis(3000);
+const DEADLINE: Duration = Duration::from_secs(5);
+/// The floor is half. The rest allows for a job's own unevenness.
+const ABOUT_HALF: f64 = 0.6;
+const STRETCH: Duration = Duration::from_secs(2);
+
+struct Rig {
+    cluster: Cluster,
+    meter: Meter,
+    sink: SocketAddr,
+    service: SocketAddr,
+    pid: u32,
+    _load: Client,
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let cluster = common::start(common::small_config(1)).await;
+        common::submit(&cluster, SERVICE).await;
+        let task = common::ready_tasks(&cluster, "shop", 1).await.remove(0);
+        let service = task.address.unwrap().parse().unwrap();
+        let load = Client::start(Plan::steady(50.0, Vec::new()), vec![service]);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let sink = listener.local_addr().unwrap();
+        thread::spawn(move || batch::discard(&listener));
+        let meter = Meter::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let rig = Self { cluster, meter, sink, service, pid: task.pid.unwrap(), _load: load };
+        for kind in KINDS {
+            rig.add_job(kind).await;
+        }
+        // Long enough for any throttle from the start-up to have ended.
+        sleep(2 * STRETCH).await;
+        rig
+    }
+
+    async fn add_job(&self, kind: &str) {
+        let (sink, meter) = (self.sink, self.meter.address());
+        let job = format!(
+            r#"name = "{kind}"
+               tasks = 1
+               cpu = 0.01
+               command = ["$TAILBOUND", "lab", "batch", "--kind", "{kind}", "--name", "{kind}",
+                          "--sink", "{sink}", "--report", "{meter}"]"#
+        );
+        common::submit(&self.cluster, &job).await;
+        let working = async || (self.meter.total(kind) > 0).then_some(());
+        common::eventually(&format!("work from {kind}"), working).await;
+    }
+
+    /// Each job's work a second, over the coming stretch.
+    async fn speeds(&self) -> [f64; 3] {
+        let (began, before) = (Instant::now(), KINDS.map(|kind| self.meter.total(kind)));
+        sleep(STRETCH).await;
+        let done = |n: usize| (self.meter.total(KINDS[n]) - before[n]) as f64;
+        [0, 1, 2].map(|n| done(n) / began.elapsed().as_secs_f64())
+    }
+
+    /// Everything that could hold the service back.
+    fn limits(&self) -> Vec<String> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap();
+        let stopped = status.contains("State:\tT");
+        let cpus = status.lines().find(|line| line.starts_with("Cpus_allowed_list")).unwrap();
+        let mut limits = vec![cpus.to_owned(), format!("stopped: {stopped}")];
+        for line in fs::read_to_string(format!("/proc/{}/cgroup", self.pid)).unwrap().lines() {
+            let (controller, path) = line.split_once(':').unwrap().1.split_once(':').unwrap();
+            for file in
+                ["cpu.max", "cpu.cfs_quota_us", "cpu.idle", "cgroup.freeze", "freezer.state"]
+            {
+                let value = fs::read_to_string(format!("/sys/fs/cgroup/{controller}{path}/{file}"));
+                limits.extend(value.map(|value| format!("{file}: {value}")));
+            }
+        }
+        limits
+    }
+}
+
+fn is_halved(before: [f64; 3], after: [f64; 3]) -> bool {
+    before.into_iter().zip(after).all(|(before, after)| after <= before * ABOUT_HALF)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_bad_windows_halve_every_batch_job_with_no_server_alive() {
+    let mut rig = Rig::start().await;
+    rig.cluster.kill("server-1").unwrap();
+    rig.cluster.kill("relay-1").unwrap();
+    let (limits, before) = (rig.limits(), rig.speeds().await);
+    assert!(before.iter().all(|&speed| speed > 0.0), "{KINDS:?} did {before:?}");
+
+    set_delay(rig.service, DELAY, Some(TWO_WINDOWS)).unwrap();
+    sleep(TWO_WINDOWS).await;
+    let breached = Instant::now();
+    let mut after = rig.speeds().await;
+    while !is_halved(before, after) && breached.elapsed() < DEADLINE {
+        after = rig.speeds().await;
+    }
+    assert!(is_halved(before, after), "{KINDS:?} did {before:?}, and then {after:?}");
+    assert_eq!(rig.limits(), limits);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_lasts_as_long_as_a_breach_that_batch_work_does_not_cause() {
+    let rig = Rig::start().await;
+    let (limits, before) = (rig.limits(), rig.speeds().await);
+
+    set_delay(rig.service, DELAY, None).unwrap();
+    sleep(TWO_WINDOWS + DEADLINE).await;
+    for _ in 0..3 {
+        let after = rig.speeds().await;
+        assert!(is_halved(before, after), "{KINDS:?} did {before:?}, and then {after:?}");
+        assert_eq!(rig.limits(), limits);
+    }
+    let moving = async || rig.speeds().await.iter().all(|&speed| speed > 0.0).then_some(());
+    common::eventually("the jobs to be let back to the floor", moving).await;
+
+    set_delay(rig.service, Duration::ZERO, None).unwrap();
+    let free =
+        async || (!rig.cluster.client().hosts().await.ok()?.hosts[0].throttled).then_some(());
+    common::eventually("the throttle to be lifted", free).await;
+}
