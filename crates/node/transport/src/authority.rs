@@ -7,7 +7,10 @@ use rcgen::{BasicConstraints, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, Pu
 use ring::{hkdf, hmac};
 use tailbound_model::UnixMillis;
 
-use crate::{Identity, NodeName, Peer, Role, certificate, clock, trust::Trust};
+use crate::{
+    Identity, NodeName, Peer, Role, certificate, clock,
+    trust::{Trust, generate_key},
+};
 
 /// Longer than any cluster will live, since replacing the authority means enrolling every node anew.
 const LIFETIME: Duration = Duration::from_secs(30 * 365 * 24 * 60 * 60);
@@ -22,7 +25,7 @@ pub struct Authority {
 impl Authority {
     /// Makes the authority of a new cluster.
     pub fn generate() -> Result<Self> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let mut params = certificate::dated_params(clock::wall(), LIFETIME)?;
         // The suffix lets a failed handshake say "another cluster" in place of "bad signature".
         let suffix = hex::encode(&key.public_key_raw()[1..5]);
@@ -62,7 +65,7 @@ impl Authority {
     /// Makes a key and a certificate in one step, for a cluster's first server and for tests.
     /// `addresses` are the host names and IP addresses of a server's API.
     pub fn identity(&self, role: Role, name: NodeName, addresses: &[String]) -> Result<Identity> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = self.certify(&Peer { role, name }, addresses, &key, clock::wall())?;
         Identity::new(self.trust.clone(), crate::identity::Key::new(key)?, &certificate)
     }

@@ -21,7 +21,7 @@ use tailbound_model::UnixMillis;
 use crate::{
     DataDir, NodeName, Peer, Role,
     certificate::Facts,
-    trust::{Trust, provider},
+    trust::{Trust, generate_key, provider},
     write_private,
 };
 
@@ -49,7 +49,7 @@ impl Key {
         if let Some(pem) = read(dir, KEY_FILE)? {
             return Self::new(KeyPair::from_pem(&pem).with_context(|| damaged(dir))?);
         }
-        let key = Self::new(KeyPair::generate()?)?;
+        let key = Self::new(generate_key()?)?;
         write(dir, KEY_FILE, &key.pair.serialize_pem())?;
         Ok(key)
     }

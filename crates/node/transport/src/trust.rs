@@ -3,20 +3,29 @@
 use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result};
+use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256};
 use rustls::{
     RootCertStore,
     client::WebPkiServerVerifier,
-    crypto::CryptoProvider,
+    crypto::{CryptoProvider, ring::kx_group},
     pki_types::{CertificateDer, TrustAnchor, pem::PemObject},
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
 };
 
-/// The cryptography behind every TLS connection.
+/// The cryptography behind every TLS connection. Both rustls and rcgen would choose P-384, which
+/// makes a handshake many times dearer, and a relay may face thousands at once.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
 pub(crate) fn provider() -> Arc<CryptoProvider> {
-    static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-        LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+    static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+        let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+        Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
+    });
     PROVIDER.clone()
+}
+
+/// A new P-256 key, which browsers and every TLS library accept.
+pub(crate) fn generate_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
 /// The public half of an authority. Cheap to clone, so thousands of identities can share one.

@@ -3,13 +3,17 @@
 use std::{fmt, net::IpAddr, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use rcgen::{CertificateParams, KeyPair};
+use rcgen::CertificateParams;
 use reqwest::{StatusCode, Url};
 use rustls::{RootCertStore, pki_types::TrustAnchor};
 use tailbound_model::Secret;
 
 use super::{Credential, JOIN_PATH, JoinRequest, JoinResponse, JoinToken, MAX_NAMES};
-use crate::{Identity, NodeName, Role, https, identity::Key, trust::Trust};
+use crate::{
+    Identity, NodeName, Role, https,
+    identity::Key,
+    trust::{Trust, generate_key},
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -187,7 +191,7 @@ pub async fn join_many(
     names: &[NodeName],
 ) -> Result<Vec<Identity>> {
     let servers = Servers::new(urls, token.anchor())?;
-    let key = Key::new(KeyPair::generate()?)?;
+    let key = Key::new(generate_key()?)?;
     let mut identities = Vec::with_capacity(names.len());
     for names in names.chunks(MAX_NAMES) {
         identities.extend(servers.join(token, &key, (Role::Agent, names), &[]).await?);

@@ -12,13 +12,13 @@ use std::{
 };
 
 use axum::{Json, http::StatusCode, routing::post};
-use rcgen::KeyPair;
 use serde_json::json;
 use tailbound_model::UnixMillis;
 
 use super::*;
 use crate::{
     Authority, DataDir, Identity, NodeName, Role, clock, https, identity::Key, testing::pair,
+    trust::generate_key,
 };
 
 const MINUTE_MS: u64 = 60_000;
@@ -191,7 +191,7 @@ async fn a_certificate_renews_only_itself_and_cannot_pose_as_the_api() {
         server.authority.check(request, clock::wall()).map_err(|refusal| refusal.status())
     };
     let (relay, stranger) =
-        (server.aged(Role::Relay, 0), Key::new(KeyPair::generate().unwrap()).unwrap());
+        (server.aged(Role::Relay, 0), Key::new(generate_key().unwrap()).unwrap());
     assert_eq!(renew(&relay, &stranger, Role::Relay, "n1").unwrap_err(), 403);
     assert_eq!(renew(&relay, &relay.0.key, Role::Relay, "n2").unwrap_err(), 403);
     assert_eq!(renew(&relay, &relay.0.key, Role::Server, "n1").unwrap_err(), 403);
