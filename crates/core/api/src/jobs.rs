@@ -24,13 +24,6 @@ inputs! {
         pub replicas: u32,
     }
 
-    /// The body of `POST /v1/jobs/NAME/rollback`.
-    #[derive(Default)]
-    pub struct Rollback {
-        /// Must be absent: only the last good version is kept.
-        pub version: Option<u64>,
-    }
-
     /// The query of `GET /v1/jobs/NAME/why`.
     #[derive(Default)]
     pub struct WhyQuery {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, Json, extract::State, http::StatusCode};
 use tailbound_api::{
     Committed, IssuedToken, NewSecret, NewToken, SecretInfo, SecretList, TokenInfo, TokenList,
 };
@@ -81,8 +81,13 @@ pub async fn list_secrets(Extension(cleared): Extension<Cleared>) -> Json<Secret
 pub async fn set_secret(
     write: Write,
     Name(name): Name<Label>,
-    Input(new): Input<NewSecret>,
+    body: ApiResult<Input<NewSecret>>,
 ) -> ApiResult<Json<Committed>> {
+    // The parser's own message would quote what it found.
+    let Input(new) = body.map_err(|error| match error.status {
+        StatusCode::BAD_REQUEST => ApiError::invalid("value", r#"send {"value": "TEXT"}"#),
+        _ => error,
+    })?;
     if new.value.expose().len() > MAX_SECRET_BYTES || new.value.expose().contains('\0') {
         let fix = format!("give at most {MAX_SECRET_BYTES} bytes with no NUL; encode binary data");
         return Err(ApiError::invalid("value", fix));

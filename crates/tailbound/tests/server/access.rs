@@ -1,0 +1,123 @@
+//! Roles, secrets and enrolment.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::{
+    common, hollow_cluster,
+    http::{Api, SERVICE},
+    ranked_servers,
+};
+
+async fn new_token(admin: &Api, token: Value) -> Api {
+    let issued = admin.expect(200, "POST /v1/tokens", &token.to_string()).await;
+    admin.token(issued["token"].as_str().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_route_demands_the_role_that_the_document_gives_it() {
+    let cluster = hollow_cluster(1, 1).await;
+    let admin = Api::of(&cluster, "server-1");
+    let reader = new_token(&admin, json!({"name": "look", "role": "reader"})).await;
+    let deployer = new_token(&admin, json!({"name": "ci", "role": "deployer"})).await;
+    let document = admin.without("authorization").get("/v1/openapi.json").await;
+
+    let mut open = Vec::new();
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for (method, operation) in operations.as_object().unwrap() {
+            let line = format!("{} {}", method.to_uppercase(), path.replace("{name}", "nothing"));
+            let Some(role) = operation["x-role"].as_str() else {
+                open.push(line);
+                continue;
+            };
+            admin.without("authorization").expect(401, &line, "").await;
+            admin.token("tb_wrong").expect(401, &line, "").await;
+            for (api, allowed) in [(&reader, role == "reader"), (&deployer, role != "admin")] {
+                assert_eq!(api.call(&line, "").await.status != 403, allowed, "{line}");
+            }
+            assert!(role != "reader" || method == "get" || path.ends_with("/plan"), "{line}");
+        }
+    }
+    open.retain(|line| line.contains(" /v1/"));
+    open.sort();
+    assert_eq!(open, ["GET /v1/health", "GET /v1/openapi.json", "POST /v1/join"]);
+
+    let text = document.to_string();
+    for reference in text.split("\"$ref\":\"#").skip(1).filter_map(|rest| rest.split('"').next()) {
+        assert!(document.pointer(reference).is_some(), "{reference} leads nowhere");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_works_everywhere_at_once_until_it_is_revoked_or_expires() {
+    let cluster = hollow_cluster(3, 1).await;
+    let servers = ranked_servers(&cluster).await;
+    let (leader, follower) = (Api::of(&cluster, &servers[0]), Api::of(&cluster, &servers[1]));
+    let (keyed, ci) =
+        (leader.header("idempotency-key", "ci"), r#"{"name": "ci", "role": "deployer"}"#);
+    let issued = keyed.expect(200, "POST /v1/tokens", ci).await;
+    assert_eq!(keyed.expect(200, "POST /v1/tokens", ci).await, issued);
+    let deployer = follower.token(issued["token"].as_str().unwrap());
+
+    deployer.expect(200, "PUT /v1/jobs/web", SERVICE).await;
+    leader.expect(200, "DELETE /v1/tokens/ci", "").await;
+    deployer.expect(401, "GET /v1/jobs", "").await;
+
+    let brief =
+        new_token(&follower, json!({"name": "brief", "role": "admin", "ttl_seconds": 1})).await;
+    assert!(brief.until(401, "GET /v1/jobs", "").await.to_string().contains("expired"));
+    let last = leader.expect(400, "DELETE /v1/tokens/admin", "").await;
+    assert!(last.to_string().contains("last admin token"), "{last}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secret_reaches_its_task_and_nothing_else() {
+    let cluster = common::start(common::small_config(1)).await;
+    let api = Api::of(&cluster, "server-1");
+    api.expect(200, "PUT /v1/secrets/db", r#"{"value": "hunter2"}"#).await;
+    let mistyped = api.expect(400, "PUT /v1/secrets/pin", r#"{"value": 4711}"#).await;
+    assert!(!mistyped.to_string().contains("4711"), "{mistyped}");
+    let job = r#"{"command": ["sh", "-c", "echo $PASSWORD | tr a-z A-Z; sleep 600"],
+                  "class": "reserved", "cpu": 0.1, "secrets": {"PASSWORD": "db"}}"#;
+    api.until(200, "PUT /v1/jobs/app", job).await;
+    common::eventually("the task's output", async || {
+        api.get("/v1/jobs/app/logs").await.to_string().contains("HUNTER2").then_some(())
+    })
+    .await;
+
+    api.expect(400, "DELETE /v1/secrets/db", "").await;
+    for path in ["/v1/secrets", "/v1/jobs/app", "/v1/jobs/app/why", "/v1/events", "/metrics"] {
+        assert!(!api.get(path).await.to_string().contains("hunter2"), "{path}");
+    }
+    for node in cluster.nodes() {
+        assert!(!cluster.log(&node.name).contains("hunter2"), "{}", node.name);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_join_token_cannot_take_a_name_that_is_in_use() {
+    let cluster = hollow_cluster(3, 1).await;
+    let follower = ranked_servers(&cluster).await.remove(1);
+    let (api, url) = (Api::of(&cluster, &follower), cluster.node(&follower).api.clone().unwrap());
+    let open_token = async |role: &str| {
+        let issued =
+            api.expect(200, "POST /v1/join-tokens", &json!({"role": role}).to_string()).await;
+        issued["token"].as_str().unwrap().to_owned()
+    };
+    let (urls, token) = ([url.parse().unwrap()], open_token("agent").await.parse().unwrap());
+    let join = async |name: &str| {
+        tailbound_transport::enrol::join_many(&urls, &token, &[name.parse().unwrap()]).await
+    };
+    assert!(join("fresh").await.is_ok());
+    assert!(join("fresh").await.unwrap_err().to_string().contains("already enrolled"));
+    assert!(join("hollow-1").await.unwrap_err().to_string().contains("already has agent hollow-1"));
+
+    let impostor = Command::new(common::PROGRAM)
+        .args(["server", "--name", "server-1", "--join", &url, "--data-dir"])
+        .arg(cluster.dir().join("impostor"))
+        .env("TAILBOUND_JOIN_TOKEN", open_token("server").await)
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&impostor.stderr).contains("already has server server-1"));
+}

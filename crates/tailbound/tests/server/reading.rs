@@ -1,0 +1,121 @@
+//! Lists, pages, watches and dry runs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::{Value, json};
+
+use crate::{
+    common, hollow_cluster,
+    http::{Api, SERVICE},
+};
+
+/// Every item of a list, fetched seven at a time.
+async fn all_pages(api: &Api, path: &str, list: &str) -> Vec<Value> {
+    let (mut items, mut page) = (Vec::new(), String::new());
+    loop {
+        let answer = api.get(&format!("{path}?limit=7&page={page}")).await;
+        items.extend(answer[list].as_array().unwrap().iter().cloned());
+        match answer["next"].as_str() {
+            Some(next) => page = next.into(),
+            None => return items,
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_hold_everything_once_and_events_replay_the_books() {
+    let cluster = hollow_cluster(1, 20).await;
+    let api = Api::of(&cluster, "server-1");
+    for number in 0..15 {
+        let job =
+            json!({"command": ["x"], "class": "reserved", "replicas": number + 1, "cpu": 0.5});
+        api.expect(200, &format!("PUT /v1/jobs/job-{number}"), &job.to_string()).await;
+    }
+    api.expect(200, "PUT /v1/jobs/batch", r#"{"command": ["sleep", "0"], "tasks": 50}"#).await;
+    api.expect(200, "DELETE /v1/jobs/job-9", "").await;
+    for (job, state) in [("batch", "succeeded"), ("job-9", "stopped")] {
+        let reached =
+            async || (api.get(&format!("/v1/jobs/{job}")).await["state"] == state).then_some(());
+        common::eventually(state, reached).await;
+    }
+
+    let distinct = |items: &[Value], field: &str| {
+        (
+            items.len(),
+            items.iter().map(|item| item[field].to_string()).collect::<BTreeSet<_>>().len(),
+        )
+    };
+    assert_eq!(distinct(&all_pages(&api, "/v1/jobs", "jobs").await, "name"), (15, 15));
+    assert_eq!(distinct(&all_pages(&api, "/v1/jobs/batch", "tasks").await, "index"), (50, 50));
+    let hosts = all_pages(&api, "/v1/hosts", "hosts").await;
+    assert_eq!(distinct(&hosts, "name"), (20, 20));
+
+    let mut committed = BTreeMap::<String, f64>::new();
+    for (position, event) in all_pages(&api, "/v1/events", "events").await.iter().enumerate() {
+        assert_eq!(event["sequence"], position + 1);
+        let sign = match event["kind"].as_str().unwrap() {
+            "reserved" => 1.0,
+            "released" => -1.0,
+            _ => continue,
+        };
+        *committed.entry(event["host"].to_string()).or_default() +=
+            sign * event["cpu"].as_f64().unwrap();
+    }
+    for host in hosts {
+        assert_eq!(
+            host["committed"]["cpu"],
+            *committed.entry(host["name"].to_string()).or_default()
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watchers_wake_when_endpoints_and_events_change() {
+    let cluster = hollow_cluster(3, 3).await;
+    let api = Api::of(&cluster, "server-3");
+    api.expect(200, "PUT /v1/jobs/web", SERVICE).await;
+    common::ready_tasks(&cluster, "web", 1).await;
+    let before = api.get("/v1/jobs/web/endpoints").await;
+    assert_eq!(before["endpoints"].as_array().unwrap().len(), 1);
+    let watch = format!("/v1/jobs/web/endpoints?tag={}", before["tag"].as_str().unwrap());
+    assert_eq!(api.get(&format!("{watch}&wait=1")).await, before);
+
+    let cursor = &api.get("/v1/events?last=1").await["cursor"];
+    let follow = format!("/v1/events?job=other&wait=60&after={cursor}");
+    let change = async {
+        api.expect(200, "DELETE /v1/jobs/web", "").await;
+        api.expect(200, "PUT /v1/jobs/other", SERVICE).await;
+    };
+    let (endpoints, events, ()) = tokio::join!(api.get(&watch), api.get(&follow), change);
+    assert_eq!(endpoints["endpoints"], json!([]));
+    assert_eq!(events["events"][0]["kind"], "submitted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_shows_the_change_or_the_refusal_and_changes_nothing() {
+    let cluster = hollow_cluster(1, 2).await;
+    let api = Api::of(&cluster, "server-1");
+    let job = |replicas: u32| {
+        json!({"command": ["x"], "class": "reserved", "cpu": 8, "replicas": replicas}).to_string()
+    };
+    api.expect(200, "PUT /v1/jobs/web", &job(1)).await;
+
+    let plan = api.expect(200, "POST /v1/jobs/web/plan", &job(3)).await;
+    assert_eq!((&plan["version"], &plan["refusal"]), (&json!(1), &Value::Null));
+    assert!(
+        plan["diff"]
+            .as_array()
+            .unwrap()
+            .contains(&json!({"field": "replicas", "from": 1, "to": 3}))
+    );
+    assert_eq!(plan["placements"].as_array().unwrap().len(), 2);
+    let plan = api.expect(200, "POST /v1/jobs/web/plan", &job(30)).await;
+    assert_eq!(plan["refusal"]["reasons"][0]["hosts"], 2);
+
+    let read = api.get("/v1/jobs/web").await;
+    assert_eq!((&read["version"], read["tasks"].as_array().unwrap().len()), (&json!(1), 1));
+    assert_eq!(
+        api.expect(200, "PUT /v1/jobs/web", &read["spec"].to_string()).await["changed"],
+        false
+    );
+}
