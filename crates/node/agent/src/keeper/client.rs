@@ -50,7 +50,8 @@ impl Client {
                     return Ok(greeted);
                 }
                 if let Some(status) = keeper.try_wait()? {
-                    bail!("the keeper ended with {status}; see {}", log.display());
+                    let said = std::fs::read_to_string(&log).unwrap_or_default();
+                    bail!("the keeper ended with {status}: {}", said.trim());
                 }
                 tokio::time::sleep(RETRY).await;
             }
@@ -101,6 +102,7 @@ fn start(folder: &Folder) -> io::Result<tokio::process::Child> {
     command.env_clear().env("NO_COLOR", "1").current_dir("/");
     // Without cgroups, `isolation` keeps its state in the temporary folder.
     command.env("TMPDIR", std::env::temp_dir());
+    command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(folder.keeper_log())?);
     tokio::process::Command::from(command).spawn()
 }

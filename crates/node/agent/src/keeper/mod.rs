@@ -185,6 +185,11 @@ impl Floor {
         let lifted = Arc::new(AtomicBool::new(false));
         let seen = lifted.clone();
         let thread = thread::Builder::new().name("floor".into()).spawn(move || {
+            // The agent may have fallen silent with a job frozen, which would then never finish.
+            let _ = isolation.set_batch_frozen(true);
+            for task in isolation.tasks().into_iter().filter(|task| !task.committed) {
+                let _ = isolation.batch_job(task.job).set_frozen(false);
+            }
             while !seen.load(Ordering::Relaxed) {
                 let _ = isolation.floor_cycle();
             }

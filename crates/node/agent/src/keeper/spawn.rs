@@ -111,9 +111,11 @@ fn become_task(
 
 /// Signals that were ignored when the agent started, as under `nohup`, stay ignored across `exec`.
 fn reset_signals() {
-    for signal in 1..=libc::SIGSYS {
-        // SAFETY: the default action runs none of our code.
-        unsafe { libc::signal(signal, libc::SIG_DFL) };
+    let default_action = [0u64; 4];
+    for signal in 1..=64 {
+        // SAFETY: zeroes are the kernel's default action, which runs none of our code. The C
+        // library's wrapper would refuse the two signals that its `posix_spawn` leaves ignored.
+        unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, &default_action, 0usize, 8usize) };
     }
 }
 
