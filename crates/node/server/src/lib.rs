@@ -12,6 +12,7 @@
 //! Every replica runs all of these. The lanes and the publisher act only while it leads.
 
 mod credentials;
+mod dashboard;
 mod fleet;
 mod folder;
 mod http;

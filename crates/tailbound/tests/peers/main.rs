@@ -1,0 +1,8 @@
+//! Tests against real outside programs, which `.ci/run` installs.
+//!
+//! Run them with `cargo test -p tailbound --features peers --test peers`.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod dashboard;
