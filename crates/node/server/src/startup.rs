@@ -85,7 +85,11 @@ async fn serve(
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
 
     let mut parts = JoinSet::new();
-    parts.spawn(http::listen::serve(api, tls, http::router(routes::table(), replica).merge(crate::dashboard::router())));
+    parts.spawn(http::listen::serve(
+        api,
+        tls,
+        http::router(routes::table(), replica).merge(crate::dashboard::router()),
+    ));
     parts.spawn(measurements::follow(replica.clone(), events.digests));
     parts.spawn(publisher::run(replica.clone()));
     parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
