@@ -51,7 +51,7 @@ pub const BATCH_JOBS: [BatchJob; 2] = [
         name: "backup",
         description: "writes flat out to the disk that checkout needs",
         kind: "disk",
-        threads: 8,
+        threads: 16,
         arrival_percent: 30,
     },
 ];

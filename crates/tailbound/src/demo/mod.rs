@@ -30,6 +30,8 @@ use crate::{
 };
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// The client opens its connections, and the service starts a thread for each.
+const WARMUP_SECONDS: u64 = 2;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -80,7 +82,9 @@ async fn play(client: &Client, cast: &Cast, seconds: u64) -> Result<()> {
     let meter = Meter::bind((Ipv4Addr::LOCALHOST, 0).into())?;
     let load =
         load::Client::start(load::Plan::steady(cast.rate as f64, vec![TARGET]), vec![address]);
-    let started = Instant::now();
+    let started = Instant::now() + Duration::from_secs(WARMUP_SECONDS);
+    sleep_until(started).await;
+    let told = |story: &Story| WARMUP_SECONDS as usize + story.judged();
     let mut cursor = client.events(EventQuery::default()).await?.cursor;
     let (mut story, mut view) = (Story::default(), View::new(seconds));
     for second in 0..seconds {
@@ -95,14 +99,14 @@ async fn play(client: &Client, cast: &Cast, seconds: u64) -> Result<()> {
             client.events(EventQuery { after: Some(cursor), ..Default::default() }).await?;
         cursor = events.cursor;
         story.record(Second { totals, throttled, events: events.events });
-        story.judge(load.windows_from(story.judged()));
+        story.judge(load.windows_from(told(&story)));
         view.show(&story);
         if terminal::is_closed() {
             return Ok(());
         }
     }
-    load.end_after(Duration::from_secs(seconds));
-    story.judge(load.finish().split_off(story.judged()));
+    load.end_after(Duration::from_secs(WARMUP_SECONDS + seconds));
+    story.judge(load.finish().split_off(told(&story)));
     view.show(&story);
     say("");
     story.conclusion().into_iter().for_each(say);
@@ -116,10 +120,11 @@ async fn admit(client: &Client, cast: &Cast) -> Result<SocketAddr> {
     let age = applied.placements.iter().filter_map(|placement| placement.measurement_age_ms).max();
     say(Text::styled(BOLD, format!("Admitted {SERVICE}: {}", cast.promise())));
     say(format!(
-        "  {} reserved on {HOST}, from measurements at most {} ms old\n",
+        "  {} reserved on {HOST}, from measurements at most {} ms old",
         spec.size(),
         age.context("the service has no placement")?
     ));
+    say(format!("  It warms up under load for {WARMUP_SECONDS} s, which are not shown\n"));
     let ready = async {
         loop {
             let tasks = client.job(SERVICE).await?.tasks;

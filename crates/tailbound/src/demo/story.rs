@@ -23,6 +23,12 @@ pub struct Second {
     pub events: Vec<Event>,
 }
 
+/// Something worth telling.
+pub struct Headline {
+    pub label: Text,
+    pub text: String,
+}
+
 /// One second of the demo.
 #[derive(Default)]
 pub struct Row {
@@ -31,8 +37,8 @@ pub struct Row {
     pub work: [u64; BATCH_JOBS.len()],
     pub throttled: bool,
     /// What happened before the second began, and what it showed.
-    pub before: Vec<Text>,
-    pub after: Vec<Text>,
+    pub before: Vec<Headline>,
+    pub after: Vec<Headline>,
 }
 
 impl Row {
@@ -46,7 +52,7 @@ pub struct Story {
     rows: Vec<Row>,
     judged: usize,
     totals: [u64; BATCH_JOBS.len()],
-    arrivals: Vec<Text>,
+    arrivals: Vec<Headline>,
     /// The windows in a row within the target, since a breach that has not been recovered from.
     good_since_breach: Option<usize>,
     breaches: usize,
@@ -57,7 +63,9 @@ impl Story {
         self.arrivals.push(headline(BOLD, "BATCH", format!("{} {}", job.name, job.description)));
     }
 
-    pub fn record(&mut self, second: Second) {
+    pub fn record(&mut self, mut second: Second) {
+        // A throttle is logged under the batch job, and again under the service that it protects.
+        second.events.dedup_by(|a, b| (&a.kind, &a.reason) == (&b.kind, &b.reason));
         let work = std::array::from_fn(|job| second.totals[job].saturating_sub(self.totals[job]));
         self.totals = second.totals;
         let events =
@@ -91,7 +99,7 @@ impl Story {
         }
     }
 
-    fn verdict(&mut self, window: &Summary) -> Option<Text> {
+    fn verdict(&mut self, window: &Summary) -> Option<Headline> {
         let tail = words::millis(tail_ms(window));
         let before = self.good_since_breach;
         self.good_since_breach = match window.is_breach() {
@@ -135,17 +143,12 @@ impl Story {
             _ => None,
         });
         let last = &rows[rows.len() - rows.len().min(10)..];
-        for (job, BatchJob { name, .. }) in BATCH_JOBS.iter().enumerate() {
-            let best = rows.iter().map(|row| row.work[job]).max().unwrap_or(0) * last.len() as u64;
-            let done: u64 = last.iter().map(|row| row.work[job]).sum();
-            lines.extend((100 * done).checked_div(best).map(|percent| {
-                format!(
-                    "In the last {} s, {name} ran at {percent}% of its best second.",
-                    last.len()
-                )
-                .into()
-            }));
-        }
+        let rates = BATCH_JOBS.iter().enumerate().map(|(position, job)| {
+            let done: u64 = last.iter().map(|row| row.work[position]).sum();
+            format!("{} did {}", job.name, grouped(done / last.len().max(1) as u64))
+        });
+        let rates = rates.collect::<Vec<_>>().join(" and ");
+        lines.push(format!("In the last {} s, {rates} units of work a second.", last.len()).into());
         lines
     }
 }
@@ -154,14 +157,15 @@ fn tail_ms(window: &Summary) -> f64 {
     window.quantile(TARGET.quantile).unwrap_or_default().as_secs_f64() * 1e3
 }
 
-fn headline(style: Style, label: &str, text: String) -> Text {
-    Text::styled(style, label).padded(10).then(" ").then(text)
+fn headline(style: Style, label: &str, text: String) -> Headline {
+    Headline { label: Text::styled(style, label), text }
 }
 
-fn event(event: &Event) -> Text {
-    let label = event.kind.to_uppercase().replace('_', " ");
-    let job = words::or_blank(event.job.as_ref().map(|job| format!("{job}: ")));
-    headline(WARN, &label, format!("{job}{}", words::or_blank(event.reason.as_ref())))
+fn event(event: &Event) -> Headline {
+    let reason = words::or_blank(event.reason.as_ref());
+    let job = event.job.as_ref().filter(|job| !reason.starts_with(job.as_str()));
+    let job = words::or_blank(job.map(|job| format!("{job}: ")));
+    headline(WARN, &event.kind.to_uppercase().replace('_', " "), job + &reason)
 }
 
 #[cfg(test)]

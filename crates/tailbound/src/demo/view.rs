@@ -4,7 +4,7 @@ use anstyle::Style;
 
 use super::{
     cast::{BATCH_JOBS, SERVICE, TARGET},
-    story::{Row, Story},
+    story::{Headline, Row, Story},
 };
 use crate::terminal::{
     BAD, BOLD, DIM, GOOD, Live, Text, WARN, say,
@@ -14,6 +14,7 @@ use crate::terminal::{
 const BARS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
 /// Each row of the chart is five times the one below, so that the target lies on an edge.
 const ROW_TOPS_MS: [f64; 5] = [625.0, 125.0, 25.0, 5.0, 1.0];
+const HEADLINE_INDENT: usize = 19;
 const LABEL_WIDTH: usize = 11;
 /// The labels on the left and the figures on the right.
 const MARGINS: usize = LABEL_WIDTH + 16;
@@ -35,14 +36,25 @@ impl View {
             Some(live) => live.draw(screen(rows, self.seconds)),
             None => {
                 for (second, row) in rows.iter().enumerate().skip(self.printed) {
-                    row.before.iter().cloned().for_each(say);
+                    row.before.iter().map(plain_headline).for_each(say);
                     say(plain_line(second, row));
-                    row.after.iter().cloned().for_each(say);
+                    row.after.iter().map(plain_headline).for_each(say);
                 }
                 self.printed = rows.len();
             }
         }
     }
+}
+
+fn plain_headline(headline: &Headline) -> Text {
+    headline.label.clone().then(format!(": {}", headline.text))
+}
+
+fn wrapped_headline(second: usize, headline: &Headline, columns: usize) -> Vec<Text> {
+    let mut start =
+        Text::styled(DIM, format!("{second:>4} s  ")).then(headline.label.clone()).then(" ");
+    let lines = textwrap::wrap(&headline.text, columns.saturating_sub(HEADLINE_INDENT));
+    lines.iter().map(|line| std::mem::take(&mut start).padded(HEADLINE_INDENT).then(line)).collect()
 }
 
 fn plain_line(second: usize, row: &Row) -> String {
@@ -83,9 +95,9 @@ fn screen(rows: &[Row], seconds: usize) -> Vec<Text> {
     lines.push(Text::default());
 
     let headlines = rows.iter().enumerate().flat_map(|(second, row)| {
-        let at = move |offset: usize| Text::styled(DIM, format!("{:>4} s  ", second + offset));
-        let before = row.before.iter().map(move |text| at(0).then(text.clone()));
-        before.chain(row.after.iter().map(move |text| at(1).then(text.clone())))
+        let before = row.before.iter().map(move |headline| (second, headline));
+        let all = before.chain(row.after.iter().map(move |headline| (second + 1, headline)));
+        all.flat_map(|(second, headline)| wrapped_headline(second, headline, columns))
     });
     let headlines: Vec<Text> = headlines.collect();
     let hidden = headlines.len().saturating_sub(height.saturating_sub(lines.len()));
