@@ -4,6 +4,7 @@
 
 use std::time::Instant;
 
+use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tailbound_transport::{Listener, Role, connect, testing::TestAuthority};
 
@@ -36,12 +37,14 @@ async fn main() {
         let (up, down) = tokio::join!(connect(address, &host, &[Role::Relay]), listener.accept());
         pairs.push((up.unwrap(), down));
     }
-    println!("{count} connections, {:.0?} each", started.elapsed() / count as u32);
+    println!("{count} connections, {:.2?} each", started.elapsed() / count as u32);
     for size in [3_000, 200_000] {
         let message = "x".repeat(size);
         for (up, down) in &mut pairs {
             let (sent, received) = tokio::join!(up.send(&message), down.recv::<String>());
             assert!(sent.is_ok() && received.unwrap() == message);
+            // An idle connection is one that is waiting for its next message.
+            assert!(down.recv::<String>().now_or_never().is_none());
         }
         let kib = (resident_kib() - before) / count as f64;
         println!("after a message of {size} bytes on each: {kib:.1} KiB a connection");

@@ -12,18 +12,19 @@ use rustls::{
     server::{WebPkiClientVerifier, danger::ClientCertVerifier},
 };
 
-/// The cryptography behind every TLS connection. Both rustls and rcgen would choose P-384, which
-/// makes a handshake many times dearer, and a relay may face thousands at once.
+/// The cryptography behind every TLS connection. It leaves out key exchange on P-384, which rustls
+/// picks even when it is listed last: that makes a handshake several times dearer, and a relay may
+/// face thousands at once.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
 pub(crate) fn provider() -> Arc<CryptoProvider> {
     static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-        let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+        let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
         Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
     });
     PROVIDER.clone()
 }
 
-/// A new P-256 key, which browsers and every TLS library accept.
+/// A new P-256 key, which every TLS library accepts. rcgen's default is the far slower P-384.
 pub(crate) fn generate_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
