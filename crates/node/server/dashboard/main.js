@@ -29,7 +29,7 @@ function page() {
 
 /** @type {(problem: string) => HTMLElement} */
 function signIn(problem) {
-  const input = html("input", { type: "password", "aria-label": "API token", required: "", autofocus: "" });
+  const input = html("input", { type: "password", "aria-label": "API token", required: "", autocomplete: "off" });
   const form = html("form", { class: "row" }, input, html("button", {}, "Sign in"));
   form.addEventListener("submit", (event) => {
     event.preventDefault();

@@ -1,6 +1,6 @@
 //! What hosts report: the phases and ends of tasks, and notices.
 
-use tailbound_model::{HostName, Shape, TaskState};
+use tailbound_model::{HostName, JobId, Shape, TaskState};
 use tailbound_wire::{Ending, Harm, Notice, NoticeKind, Phase, Report, TaskStatus};
 
 use crate::{
@@ -101,14 +101,17 @@ impl Ledger {
                 (EventKind::Harm, Some(harm.victim))
             }
         };
+        let name_of = |job: Option<JobId>| Some(self.job(job?)?.name().clone());
+        let (subject, other) = (name_of(notice.job), name_of(other));
+        let event = Event::new(kind).host(host);
         // A notice about two jobs is filed under each, so that either owner's `why` finds it.
-        let mut jobs: Vec<_> = [notice.job, other].into_iter().flatten().collect();
-        jobs.dedup();
-        let mut names: Vec<_> = jobs.iter().map(|id| Some(self.job(*id)?.name().clone())).collect();
-        names.resize(names.len().max(1), None);
-        for job in names {
-            self.record(Event { job, ..Event::new(kind).host(host).because(&*notice.evidence) });
+        if let (Some(subject), Some(other)) = (&subject, &other)
+            && subject != other
+        {
+            let reason = format!("best-effort job {subject}: {}", notice.evidence);
+            self.record(event.clone().job(other).because(&*reason));
         }
+        self.record(Event { job: subject.or(other), ..event.because(&*notice.evidence) });
     }
 
     fn learn(&mut self, harm: &Harm) {
