@@ -1,0 +1,105 @@
+//! No request fails while replicas come and go.
+
+use std::{net::SocketAddr, time::Duration};
+
+use tailbound_client::api::{HostState, RolloutState, WatchQuery};
+use tailbound_devcluster::Cluster;
+use tailbound_workloads::load::{Client, Plan};
+
+use crate::common::{self, eventually, small_config};
+
+/// The router polls as slowly as Traefik does by default.
+const POLL: Duration = Duration::from_secs(5);
+
+fn version(flags: &str) -> String {
+    format!(
+        "name = 'web'\npromise = 'p99 < 1s at 200 rps'\nreplicas = 2\ncpu = 0.2\n\
+         ready = {{ http = '/ready' }}\ncommand = ['tailbound', 'lab', 'service', {flags}]"
+    )
+}
+
+async fn endpoints(cluster: &Cluster) -> Vec<SocketAddr> {
+    let listed = cluster.client().endpoints("web", WatchQuery::default()).await.unwrap().endpoints;
+    assert!(listed.len() >= 2, "fewer endpoints than replicas: {listed:?}");
+    listed.iter().map(|endpoint| endpoint.address.parse().unwrap()).collect()
+}
+
+/// Runs `change` on a two-replica service under load, until every surplus replica is gone.
+async fn under_load(change: impl AsyncFnOnce(&Cluster)) {
+    let cluster = common::start(small_config(3)).await;
+    deploy(&cluster, "'--ready-after', '1s'", RolloutState::Complete).await;
+    let spec = common::job(&cluster, &version(""));
+    let targets = spec.template.promise.as_ref().unwrap().targets.clone();
+    let load = Client::start(Plan::steady(200.0, targets), endpoints(&cluster).await);
+    let route = async {
+        loop {
+            tokio::time::sleep(POLL).await;
+            load.set_endpoints(endpoints(&cluster).await);
+        }
+    };
+    let work = async {
+        change(&cluster).await;
+        eventually("the old replicas to end", async || {
+            let hosts = cluster.client().hosts().await.ok()?.hosts;
+            (hosts.iter().map(|host| host.tasks).sum::<u32>() == 2).then_some(())
+        })
+        .await;
+    };
+    tokio::select! {
+        () = route => {}
+        () = work => {}
+    }
+    let windows = load.finish();
+    assert!(windows.iter().map(|window| window.count()).sum::<u64>() > 100);
+    let errors: Vec<u64> = windows.iter().map(|window| window.errors()).collect();
+    assert!(errors.iter().all(|errors| *errors == 0), "failed requests by second: {errors:?}");
+}
+
+async fn deploy(cluster: &Cluster, flags: &str, outcome: RolloutState) {
+    let applied = common::submit(cluster, &version(flags)).await;
+    let rollout = eventually("the rollout to end", async || {
+        let rollout = cluster.client().job("web").await.ok()?.rollout?;
+        (rollout.version >= applied.version && rollout.state != RolloutState::InProgress)
+            .then_some(rollout)
+    })
+    .await;
+    assert_eq!(rollout.state, outcome, "{rollout:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_fails_during_a_rolling_deploy() {
+    under_load(async |cluster| {
+        let old = common::ready_tasks(cluster, "web", 2).await;
+        deploy(cluster, "'--ready-after', '2s'", RolloutState::Complete).await;
+        let new = common::ready_tasks(cluster, "web", 2).await;
+        assert!(new.iter().all(|new| old.iter().all(|old| old.id != new.id)));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_fails_while_a_bad_deploy_rolls_back() {
+    under_load(async |cluster| {
+        let old = common::ready_tasks(cluster, "web", 2).await;
+        deploy(cluster, "'--no-such-flag'", RolloutState::Failed).await;
+        let kept = common::ready_tasks(cluster, "web", 2).await;
+        assert!(kept.iter().zip(&old).all(|(kept, old)| kept.pid == old.pid));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_fails_during_a_drain() {
+    under_load(async |cluster| {
+        let host = common::ready_tasks(cluster, "web", 2).await.remove(0).host.unwrap();
+        cluster.client().drain(host.as_str()).await.unwrap();
+        eventually("the drain to end", async || {
+            (cluster.client().host(host.as_str()).await.ok()?.state == HostState::Drained)
+                .then_some(())
+        })
+        .await;
+        let moved = common::ready_tasks(cluster, "web", 2).await;
+        assert!(moved.iter().all(|task| task.host.as_ref() != Some(&host)));
+    })
+    .await;
+}

@@ -1,0 +1,242 @@
+//! Agents, keepers and whole hosts that die, pause or lose their disks.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tailbound_client::api::{HostState, LatencyQuery, Task};
+use tailbound_devcluster::Cluster;
+use tailbound_model::TaskState;
+
+use crate::{
+    common::{self, eventually, small_config},
+    support::*,
+};
+
+const HOST: &str = "host-1";
+/// Notes each start, prints all the time, and so dies of SIGPIPE if its output is ever closed.
+const SERVICE: &str =
+    "echo $$ >> $S/service; n=0; while :; do n=$((n+1)); echo $n; sleep 0.1; done";
+const BATCH: &str =
+    "echo $$ >> $S/batch; until [ -e $S/go ]; do sleep 0.1; done; echo last words; exit 7";
+
+/// One host with a reserved service and a batch task that waits for the file `go`.
+async fn busy_host() -> (Cluster, Scratch, Task, Task) {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    scratch.submit(&cluster, "service", SERVICE, "class = 'reserved'").await;
+    scratch.submit(&cluster, "batch", BATCH, "tasks = 1").await;
+    let service = ready_task(&cluster, "service").await;
+    let batch = task_in(&cluster, "batch", TaskState::Running).await;
+    let started = async || scratch.lines("service").pop().and(scratch.lines("batch").pop());
+    eventually("both scripts to begin", started).await;
+    (cluster, scratch, service, batch)
+}
+
+/// Checks that the service is still the same process, and that its log has no gap.
+async fn assert_undisturbed(cluster: &Cluster, scratch: &Scratch, service: &Task, marker: &str) {
+    settle(cluster, HOST, marker).await;
+    assert_eq!(ready_task(cluster, "service").await, *service);
+    assert_eq!(scratch.lines("service").len(), 1);
+    let printed = logs_with(cluster, "service", "1\n").await.lines().count();
+    let logs = logs_with(cluster, "service", &format!("\n{}\n", printed + 3)).await;
+    assert!(logs.lines().zip(1..).all(|(line, number)| line == number.to_string()), "{logs}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tasks_outlive_their_agent_and_an_exit_code_waits_for_the_next() {
+    let (mut cluster, scratch, service, batch) = busy_host().await;
+    cluster.signal(HOST, Signal::TERM).unwrap();
+    until_dead(cluster.node(HOST).pid).await;
+    cluster.restart(HOST).unwrap();
+    assert_undisturbed(&cluster, &scratch, &service, "after-term").await;
+
+    cluster.kill(HOST).unwrap();
+    scratch.touch("go");
+    until_dead(batch.pid.unwrap()).await;
+    cluster.restart(HOST).unwrap();
+    let ended = task_in(&cluster, "batch", TaskState::Failed).await;
+    assert_eq!((ended.id, ended.reason.as_deref()), (batch.id, Some("exited with code 7")));
+    assert_eq!(scratch.lines("batch").len(), 1);
+    logs_with(&cluster, "batch", "last words").await;
+    assert_undisturbed(&cluster, &scratch, &service, "after-kill").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_data_folder_costs_no_task() {
+    let (mut cluster, scratch, service, batch) = busy_host().await;
+    cluster.kill(HOST).unwrap();
+    cluster.wipe(HOST).unwrap();
+    cluster.restart(HOST).unwrap();
+    assert_undisturbed(&cluster, &scratch, &service, "after-wipe").await;
+    scratch.touch("go");
+    assert_eq!(task_in(&cluster, "batch", TaskState::Failed).await.id, batch.id);
+    assert_eq!(scratch.lines("batch").len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tasks_outlive_their_keeper_and_an_unseen_exit_is_run_again() {
+    let (cluster, scratch, service, batch) = busy_host().await;
+    kill(keeper_of(&service)).await;
+    assert_undisturbed(&cluster, &scratch, &service, "after-keeper").await;
+    assert!(is_alive(batch.pid.unwrap()));
+
+    scratch.touch("go");
+    assert_ne!(task_in(&cluster, "batch", TaskState::Failed).await.id, batch.id);
+    assert_eq!(scratch.lines("batch").len(), 2);
+    kill(service.pid.unwrap()).await;
+    task_where(&cluster, "service", |task| task.ready && task.restarts == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tasks_outlive_agent_and_keeper_together() {
+    let (mut cluster, scratch, service, _) = busy_host().await;
+    cluster.kill(HOST).unwrap();
+    kill(keeper_of(&service)).await;
+    cluster.restart(HOST).unwrap();
+    assert_undisturbed(&cluster, &scratch, &service, "after-both").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_reboot_replicas_restart_and_batch_tasks_run_again() {
+    let (mut cluster, scratch, service, batch) = busy_host().await;
+    cluster.pause(HOST).unwrap();
+    for pid in [keeper_of(&service), service.pid.unwrap(), batch.pid.unwrap()] {
+        kill(pid).await;
+    }
+    cluster.kill(HOST).unwrap();
+    cluster.restart(HOST).unwrap();
+    let again = task_where(&cluster, "service", |task| task.ready && task.pid != service.pid).await;
+    assert_eq!((again.id, again.restarts), (service.id, 1));
+    scratch.touch("go");
+    let ended = task_in(&cluster, "batch", TaskState::Failed).await;
+    assert_eq!(ended.reason.as_deref(), Some("exited with code 7"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_an_empty_disk_old_tasks_are_dead_before_they_start_again() {
+    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let script = "for old in $(cat $S/pids); do grep -qs '^State:.[^ZX]' /proc/$old/status && echo twice; \
+                  done; echo $$ >> $S/pids; echo began; exec sleep 600";
+    scratch
+        .submit(&cluster, "single", &format!("touch $S/pids; {script}"), "class = 'reserved'")
+        .await;
+    let first = ready_task(&cluster, "single").await;
+    logs_with(&cluster, "single", "began").await;
+    let task_folder = work_folder(&first).ancestors().nth(2).unwrap().to_owned();
+    cluster.kill(HOST).unwrap();
+    // With the keeper gone too, only the kernel still knows of the task.
+    kill(keeper_of(&first)).await;
+    cluster.wipe(HOST).unwrap();
+    fs::remove_dir_all(task_folder).unwrap();
+    cluster.restart(HOST).unwrap();
+
+    task_where(&cluster, "single", |task| task.ready && task.pid != first.pid).await;
+    assert_eq!(logs_with(&cluster, "single", "began").await, "began\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_adopted_service_is_still_measured() {
+    let mut cluster = common::start(small_config(1)).await;
+    let job = "name = 'traced'\npromise = 'p99 < 1s at 100 rps'\ncpu = 0.2\n\
+               command = ['tailbound', 'lab', 'spans', '--rate', '100']";
+    common::submit(&cluster, job).await;
+    let task = ready_task(&cluster, "traced").await;
+    cluster.kill(HOST).unwrap();
+    cluster.wipe(HOST).unwrap();
+    cluster.restart(HOST).unwrap();
+    settle(&cluster, HOST, "after-wipe").await;
+
+    let from = Some(tailbound_transport::clock::wall().seconds().ceil() + 1.0);
+    eventually("spans from after the restart", async || {
+        let query = LatencyQuery { from, ..Default::default() };
+        let windows = cluster.client().latency("traced", query).await.ok()?;
+        windows.iter().any(|window| window.count > 0).then_some(())
+    })
+    .await;
+    assert_eq!(ready_task(&cluster, "traced").await.pid, task.pid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_keeper_holds_batch_work_to_the_floor_while_the_agent_is_paused_or_dead() {
+    let (mut cluster, _scratch, service, _) = busy_host().await;
+    let hog = Hog::start(&cluster, "").await;
+    hog.until_free().await;
+    cluster.pause(HOST).unwrap();
+    hog.until_floored().await;
+    cluster.resume(HOST).unwrap();
+    hog.until_free().await;
+    cluster.kill(HOST).unwrap();
+    hog.until_floored().await;
+    cluster.restart(HOST).unwrap();
+    hog.until_free().await;
+    assert!(is_alive(service.pid.unwrap()));
+}
+
+/// Cuts off the host of a one-replica service, and waits for the replacement on the other host.
+async fn lose_a_host() -> (Cluster, Task, Task) {
+    let mut cluster = common::start(small_config(2)).await;
+    let job = "name = 'web'\npromise = 'p99 < 1s at 10 rps'\ncpu = 0.2\ncommand = ['tailbound', 'lab', 'service']";
+    common::submit(&cluster, job).await;
+    let old = ready_task(&cluster, "web").await;
+    let host = old.host.clone().unwrap();
+    cluster.kill(host.as_str()).unwrap();
+    let new = task_where(&cluster, "web", |task| task.ready && task.host != old.host).await;
+
+    let lost = cluster.client().host(host.as_str()).await.unwrap();
+    assert_eq!(lost.state, HostState::Lost);
+    assert!(lost.committed.cpu > 0.0, "silence freed a reservation");
+    assert!(is_alive(old.pid.unwrap()), "silence ended a task");
+    (cluster, old, new)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_hosts_tasks_are_replaced_and_the_surplus_is_trimmed_on_its_return() {
+    let (mut cluster, old, new) = lose_a_host().await;
+    cluster.restart(old.host.as_ref().unwrap().as_str()).unwrap();
+    eventually("one reservation to be left", async || {
+        let hosts = cluster.client().hosts().await.ok()?.hosts;
+        (hosts.iter().filter(|host| host.committed.cpu > 0.0).count() == 1).then_some(())
+    })
+    .await;
+    let kept = ready_task(&cluster, "web").await;
+    for task in [old, new] {
+        assert_eq!(is_alive(task.pid.unwrap()), task.id == kept.id);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forgotten_host_ends_its_tasks_if_it_comes_back() {
+    let (mut cluster, old, new) = lose_a_host().await;
+    let host = old.host.unwrap();
+    cluster.client().forget(host.as_str()).await.unwrap();
+    assert!(cluster.client().hosts().await.unwrap().hosts.iter().all(|left| left.name != host));
+
+    cluster.restart(host.as_str()).unwrap();
+    until_dead(old.pid.unwrap()).await;
+    assert_eq!(ready_task(&cluster, "web").await.pid, new.pid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_teardown_leaves_nothing_even_with_the_agent_dead() {
+    let (mut cluster, _scratch, service, batch) = busy_host().await;
+    let keeper = keeper_of(&service);
+    let task_folder = work_folder(&service).ancestors().nth(2).unwrap().to_owned();
+    let teardown = |cluster: &Cluster| {
+        let mut command = cluster.command();
+        command.args(["agent-teardown", "--name", HOST, "--data-dir"]);
+        command.arg(&cluster.node(HOST).data_dir).output().unwrap()
+    };
+    let refused = teardown(&cluster);
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("still running"), "{refused:?}");
+
+    cluster.kill(HOST).unwrap();
+    cluster.wipe(HOST).unwrap();
+    assert!(teardown(&cluster).status.success());
+    for pid in [keeper, service.pid.unwrap(), batch.pid.unwrap()] {
+        until_dead(pid).await;
+    }
+    assert!(!task_folder.exists());
+    let groups = format!("*{}*", task_folder.file_name().unwrap().display());
+    let mut find = std::process::Command::new("find");
+    let left = find.args(["/sys/fs/cgroup", "-name", &groups]).output().unwrap().stdout;
+    assert_eq!(String::from_utf8_lossy(&left), "");
+}

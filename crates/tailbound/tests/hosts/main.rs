@@ -1,0 +1,8 @@
+//! Real agents running real tasks: their life, their hosts' failures and deploys.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod deploys;
+mod failures;
+mod support;
+mod tasks;

@@ -1,0 +1,137 @@
+//! Jobs with an `image`. These need root, podman and runc.
+
+#[path = "../hosts/support.rs"]
+mod support;
+
+use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
+
+use support::*;
+use tailbound_client::api::LatencyQuery;
+use tailbound_model::TaskState;
+
+use crate::common::{self, PROGRAM, eventually, small_config};
+
+/// An image of this machine's `sh` and `cat` and of the program under test, in podman's store.
+struct Image(String);
+
+impl Image {
+    fn build() -> Self {
+        let scratch = Scratch::new();
+        let root = scratch.path("root");
+        for (program, name) in [("/bin/sh", "sh"), ("/bin/cat", "cat"), (PROGRAM, "tailbound")] {
+            copy(program, &root.join("bin").join(name));
+            let libraries = String::from_utf8(run(Command::new("ldd").arg(program))).unwrap();
+            for library in libraries.split_whitespace().filter(|word| word.starts_with('/')) {
+                copy(library, &root.join(&library[1..]));
+            }
+        }
+        symlink("bin", root.join("only-in-the-image")).unwrap();
+        let archive = scratch.path("image.tar");
+        run(Command::new("tar").arg("-C").arg(&root).arg("-cf").arg(&archive).arg("."));
+        let unique =
+            archive.parent().unwrap().file_name().unwrap().to_string_lossy().to_lowercase();
+        let name = format!("localhost/tailbound-test{unique}");
+        let changes = [
+            "--change=ENV FROM=image",
+            "--change=ENV KEPT=yes",
+            r#"--change=CMD ["sh", "-c", "echo $FROM $KEPT $PWD /only*; exit 3"]"#,
+        ];
+        run(Command::new("podman").arg("import").args(changes).arg(&archive).arg(&name));
+        Self(name)
+    }
+
+    fn containers(&self) -> usize {
+        let filter = format!("--filter=ancestor={}", self.0);
+        run(Command::new("podman").args(["ps", "--all", "--quiet", &filter])).len()
+    }
+}
+
+impl Drop for Image {
+    fn drop(&mut self) {
+        let _ = Command::new("podman").args(["rmi", "--force", &self.0]).output();
+    }
+}
+
+fn copy(from: &str, to: &Path) {
+    fs::create_dir_all(to.parent().unwrap()).unwrap();
+    fs::copy(from, to).unwrap();
+}
+
+fn run(command: &mut Command) -> Vec<u8> {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_container_runs_its_images_command_and_its_failures_are_named() {
+    let cluster = common::start(small_config(1)).await;
+    let image = Image::build();
+    let cases = [
+        (image.0.as_str(), "env = { FROM = 'job' }", "exited with code 3"),
+        (&image.0, "command = ['/bin/missing']", "/bin/missing: no such file"),
+        (&image.0, "command = ['sh', '-c', 'cat /dev/zero > /tmp/all']", "out of memory"),
+        ("oci-archive:/tmp/image.tar", "", "not a file"),
+    ];
+    for (number, (name, field, cause)) in cases.into_iter().enumerate() {
+        let job =
+            format!("name = 'c{number}'\nimage = '{name}'\ntasks = 1\nmemory = '64MiB'\n{field}");
+        common::submit(&cluster, &job).await;
+        let reason = task_in(&cluster, &format!("c{number}"), TaskState::Failed).await.reason;
+        assert!(reason.as_ref().is_some_and(|said| said.contains(cause)), "{field}: {reason:?}");
+    }
+    assert_eq!(logs_with(&cluster, "c0", "\n").await, "job yes /task /only-in-the-image\n");
+    eventually("the containers to be removed", async || (image.containers() == 0).then_some(()))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_container_is_grouped_measured_adopted_and_stopped_like_any_task() {
+    let mut cluster = common::start(small_config(1)).await;
+    let image = Image::build();
+    let job = format!(
+        "name = 'web'\nimage = '{}'\ncommand = ['tailbound', 'lab', 'service']\ncpu = 0.2\n\
+         promise = 'p99 < 1s at 10 rps'\nready = {{ http = '/ready' }}\nstop_timeout = '10m'",
+        image.0
+    );
+    common::submit(&cluster, &job).await;
+    let task = ready_task(&cluster, "web").await;
+    let runc = task.pid.unwrap();
+    let threads = fs::read_dir(format!("/proc/{runc}/task")).unwrap().flatten();
+    let children =
+        threads.map(|thread| fs::read_to_string(thread.path().join("children")).unwrap());
+    let inner: u32 = children.collect::<String>().trim().parse().unwrap();
+    let groups = |pid| fs::read_to_string(format!("/proc/{pid}/cgroup")).unwrap();
+    assert!(groups(inner).contains(&format!("/task-{}\n", task.id)), "{}", groups(inner));
+    assert_eq!(groups(inner), groups(runc));
+    assert_eq!(status(inner, "CapEff").unwrap(), "0000000000000000");
+    assert!(!status(inner, "Uid").unwrap().starts_with('0'));
+
+    cluster.kill("host-1").unwrap();
+    cluster.restart("host-1").unwrap();
+    settle(&cluster, "host-1", "adopted").await;
+    eventually("its spans", async || {
+        get(&format!("http://{}/key/1", task.address.as_ref().unwrap())).await;
+        let windows = cluster.client().latency("web", LatencyQuery::default()).await.ok()?;
+        windows.iter().any(|window| window.count > 0).then_some(())
+    })
+    .await;
+    assert_eq!(ready_task(&cluster, "web").await.pid, task.pid);
+
+    cluster.client().stop("web").await.unwrap();
+    until_dead(inner).await;
+    eventually("the container to be removed", async || (image.containers() == 0).then_some(()))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_container_is_throttled_and_torn_down_like_any_task() {
+    let cluster = common::start(small_config(1)).await;
+    let image = Image::build();
+    let hog = Hog::start(&cluster, &format!("image = '{}'", image.0)).await;
+    hog.until_free().await;
+    cluster.pause("host-1").unwrap();
+    hog.until_floored().await;
+    cluster.stop().unwrap();
+    assert_eq!(image.containers(), 0);
+}
