@@ -1,6 +1,7 @@
 //! `tailbound lab scale`. Each benchmark prints JSON lines, the last of which sums it up, and
 //! exits with 1 if any answer was wrong.
 
+mod api;
 mod burst;
 mod faults;
 mod findings;
@@ -27,6 +28,8 @@ pub enum Command {
     Soak(soak::Args),
     /// Times a burst of batch tasks until hollow hosts have confirmed them all.
     Burst(burst::Args),
+    /// Times admissions, failovers, every API route and every client command on a full fleet.
+    Api(api::Args),
     /// Has real tasks send real spans to real agents, and compares the cluster's figures with them.
     Spans(spans::Args),
 }
@@ -37,6 +40,7 @@ pub(crate) async fn run(command: Command) -> Result<ExitCode> {
         match command {
             Command::Soak(args) => soak::run(args, &findings).await,
             Command::Burst(args) => burst::run(args, &findings).await,
+            Command::Api(args) => api::run(args, &findings).await,
             Command::Spans(args) => spans::run(args, &findings).await,
         }
     };

@@ -116,7 +116,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
 }
 
 /// Submits batch jobs on a schedule that does not wait for answers.
-async fn churn(
+pub(super) async fn churn(
     writer: &Writer<'_>,
     rate: f64,
     length: Duration,

@@ -1,0 +1,84 @@
+//! `lab scale api`: what clients wait for, on a fleet that is full of services.
+
+mod admission;
+mod failover;
+mod routes;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::json;
+use tokio::time::sleep;
+
+use self::admission::Admissions;
+use super::{
+    Findings, fleet::FleetArgs, services::Services, soak::churn, usage::Meter, writer::Writer,
+};
+
+/// Admissions a second when nothing else happens, as in the comparison with kube-scheduler.
+const LIGHT_RATE: f64 = 20.0;
+
+/// Lets the services' own rollouts and probation end before anything is timed.
+const SETTLING: Duration = Duration::from_secs(8);
+
+/// The flags of `lab scale api`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    fleet: FleetArgs,
+    /// Service tasks that run throughout [default: 15 for each host]
+    #[arg(long)]
+    service_tasks: Option<u32>,
+    /// How long the light phase and the busy phase each last
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    /// Admissions a second in the busy phase. Each job is also stopped again
+    #[arg(long, default_value_t = 500.0)]
+    rate: f64,
+    /// Clients that send them, each with its own connections
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    clients: u32,
+    /// Batch tasks a second from the busy phase on [default: one for every two hosts]
+    #[arg(long)]
+    batch_rate: Option<f64>,
+    /// How often each route and command is timed
+    #[arg(long, default_value_t = 10)]
+    samples: usize,
+    /// How many leaders to kill, and as many to pause, under the busy phase's load
+    #[arg(long, default_value_t = 0)]
+    failovers: usize,
+}
+
+pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
+    let (fleet, length) = (&args.fleet, Duration::from_secs(args.seconds));
+    let mut cluster = fleet.start().await?;
+    let writer = Writer::new(cluster.target(), findings)?;
+    let tasks = args.service_tasks.unwrap_or(fleet.hosts as u32 * 15);
+    let services = Services::start(&writer, tasks, fleet.random(1), findings).await?;
+    let admissions = Admissions::new(cluster.target(), args.clients, fleet.random(2), findings)?;
+    let (client, mut meter) = (cluster.client().clone(), Meter::default());
+    sleep(SETTLING).await;
+
+    meter.read(cluster.nodes());
+    admissions.send("admit_light", LIGHT_RATE, length).await;
+    findings.progress(json!({"phase": "light", "nodes": meter.read(cluster.nodes())}));
+
+    let batch_rate = args.batch_rate.unwrap_or(fleet.hosts as f64 / 2.0);
+    let phases = async {
+        let snapshots = routes::count_snapshots(&cluster, length);
+        let (snapshots, ()) =
+            tokio::join!(snapshots, admissions.send("admit_busy", args.rate, length));
+        findings.figure("leader_snapshots_while_busy", snapshots?);
+        findings.progress(json!({"phase": "busy", "nodes": meter.read(cluster.nodes())}));
+        routes::time_all(&cluster, args.samples, findings).await?;
+        tokio::select! {
+            result = failover::trials(&mut cluster, args.failovers, findings) => result,
+            () = admissions.send("admit_failing_over", args.rate, Duration::MAX) => Ok(()),
+        }
+    };
+    tokio::select! {
+        result = phases => result?,
+        () = churn(&writer, batch_rate, Duration::MAX, fleet.random(3), findings) => {}
+    }
+    services.check_tasks(&client, findings).await
+}
