@@ -31,6 +31,7 @@ impl Agent {
         let command = |verb: &str| {
             let mut command = Command::new(&rig.program);
             command.args([verb, "--name", name, "--data-dir"]).arg(dir.join(name));
+            command.arg("--task-dir").arg(dir.join("tasks"));
             command.stdin(Stdio::null()).process_group(0);
             command
         };
