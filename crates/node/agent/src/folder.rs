@@ -27,7 +27,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_model::{HostName, TaskId};
@@ -54,11 +54,7 @@ pub struct Folder(PathBuf);
 impl Folder {
     /// The folder of the host called `name` whose agent keeps its keys in `data_dir`.
     pub fn locate(parent: Option<&Path>, name: &HostName, data_dir: &Path) -> io::Result<Self> {
-        let parent = match (parent, geteuid().as_raw()) {
-            (Some(parent), _) => std::path::absolute(parent)?,
-            (None, 0) => "/var/lib/tailbound-tasks".into(),
-            (None, user) => format!("/var/tmp/tailbound-tasks-{user}").into(),
-        };
+        let parent = parent.map_or_else(|| Ok(default_parent()), std::path::absolute)?;
         let data_dir = resolve(&std::path::absolute(data_dir)?);
         let digest = ring::digest::digest(&ring::digest::SHA256, data_dir.as_os_str().as_bytes());
         Ok(Self(parent.join(format!("{name}-{}", hex::encode(&digest.as_ref()[..6])))))
@@ -71,19 +67,30 @@ impl Folder {
     /// Makes whatever is missing.
     pub fn create(&self) -> anyhow::Result<()> {
         let parent = self.0.parent().context("the task folder has no parent")?;
-        DirBuilder::new().recursive(true).mode(0o711).create(parent)?;
-        let owner = fs::symlink_metadata(parent)?.uid();
-        ensure!(
-            owner == geteuid().as_raw() || owner == 0,
-            "{} belongs to user {owner}; choose another place with --task-dir",
-            parent.display()
-        );
-        let shared = [self.0.clone(), self.all_work()].map(|path| (path, 0o711));
-        let private = [self.private(), self.tasks(), self.all_logs()].map(|path| (path, 0o700));
-        for (path, mode) in shared.into_iter().chain(private) {
-            DirBuilder::new().recursive(true).mode(mode).create(&path)?;
-            // Unlike `mode` above, this is not narrowed by the umask.
-            fs::set_permissions(&path, Permissions::from_mode(mode))?;
+        let attempt = || {
+            if !parent.exists() {
+                make_folder(parent, 0o711)?;
+            }
+            let owner = fs::symlink_metadata(parent)?.uid();
+            if owner != geteuid().as_raw() && owner != 0 {
+                return Err(io::Error::other(format!("its parent belongs to user {owner}")));
+            }
+            make_folder(&self.0, 0o711)
+        };
+        // Another host's teardown may remove the parent in between, while it is empty.
+        attempt().or_else(|_| attempt())?;
+        make_folder(&self.all_work(), 0o711)?;
+        for path in [self.private(), self.tasks(), self.all_logs()] {
+            make_folder(&path, 0o700)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the folder, and the default parent if no other host is left in it.
+    pub fn delete(&self) -> io::Result<()> {
+        remove(&self.0)?;
+        if let Some(parent) = self.0.parent().filter(|parent| *parent == default_parent()) {
+            let _still_in_use = fs::remove_dir(parent);
         }
         Ok(())
     }
@@ -169,6 +176,19 @@ impl Folder {
     pub fn logs(&self, task: TaskId) -> PathBuf {
         self.all_logs().join(task.to_string())
     }
+}
+
+fn default_parent() -> PathBuf {
+    match geteuid().as_raw() {
+        0 => "/var/lib/tailbound-tasks".into(),
+        user => format!("/var/tmp/tailbound-tasks-{user}").into(),
+    }
+}
+
+fn make_folder(path: &Path, mode: u32) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    // Unlike `mode` above, this is not narrowed by the umask.
+    fs::set_permissions(path, Permissions::from_mode(mode))
 }
 
 /// Follows the links in the part of `path` that exists, so that the answer is the same before and

@@ -7,17 +7,16 @@
 //!                      (pure)  +-- guard <------------- spans -----------+
 //! ```
 //!
-//! [`lifecycle`] makes every decision about a task and does no I/O. The [`supervisor`] carries the
-//! decisions out. The [`keeper`] is a separate process and the tasks' parent, so either of the two
-//! can be killed and replaced while the tasks run on. Both keep their state in the task [`folder`].
-#![allow(rustdoc::private_intra_doc_links)]
+//! [`lifecycle`] makes every decision about a task and does no I/O. The `supervisor` carries the
+//! decisions out. The `keeper` is a separate process and the tasks' parent, so either of the two
+//! can be killed and replaced while the tasks run on. Both keep their state in the task `folder`.
 
 mod container;
 mod disk;
 mod folder;
 mod keeper;
 mod launch;
-mod lifecycle;
+pub mod lifecycle;
 mod logs;
 mod metrics;
 mod options;

@@ -40,5 +40,5 @@ pub fn clear(folder: &Folder, isolation: &Isolation) -> anyhow::Result<()> {
     keeper::kill_stored(folder);
     isolation.teardown()?;
     container::remove_all(folder)?;
-    folder::remove(folder.root()).with_context(|| format!("deleting {}", folder.root().display()))
+    folder.delete().with_context(|| format!("deleting {}", folder.root().display()))
 }

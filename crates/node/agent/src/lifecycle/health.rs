@@ -14,7 +14,9 @@ const EAGER_INTERVAL: Duration = Duration::from_millis(200);
 /// Why a task is probed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
+    /// To decide whether it gets traffic.
     Ready,
+    /// To decide whether it is restarted.
     Live,
     /// A task that is being stopped needs no drain if it does not listen.
     Listening,
@@ -23,17 +25,22 @@ pub enum Purpose {
 /// The result of one probe.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
+    /// The task answered well.
     Passed,
     /// Nothing listens on the port.
     Refused,
+    /// No answer came in time.
     TimedOut,
+    /// Anything else, in words for users.
     Failed(String),
 }
 
 /// A finished probe.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Answer {
+    /// Why it was sent.
     pub purpose: Purpose,
+    /// What came back.
     pub reply: Reply,
 }
 

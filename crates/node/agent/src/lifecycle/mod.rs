@@ -39,8 +39,11 @@ pub struct Memo {
 /// A task's main process.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Process {
+    /// Its process id.
     pub pid: u32,
+    /// When it was launched.
     pub started: Mono,
+    /// Where it should listen.
     pub ports: Ports,
 }
 
@@ -49,13 +52,16 @@ pub struct Process {
 pub struct Ports {
     /// The value of `PORT`.
     pub main: u16,
+    /// The others, by the names that the job gave them.
     pub named: BTreeMap<String, u16>,
 }
 
 /// How a launch came to an end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Exit {
+    /// It exited with this code.
     Code(i32),
+    /// This signal killed it.
     Signal(i32),
     /// The command never ran, for this reason.
     NotStarted(String),
@@ -65,12 +71,13 @@ pub enum Exit {
 
 /// Something for the supervisor to do, in the order given.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Action {
     /// Store the memo.
     Remember(Memo),
-    /// Start the process; answer with `handle_running` or `handle_exit`.
+    /// Start its `attempt`th process; answer with `handle_running` or `handle_exit`.
     Launch { attempt: u32 },
-    /// Run the check once; answer with `handle_answer`.
+    /// Run `check` once against that `attempt`, for this `purpose`; answer with `handle_answer`.
     Probe { attempt: u32, purpose: Purpose, check: Check },
     /// Send SIGTERM to it. `main` is the id of its main process.
     Terminate { main: u32 },
