@@ -7,3 +7,5 @@ mod common;
 
 mod containers;
 mod dashboard;
+mod otel;
+mod python;
