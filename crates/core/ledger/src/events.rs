@@ -86,7 +86,7 @@ kinds! {
     TaskFailed = "task_failed",
     /// A host would not start a task on its own measurements.
     Declined = "declined",
-    /// A host cut best-effort work.
+    /// A host cut this best-effort job, or all of them if none is named.
     Throttled = "throttled",
     /// A host lifted a cut.
     Restored = "restored",
@@ -108,6 +108,8 @@ kinds! {
     HostUndrained = "host_undrained",
     /// An operator removed a host.
     HostForgotten = "host_forgotten",
+    /// A host cut best-effort work for this service's sake.
+    Protected = "protected",
 }
 
 impl Event {

@@ -53,7 +53,7 @@ export function tailChart(windows, target, events, [from, to]) {
     .filter((event) => event.time >= from)
     .flatMap((event) => {
       const [at, title] = [x(Math.min(event.time, to)), svg("title", {}, `${clock(event.time)}: ${event.reason}`)];
-      if (event.kind === "throttled") return [svg("path", { class: "throttle", d: `M${at} ${TOP}l-6 -11h12z` }, title)];
+      if (event.kind === "protected") return [svg("path", { class: "throttle", d: `M${at} ${TOP}l-6 -11h12z` }, title)];
       return event.kind === "submitted" ? [svg("path", { class: "deploy", d: `M${at} ${TOP}V${BOTTOM}` }, title)] : [];
     });
 

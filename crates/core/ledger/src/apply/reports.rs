@@ -91,7 +91,7 @@ impl Ledger {
     }
 
     fn notice(&mut self, host: &HostName, notice: &Notice) {
-        let (kind, other) = match &notice.kind {
+        let (kind, service) = match &notice.kind {
             NoticeKind::Throttled(service) => (EventKind::Throttled, *service),
             NoticeKind::Restored => (EventKind::Restored, None),
             NoticeKind::NotBatch => (EventKind::NotBatch, None),
@@ -102,16 +102,16 @@ impl Ledger {
             }
         };
         let name_of = |job: Option<JobId>| Some(self.job(job?)?.name().clone());
-        let (subject, other) = (name_of(notice.job), name_of(other));
-        let event = Event::new(kind).host(host);
-        // A notice about two jobs is filed under each, so that either owner's `why` finds it.
-        if let (Some(subject), Some(other)) = (&subject, &other)
-            && subject != other
-        {
-            let reason = format!("best-effort job {subject}: {}", notice.evidence);
-            self.record(event.clone().job(other).because(&*reason));
+        let subject = name_of(notice.job.filter(|job| Some(*job) != service));
+        let service = name_of(service);
+        let event = Event::new(kind).host(host).because(&*notice.evidence);
+        self.record(Event { job: subject.clone(), ..event });
+        // The service gets an event of its own, so that its owner's `why` tells of the cut too.
+        if let Some(service) = service {
+            let culprit = subject.map(|job| format!("best-effort job {job}: ")).unwrap_or_default();
+            let event = Event::new(EventKind::Protected).host(host).job(&service);
+            self.record(event.because(&*format!("{culprit}{}", notice.evidence)));
         }
-        self.record(Event { job: subject.or(other), ..event.because(&*notice.evidence) });
     }
 
     fn learn(&mut self, harm: &Harm) {
