@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::link::{Broken, Opening};
 
 /// The head start of the first parent that is tried. It doubles for each further one.
-const HEAD_START: Duration = Duration::from_millis(150);
+const HEAD_START: Duration = Duration::from_millis(600);
 /// How long a parent may take to accept the node and send a pulse.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The pause after every parent has been tried in vain.
