@@ -24,6 +24,15 @@ pub enum Lane {
     Bulk,
 }
 
+/// The first message on a connection, from the node that opened it. Until then it lies idle.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Opening {
+    /// One of a relay's lanes. A host opens only the urgent one, and sends everything on it.
+    Lane(Lane),
+    /// A replica wants a copy of the latency history.
+    History,
+}
+
 /// A message towards the servers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Up {

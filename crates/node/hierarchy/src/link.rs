@@ -4,8 +4,8 @@ use std::{convert::Infallible, io, mem, time::Duration};
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use serde::{Deserialize, Serialize};
-use tailbound_feed::{FleetTime, Lane};
+use serde::Serialize;
+use tailbound_feed::FleetTime;
 use tailbound_model::{Mono, UnixMillis};
 use tailbound_transport::{Sender, clock};
 use tokio::{
@@ -20,15 +20,6 @@ pub const SHARED_LINGER: Duration = Duration::from_millis(1);
 
 /// The end of a connection's reader or writer, which only an error brings about.
 pub type Broken = io::Result<Infallible>;
-
-/// The first message of a relay or a server on a connection that it opened. Hosts send none.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Opening {
-    /// One of a relay's lanes.
-    Lane(Lane),
-    /// A replica wants a copy of the latency history.
-    History,
-}
 
 /// The messages that wait for one connection.
 #[derive(Debug)]

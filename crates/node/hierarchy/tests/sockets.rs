@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::mpsc, time::Duration};
 
-use tailbound_feed::{Down, FromHost, Up};
+use tailbound_feed::{Down, FromHost, Lane, Opening, Up};
 use tailbound_hierarchy::{
     Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, Member, Request, Uplink,
     relay::{Above, Relay},
@@ -197,6 +197,7 @@ async fn a_host_that_speaks_for_another_is_cut_off_and_cannot_go_round_the_relay
     let identity = authority.identity(Role::Agent, "ours");
     let say_hello = async |name: &str| {
         let mut connection = connect(&relay.address, &identity, &[Role::Relay]).await.unwrap();
+        connection.send(&Opening::Lane(Lane::Urgent)).await.unwrap();
         connection.recv::<Down>().await.unwrap();
         let hello = hello(name);
         let up = Up::Host(hello.host.clone(), hello.incarnation, FromHost::Hello(hello));

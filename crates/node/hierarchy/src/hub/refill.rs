@@ -2,13 +2,13 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tailbound_feed::Snapshot;
+use tailbound_feed::{Opening, Snapshot};
 use tailbound_model::HostName;
 use tailbound_transport::{Receiver, Role, Sender, clock, connect};
 use tokio::time::{sleep, timeout};
 
 use super::Shared;
-use crate::link::{Broken, Opening, every};
+use crate::link::{Broken, every};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Lets the peer count whatever this replica gave a receipt for.

@@ -2,12 +2,12 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tailbound_feed::{BEACON_INTERVAL, Beacon, DeskEvent, Down, Lane, LinkId, ToHost, Up};
+use tailbound_feed::{BEACON_INTERVAL, Beacon, DeskEvent, Down, Lane, LinkId, Opening, ToHost, Up};
 use tailbound_transport::{Connection, Listener, Receiver, Role, clock};
 use tokio::task::JoinSet;
 
 use super::Shared;
-use crate::link::{Broken, Opening, Outlet, SHARED_LINGER, every, read_clocks};
+use crate::link::{Broken, Outlet, SHARED_LINGER, every, read_clocks};
 
 /// Messages that may wait for one lane of one relay: a few for each host of the largest cell.
 const RELAY_QUEUE: usize = 100_000;

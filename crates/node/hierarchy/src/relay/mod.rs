@@ -13,13 +13,13 @@ pub use command::Args;
 pub(crate) use command::run;
 use parking_lot::{Mutex, RwLock};
 use tailbound_feed::{
-    BEACON_INTERVAL, Child, Down, Lane, LinkId, MERGE_INTERVAL, Merger, Router, Up,
+    BEACON_INTERVAL, Child, Down, Lane, LinkId, MERGE_INTERVAL, Merger, Opening, Router, Up,
 };
 use tailbound_transport::{Connection, Identity, Listener, Receiver, Role, clock};
 use tokio::task::JoinSet;
 
 use self::{metrics::Metrics, upstream::Upstream};
-use crate::link::{Broken, Opening, Outlet, SHARED_LINGER, every};
+use crate::link::{Broken, Outlet, SHARED_LINGER, every};
 
 /// Messages that may wait for a host, which gets a few dozen a second.
 const HOST_QUEUE: usize = 256;
@@ -110,15 +110,17 @@ impl Relay {
 
     async fn converse(&self, id: LinkId, connection: Connection) -> Broken {
         let Connection { peer, mut sender, mut receiver, .. } = connection;
-        let (child, limit, linger) = match peer.role {
-            Role::Relay => match receiver.recv().await? {
-                Opening::Lane(Lane::Urgent) => (Child::Relay, RELAY_QUEUE, SHARED_LINGER),
-                Opening::Lane(Lane::Bulk) => loop {
-                    self.handle_up(receiver.recv().await?);
-                },
-                Opening::History => return Err(io::Error::other("a relay keeps no history")),
+        let (child, limit, linger) = match (peer.role, receiver.recv().await?) {
+            (Role::Agent, Opening::Lane(Lane::Urgent)) => {
+                (Child::Host(peer.name), HOST_QUEUE, Duration::ZERO)
+            }
+            (Role::Relay, Opening::Lane(Lane::Urgent)) => {
+                (Child::Relay, RELAY_QUEUE, SHARED_LINGER)
+            }
+            (Role::Relay, Opening::Lane(Lane::Bulk)) => loop {
+                self.handle_up(receiver.recv().await?);
             },
-            _ => (Child::Host(peer.name), HOST_QUEUE, Duration::ZERO),
+            (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),
         };
         let outlet = Arc::new(Outlet::new(limit));
         {

@@ -7,14 +7,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tailbound_feed::{Down, Lane, Member, RELAY_PATIENCE, Up};
+use tailbound_feed::{Down, Lane, Member, Opening, RELAY_PATIENCE, Up};
 use tailbound_model::{Incarnation, Mono};
 use tailbound_transport::{Role, Sender, clock, connect};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Above, Relay};
 use crate::{
-    link::{Broken, Opening, Outlet, SHARED_LINGER, every},
+    link::{Broken, Outlet, SHARED_LINGER, every},
     parent::{Parents, Session},
 };
 
