@@ -84,6 +84,23 @@ impl Admission {
         self.seen.get(&(one.incarnation, one.host.clone())).map_or(0, |seen| seen.through)
     }
 
+    /// Whether the delta is counted, or has been given up.
+    pub fn knows(&self, one: &Contributor) -> bool {
+        let seen = self.seen.get(&(one.incarnation, one.host.clone()));
+        seen.is_some_and(|seen| !seen.accepts(one.sequence))
+    }
+
+    /// From now on, knows every delta that `other` does.
+    pub fn absorb(&mut self, other: &Self) {
+        for (sender, theirs) in &other.seen {
+            let ours = self.seen.entry(sender.clone()).or_default();
+            ours.through = ours.through.max(theirs.through);
+            ours.beyond.extend(&theirs.beyond);
+            ours.beyond.retain(|sequence| *sequence > ours.through);
+            ours.last_made = ours.last_made.max(theirs.last_made);
+        }
+    }
+
     pub fn sweep(&mut self, now_second: u64) {
         self.seen.retain(|_, seen| now_second.saturating_sub(seen.last_made) < MEMORY_SECONDS);
     }

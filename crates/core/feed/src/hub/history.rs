@@ -6,6 +6,7 @@ use tailbound_model::{HostName, Incarnation, JobId, Mono};
 use tailbound_sketch::Summary;
 
 use super::{
+    admission::Admission,
     breach::Breaches,
     refill::{Comparison, Snapshot},
     store::Window,
@@ -50,6 +51,9 @@ pub struct History {
     /// They are not copied from a peer, since a counter must neither leap nor fall.
     totals: BTreeMap<JobId, (Summary, u64)>,
     totalled: u64,
+    /// The deltas of the histories that copies have replaced. A copy may lack some, which then come
+    /// again but are in the totals already.
+    replaced: Admission,
     counts: HistoryCounts,
 }
 
@@ -66,6 +70,7 @@ impl History {
             filling: false,
             totals: BTreeMap::new(),
             totalled: settled,
+            replaced: Admission::default(),
             counts: HistoryCounts::default(),
         }
     }
@@ -91,6 +96,7 @@ impl History {
         {
             self.state.store.blind_until = now_second;
         }
+        let repeated = contributors.iter().any(|one| self.replaced.knows(one));
         let horizon = now_second + MAX_AHEAD_SECONDS;
         for Contributor { host, closes, bad, .. } in contributors {
             bad.into_iter().for_each(|window| self.breaches.handle_bad(window, &host));
@@ -105,7 +111,7 @@ impl History {
                 continue;
             }
             self.state.store.entry(second, job).cell.merge(&cell);
-            if second <= self.totalled {
+            if second <= self.totalled && !repeated {
                 let (total, last) = self.totals.entry(job).or_default();
                 total.merge(&cell.sketch);
                 *last = self.totalled;
@@ -128,6 +134,7 @@ impl History {
             }
             *settled = due;
             admission.sweep(now_second);
+            self.replaced.sweep(now_second);
             store.trim(due);
         }
         // A second that has begun but has no data must show as unmeasured, not as absent.
@@ -213,6 +220,7 @@ impl History {
         self.counts.refills += u64::from(copy.is_some());
         let replaced = std::mem::replace(&mut self.state, copy?);
         self.began = None;
+        self.replaced.absorb(&replaced.admission);
         Some(replaced)
     }
 

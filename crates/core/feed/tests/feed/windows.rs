@@ -107,6 +107,21 @@ fn a_replica_that_has_just_restarted_does_not_claim_the_time_before() {
 }
 
 #[test]
+fn totals_do_not_repeat_what_a_copied_history_lacked() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    steady(&mut fleet, 10);
+    fleet.replicas[1].reachable = false;
+    steady(&mut fleet, 8);
+    let behind = fleet.replicas[1].history.snapshot();
+    fleet.replicas[0].history.finish_refill(Some(behind));
+    fleet.replicas[1].reachable = true;
+    steady(&mut fleet, 10);
+    fleet.run(8000);
+    assert_exact(&fleet, EPOCH + 28, "after the copy");
+    assert_eq!(fleet.replicas[0].history.totals()[0].1.count(), 28 * HOSTS as u64 * PER_HOST);
+}
+
+#[test]
 fn late_spans_join_their_own_window_and_the_totals() {
     let mut fleet = Fleet::new(1, 1);
     steady(&mut fleet, 20);
