@@ -7,5 +7,6 @@ mod common;
 
 mod containers;
 mod dashboard;
+mod discovery;
 mod otel;
 mod python;
