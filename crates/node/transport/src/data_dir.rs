@@ -12,7 +12,9 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 
-use crate::{Role, clock};
+use crate::{Identity, Role, clock};
+
+const LOCK_FILE: &str = "lock";
 
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -31,7 +33,10 @@ impl DataDir {
         let shown = path.display();
         let mode = if role == Role::Agent { 0o711 } else { 0o700 };
         fs::create_dir_all(path).with_context(|| format!("creating the data folder {shown}"))?;
-        let lock_path = path.join("lock");
+        if is_shared(path).with_context(|| format!("reading the data folder {shown}"))? {
+            bail!("{shown} has other uses; give --data-dir a new or empty folder");
+        }
+        let lock_path = path.join(LOCK_FILE);
         let mut lock = private_file()
             .open(&lock_path)
             .with_context(|| format!("opening {}", lock_path.display()))?;
@@ -52,10 +57,6 @@ impl DataDir {
         }
         // The number only improves the message above, so a full disk must not stop the node here.
         let _ = lock.set_len(0).and_then(|()| writeln!(lock, "{}", std::process::id()));
-        // A sticky folder, such as /tmp, is shared by design and is not ours to close.
-        if fs::metadata(path)?.permissions().mode() & 0o1000 != 0 {
-            bail!("{shown} is shared with other users; give --data-dir a folder of its own");
-        }
         fs::set_permissions(path, Permissions::from_mode(mode))
             .with_context(|| format!("closing {shown} to other users"))?;
         Ok(Self { path: fs::canonicalize(path)?, _lock: Arc::new(lock) })
@@ -65,6 +66,19 @@ impl DataDir {
     pub fn path(&self) -> &Path {
         &self.path
     }
+}
+
+/// Whether `path` is a folder such as `/tmp` or `/var/lib`, which closing would take from others.
+fn is_shared(path: &Path) -> io::Result<bool> {
+    const STICKY: u32 = 0o1000;
+    let (mut locked_before, mut has_folders) = (false, false);
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        locked_before |= entry.file_name() == LOCK_FILE && entry.file_type()?.is_file();
+        has_folders |= entry.file_name() != "lost+found" && entry.file_type()?.is_dir();
+    }
+    let is_a_nodes = locked_before || Identity::authority_path(path).exists();
+    Ok(fs::metadata(path)?.permissions().mode() & STICKY != 0 || (has_folders && !is_a_nodes))
 }
 
 fn private_file() -> OpenOptions {

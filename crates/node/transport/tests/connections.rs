@@ -76,3 +76,12 @@ fn a_folder_serves_one_process_at_a_time() {
     drop(held);
     DataDir::lock(folder.path(), Role::Server).unwrap();
 }
+
+#[test]
+fn a_folder_that_holds_other_things_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::create_dir(folder.path().join("postgresql")).unwrap();
+    let error = DataDir::lock(folder.path(), Role::Server).unwrap_err().to_string();
+    assert!(error.contains("has other uses"), "{error}");
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+}
