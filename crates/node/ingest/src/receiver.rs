@@ -165,7 +165,8 @@ async fn serve(socket: TcpStream, connection: Arc<Connection>, intake: Arc<Intak
         return;
     }
     let mut server = auto::Builder::new(TokioExecutor::new());
-    server.http1().max_buf_size(READ_BYTES);
+    // An export that arrived whole counts, even if its sender has stopped waiting for the answer.
+    server.http1().max_buf_size(READ_BYTES).half_close(true);
     server
         .http2()
         .initial_stream_window_size(HTTP2_WINDOW_BYTES)

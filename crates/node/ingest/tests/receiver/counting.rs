@@ -1,6 +1,9 @@
 //! Every span counts once, for the task that sent it.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{
+    io::Write,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use prost::Message;
 use serde_json::json;
@@ -110,4 +113,23 @@ async fn a_flood_on_many_connections_takes_turns_with_a_quiet_task() {
     // First come, first served would let about 200 of the flood's exports ahead of each of the 10.
     assert!(overtaken < 100, "{overtaken} heavy exports went ahead");
     assert_eq!(quiet.spans.lock().len(), 10);
+}
+
+/// As when an exporter times out on a paused agent, and the export waits in the kernel.
+#[tokio::test]
+async fn an_export_counts_even_if_its_sender_has_hung_up() {
+    let receiver = start(None);
+    let task = Task::new(&receiver);
+    for n in 0..50 {
+        let body = export([span(n)]).encode_to_vec();
+        let head = format!(
+            "POST /v1/traces HTTP/1.1\r\ncontent-type: {PROTOBUF}\r\ncontent-length: {}\r\n\
+             {TOKEN_HEADER}: {}\r\n\r\n",
+            body.len(),
+            task.token
+        );
+        let mut socket = std::net::TcpStream::connect(receiver.address()).unwrap();
+        socket.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+    }
+    eventually(|| task.spans.lock().len() == 50).await;
 }
