@@ -1,10 +1,16 @@
 //! An unchanged OpenTelemetry SDK is measured exactly, over gRPC and HTTP and across hosts.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tailbound_client::api::{LatencyQuery, Task};
-use tailbound_devcluster::Cluster;
+use tailbound_devcluster::{Cluster, Config};
 use tailbound_transport::{clock, https};
 
 use crate::{
@@ -29,6 +35,20 @@ fn requests(random: &mut StdRng, count: usize, scale_nanos: f64) -> Vec<Request>
 
 fn url(task: &Task) -> String {
     format!("http://{}", task.address.as_ref().unwrap())
+}
+
+/// Gives the URL of a collector, and the number of the service's requests that it has seen.
+async fn start_collector() -> (String, Arc<AtomicUsize>) {
+    let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, seen) =
+        (format!("http://{}", port.local_addr().unwrap()), Arc::<AtomicUsize>::default());
+    let counter = seen.clone();
+    let count = async move |export: axum::body::Bytes| {
+        counter.fetch_add(String::from_utf8_lossy(&export).matches("GET /cart").count(), Relaxed);
+    };
+    let collector = axum::Router::new().route("/v1/traces", axum::routing::post(count));
+    tokio::spawn(axum::serve(port, collector).into_future());
+    (url, seen)
 }
 
 /// Sends what no SDK would, with a task's own endpoint and token.
@@ -73,7 +93,9 @@ async fn assert_measured(cluster: &Cluster, job: &str, from: f64, mut sent: Vec<
 #[tokio::test(flavor = "multi_thread")]
 async fn the_python_sdk_is_measured_exactly_and_bad_exports_count_for_nothing() {
     let service = python::install("otel_service.py");
-    let cluster = common::start(common::config()).await;
+    let (collector, forwarded) = start_collector().await;
+    let agent_args = vec!["--otlp-forward".into(), collector];
+    let cluster = common::start(Config { agent_args, ..common::config() }).await;
     let http = https::client(None).unwrap().build().unwrap();
     let mut random = StdRng::seed_from_u64(1);
     for transport in ["http", "grpc"] {
@@ -105,6 +127,9 @@ async fn the_python_sdk_is_measured_exactly_and_bad_exports_count_for_nothing() 
                 sent.extend(requests);
             }
         }
+        let count = sent.len();
         assert_measured(&cluster, transport, from, sent).await;
+        let all_forwarded = async || forwarded.compare_exchange(count, 0, Relaxed, Relaxed).ok();
+        common::eventually("every request at the collector", all_forwarded).await;
     }
 }
