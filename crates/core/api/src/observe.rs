@@ -100,6 +100,9 @@ bodies! {
         pub logs: Vec<TaskLog>,
         /// Pass this back to get only what is new.
         pub cursor: String,
+        /// Whether the job has more tasks than one answer holds; ask for those by `task`.
+        #[serde(default)]
+        pub more_tasks: bool,
     }
 
     /// Some of one task's output.

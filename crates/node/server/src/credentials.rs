@@ -1,15 +1,23 @@
 //! API tokens, and each server's copy of the certificate authority.
 
-use std::{fmt::Display, fs, io, path::PathBuf, sync::OnceLock};
+use std::{
+    fmt::Display,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+};
 
 use anyhow::Context;
 use axum::http::StatusCode;
 use ring::digest;
 use tailbound_api::Role;
-use tailbound_ledger::{self as ledger, Ledger};
-use tailbound_transport::{Authority, DataDir, clock, write_private};
+use tailbound_ledger::{self as ledger, Ledger, Token};
+use tailbound_transport::{Authority, clock, write_private};
 
-use crate::http::{ApiError, ApiResult};
+use crate::{
+    http::{ApiError, ApiResult},
+    rescue,
+};
 
 /// Lets people and secret scanners tell an API token from a join token.
 const TOKEN_PREFIX: &str = "tb_";
@@ -31,7 +39,12 @@ pub fn authorize(ledger: &Ledger, token: &str, needed: Role) -> ApiResult<String
     if tokens.is_empty() {
         return Err(ApiError::no_quorum("this server has not loaded the cluster's state yet"));
     }
-    let Some(held) = tokens.get(&hash(token)) else {
+    let rescue = || {
+        let expires = Some(rescue::expiry(ledger.access().authority.as_ref()?.expose(), token)?);
+        let (name, role) = ("(rescue)".into(), ledger::Role::Admin);
+        Some(Token { name, role, created: clock::wall(), expires })
+    };
+    let Some(held) = tokens.get(&hash(token)).cloned().or_else(rescue) else {
         return Err(unauthenticated("this token is not one of the cluster's, or was revoked"));
     };
     if held.expires.is_some_and(|expires| expires < clock::wall()) {
@@ -42,7 +55,7 @@ pub fn authorize(ledger: &Ledger, token: &str, needed: Role) -> ApiResult<String
         let message = format!("the token {} has the role {role}; this needs {needed}", held.name);
         return Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", message).at("Authorization"));
     }
-    Ok(held.name.clone())
+    Ok(held.name)
 }
 
 /// A missing or wrong token.
@@ -78,8 +91,8 @@ pub struct AuthorityCopy {
 
 impl AuthorityCopy {
     /// Reads the copy in `dir`. A damaged one is replaced from the ledger later.
-    pub fn open(dir: &DataDir) -> anyhow::Result<Self> {
-        let path = dir.path().join("authority.key");
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        let path = dir.join("authority.key");
         let stored = match fs::read(&path) {
             Ok(pem) => Authority::from_pem(&String::from_utf8_lossy(&pem)).ok(),
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,

@@ -29,7 +29,7 @@ pub struct Folder {
 impl Folder {
     pub fn open(options: &Options) -> Result<Self> {
         let dir = DataDir::lock(&options.node.data_dir, Role::Server)?;
-        Ok(Self { authority: AuthorityCopy::open(&dir)?, dir })
+        Ok(Self { authority: AuthorityCopy::open(dir.path())?, dir })
     }
 
     /// The log and its snapshots.

@@ -22,6 +22,7 @@ mod metrics;
 mod options;
 mod publisher;
 mod replica;
+mod rescue;
 mod routes;
 mod startup;
 mod views;

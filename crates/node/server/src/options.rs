@@ -11,7 +11,7 @@ use tailbound_transport::enrol::NodeArgs;
 
 /// Runs one replica of the scheduler, with the HTTP API
 #[derive(Debug, clap::Args)]
-#[command(group = clap::ArgGroup::new("start").args(["init", "init_only", "join", "restore", "recover"]))]
+#[command(group = clap::ArgGroup::new("start").args(["init", "init_only", "join", "restore", "recover", "rescue_token"]))]
 pub struct Options {
     #[command(flatten)]
     pub node: NodeArgs,
@@ -32,6 +32,10 @@ pub struct Options {
     /// After a lost quorum: make this server the only member, with the data that it has, then exit
     #[arg(long)]
     pub recover: bool,
+
+    /// Print an admin token that lasts 15 minutes, then exit. The server may be running
+    #[arg(long)]
+    pub rescue_token: bool,
 
     /// The host name or IP address at which other machines reach this one. Without it, the ports
     /// are on loopback unless their own options say otherwise

@@ -5,24 +5,31 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use tailbound_consensus::{Config, Consensus, Source};
 use tailbound_hierarchy::{Hub, HubEvents};
-use tailbound_transport::{Listener, enrol, https};
+use tailbound_transport::{Listener, clock, enrol, https};
 use tokio::{
     signal::unix::{SignalKind, signal},
     task::JoinSet,
 };
 
 use crate::{
+    credentials::AuthorityCopy,
     folder::Folder,
     http::{self, Forwarder, MAX_REQUESTS},
     lanes, measurements,
     options::{Options, Port, Ports},
     publisher,
     replica::Replica,
-    routes,
+    rescue, routes,
 };
 
 /// Does what the command line asks.
 pub async fn run(options: Options) -> Result<()> {
+    if options.rescue_token {
+        let copy = AuthorityCopy::open(&options.node.data_dir)?;
+        let authority = copy.get().ok().context("--data-dir is not the folder of a server")?;
+        println!("{}", rescue::issue(&authority.to_pem(), clock::wall()));
+        return Ok(());
+    }
     let ports = options.ports()?;
     let folder = Folder::open(&options)?;
     if let Some(backup) = &options.restore {

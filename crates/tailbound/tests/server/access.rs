@@ -7,6 +7,8 @@ use serde_json::{Value, json};
 use crate::{
     common, hollow_cluster,
     http::{Api, SERVICE},
+    job_names,
+    membership::run_offline,
     ranked_servers,
 };
 
@@ -69,6 +71,12 @@ async fn a_token_works_everywhere_at_once_until_it_is_revoked_or_expires() {
     assert!(brief.until(401, "GET /v1/jobs", "").await.to_string().contains("expired"));
     let last = leader.expect(400, "DELETE /v1/tokens/admin", "").await;
     assert!(last.to_string().contains("last admin token"), "{last}");
+
+    let rescue = run_offline(&cluster, &servers[1], &["--rescue-token"]).stdout;
+    leader
+        .token(String::from_utf8(rescue).unwrap().trim())
+        .expect(200, "POST /v1/tokens", ci)
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -120,4 +128,30 @@ async fn an_open_join_token_cannot_take_a_name_that_is_in_use() {
         .output()
         .unwrap();
     assert!(String::from_utf8_lossy(&impostor.stderr).contains("already has server server-1"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_api_that_is_not_on_loopback_speaks_only_tls() {
+    let mut cluster = hollow_cluster(3, 1).await;
+    let servers = ranked_servers(&cluster).await;
+    let urls = ["server-1", "server-2", "server-3"].map(|server| {
+        let argv = cluster.argv_mut(server);
+        let api = argv.iter().position(|word| word == "--api").unwrap() + 1;
+        let url = format!("https://{}", argv[api]);
+        argv[api] = argv[api].replace("127.0.0.1", "0.0.0.0");
+        // The server has enrolled, so the flag for its join token can make way.
+        let spare = argv.iter().position(|word| word == "--join-token-file").unwrap();
+        argv[spare..spare + 2].clone_from_slice(&["--advertise".into(), "127.0.0.1".into()]);
+        url
+    });
+    for server in &servers {
+        assert_eq!(job_names(&Api::of(&cluster, server)).await, [""; 0]);
+    }
+    servers.iter().for_each(|server| cluster.restart(server).unwrap());
+
+    for (number, url) in urls.into_iter().enumerate() {
+        let plain = Api::at(&cluster, url.replace("https", "http"));
+        Api::at(&cluster, url).until(200, &format!("PUT /v1/jobs/job-{number}"), SERVICE).await;
+        assert_eq!(plain.call("GET /v1/health", "").await.status, 0);
+    }
 }

@@ -20,7 +20,7 @@ async fn wait_for_voters(api: &Api, count: usize) {
 }
 
 /// Runs a server's own command line with `flags` in place of `--join`.
-fn run_offline(cluster: &Cluster, server: &str, flags: &[&str]) -> std::process::Output {
+pub fn run_offline(cluster: &Cluster, server: &str, flags: &[&str]) -> std::process::Output {
     let mut argv = cluster.node(server).argv.clone();
     let join = argv.iter().position(|word| word == "--join").unwrap();
     argv.splice(join..join + 2, flags.iter().map(|flag| (*flag).to_owned()));

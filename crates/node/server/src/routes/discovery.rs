@@ -8,7 +8,10 @@ use tailbound_api::{Endpoint, Endpoints, TargetQuery, WatchQuery};
 use tailbound_ledger::{Job, Ledger};
 use tailbound_model::JobName;
 
-use super::{find_job, watch::Watch};
+use super::{
+    find_job,
+    watch::{Watch, patience},
+};
 use crate::{
     credentials,
     http::{ApiResult, Cleared, Name, Query},
@@ -24,10 +27,11 @@ pub async fn endpoints(
     Name(name): Name<JobName>,
     Query(query): Query<WatchQuery>,
 ) -> ApiResult<Json<Endpoints>> {
-    let mut watch = Watch::new(&replica, query.wait, DEFAULT_WAIT)?;
+    let mut watch = Watch::new(&replica, patience(query.wait, DEFAULT_WAIT)?);
     let mut answer = tagged(&cleared.ledger, &name)?;
+    drop(cleared);
     while query.tag.as_ref() == Some(&answer.tag)
-        && let Some(ledger) = watch.next().await
+        && let Some(ledger) = watch.next().await?
     {
         answer = tagged(&ledger, &name)?;
     }

@@ -6,7 +6,7 @@ use axum::{Extension, Json, extract::State, http::StatusCode};
 use tailbound_api::{EventList, EventQuery};
 use tailbound_ledger::{Event, Expired, Ledger};
 
-use super::watch::Watch;
+use super::watch::{Watch, patience};
 use crate::{
     http::{ApiError, ApiResult, Cleared, Query, paging},
     replica::Replica,
@@ -19,7 +19,7 @@ pub async fn list(
     Query(query): Query<EventQuery>,
 ) -> ApiResult<Json<EventList>> {
     let after = paging::after(query.page.as_deref())?.or(query.after);
-    let mut watch = Watch::new(&replica, query.wait, Duration::ZERO)?;
+    let mut watch = Watch::new(&replica, patience(query.wait, Duration::ZERO)?);
     let mut list = match (query.last, after) {
         (Some(_), Some(_)) => {
             return Err(ApiError::invalid("last", "give `last` or `after`, not both"));
@@ -27,8 +27,9 @@ pub async fn list(
         (Some(_), None) => newest(&cleared.ledger, &query)?,
         (None, _) => following(&cleared.ledger, &query, after)?,
     };
+    drop(cleared);
     while list.events.is_empty()
-        && let Some(ledger) = watch.next().await
+        && let Some(ledger) = watch.next().await?
     {
         list = following(&ledger, &query, Some(list.cursor))?;
     }

@@ -27,7 +27,7 @@ pub async fn read(
     Query(query): Query<LogQuery>,
 ) -> ApiResult<Json<Logs>> {
     let cursor = query.cursor.as_deref().map(parse_cursor).transpose()?.unwrap_or_default();
-    let tasks = choose(&ledger, find_job(&ledger, &name)?, query.task)?;
+    let (tasks, more_tasks) = choose(&ledger, find_job(&ledger, &name)?, query.task)?;
     let ask = async |(task, host): (TaskId, HostName)| {
         let from = cursor.get(&task).copied();
         let query = tailbound_hierarchy::LogQuery { task, from, limit: MAX_BYTES };
@@ -45,22 +45,28 @@ pub async fn read(
     let answers = futures::future::join_all(tasks.into_iter().map(ask)).await;
     let read = answers.iter().filter_map(|(log, end)| Some(format!("{}-{}", log.task, (*end)?)));
     let cursor = read.collect::<Vec<_>>().join("_");
-    Ok(Json(Logs { logs: answers.into_iter().map(|(log, _)| log).collect(), cursor }))
+    Ok(Json(Logs { logs: answers.into_iter().map(|(log, _)| log).collect(), cursor, more_tasks }))
 }
 
-/// The one task asked for, or else the newest live ones and then those that ended last.
-fn choose(ledger: &Ledger, job: &Job, only: Option<TaskId>) -> ApiResult<Vec<(TaskId, HostName)>> {
+/// The one task asked for, or else the newest live ones and then those that ended last;
+/// and whether that leaves any out.
+fn choose(
+    ledger: &Ledger,
+    job: &Job,
+    only: Option<TaskId>,
+) -> ApiResult<(Vec<(TaskId, HostName)>, bool)> {
     let live = job.live.iter().rev().map(|(task, host)| (*task, *host));
     let mut all = live.chain(ledger.finished_of(job).map(|task| (task.id, task.host)));
     let mut chosen: Vec<_> = match only {
-        None => all.take(MAX_TASKS).collect(),
+        None => all.by_ref().take(MAX_TASKS).collect(),
         Some(only) => vec![all.find(|(task, _)| *task == only).ok_or_else(|| {
             let list = format!("/v1/jobs/{}", job.name());
             ApiError::not_found("placed task", only, &list).at("task")
         })?],
     };
     chosen.sort_unstable();
-    Ok(chosen.into_iter().map(|(task, host)| (task, ledger.host(host).name().clone())).collect())
+    let named = chosen.into_iter().map(|(task, host)| (task, ledger.host(host).name().clone()));
+    Ok((named.collect(), only.is_none() && all.next().is_some()))
 }
 
 fn parse_cursor(text: &str) -> ApiResult<Cursor> {

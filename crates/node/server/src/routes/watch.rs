@@ -5,58 +5,72 @@ use std::time::Duration;
 use tailbound_consensus::Applied;
 use tailbound_ledger::Ledger;
 use tokio::{
-    sync::watch,
+    sync::{Semaphore, SemaphorePermit, watch},
     time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::{
-    http::{ApiError, ApiResult},
+    http::{ApiError, ApiResult, MAX_REQUESTS},
     replica::{Replica, Replicated},
 };
 
 /// The longest `wait`, in seconds. Proxies commonly cut a request that is silent for longer.
 const MAX_WAIT: u64 = 60;
 
-/// A busy ledger changes thousands of times a second; each watcher looks at most this often.
-const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// Watchers may hold half of the request slots, so that they cannot shut writes out.
+const MAX_WATCHERS: usize = MAX_REQUESTS / 2;
+
+static WATCHERS: Semaphore = Semaphore::const_new(MAX_WATCHERS);
+
+/// A busy ledger changes thousands of times a second. A watcher rests for this many times as long
+/// as its last look took, within these bounds, so one of a large job costs no more than a small one's.
+const REST_FACTOR: u32 = 200;
+const SHORTEST_REST: Duration = Duration::from_millis(20);
+const LONGEST_REST: Duration = Duration::from_millis(500);
 
 /// The leader commits an entry every second, if only to advance its clock. A replica that applies
 /// nothing for longer is cut off, and sends its watchers away to ask a server that is not.
 const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 
+/// Reads the `wait` parameter.
+pub fn patience(wait: Option<u64>, default: Duration) -> ApiResult<Duration> {
+    match wait {
+        Some(..=MAX_WAIT) | None => Ok(wait.map_or(default, Duration::from_secs)),
+        Some(_) => Err(ApiError::invalid("wait", format!("give at most {MAX_WAIT} seconds"))),
+    }
+}
+
 /// The ledger's later states, until a deadline.
 pub struct Watch {
     applied: watch::Receiver<Applied<Replicated>>,
     deadline: Instant,
-    next_look: Instant,
+    looked: Instant,
+    slot: Option<SemaphorePermit<'static>>,
 }
 
 impl Watch {
-    /// `wait` is the query parameter.
-    pub fn new(replica: &Replica, wait: Option<u64>, default: Duration) -> ApiResult<Self> {
-        if wait.is_some_and(|wait| wait > MAX_WAIT) {
-            return Err(ApiError::invalid("wait", format!("give at most {MAX_WAIT} seconds")));
-        }
+    pub fn new(replica: &Replica, patience: Duration) -> Self {
         let mut applied = replica.consensus.applied();
         // Something may have been applied since the gate took its ledger.
         applied.mark_changed();
-        let now = Instant::now();
-        Ok(Self {
-            applied,
-            deadline: now + wait.map_or(default, Duration::from_secs),
-            next_look: now,
-        })
+        Self { applied, deadline: Instant::now() + patience, looked: Instant::now(), slot: None }
     }
 
-    /// A newer ledger, or `None` once the time is up.
-    pub async fn next(&mut self) -> Option<Ledger> {
+    /// A newer ledger, or `None` once the time is up. Drop each one before the next call, since an
+    /// old ledger keeps everything alive that has changed since.
+    pub async fn next(&mut self) -> ApiResult<Option<Ledger>> {
         if Instant::now() >= self.deadline {
-            return None;
+            return Ok(None);
         }
-        sleep_until(self.next_look).await;
+        if self.slot.is_none() {
+            let slot = WATCHERS.try_acquire();
+            self.slot = Some(slot.map_err(|_| ApiError::overloaded("watchers", MAX_WATCHERS))?);
+        }
+        let rest = (self.looked.elapsed() * REST_FACTOR).clamp(SHORTEST_REST, LONGEST_REST);
+        sleep_until(self.deadline.min(self.looked + rest)).await;
         let limit = self.deadline.min(Instant::now() + LONGEST_SILENCE);
-        timeout_at(limit, self.applied.changed()).await.ok()?.ok()?;
-        self.next_look = Instant::now() + LOOK_INTERVAL;
-        Some(self.applied.borrow_and_update().state.0.clone())
+        let changed = timeout_at(limit, self.applied.changed()).await.is_ok_and(|it| it.is_ok());
+        self.looked = Instant::now();
+        Ok(changed.then(|| self.applied.borrow_and_update().state.0.clone()))
     }
 }

@@ -59,16 +59,17 @@ fn decisions<'a>(
     name: &'a JobName,
     job: Option<&'a Job>,
 ) -> impl Iterator<Item = &'a Event> {
+    let best_effort = job.filter(|job| job.class() == Class::BestEffort);
     let tasks = job.into_iter().flat_map(|job| survey.ledger.tasks_of(job));
     let hosts: BTreeSet<&HostName> = tasks.map(|(_, host)| host.name()).collect();
-    let best_effort = job.is_some_and(|job| job.class() == Class::BestEffort);
+    let on_its_host = move |event: &Event| event.host.as_ref().is_some_and(|it| hosts.contains(it));
     survey.ledger.recent_events().filter(move |event| match (event.kind, &event.job) {
         (EventKind::Reserved | EventKind::Released, _) if event.reason.is_none() => false,
-        (_, Some(job)) if job == name => true,
-        (EventKind::Throttled | EventKind::Restored | EventKind::NotBatch, job) => {
-            (job.is_none() || !best_effort)
-                && event.host.as_ref().is_some_and(|host| hosts.contains(host))
+        (_, Some(job)) => job == name,
+        (EventKind::Throttled | EventKind::Restored, None) => {
+            best_effort.is_some() && on_its_host(event)
         }
+        (EventKind::NotBatch, None) => on_its_host(event),
         _ => false,
     })
 }
