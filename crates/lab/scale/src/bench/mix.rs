@@ -37,7 +37,7 @@ pub(super) fn service_sizes(tasks: u32) -> Vec<u32> {
     sizes
 }
 
-/// A guaranteed service with a p99 and a p99.9 target.
+/// A guaranteed service with a p99 target.
 pub(super) fn service(
     name: String,
     (replicas, rate_each): (u32, u64),
@@ -45,8 +45,7 @@ pub(super) fn service(
     p99: Duration,
     command: Vec<String>,
 ) -> JobSpec {
-    let targets = [(Quantile::P99, p99), (Quantile::P999, p99 * 4)];
-    let targets = targets.map(|(quantile, latency)| Target { quantile, latency }).into();
+    let targets = vec![Target { quantile: Quantile::P99, latency: p99 }];
     let promise = Some(Promise { targets, rate: rate_each * u64::from(replicas) });
     let template = Template { class: Class::Guaranteed, promise, memory, ..Template::new(command) };
     spec(name, Shape::Service { replicas, max_replicas: replicas }, cpu, template)
