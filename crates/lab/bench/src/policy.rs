@@ -34,15 +34,15 @@ impl FromStr for Policy {
             "kubernetes" => Some(Rival::Kubernetes),
             "static" => Some(Rival::Static),
             "floor" => Some(Rival::Floor { share: take("share", 0.5), hold: take("hold", 2.0) }),
-            "koordinator" => Some(Rival::Koordinator { threshold: take("threshold", 0.65) }),
+            "koordinator" => Some(Rival::Koordinator { threshold: take("threshold", 1.0) }),
             "heracles" => Some(Rival::Heracles {
-                cooldown: take("cooldown", 20.0),
-                slack: take("slack", 0.1),
+                cooldown: take("cooldown", 200.0),
+                slack: take("slack", 0.5),
             }),
             "caps" => Some(Rival::Caps {
-                cores: take("cores", 1.0) as usize,
-                quota: take("quota", 1.0),
-                disk_mib: take("disk", 200.0),
+                cores: take("cores", 3.0) as usize,
+                quota: take("quota", 3.0),
+                disk_mib: take("disk", 10.0),
             }),
             _ => bail!(
                 "choose from tailbound, kubernetes, static, floor, koordinator, heracles, caps"

@@ -228,8 +228,9 @@ mod tests {
                 Lab::try_parse_from([&command[1..], &["--port=1".to_owned()]].concat()).unwrap();
             }
             for job in &scenario.jobs {
-                Lab::try_parse_from(&job.spec(wiring, 1000).unwrap().template.command[1..])
-                    .unwrap();
+                for spec in [job.spec(wiring, 1000), job.reference_spec(wiring)] {
+                    Lab::try_parse_from(&spec.unwrap().template.command[1..]).unwrap();
+                }
             }
         }
     }

@@ -18,6 +18,7 @@ const STACK_BYTES: usize = 128 << 10;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn serve(listener: &TcpListener, handler: &Arc<Handler>) {
+    let mut refused = 0u64;
     for stream in listener.incoming() {
         let started = stream.and_then(|stream| {
             if Arc::strong_count(handler) > MAX_CONNECTIONS {
@@ -27,7 +28,10 @@ pub(super) fn serve(listener: &TcpListener, handler: &Arc<Handler>) {
             thread::Builder::new().stack_size(STACK_BYTES).spawn(move || converse(stream, &handler))
         });
         if let Err(error) = started {
-            tracing::warn!("turned a connection away: {error}");
+            refused += 1;
+            if refused.is_power_of_two() {
+                tracing::warn!("turned {refused} connections away so far: {error}");
+            }
             thread::sleep(Duration::from_millis(10));
         }
     }
