@@ -81,8 +81,23 @@ impl Rig {
 
     /// Each job's work a second, over the coming stretch.
     async fn speeds(&self) -> [f64; 3] {
+        self.speeds_during(sleep(STRETCH)).await
+    }
+
+    /// Starts the delay, and gives the speeds over the stretch that ends as the first slow request
+    /// does. On a busy machine, any earlier stretch could be much faster or slower than the jobs
+    /// were when they were cut.
+    async fn speeds_up_to_delay(&self, lasting: Option<Duration>) -> [f64; 3] {
+        self.speeds_during(async {
+            sleep(STRETCH - DELAY).await;
+            set_delay(self.service, DELAY, lasting).unwrap();
+            sleep(DELAY).await;
+        }).await
+    }
+
+    async fn speeds_during(&self, stretch: impl Future<Output = ()>) -> [f64; 3] {
         let (began, before) = (Instant::now(), KINDS.map(|kind| self.meter.total(kind)));
-        sleep(STRETCH).await;
+        stretch.await;
         let done = |n: usize| (self.meter.total(KINDS[n]) - before[n]) as f64;
         [0, 1, 2].map(|n| done(n) / began.elapsed().as_secs_f64())
     }
@@ -115,11 +130,10 @@ async fn two_bad_windows_halve_every_batch_job_with_no_server_alive() {
     let mut rig = Rig::start().await;
     rig.cluster.kill("server-1").unwrap();
     rig.cluster.kill("relay-1").unwrap();
-    let (limits, before) = (rig.limits(), rig.speeds().await);
+    let (limits, before) = (rig.limits(), rig.speeds_up_to_delay(Some(TWO_WINDOWS)).await);
     assert!(before.iter().all(|&speed| speed > 0.0), "{KINDS:?} did {before:?}");
 
-    set_delay(rig.service, DELAY, Some(TWO_WINDOWS)).unwrap();
-    sleep(TWO_WINDOWS).await;
+    sleep(TWO_WINDOWS - DELAY).await;
     let breached = Instant::now();
     let mut after = rig.speeds().await;
     while !is_halved(before, after) && breached.elapsed() < DEADLINE {
@@ -132,10 +146,9 @@ async fn two_bad_windows_halve_every_batch_job_with_no_server_alive() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_floor_lasts_as_long_as_a_breach_that_batch_work_does_not_cause() {
     let rig = Rig::start().await;
-    let (limits, before) = (rig.limits(), rig.speeds().await);
+    let (limits, before) = (rig.limits(), rig.speeds_up_to_delay(None).await);
 
-    set_delay(rig.service, DELAY, None).unwrap();
-    sleep(TWO_WINDOWS + DEADLINE).await;
+    sleep(TWO_WINDOWS + DEADLINE - DELAY).await;
     for _ in 0..3 {
         let after = rig.speeds().await;
         assert!(is_halved(before, after), "{KINDS:?} did {before:?}, and then {after:?}");

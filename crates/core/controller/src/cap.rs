@@ -10,6 +10,16 @@ use crate::pacer::Pacer;
 /// window in a thousand.
 pub(crate) const LONG_MEMORY: Duration = Duration::from_secs(1100);
 
+/// Below this level, a higher cap wins too little work to be worth any risk to a window.
+pub(crate) const MEAGRE: f64 = 0.1;
+
+/// The pacer lets a capped job pass its cap by this much, so it stays out of a working knob's way.
+const SLACK: f64 = 1.3;
+const BURST: f64 = 0.3;
+const MAX_DEBT: f64 = 30.0;
+/// A cap that the job has not run into for this many seconds costs it nothing.
+const DORMANT_AFTER: f64 = 10.0;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Cap {
     /// The share of `full` that is allowed: 1 is free, 0 frozen.
@@ -21,7 +31,11 @@ pub(crate) struct Cap {
     pub hurt: Option<Hurt>,
     /// When the level was last settled.
     pub settled: Mono,
-    pub pacer: Pacer,
+    /// Whether the servers are still to be told of it, once the job runs into it.
+    pub unreported: bool,
+    /// Seconds since the job last ran into it.
+    idle: f64,
+    pacer: Pacer,
 }
 
 /// A level at which a job harmed a service, and the circumstances.
@@ -40,7 +54,58 @@ pub(crate) struct Hurt {
 
 impl Cap {
     pub fn free(full: f64) -> Self {
-        Self { level: 1.0, full, strikes: 0, hurt: None, settled: Mono(0), pacer: Pacer::default() }
+        Self {
+            level: 1.0,
+            full,
+            strikes: 0,
+            hurt: None,
+            settled: Mono(0),
+            unreported: false,
+            idle: 0.0,
+            pacer: Pacer::default(),
+        }
+    }
+
+    /// A cap for another job, which has done no harm yet, at a rate that is known to be safe.
+    pub fn as_precaution(&self, resource: Resource) -> Self {
+        let level = self.level.max(Self::least_level(resource));
+        Self {
+            level,
+            hurt: self.hurt,
+            unreported: true,
+            idle: DORMANT_AFTER,
+            ..Self::free(self.full)
+        }
+    }
+
+    pub fn set_level(&mut self, level: f64) {
+        (self.level, self.idle) = (level, 0.0);
+    }
+
+    /// Takes the job's use in this tick and over the last few, and returns what the tick cost it, in
+    /// seconds of its allowance.
+    pub fn observe(&mut self, seconds: f64, used: f64, latest: f64) -> f64 {
+        self.idle = if self.is_pressed(latest, self.level) { 0.0 } else { self.idle + seconds };
+        let Some(allowed) = self.allowed().filter(|&allowed| allowed > 0.0) else {
+            (self.pacer, self.full) = (Pacer::default(), self.full.max(latest));
+            return 0.0;
+        };
+        self.pacer.charge(used, allowed * SLACK, seconds, MAX_DEBT)
+    }
+
+    /// Whether a job that uses this much would use more than `level` allows.
+    pub fn is_pressed(&self, used: f64, level: f64) -> bool {
+        self.is_in_debt() || used >= 0.6 * self.full * level
+    }
+
+    /// Whether it has held the job back lately.
+    pub fn binds(&self) -> bool {
+        !self.is_free() && self.idle < DORMANT_AFTER
+    }
+
+    /// Whether the job has got past the knob, and must be frozen to make up for it.
+    pub fn is_in_debt(&self) -> bool {
+        self.pacer.debt() > BURST
     }
 
     pub fn is_free(&self) -> bool {

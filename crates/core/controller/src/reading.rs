@@ -70,6 +70,10 @@ impl Use {
         self.of(resource) >= Self::NOTABLE.of(resource)
     }
 
+    pub(crate) fn map(self, change: impl Fn(f64) -> f64) -> Self {
+        self.zip(self, |rate, _| change(rate))
+    }
+
     pub(crate) fn zip(self, other: Self, combine: impl Fn(f64, f64) -> f64) -> Self {
         Self {
             cpu: combine(self.cpu, other.cpu),
@@ -107,6 +111,8 @@ impl Waits {
 pub struct Limits {
     /// Whether it is stopped until the next tick.
     pub frozen: bool,
+    /// If it is not, how long it may run before it is stopped for the rest of the tick.
+    pub run_for: Option<Duration>,
     /// How many CPUs it may run on.
     pub cores: Option<usize>,
     /// A cap on its CPU time.

@@ -117,11 +117,7 @@ impl Service {
     pub fn close_window(&mut self, now: Mono) {
         let pooled = self.windows.pooled(RECENT_WINDOWS);
         self.median = pooled.quantile(Quantile::P50).unwrap_or_default();
-        let waited = self.waited(self.waits_between(now - HISTORY / 2, now));
-        // A quiet service's plain quantile is its slowest request, so pool further back.
-        let spans = if pooled.count() < 1000 { &self.windows.pooled(25) } else { &pooled };
-        let tail = evidence::tail(spans, &self.spec.targets);
-        self.recent = tail.min(evidence::tail(&pooled, &self.spec.targets)).max(waited);
+        self.recent = self.recent_spans(&pooled).max(self.recent_waits(now));
         while self.spikes.pop_front_if(|(at, _)| now.since(*at) > SPIKE_MEMORY).is_some() {}
         if !self.is_warming(now - Duration::from_secs(RECENT_WINDOWS as u64))
             || self.spec.warmup.is_zero()
@@ -130,6 +126,26 @@ impl Service {
             while self.spikes.pop_back_if(|(_, tail)| *tail <= sure).is_some() {}
             self.spikes.push_back((now, sure));
         }
+    }
+
+    /// Few requests give a noisy tail, which counts only as far as a longer stretch agrees.
+    fn recent_spans(&self, pooled: &Summary) -> f64 {
+        let targets = &self.spec.targets;
+        let tail = evidence::tail(pooled, targets);
+        let rarest = targets.iter().map(|target| 1.0 - target.quantile.share()).fold(1.0, f64::min);
+        if pooled.count() as f64 * rarest >= 10.0 {
+            return tail;
+        }
+        let longer = self.windows.pooled(5 * RECENT_WINDOWS);
+        let both_over = pooled.is_breach() && longer.is_breach();
+        tail.min(evidence::tail(&longer, targets)).max(if both_over { 1.01 } else { 0.0 })
+    }
+
+    /// The queues are sampled so seldom that their tail takes a while to show. It is forgotten
+    /// sooner if they have plainly emptied.
+    fn recent_waits(&self, now: Mono) -> f64 {
+        let lately = self.waited(self.waits_between(now - HISTORY / 4, now));
+        if lately > 0.4 { self.waited(self.waits_between(now - HISTORY, now)) } else { lately }
     }
 
     pub fn is_warming(&self, now: Mono) -> bool {
@@ -237,14 +253,13 @@ impl Service {
         self.pieces.range(first..).take_while(move |piece| piece.at <= to)
     }
 
-    /// Each tick samples the queues once, so the longest sample is discounted as chance, and one
-    /// more for each fifty.
+    /// Each tick samples the queues once, so the longest sample is discounted as chance.
     fn waits_between(&self, from: Mono, to: Mono) -> Waits {
         let samples = self.waits.iter().rev().skip_while(|(at, _)| *at > to);
         let mut samples: Vec<Waits> =
             samples.take_while(|(at, _)| *at > from).map(|(_, waits)| *waits).collect();
         samples.sort_by_key(|waits| std::cmp::Reverse(waits.total()));
-        samples.get(1 + samples.len() / 50).or(samples.last()).copied().unwrap_or_default()
+        samples.get(1).or(samples.last()).copied().unwrap_or_default()
     }
 
     /// The latency of a typical request that has these waits, as a share of the tightest target.

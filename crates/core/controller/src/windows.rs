@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use tailbound_model::{Mono, WINDOW};
 use tailbound_sketch::Summary;
 
+use crate::evidence;
+
 /// As many as a digest's bit mask holds.
 const KEPT: i64 = 64;
 
@@ -50,7 +52,7 @@ pub(crate) struct Window {
 
 impl Window {
     pub fn is_bad(&self) -> bool {
-        self.spans.is_breach() || self.queued_ticks >= QUEUED_TICKS
+        evidence::is_breach(&self.spans) || self.queued_ticks >= QUEUED_TICKS
     }
 }
 

@@ -16,7 +16,7 @@ use tailbound_wire::Throttle;
 use tokio::sync::broadcast::{self, error::TryRecvError};
 
 use crate::{
-    Eviction, Watched,
+    Eviction, Stats, Watched,
     handle::{Command, Published},
     knobs::Knobs,
     reporter::Reporter,
@@ -77,12 +77,16 @@ impl Control {
         }
         self.undo_keeper();
         loop {
-            let wait = self.next_tick().since(clock::now());
-            if wait.is_zero() {
+            let (now, tick) = (clock::now(), self.next_tick());
+            if now >= tick {
                 self.tick();
                 continue;
             }
-            match inbox.recv_timeout(wait) {
+            let spent = |knobs: &&mut Knobs| knobs.freeze_at.is_some_and(|at| at <= now);
+            self.knobs.values_mut().filter(spent).for_each(Knobs::freeze);
+            let wake =
+                self.knobs.values().filter_map(|knobs| knobs.freeze_at).fold(tick, Mono::min);
+            match inbox.recv_timeout(wake.since(clock::now())) {
                 Ok(command) => self.handle(command),
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
@@ -175,9 +179,9 @@ impl Control {
             (self.controller.health(), self.controller.with_spans().collect());
         let mut published = self.published.lock();
         (published.last_tick, published.health, published.with_spans) = (now, health, with_spans);
-        published.stats.throttle = self.controller.throttle();
-        published.stats.spans = self.reporter.spans;
-        published.stats.busy += clock::now().since(now);
+        let busy = published.stats.busy + clock::now().since(now);
+        published.stats =
+            Stats { throttle: self.controller.throttle(), busy, ..self.reporter.totals };
     }
 
     fn actuate(&mut self, limits: &BTreeMap<JobId, Limits>) {

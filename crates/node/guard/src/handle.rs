@@ -75,6 +75,14 @@ pub struct Stats {
     pub throttle: Throttle,
     /// Spans that have been counted.
     pub spans: u64,
+    /// Exports that had been counted before.
+    pub duplicate_exports: u64,
+    /// Exports that were turned away.
+    pub rejected_exports: u64,
+    /// Exports that the user's collector has accepted.
+    pub forwarded_exports: u64,
+    /// Exports that were meant for the user's collector and never got there.
+    pub unforwarded_exports: u64,
     /// The time that the control thread has spent working.
     pub busy: Duration,
 }

@@ -2,6 +2,8 @@
 
 use tailbound_controller::Limits;
 use tailbound_isolation::{JobGroup, Result};
+use tailbound_model::Mono;
+use tailbound_transport::clock;
 
 pub(crate) struct Knobs {
     group: JobGroup,
@@ -11,11 +13,19 @@ pub(crate) struct Knobs {
     /// may lack them.
     stale: bool,
     failing: bool,
+    /// When its slice of this tick ends.
+    pub freeze_at: Option<Mono>,
 }
 
 impl Knobs {
     pub fn new(group: JobGroup, adopted: bool) -> Self {
-        Self { group, applied: (!adopted).then(Limits::default), stale: false, failing: false }
+        Self {
+            group,
+            applied: (!adopted).then(Limits::default),
+            stale: false,
+            failing: false,
+            freeze_at: None,
+        }
     }
 
     pub fn mark_stale(&mut self) {
@@ -24,6 +34,7 @@ impl Knobs {
 
     /// Freezes the job ahead of the next tick.
     pub fn freeze(&mut self) {
+        self.freeze_at = None;
         self.set_frozen(Limits { frozen: true, ..Limits::default() });
     }
 
@@ -52,6 +63,7 @@ impl Knobs {
             self.differs(wanted, |l| l.frozen).then(|| group.set_frozen(wanted.frozen)),
         ];
         (self.applied, self.stale) = (Some(wanted), false);
+        self.freeze_at = wanted.run_for.map(|slice| clock::now() + slice);
         if results.iter().any(Option::is_some) {
             let result = results.into_iter().flatten().collect::<Result<()>>();
             if result.is_err() && wanted == Limits::default() {

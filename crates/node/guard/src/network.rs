@@ -21,6 +21,11 @@ const CENSUS_THRIFT: u32 = 50;
 /// Data that has lain unread for this long on an accepted connection is not a request in a queue.
 const ABANDONED: Duration = Duration::from_secs(10);
 
+/// How much of the earlier censuses counts towards the wait for each place in an accept queue.
+const AGE_FADE: f64 = 0.9;
+/// Ages are coarse, so the first few places that are timed count for less.
+const LEAST_PLACES: f64 = 4.0;
+
 /// Every TCP socket at one moment.
 pub(crate) struct Census {
     listeners: Vec<Socket>,
@@ -140,8 +145,8 @@ pub(crate) struct Port {
     connections: Connections,
     listeners: Vec<SocketId>,
     unaccepted: u32,
-    /// The wait for each place in the accept queue, at the last census that found one.
-    wait_per_place: Duration,
+    /// Fading sums of the age of the accept queue's head and of its length, at each census.
+    ages: (Duration, f64),
     /// Whether the last census found its replies queued for a link.
     behind_link: bool,
 }
@@ -179,17 +184,23 @@ impl Port {
             let waiting = seen.iter().filter(|socket| socket.unread > 0 && counts(socket));
             waiting.map(|socket| socket.since_received).max().unwrap_or_default()
         };
-        let unread = oldest(|socket| socket.since_received < ABANDONED);
+        let unread = oldest(|socket| socket.since_received < ABANDONED)
+            .saturating_sub(Sockets::resolution());
         let behind_link = seen.iter().any(|socket| socket.queued_for_link > 0);
-        let mut unaccepted = self.wait_per_place * self.unaccepted;
+
         if let Some(census) = census {
             let listeners = at_port(&census.listeners);
             let places: u32 = listeners.iter().map(|listener| listener.unread).sum();
             self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
             self.behind_link = behind_link;
-            unaccepted = oldest(|socket| socket.inode == 0);
-            self.wait_per_place = unaccepted / places.max(1);
+            let age = oldest(|socket| socket.inode == 0);
+            self.ages =
+                (self.ages.0.mul_f64(AGE_FADE) + age, self.ages.1 * AGE_FADE + f64::from(places));
         }
+        // A request that arrives now waits for those in the queue, and for the one being served. The
+        // head's age alone understates that, and is only known at a census.
+        let places = if self.unaccepted == 0 { 0.0 } else { f64::from(self.unaccepted) + 1.0 };
+        let unaccepted = self.ages.0.mul_f64(places / self.ages.1.max(LEAST_PLACES));
         let waiting =
             self.unaccepted + seen.iter().filter(|s| s.unread > 0 && s.inode != 0).count() as u32;
         PortSample {

@@ -8,7 +8,7 @@ use tailbound_isolation::Isolation;
 use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, Version, WINDOW};
 use tailbound_wire::Digest;
 
-use crate::{meters::Growth, sensors::Sensors};
+use crate::{Stats, meters::Growth, sensors::Sensors};
 
 /// After a pause or a step of the fleet's clock, at most this many missed windows are closed.
 const MAX_CATCH_UP: u64 = 60;
@@ -27,8 +27,8 @@ pub(crate) struct Reporter {
     /// The CPU time of committed work, of best-effort work and of idleness.
     cpu: [Growth; 3],
     cpu_read: Mono,
-    /// Spans so far.
-    pub spans: u64,
+    /// The spans and exports so far.
+    pub totals: Stats,
 }
 
 impl Reporter {
@@ -50,7 +50,7 @@ impl Reporter {
             applied: VecDeque::new(),
             cpu: Default::default(),
             cpu_read: now,
-            spans: 0,
+            totals: Stats::default(),
         };
         reporter.cpu_use(now);
         reporter
@@ -61,7 +61,7 @@ impl Reporter {
     }
 
     pub fn add(&mut self, job: JobId, piece: &Piece) {
-        self.spans += piece.spans.count();
+        self.totals.spans += piece.spans.count();
         self.deltas.add(job, piece);
     }
 
@@ -82,7 +82,7 @@ impl Reporter {
             return;
         }
         let mut coverage = Vec::new();
-        for (task, job, review) in sensors.review() {
+        for (task, job, review) in sensors.review(&mut self.totals) {
             coverage.push((job, if controller.is_measured(task) { review.coverage } else { 0.0 }));
             if let Some(complaint) = review.complaint {
                 controller.complain(now, task, &complaint);

@@ -7,7 +7,7 @@ use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, socke
 use tailbound_model::{JobId, Memory, Mono, TaskId};
 
 use crate::{
-    Watched,
+    Stats, Watched,
     meters::{UseMeter, tail_wait},
     network::{Census, Connections, Network, Port},
     spans::{Review, Spans},
@@ -50,6 +50,7 @@ impl Service {
         let stream = std::net::TcpStream::connect_timeout(&address, Duration::from_millis(5));
         self.canary = stream.ok().and_then(|mut stream| {
             stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").ok()?;
+            stream.shutdown(std::net::Shutdown::Write).ok()?;
             stream.set_nonblocking(true).ok()?;
             Some((stream, now))
         });
@@ -207,9 +208,12 @@ impl Sensors {
     }
 
     /// How each guaranteed task's exports have gone since the last call.
-    pub fn review(&mut self) -> Vec<(TaskId, JobId, Review)> {
-        let guaranteed = self.tasks.iter_mut().filter(|(_, task)| task.service.is_some());
-        guaranteed.map(|(&id, task)| (id, task.group.key().job, task.spans.review())).collect()
+    pub fn review(&mut self, totals: &mut Stats) -> Vec<(TaskId, JobId, Review)> {
+        let reviews = self.tasks.iter_mut().filter_map(|(&id, task)| {
+            let review = task.spans.review(totals);
+            task.service.is_some().then(|| (id, task.group.key().job, review))
+        });
+        reviews.collect()
     }
 
     pub fn memory_used(&self) -> Memory {

@@ -55,11 +55,16 @@ impl Spans {
         self.intake.lock().take()
     }
 
-    pub fn review(&mut self) -> Review {
+    /// Also adds the exports since the last review to `totals`.
+    pub fn review(&mut self, totals: &mut crate::Stats) -> Review {
         let now = self.registration.stats();
         let before = std::mem::replace(&mut self.reviewed, now.clone());
         let (seen, hidden) =
             (now.spans - before.spans, now.unsampled_spans - before.unsampled_spans);
+        totals.duplicate_exports += now.duplicate_exports - before.duplicate_exports;
+        totals.rejected_exports += now.rejected_exports - before.rejected_exports;
+        totals.forwarded_exports += now.forwarded_exports - before.forwarded_exports;
+        totals.unforwarded_exports += now.unforwarded_exports - before.unforwarded_exports;
         let rejected = |stats: &Stats| stats.rejected_exports + stats.reversed_spans;
         let complaint = if rejected(&now) > rejected(&before) {
             now.last_rejection.map(|reason| format!("spans were rejected: {reason}"))

@@ -1,6 +1,6 @@
 //! TCP queues, read through `sock_diag`. Offsets follow `linux/inet_diag.h` and `linux/tcp.h`.
 
-use std::{fs, sync::LazyLock, time::Duration};
+use std::{fs, time::Duration};
 
 use rustix::time::{ClockId, clock_getres};
 
@@ -20,10 +20,6 @@ const MESSAGE_BYTES: usize = 72;
 /// The most file descriptors of one process that are searched for sockets.
 const MAX_DESCRIPTORS: usize = 256;
 
-/// The kernel times sockets in whole ticks, so an age may be overstated by one.
-static JIFFY: LazyLock<Duration> =
-    LazyLock::new(|| Duration::from_nanos(clock_getres(ClockId::MonotonicCoarse).tv_nsec as u64));
-
 /// Names one socket, for asking about it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SocketId {
@@ -42,7 +38,7 @@ pub struct Socket {
     pub inode: u32,
     /// Unread bytes; for a listener, connections that wait to be accepted.
     pub unread: u32,
-    /// At least this long has passed since data last arrived.
+    /// The time since data last arrived, give or take [`Sockets::resolution`].
     pub since_received: Duration,
     /// Bytes that it has handed to the link and that are still queued on this machine.
     pub queued_for_link: u32,
@@ -58,6 +54,11 @@ impl Sockets {
     /// Needs no privileges.
     pub fn open() -> Result<Self> {
         Netlink::open(Some(rustix::net::netlink::SOCK_DIAG)).map(Self)
+    }
+
+    /// The kernel's tick, in which it times sockets.
+    pub fn resolution() -> Duration {
+        Duration::from_nanos(clock_getres(ClockId::MonotonicCoarse).tv_nsec as u64)
     }
 
     /// Every listening socket.
@@ -101,7 +102,7 @@ fn parse(message: &[u8]) -> Option<Socket> {
         port: u16::from_be(u16_at(message, 4)?),
         unread: u32_at(message, 56)?,
         inode: u32_at(message, 68)?,
-        since_received: Duration::from_millis(u32_at(info, 52)?.into()).saturating_sub(*JIFFY),
+        since_received: Duration::from_millis(u32_at(info, 52)?.into()),
         sent: u64_at(info, 120)?,
         queued_for_link: u32_at(attribute(attributes, INET_DIAG_SKMEMINFO)?, 8)?,
     })

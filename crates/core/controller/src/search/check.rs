@@ -124,6 +124,8 @@ impl Search {
             DRAIN_PATIENCE
         } else if suspects.any(|s| s.resource == Resource::Disk && s.stands_out()) {
             WRITEBACK_PATIENCE
+        } else if (view.median / self.lessons[&check.victim].familiar).ln().abs() < SAME.ln() {
+            WIDEN_AFTER
         } else {
             PATIENCE
         };
@@ -194,6 +196,7 @@ impl Search {
             lessons.quiet = Some((now, view));
         } else {
             let lasts = lessons.excuse.map_or(FIRST_EXCUSE, |e| LONGEST_EXCUSE.min(e.lasts * 2));
+            lessons.familiar = view.median;
             lessons.excuse = Some(Excuse { tail: view.tail, since: now, lasts });
             let text = format!(
                 "best-effort work is not the cause: after {:.1} s with all of it frozen, {}",

@@ -24,10 +24,11 @@ use std::{
     time::Duration,
 };
 
-use tailbound_model::{JobId, Mono, TaskId};
+use tailbound_model::{JobId, Mono, Resource, TaskId};
 
 use self::{check::Check, suspects::Suspect, trial::Trial};
 use crate::{
+    cap::Cap,
     job::Job,
     notices::Notices,
     service::{Service, View},
@@ -35,6 +36,8 @@ use crate::{
 
 /// The tail, as a share of the target, up to which batch work may push a service.
 const COMFORT: f64 = 0.75;
+/// The same for a job whose cap is meagre anyway, and whose harm tends to come in bursts.
+const CAUTIOUS_COMFORT: f64 = 0.55;
 /// Repeated spikes lower a service's comfort, but not below this: a tail so far under its target
 /// does not explain them.
 const LEAST_COMFORT: f64 = 0.3;
@@ -75,6 +78,10 @@ struct Lessons {
     incidents: VecDeque<Mono>,
     /// Set while it is harmed by something that freezing did not cure.
     excuse: Option<Excuse>,
+    /// Its median span when freezing last did not help, by which the same trouble is known again.
+    familiar: f64,
+    /// The caps that it has needed on a culprit's disk or network use.
+    precautions: BTreeMap<Resource, Cap>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,7 +95,14 @@ struct Excuse {
 
 impl Default for Lessons {
     fn default() -> Self {
-        Self { comfort: COMFORT, quiet: None, incidents: VecDeque::new(), excuse: None }
+        Self {
+            comfort: COMFORT,
+            quiet: None,
+            incidents: VecDeque::new(),
+            excuse: None,
+            familiar: 0.0,
+            precautions: BTreeMap::new(),
+        }
     }
 }
 
@@ -98,8 +112,9 @@ impl Lessons {
     }
 
     /// The highest tail that is no reason to hold batch work back.
-    fn tolerable(&self, now: Mono) -> f64 {
-        self.comfort.max(self.quiet(now).map_or(0.0, |quiet| quiet.tail * SAME))
+    fn tolerable(&self, now: Mono, cautious: bool) -> f64 {
+        let comfort = if cautious { self.comfort.min(CAUTIOUS_COMFORT) } else { self.comfort };
+        comfort.max(self.quiet(now).map_or(0.0, |quiet| quiet.tail * SAME))
     }
 }
 
@@ -149,6 +164,9 @@ impl Search {
                 None => Phase::Calm,
             },
         };
+        if matches!(self.phase, Phase::Calm) {
+            self.take_precautions(host);
+        }
         if host.new_window { self.review_caps(host) } else { Vec::new() }
     }
 
@@ -172,7 +190,7 @@ impl Search {
         }
         host.services.iter().find_map(|(&task, service)| {
             let lessons = &self.lessons[&task];
-            let limit = STRAIN.max(lessons.tolerable(host.now));
+            let limit = STRAIN.max(lessons.tolerable(host.now, false));
             let view = (service.usual_tail() > limit && lessons.excuse.is_none())
                 .then(|| service.view(host.now - HORIZON, host.now))?;
             (view.tail > limit).then_some((task, view))

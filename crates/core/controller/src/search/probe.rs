@@ -9,7 +9,7 @@ use super::{
     suspects::{Clue, Suspect},
     trial::Trial,
 };
-use crate::cap::{Cap, Hurt};
+use crate::cap::{Cap, Hurt, MEAGRE};
 
 /// The time for which a cap stands, and every window is good, before it is raised.
 const SETTLE: Duration = Duration::from_secs(8);
@@ -28,7 +28,7 @@ impl Search {
             let quiet = lessons.quiet(now).map_or(0.0, |quiet| quiet.tail);
             service.windows.bad().trailing_zeros() >= SETTLE.as_secs() as u32
                 && !service.is_unmeasured(now)
-                && service.usual_tail() <= quiet.max(lessons.tolerable(now) * ROOM)
+                && service.usual_tail() <= quiet.max(lessons.tolerable(now, false) * ROOM)
         });
         if !has_room || host.floor_on {
             return Phase::Calm;
@@ -55,6 +55,7 @@ impl Search {
             safe,
             probing: true,
             forgiven: false,
+            tail_before: 0.0,
             since: now,
         };
         trial.apply(host).map_or(Phase::Calm, Phase::Trying)
@@ -65,8 +66,9 @@ impl Search {
         let allowed = |hurt: Hurt| {
             let lighter = victim_rate(host, hurt) < hurt.rate * LIGHTER;
             let expired = host.now >= hurt.expires && (!hurt.confirmed || self.may_retry(host.now));
-            let well_below =
-                level * STRIDE <= hurt.level && (cap.strikes <= 1 || self.may_retry(host.now));
+            let well_below = level >= MEAGRE
+                && level * STRIDE <= hurt.level
+                && (cap.strikes <= 1 || self.may_retry(host.now));
             lighter || expired || well_below
         };
         (host.now.since(cap.settled) >= SETTLE && cap.hurt.is_none_or(allowed)).then_some(level)

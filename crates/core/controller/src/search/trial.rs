@@ -7,7 +7,7 @@ use tailbound_wire::NoticeKind;
 
 use super::{Host, Phase, Search, suspects::Suspect, verdict::Finding};
 use crate::{
-    cap::Cap,
+    cap::{Cap, MEAGRE},
     notices::{Topic, notice, percent},
     service::Service,
 };
@@ -33,20 +33,41 @@ pub(super) struct Trial {
     pub probing: bool,
     /// Whether an alarm has already been put down to chance.
     pub forgiven: bool,
+    /// The worst tail in the step before, as a share of what that service tolerates.
+    pub tail_before: f64,
     pub since: Mono,
+}
+
+/// How one step of a trial went for the service that fared worst.
+#[derive(Default)]
+struct Strain {
+    /// Its tail, as a share of what it tolerates.
+    share: f64,
+    /// Present if it was measurably slower than with the suspects frozen.
+    finding: Option<Finding>,
+    /// Whether there is no point in watching the step any longer.
+    lasting: bool,
 }
 
 impl Trial {
     pub fn start(host: &mut Host, suspect: Suspect) -> Option<Self> {
         let level = Cap::first_level(suspect.resource).min(suspect.goal);
-        Self { suspect, level, safe: 0.0, probing: false, forgiven: false, since: host.now }
-            .apply(host)
+        Self {
+            suspect,
+            level,
+            safe: 0.0,
+            probing: false,
+            forgiven: false,
+            tail_before: 0.0,
+            since: host.now,
+        }
+        .apply(host)
     }
 
     /// Lets the job run at the trial's level from now; `None` if it has left.
     pub fn apply(mut self, host: &mut Host) -> Option<Self> {
         let job = host.jobs.get_mut(&self.suspect.job).filter(|job| job.is_present())?;
-        job.caps.get_mut(&self.suspect.resource)?.level = self.level;
+        job.caps.get_mut(&self.suspect.resource)?.set_level(self.level);
         job.held = false;
         self.since = host.now;
         Some(self)
@@ -81,41 +102,69 @@ impl Search {
             trial.since = trial.since.max(host.now - DISK_STEP / 2);
             return Phase::Trying(trial);
         }
-        let mut untouched = true;
-        for (&victim, service) in host.services {
-            let lessons = &self.lessons[&victim];
-            let (seen, step) = (service.seen_until(host.now), trial.step_length(service));
-            let step = if host.floor_on { step * 2 } else { step };
-            if seen.since(trial.since) < step {
+        let Some(strain) = self.observe_step(host, &trial) else { return Phase::Trying(trial) };
+        let unpressed = !job.presses_on(trial.suspect.resource, trial.safe);
+        // The next step doubles the level, and so perhaps the harm that this one added.
+        let before = if trial.safe > 0.0 { trial.tail_before } else { strain.share };
+        let risky = strain.share + 2.0 * (strain.share - before).max(0.0) > 1.0;
+        if let Some(finding) = strain.finding {
+            if strain.share > 1.0 && !strain.lasting {
                 return Phase::Trying(trial);
-            }
-            let view = service.view(trial.since, seen);
-            let tolerable = lessons.tolerable(host.now);
-            // A tail from a few hundred requests is noisy, so something steadier must agree.
-            let slowed = lessons.quiet(host.now).is_none_or(|quiet| view.mean > quiet.mean * 1.1);
-            let agreed = slowed
-                || trial.suspect.stands_out()
-                || view.waits.total().as_secs_f64() > view.mean;
-            if view.tail > tolerable && agreed && lessons.excuse.is_none() {
-                let latest = service.view(seen - step, seen).tail;
-                if seen.since(trial.since) < step * STRAINED_STEPS && view.tail <= 1.0 {
-                    return Phase::Trying(trial);
-                } else if latest > tolerable {
-                    self.since = host.now;
-                    return self.convict(host, &trial, Finding { victim, view, broke: false });
+            } else if strain.share > 1.0 || (risky && trial.level < MEAGRE.min(trial.suspect.goal))
+            {
+                if strain.share <= 1.0 {
+                    (trial.safe, trial.level) = (trial.level, trial.level * 2.0);
                 }
+                self.since = host.now;
+                return self.convict(host, &trial, finding);
             }
-            untouched &= view.tail < tolerable / 3.0;
         }
-        if trial.probing && !job.presses_on(trial.suspect.resource, trial.safe) {
+        if trial.probing && unpressed {
             trial.undo(host);
             return self.next(host);
         } else if trial.level >= trial.suspect.goal {
             return self.acquit(host, &trial);
         }
-        let stride = if untouched && trial.suspect.resource != Resource::Disk { 4.0 } else { 2.0 };
+        let untouched = strain.share < 0.35 && trial.suspect.resource != Resource::Disk;
+        let stride = if risky && strain.finding.is_some() {
+            1.4
+        } else if untouched {
+            4.0
+        } else {
+            2.0
+        };
         (trial.safe, trial.level) = (trial.level, trial.suspect.goal.min(trial.level * stride));
+        trial.tail_before = strain.share;
         trial.apply(host).map_or_else(|| self.next(host), Phase::Trying)
+    }
+
+    /// How the step has gone, once every service has been watched for long enough.
+    fn observe_step(&self, host: &Host, trial: &Trial) -> Option<Strain> {
+        let mut worst = Strain::default();
+        for (&victim, service) in host.services {
+            let lessons = &self.lessons[&victim];
+            let seen = service.seen_until(host.now);
+            let step = trial.step_length(service) * if host.floor_on { 2 } else { 1 };
+            let watched = seen.since(trial.since);
+            if watched < step {
+                return None;
+            }
+            let view = service.view(trial.since, seen);
+            let tail = view.tail.min(service.view(seen - step, seen).tail);
+            let cautious = trial.level < MEAGRE && trial.suspect.stands_out();
+            let share = tail / lessons.tolerable(host.now, cautious);
+            // A tail from a few hundred requests is noisy, so something steadier must agree.
+            let slowed = lessons.quiet(host.now).is_none_or(|quiet| view.mean > quiet.mean * 1.1);
+            let queued = view.waits.total().as_secs_f64() > view.mean;
+            let finding = (slowed || queued).then_some(Finding { victim, view, broke: false });
+            if lessons.excuse.is_none()
+                && (finding.is_some(), share) > (worst.finding.is_some(), worst.share)
+            {
+                let lasting = watched >= step * STRAINED_STEPS || tail > 1.0 || cautious;
+                worst = Strain { share, finding, lasting };
+            }
+        }
+        Some(worst)
     }
 
     /// An alarm came during a trial, and has passed since the job was frozen again.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_model::{JobId, Resource, TaskId};
+use tailbound_model::{JobId, Mono, Resource, TaskId};
 use tailbound_wire::{Harm, NoticeKind};
 
 use super::{
@@ -26,6 +26,9 @@ const REMINDER: Duration = Duration::from_secs(60);
 /// A job that has been frozen this long gives its memory back and queues for another host. Moves that
 /// have somewhere to go are the planner's, and come much sooner.
 const EVICT_AFTER: Duration = Duration::from_secs(300);
+
+/// How long the rate that one culprit was held to is also applied to jobs that arrive.
+const PRECAUTION: Duration = Duration::from_secs(6 * 3600);
 
 /// The harm that a job is held responsible for.
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +79,8 @@ impl Search {
         let Some(cap) = job.caps.get_mut(&resource) else { return };
         let teaches = !service.is_warming(now);
         cap.strikes += u32::from(teaches);
-        cap.level = if level < Cap::least_level(resource) { 0.0 } else { level };
+        cap.set_level(if level < Cap::least_level(resource) { 0.0 } else { level });
+        cap.unreported = false;
         cap.settled = now;
         let confirmed = teaches && (corroborated || cap.strikes > 1);
         let memory = if confirmed && finding.broke {
@@ -96,6 +100,11 @@ impl Search {
             describe(service, &finding.view),
         );
         if confirmed {
+            // Bytes are bytes, whoever moves them. What one core does to a cache depends on the job.
+            if matches!(resource, Resource::Disk | Resource::Network) {
+                let lessons = self.lessons.entry(finding.victim).or_default();
+                lessons.precautions.insert(resource, cap.as_precaution(resource));
+            }
             report_harm(host, id, resource, text);
         } else {
             let kind = NoticeKind::Throttled(Some(victim));
@@ -106,11 +115,35 @@ impl Search {
 
     /// Lifts the caps that were set lately for the sake of `victim`, which suffers without batch work.
     pub(super) fn pardon(&mut self, host: &mut Host, victim: JobId) {
+        let recent = |cap: &Cap| {
+            cap.hurt.is_some_and(|hurt| hurt.victim == victim && host.now.since(hurt.at) < PARDON)
+        };
+        self.lessons
+            .values_mut()
+            .for_each(|lessons| lessons.precautions.retain(|_, cap| !recent(cap)));
         for cap in host.jobs.values_mut().flat_map(|job| job.caps.values_mut()) {
-            let recent =
-                |hurt: &mut Hurt| hurt.victim == victim && host.now.since(hurt.at) < PARDON;
-            if cap.strikes <= 1 && cap.hurt.take_if(recent).is_some() {
+            if cap.strikes <= 1 && recent(cap) {
                 *cap = Cap::free(cap.full);
+            }
+        }
+    }
+
+    /// Caps every job at the rates that services have shown they need, before it has done harm.
+    /// That costs a job nothing until it turns to the resource.
+    pub(super) fn take_precautions(&mut self, host: &mut Host) {
+        for lessons in self.lessons.values_mut() {
+            lessons
+                .precautions
+                .retain(|_, cap| cap.hurt.is_some_and(|h| host.now.since(h.at) < PRECAUTION));
+            for (&resource, precaution) in &lessons.precautions {
+                for job in host.jobs.values_mut().filter(|job| !job.held) {
+                    // A free cap that has settled has earned its freedom in trials.
+                    let learned = precaution.hurt.map_or(Mono(0), |hurt| hurt.at);
+                    let own = job.caps.get(&resource);
+                    if own.is_none_or(|cap| cap.is_free() && cap.settled < learned) {
+                        job.caps.insert(resource, precaution.clone());
+                    }
+                }
             }
         }
     }
@@ -128,13 +161,14 @@ impl Search {
                 let Some(hurt) = cap.hurt else { continue };
                 let victim = host.services.values().find(|service| service.spec.job == hurt.victim);
                 let Some(victim) = victim else {
-                    *cap = Cap::free(cap.full);
-                    let text = "the service that it harmed has left the host".to_owned();
-                    host.notices.post(
-                        now,
-                        Topic::Restored,
-                        notice(NoticeKind::Restored, Some(id), text),
-                    );
+                    if !std::mem::replace(cap, Cap::free(cap.full)).unreported {
+                        let text = "the service that it harmed has left the host".to_owned();
+                        host.notices.post(
+                            now,
+                            Topic::Restored,
+                            notice(NoticeKind::Restored, Some(id), text),
+                        );
+                    }
                     continue;
                 };
                 let (name, lasted) = (&victim.spec.name, now.since(cap.settled));
@@ -142,7 +176,15 @@ impl Search {
                     let reason = format!("it harms {name} through the {resource} at any speed");
                     evictions.extend(job.tasks.keys().map(|&task| (task, reason.clone())));
                     job.changed = now;
-                } else if remind && hurt.confirmed && lasted >= REMINDER / 2 {
+                } else if cap.unreported && cap.binds() {
+                    (cap.unreported, cap.settled) = (false, now);
+                    let rate = amount(resource, cap.level * cap.full);
+                    let text = format!(
+                        "{} is held to {rate}, because more than that from another job harmed {name}",
+                        job.name
+                    );
+                    reminders.push((id, resource, text));
+                } else if remind && hurt.confirmed && cap.binds() && lasted >= REMINDER / 2 {
                     let (kept, seconds) = (percent(cap.level), lasted.as_secs());
                     let text = format!(
                         "held to {kept} of its {resource} use for {seconds} s, to protect {name}"

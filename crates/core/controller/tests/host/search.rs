@@ -119,3 +119,16 @@ fn a_job_that_harms_at_any_speed_is_evicted_and_one_whose_victim_left_is_freed()
     world.run(2.0);
     assert!(world.run(1.0)[&job] > 0.99);
 }
+
+#[test]
+fn one_disk_culprit_teaches_the_host_to_cap_the_next_before_it_does_harm() {
+    let mut world = World::new(1, 1000.0);
+    world.service_use.disk = 4e6;
+    let (_, changing) = (world.add(DISK, 30.0), world.add(CPU, 0.0));
+    world.run(30.0);
+    assert!(world.controller.batch().iter().any(|job| job.job == changing && job.allowed == 1.0));
+
+    (world.job(changing).appetite, world.job(changing).harm) = (DISK, 30.0);
+    assert_eq!(world.bad_windows_in(5.0), 0);
+    assert_eq!(world.harms().pop().unwrap().culprit, changing);
+}

@@ -175,12 +175,15 @@ impl Batch {
             limits.network_rate.map(|rate| rate as f64 / self.appetite.network),
         ];
         let mut speed = allowed.into_iter().flatten().fold(1.0, f64::min);
+        let mut ran = limits.run_for.map_or(seconds, |slice| slice.as_secs_f64());
         if limits.frozen {
-            speed = speed.min(self.buffered / seconds);
-            self.buffered -= speed * seconds;
+            ran = 0.0;
         } else {
             self.buffered = self.buffer;
         }
+        let drained = self.buffered.min(seconds - ran);
+        self.buffered -= drained;
+        speed = speed.min((ran + drained) / seconds);
         self.work += speed * seconds;
         speed
     }
