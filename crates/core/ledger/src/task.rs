@@ -44,6 +44,8 @@ pub struct Task {
     pub assigned: Steady,
     /// When its phase last changed.
     pub since: Steady,
+    /// When it was last resized, if ever.
+    pub resized: Option<Steady>,
     /// The age of the host's measurements at the grant.
     pub measurement_age_ms: u32,
 }

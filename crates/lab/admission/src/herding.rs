@@ -53,27 +53,27 @@ pub async fn run(options: &Options) -> Result<bool> {
     let oldest =
         placements.iter().flatten().filter_map(|placement| placement.measurement_age_ms).max();
 
-    until("every job to run", async || {
-        (client.cluster().await.ok()?.tasks.running >= u64::from(JOBS) + 2).then_some(())
-    })
-    .await?;
+    let running =
+        async || (client.cluster().await.ok()?.tasks.running >= u64::from(JOBS) + 2).then_some(());
+    let all_ran = until("every job to run", running).await.is_ok();
     drop(lag);
     let mut jobs_on: BTreeMap<String, u32> = BTreeMap::new();
     for number in 0..JOBS {
         let tasks = client.job(&format!("job-{number}")).await?.tasks;
-        let host =
-            tasks.into_iter().rev().find_map(|task| task.host).context("a job has no host")?;
-        *jobs_on.entry(host.to_string()).or_default() += 1;
+        let host = tasks.into_iter().rev().find_map(|task| task.host);
+        *jobs_on.entry(host.map_or("none".into(), |host| host.to_string())).or_default() += 1;
     }
     let on_hot: u32 = HOT_HOSTS.iter().filter_map(|host| jobs_on.get(*host)).sum();
     let fair_share = JOBS * HOT_HOSTS.len() as u32 / HOSTS as u32;
     let allowed = if options.lag > 3 && !options.best_effort { 0 } else { fair_share };
     let overloaded = jobs_on.values().any(|jobs| f64::from(*jobs) * JOB_CPU > 1.0);
-    let met = on_hot <= allowed && !overloaded && oldest.is_none_or(|age| age <= 3000);
+    let met = all_ran && on_hot <= allowed && !overloaded && oldest.is_none_or(|age| age <= 3000);
     println!(
         "{}",
-        json!({"jobs_on": jobs_on, "on_hot_hosts": on_hot, "oldest_measurement_ms": oldest, "met": met})
+        json!({"jobs_on": jobs_on, "on_hot_hosts": on_hot, "oldest_measurement_ms": oldest, "all_ran": all_ran, "met": met})
     );
+    // The cluster finds its nodes by their first command lines, which these no longer have.
+    HOT_HOSTS.iter().try_for_each(|host| cluster.kill(host))?;
     Ok(met)
 }
 

@@ -52,19 +52,13 @@ pub async fn run(options: &Options) -> Result<bool> {
     drop(trickles);
     let (admitted, seen) = (addresses.len() as u32, service.judge(&addresses).await);
     let held = service.held(seen);
-    println!(
-        "{}",
-        json!({"admitted": admitted, "p99_ms": seen.p99_ms, "bad_share": seen.bad_share, "held": held})
-    );
+    println!("{}", json!({"admitted": admitted, "seen": seen, "held": held}));
     cluster.stop()?;
 
-    let mut best = if held { admitted } else { 0 };
+    let mut best = if held { admitted } else { cpus - 1 };
     loop {
         let seen = service.force(cpus, best + 1).await?;
-        println!(
-            "{}",
-            json!({"forced": best + 1, "p99_ms": seen.p99_ms, "bad_share": seen.bad_share})
-        );
+        println!("{}", json!({"forced": best + 1, "seen": seen}));
         if !service.held(seen) {
             break;
         }

@@ -10,6 +10,10 @@ use tailbound_sketch::Summary;
 use tailbound_workloads::load;
 use tokio::time::{sleep, timeout};
 
+/// The windows after a step from idle to full load that are reported apart. A kernel that has packed
+/// an idle machine's threads onto one CPU takes seconds to spread them, with or without a scheduler.
+const SETTLING_WINDOWS: usize = 5;
+
 /// A CPU-bound service with a p99 promise.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Service {
@@ -28,10 +32,12 @@ pub struct Service {
 }
 
 /// What clients saw, in the worst of the services driven together.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub struct Seen {
     pub p99_ms: f64,
     pub bad_share: f64,
+    /// Bad windows among those that are not judged.
+    pub bad_at_start: usize,
 }
 
 impl Service {
@@ -75,8 +81,10 @@ impl Service {
     /// Drives every address at the promised rate at once.
     pub async fn judge(&self, addresses: &[SocketAddr]) -> Seen {
         let clients: Vec<_> = addresses.iter().map(|address| self.drive(*address, 1.0)).collect();
-        sleep(Duration::from_secs(self.seconds)).await;
+        sleep(Duration::from_secs(SETTLING_WINDOWS as u64 + self.seconds)).await;
         clients.into_iter().map(load::Client::finish).fold(Seen::default(), |worst, windows| {
+            let (start, windows) = windows.split_at(SETTLING_WINDOWS);
+            let bad_at_start = start.iter().filter(|window| window.is_breach()).count();
             let bad = windows.iter().filter(|window| window.is_breach()).count();
             let p99 = windows
                 .iter()
@@ -84,6 +92,7 @@ impl Service {
                 .quantile(Quantile::P99)
                 .unwrap_or(Duration::MAX);
             Seen {
+                bad_at_start: worst.bad_at_start.max(bad_at_start),
                 p99_ms: worst.p99_ms.max(p99.as_secs_f64() * 1e3),
                 bad_share: worst.bad_share.max(bad as f64 / windows.len() as f64),
             }

@@ -51,7 +51,7 @@ pub async fn run(&Options { service, cpus, declare }: &Options) -> Result<bool> 
     println!(
         "{}",
         json!({"declared": declare, "reserved": reserved, "smallest_cpu_set": smallest, "host_filled": filled,
-               "p99_ms": seen.p99_ms, "bad_share": seen.bad_share, "met": met})
+               "seen": seen, "met": met})
     );
     Ok(met)
 }

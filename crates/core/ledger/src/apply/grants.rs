@@ -121,7 +121,10 @@ impl Ledger {
         if cpu > task.size.cpu {
             admit(host, size - task.charge, measurement_age_ms)?;
         }
-        let task = self.edit_task(reference, |task| (task.size, task.charge) = (size, size));
+        let now = Some(self.stamp.steady);
+        let task = self.edit_task(reference, |task| {
+            (task.size, task.charge, task.resized) = (size, size, now)
+        });
         self.record(self.task_event(EventKind::Resized, &task).amount(size).because(reason));
         self.fit_budget(task.host);
         Ok(())

@@ -123,6 +123,7 @@ impl Ledger {
             assigned_index: self.version.index,
             assigned: self.stamp.steady,
             since: self.stamp.steady,
+            resized: None,
             measurement_age_ms: 0,
         }
     }

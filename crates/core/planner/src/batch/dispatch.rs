@@ -131,7 +131,7 @@ impl<'a> Round<'a> {
             }
             any_room = true;
             if let Ok(ports) = survey.port_room(host, job, None) {
-                let kept = (expected_kept(&survey, job, room) * 1000.0) as u32;
+                let kept = (expected_kept(&survey, job, None, room) * 1000.0) as u32;
                 best.push((rank(room, size, kept, rng), host.id, kept, ports));
             }
             if best.len() >= wanted {

@@ -1,13 +1,13 @@
 //! Moves best-effort work that stays throttled to a host whose services tolerate it.
 //!
 //! A host's own controller can only choose between a promise and the job that hurts it. Most of
-//! the work that throttling gives up is won back here.
+//! the work that throttling gives up is won back here. Jobs that would then share one disk or link
+//! are spread out too.
 
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use tailbound_ledger::{Afterwards, Change, HostId, Job, Task};
-use tailbound_wire::Throttle;
 
 use super::{
     harm::{expected_kept, known_harm},
@@ -17,7 +17,11 @@ use crate::{Survey, placement::eligible_hosts};
 
 /// A task is moved after being held back for this long.
 const MIN_HELD: Duration = Duration::from_secs(2);
-/// A move restarts a batch task, so it must also have been held for a tenth of its life.
+/// Or after sharing a busy device for this long.
+const MIN_SHARED: Duration = Duration::from_secs(8);
+/// Measurements must have caught up with a move before its hosts take part in another.
+const SETTLING: Duration = Duration::from_secs(3);
+/// A move restarts a batch task, so either must also have lasted for a tenth of its life.
 const LIFE_DIVISOR: u32 = 10;
 /// An innocent batch task older than this has too much progress to lose in a swap.
 const MAX_SWAP_AGE: Duration = Duration::from_secs(300);
@@ -38,21 +42,23 @@ struct Destination<'a> {
 
 /// The evictions that start this patrol's moves. Each host takes part in one move at a time.
 pub(super) fn relocate(survey: &Survey, rng: &mut SmallRng) -> Vec<Change> {
-    let throttling = eligible_hosts(survey.ledger, &Default::default(), rng).filter(|host| {
-        survey.fresh(host).is_some_and(|(view, _)| view.digest.throttle != Throttle::None)
+    let troubled = eligible_hosts(survey.ledger, &Default::default(), rng).filter(|host| {
+        survey.fresh(host).is_some_and(|(view, _)| {
+            view.allowances.iter().any(|job| job.held_since.is_some() || job.device.is_some())
+        })
     });
-    let rooms = throttling.map(|host| Room::measure(survey, host));
+    let rooms = troubled.map(|host| Room::measure(survey, host));
     let movers =
-        rooms.flat_map(|room| held_back(survey, &room).into_iter().map(move |mover| (room, mover)));
+        rooms.flat_map(|room| movers_on(survey, &room).into_iter().map(move |mover| (room, mover)));
     let (mut changes, mut busy) = (Vec::new(), Vec::new());
-    for (source, Mover { task, job, allowed, evidence }) in movers.take(MAX_SEARCHES) {
+    for (source, Mover { task, job, progress, evidence }) in movers.take(MAX_SEARCHES) {
         let hosts = eligible_hosts(survey.ledger, &job.spec().require, rng).filter(|host| {
             host.id != task.host
                 && !busy.contains(&host.id)
                 && survey.suits(host, job).and_then(|()| survey.port_room(host, job, None)).is_ok()
         });
         let destinations = hosts.take(SAMPLE).filter_map(|host| {
-            destination(survey, job, allowed, &source, &Room::measure(survey, host))
+            destination(survey, job, progress, &source, &Room::measure(survey, host))
         });
         let best = destinations.max_by(|a, b| a.gain.total_cmp(&b.gain));
         let Some(best) = best.filter(|best| best.gain >= MIN_GAIN && !busy.contains(&task.host))
@@ -86,55 +92,78 @@ fn evict(task: &Task, to: HostId, reason: String) -> Change {
 struct Mover<'a> {
     task: &'a Task,
     job: &'a Job,
-    allowed: f32,
+    /// The share of its unhindered progress that it makes now.
+    progress: f32,
     evidence: String,
 }
 
-/// For each job that the host holds back for proven harm, its newest task. A job that is only under
-/// the floor, as when a dependency is slow, is not to blame and stays.
-fn held_back<'a>(survey: &Survey<'a>, room: &Room<'a>) -> Vec<Mover<'a>> {
+/// The newest task of each job that the host holds back for proven harm, or that shares a device.
+/// A job that is only under the floor, as when a dependency is slow, is not to blame and stays.
+fn movers_on<'a>(survey: &Survey<'a>, room: &Room<'a>) -> Vec<Mover<'a>> {
     let Some(view) = room.view else { return Vec::new() };
     let tasks = || room.host.tasks.values().map(|task| &**task);
     let movers = view.allowances.iter().filter_map(|allowance| {
-        let held = survey.now.since(allowance.held_since?);
         let job = survey.ledger.job(allowance.job)?;
-        let (victim, harm) =
-            tasks().find_map(|task| Some((task.job, known_harm(survey, job, task.job)?)))?;
         let task = tasks().rfind(|task| task.job == job.id)?;
         let age = survey.since(task.assigned);
-        let patience = if task.batch { MIN_HELD.max(age / LIFE_DIVISOR) } else { MIN_HELD };
+        let lasted = |since, least: Duration| {
+            let patience = if task.batch { least.max(age / LIFE_DIVISOR) } else { least };
+            Some(survey.now.since(since).min(age)).filter(|time| *time >= patience)
+        };
+        let device_share = room.device_share(room.device_of(job.id), Some(job.id));
+        let held = || {
+            let time = lasted(allowance.held_since?, MIN_HELD)?;
+            let (victim, harm) =
+                tasks().find_map(|task| Some((task.job, known_harm(survey, job, task.job)?)))?;
+            let evidence = format!(
+                "held to {:.0}% of its use for {} s, because it hurts {} through the {}",
+                allowance.share * 100.0,
+                time.as_secs(),
+                survey.job_name(victim),
+                harm.resource
+            );
+            Some((allowance.share * device_share, evidence))
+        };
+        let sharing = || {
+            let (device, since) =
+                allowance.device.filter(|_| device_share < 1.0 && is_settled(survey, room))?;
+            let (time, jobs) = (lasted(since, MIN_SHARED)?.as_secs(), (1.0 / device_share).round());
+            Some((
+                device_share,
+                format!("one of {jobs} jobs that keep the {device} busy, itself for {time} s"),
+            ))
+        };
         let moving = tasks().any(|task| task.job == job.id && task.is_stopping());
-        let evidence = format!(
-            "held to {:.0}% of its use for {} s, because it hurts {} through the {}",
-            allowance.share * 100.0,
-            held.as_secs(),
-            survey.job_name(victim),
-            harm.resource
-        );
-        (held.min(age) >= patience && !moving).then_some(Mover {
-            task,
-            job,
-            allowed: allowance.share,
-            evidence,
-        })
+        let (progress, evidence) = held().or_else(sharing).filter(|_| !moving)?;
+        Some(Mover { task, job, progress, evidence })
     });
     movers.collect()
+}
+
+/// Whether the host's digest describes the best-effort jobs that it has now.
+fn is_settled(survey: &Survey, room: &Room) -> bool {
+    let mut tasks = room.host.tasks.values().filter(|task| !task.class.is_committed());
+    let mut listed = room.view.iter().flat_map(|view| &view.allowances);
+    tasks.all(|task| !task.is_stopping() && survey.since(task.assigned) >= SETTLING)
+        && listed.all(|listed| room.host.tasks.values().any(|task| task.job == listed.job))
 }
 
 /// What moving one task of `job` from `source` to `target` would gain, with or without a swap.
 fn destination<'a>(
     survey: &Survey<'a>,
     job: &Job,
-    allowed: f32,
+    progress: f32,
     source: &Room<'a>,
     target: &Room<'a>,
 ) -> Option<Destination<'a>> {
     target.view?;
-    let kept = expected_kept(survey, job, target);
-    // Where CPU is short, what the newcomer lacks of a full share its neighbours lose as well.
-    let share = target.share(job.size());
-    let plain = (job.size().memory <= target.memory)
-        .then_some((kept * share - (1.0 - share) - allowed, None));
+    let device = source.device_of(job.id);
+    let kept = expected_kept(survey, job, device, target);
+    // Where CPU is short, what the newcomer lacks of a full share its neighbours lose as well. A job
+    // that waits for a device asks for little of it.
+    let share = if device.is_some() { 1.0 } else { target.share(job.size()) };
+    let alone = kept * target.device_share(device, None) * share - (1.0 - share);
+    let plain = (job.size().memory <= target.memory).then_some((alone, None));
     let swaps = target.host.tasks.values().filter_map(|other| {
         let owner = survey.ledger.job(other.job).filter(|_| !other.class.is_committed())?;
         let movable = other.job != job.id
@@ -143,9 +172,17 @@ fn destination<'a>(
             && survey.suits(source.host, owner).is_ok()
             && job.size().memory <= target.memory + other.size.memory
             && other.size.memory <= source.memory + job.size().memory;
-        let loss = || expected_kept(survey, owner, target) - expected_kept(survey, owner, source);
-        movable.then(|| (kept - allowed - loss() - MIN_GAIN, Some(&**other)))
+        let its_device = target.device_of(other.job);
+        let on = |room: &Room, leaving| {
+            expected_kept(survey, owner, its_device, room)
+                * room.device_share(its_device, Some(leaving))
+        };
+        let gain = || {
+            let loss = on(target, other.job) - on(source, job.id);
+            kept * target.device_share(device, Some(other.job)) - loss - MIN_GAIN
+        };
+        movable.then(|| (gain(), Some(&**other)))
     });
-    let (gain, swap) = plain.into_iter().chain(swaps).max_by(|a, b| a.0.total_cmp(&b.0))?;
-    Some(Destination { host: target.host.id, kept, gain, swap })
+    let (there, swap) = plain.into_iter().chain(swaps).max_by(|a, b| a.0.total_cmp(&b.0))?;
+    Some(Destination { host: target.host.id, kept, gain: there - progress, swap })
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailbound_ledger::{Host, Job};
-use tailbound_model::{Memory, Resources};
+use tailbound_model::{JobId, Memory, Resource, Resources};
 use tailbound_wire::Throttle;
 
 use crate::{Survey, measured::HostView};
@@ -23,7 +23,7 @@ pub(super) struct Room<'a> {
     pub(super) host: &'a Host,
     pub(super) view: Option<&'a HostView>,
     capacity: f32,
-    /// Used by committed tasks; their whole reservations if the measurements are stale.
+    /// Used by committed tasks; at least their reservations if the measurements are stale.
     committed: f32,
     foreign: f32,
     /// Used by best-effort tasks.
@@ -59,11 +59,12 @@ impl<'a> Room<'a> {
     pub(super) fn measure(survey: &Survey<'a>, host: &'a Host) -> Self {
         let cores = |cpu: tailbound_model::Millicores| cpu.cores() as f32;
         let view = survey.fresh(host).map(|(view, _)| view);
+        let last_used = survey.digest(host).map(|digest| digest.committed_cpu).unwrap_or_default();
         let mut room = Self {
             host,
             view,
             capacity: cores(host.budget.cpu).max(0.001),
-            committed: cores(host.committed.cpu),
+            committed: cores(host.committed.cpu.max(last_used)),
             foreign: 0.0,
             busy: cores(host.best_effort.cpu),
             declared: cores(host.best_effort.cpu),
@@ -122,6 +123,21 @@ impl<'a> Room<'a> {
             1.0
         };
         trust * kept * self.share(size) + 0.05 * (self.idle() / self.capacity).max(0.0)
+    }
+
+    /// The device that `job` keeps busy here.
+    pub(super) fn device_of(&self, job: JobId) -> Option<Resource> {
+        Some(self.view?.allowance(job)?.device?.0)
+    }
+
+    /// The share of `device` that one more job gets here, with the job `leaving` gone.
+    pub(super) fn device_share(&self, device: Option<Resource>, leaving: Option<JobId>) -> f32 {
+        let jobs =
+            self.view.iter().flat_map(|view| &view.allowances).map(|allowance| allowance.job);
+        let rivals = jobs.filter(|job| {
+            Some(*job) != leaving && device.is_some() && self.device_of(*job) == device
+        });
+        1.0 / (1 + rivals.count()) as f32
     }
 
     pub(super) fn charge(&mut self, size: Resources) {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tailbound_model::{HostName, JobId, Mono, TaskId};
-use tailbound_wire::{Digest, Resident};
+use tailbound_model::{HostName, JobId, Mono, Resource, TaskId};
+use tailbound_wire::{BatchUse, Digest, Resident};
 
 use super::usage::Usage;
 
@@ -11,6 +11,8 @@ use super::usage::Usage;
 const SMOOTHING: f32 = 0.3;
 /// A best-effort job that is allowed less than this share counts as held back.
 const HELD_BELOW: f32 = 0.8;
+/// A job that moves this much in a window is taken to be limited by the disk or the link.
+const BUSY_DEVICE_BYTES: u64 = 40 << 20;
 
 /// Every replica keeps one, so that a new leader starts warm. Cloning it is O(1).
 #[derive(Clone, Debug, Default)]
@@ -37,10 +39,20 @@ pub(crate) struct Allowance {
     pub(crate) job: JobId,
     pub(crate) share: f32,
     pub(crate) held_since: Option<Mono>,
+    /// The device that it keeps busy, and since when.
+    pub(crate) device: Option<(Resource, Mono)>,
 }
 
 fn smooth(before: Option<f32>, latest: f32) -> f32 {
     before.map_or(latest, |mean| mean + SMOOTHING * (latest - mean))
+}
+
+fn busy_device(batch: &BatchUse) -> Option<Resource> {
+    let uses = [(batch.disk_bytes, Resource::Disk), (batch.network_bytes, Resource::Network)];
+    uses.into_iter()
+        .max()
+        .filter(|(bytes, _)| *bytes >= BUSY_DEVICE_BYTES)
+        .map(|(_, device)| device)
 }
 
 impl Fleet {
@@ -58,7 +70,14 @@ impl Fleet {
             let known = before.and_then(|view| view.allowance(batch.job));
             let share = smooth(known.map(|known| known.share), batch.allowed);
             let since = known.and_then(|known| known.held_since).unwrap_or(not_before);
-            Allowance { job: batch.job, share, held_since: (share < HELD_BELOW).then_some(since) }
+            let held_since = (share < HELD_BELOW).then_some(since);
+            let before = known.and_then(|known| known.device);
+            let device = match busy_device(batch) {
+                // A throttled job shows too little to tell by.
+                None => before.filter(|_| batch.allowed < HELD_BELOW),
+                Some(now) => before.filter(|(was, _)| *was == now).or(Some((now, not_before))),
+            };
+            Allowance { job: batch.job, share, held_since, device }
         });
         let reserved = digest.committed_cpu - digest.residents.iter().map(|task| task.cpu).sum();
         let view = HostView {

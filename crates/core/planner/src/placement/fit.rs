@@ -12,6 +12,8 @@ use crate::measured::{HostView, Survey};
 const MAX_RESIDENT_TAIL: f32 = 0.9;
 /// Use up to this multiple of a reservation is noise, and is not held against the host.
 const USE_TOLERANCE: f32 = 1.1;
+/// So is this much more, since a host's counters are not all read at the same instant.
+const USE_NOISE_CORES: f32 = 0.03;
 
 /// How much a placement is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,7 +189,7 @@ impl<'a> Survey<'a> {
     fn overuse(&self, host: &Host, view: &HostView, except: JobId) -> Millicores {
         let beyond = |used: f32, held: Millicores| {
             let held = held.cores() as f32;
-            if used > held * USE_TOLERANCE { used - held } else { 0.0 }
+            if used > held * USE_TOLERANCE + USE_NOISE_CORES { used - held } else { 0.0 }
         };
         let reserved = host.tasks.values().filter(|task| task.class == Class::Reserved);
         let mut cores = beyond(view.reserved_cores, reserved.map(|task| task.charge.cpu).sum());

@@ -24,6 +24,9 @@ const SHRINK_BELOW: f32 = 0.67;
 /// Too little room breaks a promise and too much only wastes it, so shrinking takes more evidence.
 const GROW_WINDOWS: u32 = 8;
 const SHRINK_WINDOWS: u32 = 45;
+/// A resize stands for this long unless the reservation is overrun. CPU per request drifts with
+/// the neighbours' use of the caches, and the means take a while to follow.
+const RESIZE_INTERVAL: Duration = Duration::from_secs(60);
 /// Below this, a task's scheduling weight is too small to wake it promptly on a full host.
 const SMALLEST: Millicores = Millicores(250);
 /// A breaching replica that uses this many cores may be limited by its own threads.
@@ -128,6 +131,10 @@ fn wish<'a>(survey: &Survey, job: &Job, replica: &'a Replica<'a>, rate: f32) -> 
     let estimate = usage.at(rate)?;
     let held = replica.task.size.cpu;
     let share = |cores: f32| cores / held.cores() as f32;
+    let recent = replica.task.resized.is_some_and(|at| survey.since(at) < RESIZE_INTERVAL);
+    if recent && share(estimate.low) <= 1.0 {
+        return None;
+    }
     let calm = || {
         bad_of_last(resident, SHRINK_WINDOWS) <= 2
             && survey.digest(replica.host).is_some_and(|digest| digest.throttle != Throttle::Floor)
