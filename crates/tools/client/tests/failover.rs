@@ -76,7 +76,10 @@ async fn a_list_is_read_to_its_last_page() {
     let server = serve(&Keys::default(), |query| {
         let (start, next) =
             if query.contains("page=second") { (2, None) } else { (1, Some("second")) };
-        let window = json!({"start": start, "count": 0, "errors": 0, "coverage": 1, "targets": []});
+        let window = json!({
+            "start": start, "seconds": 1, "count": 0, "errors": 0,
+            "coverage": 1, "bad_seconds": 0, "targets": [],
+        });
         (200, json!({"windows": [window], "next": next}))
     })
     .await;
