@@ -185,7 +185,7 @@ async fn check_cluster(report: &mut Report, client: &Client) -> Result<(), Error
     report.judge("quorum", voters >= 3, finding, "it takes three to survive the loss of one");
 
     let offset = client.fleet().await?.time - tailbound_transport::clock::wall().seconds();
-    let finding = format!("{} is {offset:+.1} s from this machine", cluster.server);
+    let finding = format!("{} is {:.1} s from this machine", cluster.server, offset.abs());
     report.judge("clock", offset.abs() <= CLOCK_TOLERANCE_SECONDS, finding, "run NTP on both");
 
     let hosts = client.hosts().await?.hosts;
@@ -194,7 +194,7 @@ async fn check_cluster(report: &mut Report, client: &Client) -> Result<(), Error
             .is_some_and(|age| u128::from(age) <= MAX_MEASUREMENT_AGE.as_millis())
     };
     let fresh = hosts.iter().filter(is_fresh).count();
-    let finding = format!("{fresh} of {} have fresh measurements", counted(hosts.len(), "host"));
+    let finding = format!("fresh measurements from {fresh} of {}", counted(hosts.len(), "host"));
     report.judge("hosts", fresh > 0 && fresh == hosts.len(), finding, "see `tailbound hosts`");
     let missing: BTreeSet<&String> = hosts.iter().flat_map(|host| &host.missing_controls).collect();
     for control in missing {

@@ -7,6 +7,7 @@ use tailbound_client::{Error, api};
 use crate::terminal::{self, BAD, Text};
 
 const LOCAL_FAULT: &str = "local";
+const UNAVAILABLE: &str = "unavailable";
 
 /// The exit codes besides 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +50,7 @@ impl From<Error> for Failure {
                 Self { exit: Exit::Refused, error }
             }
             Error::Rejected { error, .. } => Self { exit: Exit::BadInput, error },
-            Error::Unavailable(message) => Self::new(Exit::Refused, "unavailable", message),
+            Error::Unavailable(message) => Self::new(Exit::Refused, UNAVAILABLE, message),
             Error::Unknown { key, cause } => {
                 let advice = format!(
                     "It may yet take effect. To settle it, repeat the command with --key {key}"
@@ -81,6 +82,7 @@ pub fn conclude(outcome: Outcome, json: bool) -> ExitCode {
     let Some(Failure { exit, error }) = outcome.err().or(lost) else { return ExitCode::SUCCESS };
     let label = match exit {
         Exit::Refused if error.code == LOCAL_FAULT => "error",
+        Exit::Refused if error.code == UNAVAILABLE => UNAVAILABLE,
         Exit::Refused => "refused",
         Exit::BadInput | Exit::OutputLost => "error",
         Exit::Unknown => "outcome unknown",

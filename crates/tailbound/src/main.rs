@@ -77,7 +77,7 @@ enum Lab {
     Sim(tailbound_sim::Command),
 }
 
-fn main() -> anyhow::Result<ExitCode> {
+fn main() -> ExitCode {
     let filter =
         EnvFilter::try_from_env("TAILBOUND_LOG").unwrap_or_else(|_| "info,openraft=error".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
@@ -85,7 +85,12 @@ fn main() -> anyhow::Result<ExitCode> {
 
     let matches = Program::command().get_matches();
     let json = wants_json(&matches);
-    match Program::from_arg_matches(&matches)?.command {
+    let program = Program::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    run(program.command, json).unwrap_or_else(|error| conclude(Err(error.into()), false))
+}
+
+fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
+    match command {
         Command::Demo(options) => Ok(conclude(block_on(demo::run(options)), json)),
         Command::Dev(options) => Ok(conclude(block_on(dev::run(options)), json)),
         Command::Files(command) => Ok(conclude(files::run(command), json)),

@@ -205,3 +205,17 @@ fn the_templates_and_examples_are_valid_and_never_overwritten() {
     assert_eq!(tailbound("schema").json()["properties"]["tasks"]["maximum"], 1_000_000);
     tailbound("completions bash").exits(0).says("join-token");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_server_does_not_turn_a_refusal_into_an_unknown_outcome() {
+    let cluster =
+        common::start(tailbound_devcluster::Config { hosts: 1, ..common::config() }).await;
+    let frozen =
+        if cluster.leader().await.unwrap() == "server-3" { "server-2" } else { "server-3" };
+    let frozen_first =
+        [cluster.node(frozen).api.clone().unwrap(), cluster.target().addresses.join(",")];
+    cluster.pause(frozen).unwrap();
+    let mut command = cluster.command();
+    command.env("TAILBOUND_ADDR", frozen_first.join(","));
+    run(command, "apply -", &WEB.replace("0.1", "1000")).exits(1).says("0 of 1");
+}

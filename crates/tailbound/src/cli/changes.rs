@@ -35,6 +35,18 @@ pub async fn report(
     waiting.then(wait::for_version(session, job, Some(version))).await
 }
 
+pub async fn report_run(
+    session: &Session,
+    job: &JobName,
+    applied: Applied,
+    waiting: Waiting,
+) -> Outcome {
+    let version = applied.version;
+    session
+        .confirm(&applied, Text::styled(BOLD, format!("Queued a run of {job} version {version}")));
+    waiting.then(wait::for_version(session, job, Some(version))).await
+}
+
 pub async fn stop(session: &Session, job: &JobName, waiting: Waiting) -> Outcome {
     let committed = session.client.stop(job.as_str()).await?;
     session.confirm(&committed, Text::styled(BOLD, format!("Stopping {job}")));

@@ -141,7 +141,7 @@ pub async fn run(command: Command) -> Outcome {
             let spec = crate::files::read_job(&file)?;
             let session = writing.connect()?;
             let applied = session.client.run(&spec).await?;
-            changes::report(&session, &spec.name, applied, waiting).await
+            changes::report_run(&session, &spec.name, applied, waiting).await
         }
         Command::Scale { job, replicas, waiting, writing } => {
             let session = writing.connect()?;

@@ -156,7 +156,8 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
         )),
         (JobState::Succeeded, _) => Step::Done(format!("{name} has finished: {progress}")),
         (JobState::Scheduled, _) if summary.counts.failed == 0 => {
-            Step::Done(format!("{name} waits for its next scheduled run"))
+            let last = (summary.counts.succeeded > 0).then(|| format!("; in the last, {progress}"));
+            Step::Done(format!("{name} waits for its next run{}", last.unwrap_or_default()))
         }
         (JobState::Failed | JobState::Scheduled, _) => {
             Step::Failed(format!("{name} has finished: {progress}; see `tailbound status {name}`"))
@@ -165,6 +166,9 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
             if !summary.batch && summary.ready >= summary.wanted =>
         {
             Step::Done(format!("{name} version {version} is rolled out: {progress}"))
+        }
+        (JobState::Pending, _) if reason.is_none() && summary.counts.queued > 0 => {
+            Step::Going(format!("{progress}; if this lasts, see `tailbound why {name}`"))
         }
         _ => Step::Going(format!("{progress}{because}")),
     }

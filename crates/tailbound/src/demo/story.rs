@@ -12,8 +12,8 @@ use crate::terminal::{
 
 /// One good window may be luck.
 const RECOVERY_WINDOWS: usize = 3;
-/// The routine of starting a task, which tells the viewer nothing.
-const DULL_EVENTS: [&str; 4] = ["submitted", "reserved", "rolled_out", "run_started"];
+/// The routine of starting a task, and the copy of each throttle that is logged for the service.
+const DULL_EVENTS: [&str; 5] = ["protected", "submitted", "reserved", "rolled_out", "run_started"];
 
 /// What was read from the batch jobs and the cluster at the end of a second.
 pub struct Second {
@@ -63,9 +63,7 @@ impl Story {
         self.arrivals.push(headline(BOLD, "BATCH", format!("{} {}", job.name, job.description)));
     }
 
-    pub fn record(&mut self, mut second: Second) {
-        // A throttle is logged under the batch job, and again under the service that it protects.
-        second.events.dedup_by(|a, b| (&a.kind, &a.reason) == (&b.kind, &b.reason));
+    pub fn record(&mut self, second: Second) {
         let work = std::array::from_fn(|job| second.totals[job].saturating_sub(self.totals[job]));
         self.totals = second.totals;
         let events =

@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use crate::Error;
 
-/// Long enough for an election, on top of the time that a server itself waits for one.
-const QUORUM_PATIENCE: Duration = Duration::from_secs(4);
+/// Repeats a quick refusal, as from a server that is starting. A server that has spent longer than
+/// this waiting for an election is not asked again.
+const QUORUM_PATIENCE: Duration = Duration::from_millis(2_500);
 /// An unknown outcome is worth more effort: it leaves the caller with work to do.
 const UNKNOWN_PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);

@@ -14,13 +14,15 @@ use reqwest::{
     header::{AUTHORIZATION, HeaderMap, HeaderValue},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tailbound_api::{ErrorBody, IDEMPOTENCY_KEY};
+use tailbound_api::{ErrorBody, Health, IDEMPOTENCY_KEY};
+use tokio::{sync::OnceCell, task::JoinSet};
 
 use crate::{
     CA_VARIABLE, Error, TOKEN_VARIABLE, Target,
     retry::{Attempts, Failure},
 };
 
+const SCOUT_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server answers within 5 s even without a quorum, so a longer silence means that it is stuck.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(7);
@@ -32,6 +34,7 @@ pub struct Client {
     servers: Arc<[Url]>,
     /// The server that answered last, which is asked first.
     preferred: Arc<AtomicUsize>,
+    scouted: Arc<OnceCell<()>>,
     key: Option<String>,
     single_attempt: bool,
 }
@@ -49,7 +52,8 @@ impl Client {
             .build()
             .map_err(|cause| Error::Invalid(root_cause(&cause)))?;
         let servers = target.urls()?.into();
-        Ok(Self { http, servers, preferred: Arc::default(), key: None, single_attempt: false })
+        let (preferred, scouted) = Default::default();
+        Ok(Self { http, servers, preferred, scouted, key: None, single_attempt: false })
     }
 
     /// A client whose writes carry `key` in place of a fresh one, to repeat an earlier write.
@@ -103,13 +107,15 @@ impl Client {
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
         decode: impl Fn(Bytes) -> serde_json::Result<T>,
     ) -> Result<T, Error> {
+        if self.servers.len() > 1 {
+            self.scouted.get_or_init(|| self.scout()).await;
+        }
         let started = Instant::now();
         let mut attempts =
             Attempts::new(key.map(Into::into), self.servers.len(), self.single_attempt);
         let mut position = self.preferred.load(Ordering::Relaxed);
         loop {
-            let mut url = self.servers[position].clone();
-            url.path_segments_mut().expect("an HTTP URL").pop_if_empty().push("v1").extend(path);
+            let url = self.url(position, path);
             let request = self.http.request(method.clone(), url).timeout(ANSWER_TIMEOUT);
             let request =
                 complete(request).build().map_err(|cause| Error::Invalid(root_cause(&cause)))?;
@@ -126,6 +132,30 @@ impl Client {
                 Err(failure) => failure,
             };
             tokio::time::sleep(attempts.record(&server, failure, started.elapsed())?).await;
+        }
+    }
+
+    fn url(&self, position: usize, path: &[&str]) -> Url {
+        let mut url = self.servers[position].clone();
+        url.path_segments_mut().expect("an HTTP URL").pop_if_empty().push("v1").extend(path);
+        url
+    }
+
+    /// Prefers the first server to say that it knows a leader. A frozen server still accepts
+    /// connections, so starting with it would cost a time-out and leave a write in doubt.
+    async fn scout(&self) {
+        let mut answers = JoinSet::new();
+        for position in 0..self.servers.len() {
+            let request = self.http.get(self.url(position, &["health"])).timeout(SCOUT_TIMEOUT);
+            answers.spawn(async move {
+                let health: Health = request.send().await.ok()?.json().await.ok()?;
+                health.leader.map(|_| position)
+            });
+        }
+        while let Some(answer) = answers.join_next().await {
+            if let Ok(Some(position)) = answer {
+                return self.preferred.store(position, Ordering::Relaxed);
+            }
         }
     }
 
