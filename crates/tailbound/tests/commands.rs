@@ -196,10 +196,10 @@ fn the_templates_and_examples_are_valid_and_never_overwritten() {
     tailbound("init nightly --batch").exits(0);
     tailbound("init web --batch").exits(2).says("exists");
     tailbound("validate web.toml nightly.toml").exits(0).says("web, 2 replicas").says("4 tasks");
-    for example in
-        std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples")).unwrap()
-    {
-        std::fs::copy(example.unwrap().path(), dir.path().join("example")).unwrap();
+    let examples = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
+    let examples = examples.unwrap().map(|entry| entry.unwrap().path());
+    for example in examples.filter(|path| path.extension().is_some_and(|kind| kind == "toml")) {
+        std::fs::copy(example, dir.path().join("example")).unwrap();
         tailbound("validate example").exits(0);
     }
     assert_eq!(tailbound("schema").json()["properties"]["tasks"]["maximum"], 1_000_000);

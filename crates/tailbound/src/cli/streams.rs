@@ -120,10 +120,16 @@ impl Logs {
     pub async fn run(self) -> Outcome {
         let session = self.reading.connect()?;
         let (job, task) = (self.job.as_str(), self.task.map(TaskId));
-        let mut answer = session.client.logs(job, LogQuery { task, cursor: None }).await?;
+        let mut answer = session.client.logs(job, LogQuery { task, ..LogQuery::default() }).await?;
         if session.json && !self.follow {
             say_json(&answer);
             return Ok(());
+        }
+        if answer.more_tasks {
+            note(Text::styled(
+                WARN,
+                "Only the newest tasks are shown; choose another with --task.",
+            ));
         }
         let mut printer = LogPrinter { prefixed: task.is_none(), ..LogPrinter::default() };
         loop {
@@ -141,7 +147,8 @@ impl Logs {
             if idle {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
-            let query = LogQuery { task, cursor: Some(answer.cursor) };
+            let cursor = Some(answer.cursor).filter(|cursor| !cursor.is_empty());
+            let query = LogQuery { task, cursor };
             answer =
                 outlast_outages(async || session.client.logs(job, query.clone()).await).await?;
         }
