@@ -147,9 +147,15 @@ async fn breach(
     batch.require.insert("host".into(), host.to_string());
     writer.apply("submit_batch", &batch).await;
 
+    let until =
+        |second: u64| sleep(Duration::from_millis((second * 1000).saturating_sub(clock::wall().0)));
+    until(from).await;
+    if writer.client().host(host.as_str()).await.is_ok_and(|host| host.throttled) {
+        findings.wrong("throttled_without_a_breach", &host);
+    }
+    until(from + 2).await;
     let since_second_window =
         || Duration::from_millis(clock::wall().0.saturating_sub((from + 2) * 1000));
-    sleep(Duration::from_millis(((from + 2) * 1000).saturating_sub(clock::wall().0))).await;
     let throttled = async || {
         writer.client().host(host.as_str()).await.ok()?.throttled.then(since_second_window)
     };
