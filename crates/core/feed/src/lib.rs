@@ -31,4 +31,4 @@ pub use message::{
     BEACON_INTERVAL, Beacon, Down, Echo, FloorOrder, FromHost, Lane, LinkId, LogChunk, LogQuery,
     Member, Opening, Progress, ToHost, Up,
 };
-pub use relay::{Child, MERGE_INTERVAL, Merger, Router};
+pub use relay::{Child, MERGE_INTERVAL, Merger, Pace, Router};

@@ -67,6 +67,19 @@ impl Up {
         }
     }
 
+    /// Its rough size, in units of one sketch: about 400 bytes.
+    pub fn weight(&self) -> usize {
+        1 + match self {
+            Up::Bundle(bundle) | Up::Resent(_, bundle) => bundle.cells.len(),
+            Up::Logs { answer: Ok(chunk), .. } => chunk.bytes.len() / 400,
+            Up::Host(_, _, FromHost::Report(report)) => {
+                report.tasks.len() / 16 + report.notices.len() / 2
+            }
+            Up::Host(_, _, FromHost::Digest { digest, .. }) => digest.residents.len() / 16,
+            Up::Host(..) | Up::Logs { .. } | Up::Beacons(_) => 0,
+        }
+    }
+
     /// The one replica that it is for, if it is not for all.
     pub fn addressee(&self) -> Option<Incarnation> {
         match self {

@@ -232,7 +232,8 @@ impl Parents {
             };
             connection.send(&Opening::Lane(Lane::Urgent)).await?;
             let first_pulse = loop {
-                if let Down::Pulse(beacons) = connection.recv().await? {
+                let hung_up = |_| io::Error::other("it hung up; it may be full, or stopping");
+                if let Down::Pulse(beacons) = connection.recv().await.map_err(hung_up)? {
                     break beacons;
                 }
             };

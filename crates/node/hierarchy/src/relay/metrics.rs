@@ -16,6 +16,7 @@ pub(super) struct Metrics {
     pub sketches_out: Counter,
     pub resent: Counter,
     pub dropped: Counter,
+    pub turned_away: Counter,
     pub impersonations: Counter,
 }
 
@@ -29,6 +30,7 @@ impl Relay {
             ("sketches_sent", "Merged sketches sent up", &metrics.sketches_out),
             ("resent_deltas", "Deltas that a host had to send again", &metrics.resent),
             ("dropped_messages", "Messages that found a queue full", &metrics.dropped),
+            ("hosts_turned_away", "Hosts that found the relay full", &metrics.turned_away),
             ("impersonations", "Hosts cut off for speaking for another", &metrics.impersonations),
         ] {
             registry.register(name, help, counter.clone());

@@ -13,7 +13,7 @@ pub use command::Args;
 pub(crate) use command::run;
 use parking_lot::{Mutex, RwLock};
 use tailbound_feed::{
-    BEACON_INTERVAL, Child, Down, Lane, LinkId, MERGE_INTERVAL, Merger, Opening, Router, Up,
+    BEACON_INTERVAL, Child, Down, Lane, LinkId, MERGE_INTERVAL, Merger, Opening, Pace, Router, Up,
 };
 use tailbound_transport::{Connection, Identity, Listener, Receiver, Role, clock};
 use tokio::task::JoinSet;
@@ -25,6 +25,8 @@ use crate::link::{Broken, Outlet, SHARED_LINGER, every};
 const HOST_QUEUE: usize = 256;
 /// Messages that may wait for a lower relay: a few for each host of the largest cell.
 const RELAY_QUEUE: usize = 100_000;
+/// A host beyond this many is turned away, and tries its other relays. It takes about a core.
+const MAX_HOSTS: usize = 10_000;
 /// How often a top relay tells each replica of the others.
 const PEER_BEACON_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -122,28 +124,39 @@ impl Relay {
             },
             (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),
         };
+        let pace = (child != Child::Relay).then(Pace::default);
         let outlet = Arc::new(Outlet::new(limit));
         {
             let mut below = self.below.lock();
+            if pace.is_some() && below.outlets.len() >= MAX_HOSTS {
+                if self.metrics.turned_away.inc().is_multiple_of(MAX_HOSTS as u64) {
+                    tracing::warn!("turning hosts away: {MAX_HOSTS} are attached; add a relay");
+                }
+                return Err(io::Error::other("the relay is full"));
+            }
             below.outlets.insert(id, outlet.clone());
             if let Some(pulse) = below.router.handle_opened(clock::now(), id, child) {
                 self.send_down(&below, id, pulse);
             }
         }
         tokio::select! {
-            broken = self.receive(id, &mut receiver) => broken,
+            broken = self.receive(id, &mut receiver, pace) => broken,
             broken = outlet.drain(&mut sender, linger) => broken,
         }
     }
 
-    async fn receive(&self, id: LinkId, receiver: &mut Receiver) -> Broken {
+    async fn receive(&self, id: LinkId, receiver: &mut Receiver, mut pace: Option<Pace>) -> Broken {
         loop {
-            let up = receiver.recv().await?;
-            if !self.below.lock().router.handle_up(clock::now(), id, &up) {
+            let (up, now) = (receiver.recv().await?, clock::now());
+            if !self.below.lock().router.handle_up(now, id, &up) {
                 self.metrics.impersonations.inc();
                 return Err(io::Error::other("it spoke for another host"));
             }
+            let wait = pace.as_mut().map_or(Duration::ZERO, |pace| pace.charge(now, &up));
             self.handle_up(up);
+            if !wait.is_zero() {
+                tokio::time::sleep(wait).await;
+            }
         }
     }
 

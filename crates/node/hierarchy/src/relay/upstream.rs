@@ -20,10 +20,8 @@ use crate::{
 
 /// Two seconds of the largest cell's digests and reports: any older are of no use.
 const URGENT_QUEUE: usize = 120_000;
-/// In sketches, of about 400 bytes each.
+/// About 80 MB. Both limits are in [`Up::weight`].
 const BULK_QUEUE: usize = 200_000;
-/// A log answer counts as one sketch for each this many bytes.
-const BYTES_PER_SKETCH: usize = 400;
 /// Nothing is queued for a parent that has been silent for longer; the hosts will repeat it.
 const GIVE_UP: Duration = Duration::from_secs(1);
 const MEMBERSHIP_INTERVAL: Duration = Duration::from_millis(250);
@@ -64,14 +62,9 @@ impl Upstream {
         if for_another || !self.is_live(now) {
             return true;
         }
-        let weight = 1 + match &**up {
-            Up::Bundle(bundle) | Up::Resent(_, bundle) => bundle.cells.len(),
-            Up::Logs { answer: Ok(chunk), .. } => chunk.bytes.len() / BYTES_PER_SKETCH,
-            _ => 0,
-        };
         match up.lane() {
-            Lane::Urgent => self.urgent.push(up.clone(), weight),
-            Lane::Bulk => self.bulk.push(up.clone(), weight),
+            Lane::Urgent => self.urgent.push(up.clone(), up.weight()),
+            Lane::Bulk => self.bulk.push(up.clone(), up.weight()),
         }
     }
 }
