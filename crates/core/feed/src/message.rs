@@ -24,7 +24,7 @@ pub enum Lane {
     Bulk,
 }
 
-/// The first message on a connection, from the node that opened it. Until then it lies idle.
+/// The first message on a connection, from the node that opened it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Opening {
     /// One of a relay's lanes. A host opens only the urgent one, and sends everything on it.

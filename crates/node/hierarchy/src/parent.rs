@@ -1,10 +1,9 @@
 //! Keeps a node attached to the best of its parents.
 //!
 //! A node never leaves a parent until a better one has answered. When all are slow, it therefore
-//! stays where it is instead of adding handshakes to their load. It also keeps an idle connection to
-//! its next choice, so that the death of a relay does not start a thousand handshakes at once.
+//! stays where it is instead of adding handshakes to their load.
 
-use std::{convert::Infallible, io, time::Duration};
+use std::{io, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -15,7 +14,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::link::Broken;
 
-/// The head start of the first parent that is tried. It doubles for each further one.
+/// The head start of the first parent that is tried, doubled for each further one. It must cover
+/// the handshakes of all of a dead relay's hosts, or each dials every relay and makes it worse.
 const HEAD_START: Duration = Duration::from_millis(600);
 /// How long a parent may take to accept the node and send a pulse.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -25,8 +25,6 @@ const RETRY: Duration = Duration::from_millis(250);
 const LEADER_SEARCH: Duration = Duration::from_secs(3);
 /// About this often a node tries its first choice again, so that a restarted relay regains its share.
 const GO_HOME: Duration = Duration::from_secs(60);
-/// The mean wait before a spare connection is made, which spreads the handshakes out.
-const SPARE_DELAY: Duration = Duration::from_secs(4);
 
 /// What a node does with a parent while it has one.
 pub trait Session {
@@ -53,13 +51,6 @@ struct Parent {
     first_pulse: Vec<Beacon>,
 }
 
-/// A connection on which nothing has been said yet, with its parent's index.
-type Spare = Option<(usize, Box<Connection>)>;
-
-fn jittered(pause: Duration) -> Duration {
-    pause.mul_f64(rand::random_range(0.25..1.75))
-}
-
 impl Parents {
     /// Nodes of `role` at `addresses`, each given up after `patience` without a pulse.
     pub fn new(
@@ -74,11 +65,11 @@ impl Parents {
 
     /// Runs `session` with one parent after another, for ever.
     pub async fn follow(&self, session: &impl Session) {
-        let (mut next, mut last, mut spare) = (None, None, None);
+        let (mut next, mut last) = (None, None);
         loop {
             let Parent { index, connection, attachment, first_pulse } = match next.take() {
                 Some(parent) => parent,
-                None => Box::pin(self.wait_for_any(last, &mut spare)).await,
+                None => Box::pin(self.wait_for_any(last)).await,
             };
             last = Some(index);
             tracing::debug!("{} is attached to {}", self.identity.name(), connection.peer);
@@ -89,7 +80,7 @@ impl Parents {
                 biased;
                 broken = Self::receive(&mut receiver, &attachment, session) => broken,
                 broken = session.send(address, &mut sender) => broken,
-                better = self.wait_for_better(index, &attachment, &mut spare) => {
+                better = self.wait_for_better(index, &attachment) => {
                     next = Some(better);
                     continue;
                 }
@@ -112,10 +103,10 @@ impl Parents {
         }
     }
 
-    async fn wait_for_any(&self, lost: Option<usize>, spare: &mut Spare) -> Parent {
+    async fn wait_for_any(&self, lost: Option<usize>) -> Parent {
         let mut tries = 0u32;
         loop {
-            match self.search(lost, spare.take(), Quality::Silent).await {
+            match self.search(lost, Quality::Silent).await {
                 Ok(parent) => return parent,
                 // About two seconds in, and then at doubling intervals.
                 Err(error) if tries >= 8 && tries.is_power_of_two() => {
@@ -132,27 +123,29 @@ impl Parents {
         }
     }
 
-    async fn wait_for_better(
-        &self,
-        index: usize,
-        attachment: &Mutex<Attachment>,
-        spare: &mut Spare,
-    ) -> Parent {
+    async fn wait_for_better(&self, index: usize, attachment: &Mutex<Attachment>) -> Parent {
+        let later = |pause: Duration| clock::now() + pause.mul_f64(rand::random_range(0.5..1.5));
+        let quality = || attachment.lock().quality(clock::now());
+        let (mut go_home_at, mut search_at) = (later(GO_HOME), later(LEADER_SEARCH));
         loop {
-            let ours = tokio::select! {
-                quality = self.until_restless(index, attachment) => quality,
-                never = self.keep_spare(index, spare) => match never {},
-            };
-            let found = match ours {
-                Quality::Good => Box::pin(self.dial(0, spare.take_if(|(at, _)| *at == 0))).await,
-                _ => Box::pin(self.search(Some(index), spare.take(), ours)).await,
+            let deadline = attachment.lock().deadline();
+            sleep(deadline.since(clock::now())).await;
+            let found = match quality() {
+                Quality::Silent => Box::pin(self.search(Some(index), Quality::Silent)).await,
+                Quality::Leaderless if self.addresses.len() > 1 && clock::now() >= search_at => {
+                    search_at = later(LEADER_SEARCH);
+                    Box::pin(self.search(Some(index), Quality::Leaderless)).await
+                }
+                Quality::Good if index != 0 && clock::now() >= go_home_at => {
+                    go_home_at = later(GO_HOME);
+                    Box::pin(self.dial(0)).await
+                }
+                _ => continue,
             };
             match found {
                 Ok(parent) => {
-                    let now = clock::now();
-                    let (ours, theirs) =
-                        (attachment.lock().quality(now), parent.attachment.quality(now));
-                    if theirs > ours || theirs == Quality::Good && parent.index < index {
+                    let theirs = parent.attachment.quality(clock::now());
+                    if theirs > quality() || theirs == Quality::Good && parent.index < index {
                         return parent;
                     }
                 }
@@ -161,57 +154,14 @@ impl Parents {
         }
     }
 
-    /// Waits until it is time to look for another parent, and says how good this one is then.
-    async fn until_restless(&self, index: usize, attachment: &Mutex<Attachment>) -> Quality {
-        let go_home_at = clock::now() + jittered(GO_HOME);
-        let search_at = clock::now() + jittered(LEADER_SEARCH);
-        loop {
-            let deadline = attachment.lock().deadline();
-            sleep(deadline.since(clock::now())).await;
-            let now = clock::now();
-            let quality = attachment.lock().quality(now);
-            let restless = match quality {
-                Quality::Silent => true,
-                Quality::Leaderless => self.addresses.len() > 1 && now >= search_at,
-                Quality::Good => index != 0 && now >= go_home_at,
-            };
-            if restless {
-                return quality;
-            }
-        }
-    }
-
-    async fn keep_spare(&self, index: usize, spare: &mut Spare) -> Infallible {
-        let mut others = (0..self.addresses.len()).filter(|other| *other != index).cycle();
-        loop {
-            if let Some((_, connection)) = spare {
-                // A parent sends nothing until it is asked, so this ends when the connection does.
-                drop(connection.recv::<Down>().await);
-                *spare = None;
-            }
-            let Some(other) = others.next() else { return std::future::pending().await };
-            sleep(jittered(SPARE_DELAY)).await;
-            let connection = connect(&self.addresses[other], &self.identity, &[self.role]).await;
-            *spare = connection.ok().map(|connection| (other, Box::new(connection)));
-        }
-    }
-
-    /// Tries the spare, the other parents in order and then `last`, and gives the first that is
-    /// better than `beat`.
-    async fn search(
-        &self,
-        last: Option<usize>,
-        mut spare: Spare,
-        beat: Quality,
-    ) -> io::Result<Parent> {
-        let first = spare.as_ref().map(|(index, _)| *index);
-        let others =
-            (0..self.addresses.len()).filter(|index| ![first, last].contains(&Some(*index)));
-        let mut untried = first.into_iter().chain(others).chain(last);
+    /// Tries the parents in order, `last` last, and gives the first that is better than `beat`.
+    async fn search(&self, last: Option<usize>, beat: Quality) -> io::Result<Parent> {
+        let others = (0..self.addresses.len()).filter(|index| Some(*index) != last);
+        let mut untried = others.chain(last);
         let (mut dials, mut head_start) = (FuturesUnordered::new(), HEAD_START);
         let mut failure = io::Error::other("none reaches a leader");
         loop {
-            dials.extend(untried.next().map(|index| self.dial(index, spare.take())));
+            dials.extend(untried.next().map(|index| self.dial(index)));
             match timeout(head_start, dials.next()).await {
                 Ok(Some(Ok(parent))) if parent.attachment.quality(clock::now()) > beat => {
                     return Ok(parent);
@@ -224,15 +174,13 @@ impl Parents {
         }
     }
 
-    async fn dial(&self, index: usize, spare: Spare) -> io::Result<Parent> {
+    async fn dial(&self, index: usize) -> io::Result<Parent> {
         let attach = async {
-            let mut connection = match spare {
-                Some((_, connection)) => *connection,
-                None => connect(&self.addresses[index], &self.identity, &[self.role]).await?,
-            };
+            let mut connection =
+                connect(&self.addresses[index], &self.identity, &[self.role]).await?;
             connection.send(&Opening::Lane(Lane::Urgent)).await?;
+            let hung_up = |_| io::Error::other("it hung up; it may be full, or stopping");
             let first_pulse = loop {
-                let hung_up = |_| io::Error::other("it hung up; it may be full, or stopping");
                 if let Down::Pulse(beacons) = connection.recv().await.map_err(hung_up)? {
                     break beacons;
                 }

@@ -27,8 +27,8 @@ const CAPACITY: Resources = Resources { cpu: Millicores(32_000), memory: Memory:
 const CLOSE_AFTER_MILLIS: std::ops::Range<u64> = 300..400;
 /// Hosts start at 2,000 a second, so that one machine's cores keep up with the handshakes.
 const STARTS_PER_PAUSE: (usize, Duration) = (20, Duration::from_millis(10));
-/// A connection, a spare, and another for a moment while the host changes relays.
-const FILES_PER_HOST: u64 = 3;
+/// A host that changes relays holds two connections for a moment.
+const FILES_PER_HOST: u64 = 2;
 /// Hosts are labelled with these zones in turn.
 const ZONES: [&str; 3] = ["a", "b", "c"];
 
