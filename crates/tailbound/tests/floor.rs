@@ -92,7 +92,8 @@ impl Rig {
             sleep(STRETCH - DELAY).await;
             set_delay(self.service, DELAY, lasting).unwrap();
             sleep(DELAY).await;
-        }).await
+        })
+        .await
     }
 
     async fn speeds_during(&self, stretch: impl Future<Output = ()>) -> [f64; 3] {

@@ -21,6 +21,7 @@ mod intake;
 mod job;
 mod notices;
 mod pacer;
+mod queues;
 mod reading;
 mod search;
 mod service;
@@ -31,6 +32,7 @@ use std::time::Duration;
 pub use controller::{Controller, Decision, Health};
 pub use deltas::{Delta, Deltas};
 pub use intake::{Clocks, Intake, Piece};
+pub use queues::{AcceptQueue, LinkQueue, run_queue_wait};
 pub use reading::{Guaranteed, Limits, Reading, ServiceReading, Use, Waits};
 
 /// How often the controller is told the counters and decides.

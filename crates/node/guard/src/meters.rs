@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailbound_controller::Use;
-use tailbound_isolation::{DiskCounter, Result, RunQueue};
+use tailbound_isolation::{DiskCounter, Result};
 
 /// The growth of a total since it was last read.
 #[derive(Debug, Default)]
@@ -33,11 +33,4 @@ impl UseMeter {
             network: sent as f64 / seconds,
         }
     }
-}
-
-/// The kernel gives only the mean wait. The longest of `n` exponential waits is about `1 + ln n`
-/// times that; the factor is capped because real waits are seldom independent.
-pub(crate) fn tail_wait(queue: RunQueue) -> Duration {
-    let waits = queue.waits.max(1) as f64;
-    queue.waited.mul_f64((1.0 + waits.ln()).min(3.0) / waits)
 }

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tailbound_controller::{AcceptQueue, LinkQueue};
 use tailbound_isolation::{Qdiscs, Socket, SocketId, Sockets};
 use tailbound_model::Mono;
 
@@ -20,11 +21,6 @@ const CENSUS_EVERY: Duration = Duration::from_secs(1);
 const CENSUS_THRIFT: u32 = 50;
 /// Data that has lain unread for this long on an accepted connection is not a request in a queue.
 const ABANDONED: Duration = Duration::from_secs(10);
-
-/// How much of the earlier censuses counts towards the wait for each place in an accept queue.
-const AGE_FADE: f64 = 0.9;
-/// Ages are coarse, so the first few places that are timed count for less.
-const LEAST_PLACES: f64 = 4.0;
 
 /// Every TCP socket at one moment.
 pub(crate) struct Census {
@@ -38,14 +34,6 @@ pub(crate) struct Network {
     last_census: Mono,
     census_cost: Duration,
     links: BTreeMap<u32, LinkQueue>,
-}
-
-#[derive(Clone, Copy)]
-struct LinkQueue {
-    backlog: u32,
-    sent: u64,
-    /// The most bytes a second that it has been seen to send.
-    speed: f64,
 }
 
 impl Network {
@@ -76,21 +64,11 @@ impl Network {
     /// How long a packet of committed work waits for the slowest link.
     pub fn link_wait(&mut self, elapsed: Duration) -> Duration {
         let queues = self.qdiscs.as_mut().and_then(|qdiscs| qdiscs.read().ok()).unwrap_or_default();
-        let before = std::mem::take(&mut self.links);
-        let mut longest = 0.0_f64;
-        for queue in queues {
-            let mut link = LinkQueue { backlog: queue.backlog, sent: queue.sent, speed: 0.0 };
-            if let Some(before) = before.get(&queue.interface) {
-                let sent = queue.sent.saturating_sub(before.sent) as f64;
-                let rate = sent / elapsed.as_secs_f64().max(1e-3);
-                // Only a queue that lasts is a wait. The link is then flat out, which shows its speed.
-                let standing = queue.backlog.min(before.backlog);
-                link.speed = rate.max(before.speed * if standing > 0 { 0.9 } else { 1.0 });
-                longest = longest.max(f64::from(standing) / link.speed.max(1e3));
-            }
-            self.links.insert(queue.interface, link);
-        }
-        Duration::from_secs_f64(longest)
+        self.links.retain(|link, _| queues.iter().any(|queue| queue.interface == *link));
+        let waits = queues.iter().map(|queue| {
+            self.links.entry(queue.interface).or_default().wait(elapsed, queue.backlog, queue.sent)
+        });
+        waits.max().unwrap_or_default()
     }
 
     fn look_up(&mut self, ids: impl Iterator<Item = SocketId>) -> Vec<Socket> {
@@ -145,8 +123,7 @@ pub(crate) struct Port {
     connections: Connections,
     listeners: Vec<SocketId>,
     unaccepted: u32,
-    /// Fading sums of the age of the accept queue's head and of its length, at each census.
-    ages: (Duration, f64),
+    accept: AcceptQueue,
     /// Whether the last census found its replies queued for a link.
     behind_link: bool,
 }
@@ -188,14 +165,33 @@ impl Port {
             .saturating_sub(Sockets::resolution());
         let behind_link = seen.iter().any(|socket| socket.queued_for_link > 0);
 
+        let mut head = Duration::ZERO;
         if let Some(census) = census {
             let listeners = at_port(&census.listeners);
             let places: u32 = listeners.iter().map(|listener| listener.unread).sum();
             self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
             self.behind_link = behind_link;
             let age = oldest(|socket| socket.inode == 0);
-            self.ages =
-                (self.ages.0.mul_f64(AGE_FADE) + age, self.ages.1 * AGE_FADE + f64::from(places));
+            self.accept.time(age, places);
+head = age.saturating_sub(Sockets::resolution());
+        }
+        let unaccepted = self.accept.wait(self.unaccepted).max(head);
+        let waiting = seen.iter().filter(|socket| socket.unread > 0 && counts(socket));
+            waiting.map(|socket| socket.since_received).max().unwrap_or_default()
+        };
+        let unread = oldest(|socket| socket.since_received < ABANDONED)
+            .saturating_sub(Sockets::resolution());
+        let behind_link = seen.iter().any(|socket| socket.queued_for_link > 0);
+
+        let mut head = Duration::ZERO;
+        if let Some(census) = census {
+            let listeners = at_port(&census.listeners);
+            let places: u32 = listeners.iter().map(|listener| listener.unread).sum();
+            self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
+            self.behind_link = behind_link;
+            let age = oldest(|socket| socket.inode == 0);
+            self.accept.time(age, places);
+head = age.saturating_sub(Sockets::resolution());
         }
         // A request that arrives now waits for those in the queue, and for the one being served. The
         // head's age alone understates that, and is only known at a census.

@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_controller::{Piece, Reading, ServiceReading, Waits};
+use tailbound_controller::{Piece, Reading, ServiceReading, Waits, run_queue_wait};
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, socket_inodes};
 use tailbound_model::{JobId, Memory, Mono, TaskId};
 
 use crate::{
     Stats, Watched,
-    meters::{UseMeter, tail_wait},
+    meters::UseMeter,
     network::{Census, Connections, Network, Port},
     spans::{Review, Spans},
 };
@@ -129,9 +129,8 @@ impl Sensors {
             let pieces = task.spans.take();
             pieces.iter().for_each(|piece| seen(task.group.key().job, piece));
             let port = service.queues.sample(&mut self.network, service.port, census.as_ref());
-            let waits = Waits {
-                socket: port.wait,
-                run_queue: tail_wait(service.run_queue.take()),
+            let ready = service.run_queue.take();
+let waits = Waits { socket: port.wait, run_queue: run_queue_wait(ready.waited, ready.waits),
                 link: if port.behind_link { link_wait } else { Duration::ZERO },
             };
             let arrived: u64 = pieces.iter().map(|piece| piece.spans.count()).sum();

@@ -8,5 +8,6 @@ mod common;
 mod containers;
 mod dashboard;
 mod discovery;
+mod gunicorn;
 mod otel;
 mod python;
