@@ -89,6 +89,7 @@ pub(crate) async fn keep_seat(replica: &Replica, raft: &Raft) {
 
 /// The leader's next step towards seating `member`.
 pub(crate) async fn seat(
+    replica: &Replica,
     session: &Session,
     raft: &Raft,
     member: Member,
@@ -108,6 +109,11 @@ pub(crate) async fn seat(
         listed if listed != Some(&member) => ChangeMembers::SetNodes([(id, member)].into()),
         _ if is_voter => return Standing::Seated,
         _ if has_caught_up(&now, id) => {
+            // If this disk is damaged later, its record must show that there is a copy elsewhere.
+            let listed = id == now.id || replica.record.borrow().peers.contains(&member);
+            if !listed || session.save_record(replica).await.is_err() {
+                return Standing::Pending;
+            }
             tracing::info!("making {} a voter", member.name);
             ChangeMembers::AddVoterIds([id].into())
         }

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, io, time::Duration};
 
 use openraft::{ServerState, async_runtime::WatchReceiver};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Leader,
@@ -54,6 +54,7 @@ async fn follow_raft(replica: &Replica, session: &Session, raft: &Raft) -> io::E
 }
 
 async fn tend_disk(replica: &Replica, session: &Session, raft: &Raft) -> io::Result<Infallible> {
+    let mut record = replica.record.subscribe();
     loop {
         session.measure_room();
         // The record holds nothing here that cannot wait for room.
@@ -63,7 +64,7 @@ async fn tend_disk(replica: &Replica, session: &Session, raft: &Raft) -> io::Res
                 raft.trigger().snapshot().await.map_err(io::Error::other)?;
             }
         }
-        sleep(TICK).await;
+        let _ = timeout(TICK, record.changed()).await;
     }
 }
 

@@ -60,7 +60,7 @@ async fn converse(replica: &Replica, mut connection: Connection) -> io::Result<(
                 return append_all(cluster, raft, first, connection).await;
             }
             (Ok((session, raft)), request) => {
-                respond(&session, &raft, &caller, request, &mut snapshot)
+                respond(replica, &session, &raft, &caller, request, &mut snapshot)
                     .await
                     .unwrap_or_else(|error| Response::Declined(error.to_string()))
             }
@@ -100,6 +100,7 @@ async fn present(replica: &Replica) -> Response {
 }
 
 async fn respond(
+    replica: &Replica,
     session: &Session,
     raft: &Raft,
     caller: &Member,
@@ -129,9 +130,9 @@ async fn respond(
             install(raft, vote, std::mem::take(snapshot).into()).await?
         }
         Request::ReadIndex => Response::ReadIndex(confirm_as_leader(raft).await),
-        Request::Seat { may_add } => {
-            Response::Standing(membership::seat(session, raft, caller.clone(), may_add).await)
-        }
+        Request::Seat { may_add } => Response::Standing(
+            membership::seat(replica, session, raft, caller.clone(), may_add).await,
+        ),
         Request::Remove(name) => Response::Removal(membership::remove(session, raft, &name).await),
         Request::RollCall | Request::Append(_) => unreachable!("`converse` handles these"),
     })
