@@ -113,7 +113,11 @@ impl Session {
             ..openraft::Config::default()
         };
         let config = Arc::new(config.validate().map_err(io::Error::other)?);
-        let network = Network { replica: replica.clone(), snapshots: self.snapshots.clone() };
+        let network = Network {
+            replica: replica.clone(),
+            snapshots: self.snapshots.clone(),
+            log: self.log.clone(),
+        };
         let raft = Raft::new(replica.me.id(), config, network, self.log.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;
         Ok(self.raft.get_or_init(|| raft).clone())

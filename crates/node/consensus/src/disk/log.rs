@@ -15,6 +15,7 @@ use std::{
         mpsc,
     },
     thread,
+    time::{Duration, Instant},
 };
 
 use openraft::{
@@ -34,6 +35,10 @@ use crate::{
 const CACHE_BYTES: usize = 32 << 20;
 /// Ends a batch for one follower, so that none takes long to send.
 const BATCH_BYTES: usize = 1 << 20;
+/// The candidate's vote, the voter's, the winner's again, and one to spare.
+const WRITES_PER_ELECTION: u32 = 4;
+/// One stalled write must not put off elections for longer than this.
+const LONGEST_VOTE: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct Log {
@@ -47,6 +52,8 @@ struct Shared {
     database: RwLock<Option<Database>>,
     cache: Mutex<Cache>,
     only_copy: AtomicBool,
+    /// Until when the election behind the latest vote may still be waiting for disks.
+    voting_until: Mutex<Instant>,
 }
 
 #[derive(Default)]
@@ -70,6 +77,7 @@ impl Log {
             database: RwLock::new(Some(database)),
             cache: Mutex::new(Cache { marks, ..Cache::default() }),
             only_copy: true.into(),
+            voting_until: Mutex::new(Instant::now()),
         });
         let (queue, writes) = mpsc::channel();
         let writer = shared.clone();
@@ -92,6 +100,12 @@ impl Log {
     /// Says whether any other replica holds this log.
     pub fn set_only_copy(&self, only_copy: bool) {
         self.shared.only_copy.store(only_copy, Ordering::Relaxed);
+    }
+
+    /// Whether the election behind the latest vote may still be waiting for disks as slow as this
+    /// one. Starting another then would only abandon it, and on slow disks none would ever finish.
+    pub fn is_voting(&self) -> bool {
+        Instant::now() < *self.shared.voting_until.lock()
     }
 
     fn submit(
@@ -226,11 +240,17 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.persist(|cache| {
-            cache.marks.vote = Some(*vote);
-            None
-        })
-        .await
+        let began = Instant::now();
+        *self.shared.voting_until.lock() = began + LONGEST_VOTE;
+        let saved = self
+            .persist(|cache| {
+                cache.marks.vote = Some(*vote);
+                None
+            })
+            .await;
+        *self.shared.voting_until.lock() =
+            began + LONGEST_VOTE.min(began.elapsed() * WRITES_PER_ELECTION);
+        saved
     }
 
     /// Reaches the disk with the next write. An older value only makes a restart replay less, and

@@ -25,7 +25,7 @@ use tokio::{
 use super::{Link, Request, Response, link::CALL_TIMEOUT, message::Stamped};
 use crate::{
     Member,
-    disk::{SnapshotData, Snapshots},
+    disk::{Log, SnapshotData, Snapshots},
     raft_types::{Types, Vote},
     replica::Replica,
 };
@@ -41,6 +41,7 @@ const INSTALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Network {
     pub replica: Arc<Replica>,
     pub snapshots: Arc<Snapshots>,
+    pub log: Log,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -51,7 +52,14 @@ impl RaftNetworkFactory<Types> for Network {
             self.replica.learn(member.clone());
         }
         let (replica, snapshots) = (self.replica.clone(), self.snapshots.clone());
-        Channel { replica, snapshots, target, patience: BATCH_TIMEOUT, idle: None }
+        Channel {
+            replica,
+            snapshots,
+            log: self.log.clone(),
+            target,
+            patience: BATCH_TIMEOUT,
+            idle: None,
+        }
     }
 
     async fn new_heartbeat_client(&mut self, target: ServerId, member: &Member) -> Channel {
@@ -63,6 +71,7 @@ impl RaftNetworkFactory<Types> for Network {
 pub(crate) struct Channel {
     replica: Arc<Replica>,
     snapshots: Arc<Snapshots>,
+    log: Log,
     target: ServerId,
     patience: Duration,
     /// A link for appends, with nothing in flight. Its user takes it, so a cancelled call drops it.
@@ -129,6 +138,9 @@ impl NetVote<Types> for Channel {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if self.log.is_voting() {
+            return Err(unreachable(io::Error::other("an election is under way")).into());
+        }
         self.ask_vote(Request::PreVote(request)).await
     }
 }

@@ -111,6 +111,9 @@ async fn respond(
         session.gate.lock().supports(request.last_log_id.as_ref().map(position))
     };
     Ok(match request {
+        Request::PreVote(_) if session.log.is_voting() => {
+            return Err("an election is under way".into());
+        }
         Request::PreVote(request) if supported(&request) => {
             Response::Vote(raft.pre_vote(request).await?)
         }
