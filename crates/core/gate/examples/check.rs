@@ -3,7 +3,7 @@
 //! `cargo run --release -p tailbound-gate --example check -- FROM TO ELECTIONS WRITES RESTARTS
 //! REJOINS SLOW` takes a cluster from FROM voters to TO. SLOW is 1 to interleave roll calls.
 
-#[path = "../tests/model/raft.rs"]
+#[path = "../tests/model/raft/mod.rs"]
 #[allow(dead_code)]
 mod raft;
 

@@ -45,8 +45,7 @@ async fn writes(
     done: impl Fn() -> bool,
 ) -> Vec<Duration> {
     let text = "x".repeat(bytes);
-    repeat(writers, done, async || drop(server.propose(&text).await.expect("the leader stays")))
-        .await
+    repeat(writers, done, async || assert!(server.propose(&text).await.is_ok())).await
 }
 
 async fn throughput() {
