@@ -1,10 +1,81 @@
 //! A seeded simulator of the decision cores.
+//!
+//! One seed makes a small cluster, its clients and a schedule of faults, all in simulated time on
+//! one thread, so a seed replays exactly. The ledger, planner, feed, controller, task lifecycle and
+//! restart gate are the real ones. What surrounds them is modelled: `server::raft` stands in for
+//! openraft, `host::machine` for the kernel and the keeper, and the rest for the daemons' loops.
+//!
+//! The `oracle` sees what no node can, and checks the five promises as things happen. When the
+//! faults end, `convergence` demands that the cluster settles into what it was asked for.
+
+mod clients;
+mod convergence;
+mod faults;
+mod host;
+mod network;
+mod oracle;
+mod relay;
+mod server;
+mod world;
+
+use std::{ops::Range, panic, process::ExitCode};
+
+use rayon::prelude::*;
+
+pub use crate::oracle::Tally;
+use crate::world::World;
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Runs the decision cores through simulated faults, and checks the five promises
+    Sim {
+        /// The first seed
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        /// How many seeds to run, on all cores
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+        seeds: u64,
+        /// Print every fault, request and event of one seed
+        #[arg(long, conflicts_with = "seeds")]
+        trace: bool,
+    },
+}
 
 /// Runs one of this crate's subcommands.
-pub fn run(command: Command) -> anyhow::Result<std::process::ExitCode> {
-    match command {}
+pub fn run(Command::Sim { seed, seeds, trace }: Command) -> anyhow::Result<ExitCode> {
+    let Summary { tally, failures } = simulate(seed..seed.saturating_add(seeds), trace);
+    for (seed, problem) in &failures {
+        println!("seed {seed}: {problem}");
+    }
+    println!("{} of {seeds} seeds failed\n{tally}", failures.len());
+    let Some((seed, _)) = failures.first() else { return Ok(ExitCode::SUCCESS) };
+    println!("replay one with: tailbound lab sim --seed {seed} --trace");
+    Ok(ExitCode::FAILURE)
+}
+
+/// What some seeds did.
+#[derive(Debug, Default, PartialEq)]
+pub struct Summary {
+    /// What happened in all of them.
+    pub tally: Tally,
+    /// Each seed that broke a promise, did not converge or panicked, with the reason.
+    pub failures: Vec<(u64, String)>,
+}
+
+/// Runs `seeds` in parallel.
+pub fn simulate(seeds: Range<u64>, trace: bool) -> Summary {
+    let one = |seed| {
+        let (tally, verdict) = panic::catch_unwind(|| World::new(seed, trace).run())
+            .unwrap_or_else(|_| (Tally::default(), Err("a core panicked".into())));
+        Summary {
+            tally,
+            failures: verdict.err().map(|problem| (seed, problem)).into_iter().collect(),
+        }
+    };
+    seeds.into_par_iter().map(one).reduce(Summary::default, |mut all, more| {
+        all.tally.add(&more.tally);
+        all.failures.extend(more.failures);
+        all
+    })
 }

@@ -1,0 +1,186 @@
+//! The measuring and protecting half of an agent, around the real controller.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tailbound_agent::lifecycle::Conditions;
+use tailbound_controller::{
+    Clocks, Controller, Delta, Deltas, GRACE, Guaranteed, Intake, Reading, TICK,
+};
+use tailbound_feed::{HostFeed, JobWindow};
+use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId, Version, WINDOW};
+use tailbound_wire::{Digest, Hello, Throttle};
+
+use super::machine::{Machine, Process};
+use crate::network::Io;
+
+/// After a pause or a step of the fleet's clock, at most this many missed windows are closed.
+const MAX_CATCH_UP: u64 = 60;
+
+pub struct Guard {
+    pub controller: Controller,
+    hello: Hello,
+    intakes: BTreeMap<TaskId, (JobId, Intake)>,
+    deltas: Deltas,
+    /// The first fleet second that has not been closed.
+    open: u64,
+    reflects: Version,
+    pub applied: VecDeque<(Mono, Version)>,
+    /// Core-ticks of committed and of best-effort work since the last digest, and when that was.
+    used: ([f64; 2], Mono),
+    digests: u64,
+    last_tick: Mono,
+}
+
+/// The guard as the lifecycle sees it at one moment.
+pub struct At<'a>(pub &'a Controller, pub Mono);
+
+impl Conditions for At<'_> {
+    fn objection(&self) -> Option<String> {
+        self.0.health().at(self.1).err()
+    }
+
+    fn has_spans(&self, task: TaskId) -> bool {
+        self.0.with_spans().any(|other| other == task)
+    }
+
+    fn is_throttling(&self) -> bool {
+        self.0.throttle() != Throttle::None
+    }
+}
+
+fn ticks(duration: Duration) -> f64 {
+    duration.div_duration_f64(TICK).round().max(1.0)
+}
+
+impl Guard {
+    pub fn new(now: Mono, hello: Hello, feed: &HostFeed, adopting: bool) -> Self {
+        Self {
+            controller: Controller::new(now, adopting),
+            hello,
+            intakes: BTreeMap::new(),
+            deltas: Deltas::default(),
+            open: feed.time().second(now),
+            reflects: Version::default(),
+            applied: VecDeque::new(),
+            used: ([0.0; 2], now),
+            digests: 0,
+            last_tick: now,
+        }
+    }
+
+    pub fn watch(&mut self, now: Mono, id: TaskId, process: &Process, started: Mono) {
+        let (job, name) = (process.assignment.job, process.assignment.job_name.clone());
+        let template = &process.assignment.template;
+        if let Some(promise) = &template.promise {
+            let (targets, warmup) = (promise.targets.clone(), template.warmup);
+            self.intakes.insert(id, (job, Intake::new(targets.clone())));
+            self.controller.add_guaranteed(id, Guaranteed { job, name, targets, started, warmup });
+        } else if !template.class.is_committed() {
+            self.controller.add_best_effort(now, id, job, name);
+        }
+    }
+
+    pub fn forget(&mut self, now: Mono, id: TaskId) {
+        self.intakes.remove(&id);
+        self.controller.remove(now, id);
+    }
+
+    /// Reads, decides, acts and reports. Returns the tasks to evict.
+    pub fn tick(
+        &mut self,
+        io: &mut Io,
+        machine: &mut Machine,
+        feed: &mut HostFeed,
+    ) -> Vec<(TaskId, String)> {
+        let now = machine.clock.mono(io.now);
+        let reading = self.read(io, machine, feed);
+        let decision = self.controller.tick(now, reading);
+        for (id, process) in machine.living().filter(|(_, process)| process.class().is_committed())
+        {
+            let touched = decision.limits.contains_key(&process.assignment.job)
+                || decision.evictions.iter().any(|(evicted, _)| evicted == id);
+            io.oracle
+                .require(!touched, || format!("promise 5: task {id} was throttled or evicted"));
+        }
+        (machine.limits, machine.agent_seen) = (decision.limits, io.now);
+        decision.notices.into_iter().for_each(|notice| feed.push_notice(notice));
+        self.close_windows(now, feed);
+        if let Some(measured) = decision.measured {
+            self.digests += 1;
+            io.oracle
+                .measured
+                .insert((self.hello.incarnation, self.digests), machine.clock.true_time(measured));
+            feed.push_digest(self.digest(now, measured), measured);
+        }
+        decision.evictions
+    }
+
+    fn read(&mut self, io: &Io, machine: &mut Machine, feed: &HostFeed) -> Reading {
+        let (now, fleet) = (machine.clock.mono(io.now), feed.time());
+        let elapsed = ticks(now.since(std::mem::replace(&mut self.last_tick, now)));
+        let [wall, fleet_now] =
+            [machine.clock.wall(io.now), fleet.millis(now)].map(|at| Duration::from_millis(at.0));
+        let mut reading =
+            Reading { window_start: fleet.start_of(fleet.second(now)), ..Reading::default() };
+        for (id, process) in &mut machine.processes {
+            let (used, committed) =
+                (std::mem::take(&mut process.used), process.class().is_committed());
+            self.used.0[usize::from(!committed)] += used;
+            if let Some((job, intake)) = self.intakes.get_mut(id) {
+                let spans = process.spans.drain(..).map(|(end, duration)| (end, duration, false));
+                intake.record(Clocks { now, wall, fleet: fleet_now }, spans);
+                let service = reading.services.entry(*id).or_default();
+                (service.pieces, service.used.cpu) = (intake.take(), used / elapsed);
+                service.pieces.iter().for_each(|piece| self.deltas.add(*job, piece));
+            } else if !committed {
+                reading.jobs.entry(process.assignment.job).or_default().cpu += used / elapsed;
+            }
+        }
+        reading
+    }
+
+    fn close_windows(&mut self, now: Mono, feed: &mut HostFeed) {
+        let open = feed.time().second(now - GRACE);
+        if self.open > open + MAX_CATCH_UP {
+            self.open = open;
+        }
+        for second in self.open.max(open - MAX_CATCH_UP)..open {
+            let deltas =
+                self.deltas.close(second, self.intakes.values().map(|(job, _)| (*job, 1.0)));
+            let window = |Delta { job, second, spans, tasks, measured }| JobWindow {
+                job,
+                second,
+                sketch: spans,
+                tasks,
+                measured,
+            };
+            feed.push_sketches(now, Some(second), deltas.into_iter().map(window).collect());
+        }
+        self.open = self.open.max(open);
+    }
+
+    fn digest(&mut self, now: Mono, measured: Mono) -> Digest {
+        while let Some((_, version)) = self.applied.pop_front_if(|(at, _)| *at <= measured - WINDOW)
+        {
+            self.reflects = version;
+        }
+        let (used, since) = std::mem::replace(&mut self.used, ([0.0; 2], now));
+        let [committed_cpu, best_effort_cpu] =
+            used.map(|used| Millicores::from_cores(used / ticks(now.since(since))));
+        Digest {
+            host: self.hello.host.clone(),
+            incarnation: self.hello.incarnation,
+            reflects: self.reflects,
+            committed_cpu,
+            best_effort_cpu,
+            other_cpu: Millicores(0),
+            memory_used: Memory(0),
+            throttle: self.controller.throttle(),
+            residents: self.controller.residents(),
+            batch: self.controller.batch(),
+        }
+    }
+}

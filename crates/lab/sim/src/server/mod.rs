@@ -1,0 +1,218 @@
+//! A server's loop around the real desk, history and planner.
+
+mod lanes;
+pub mod raft;
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use tailbound_feed::{
+    Beacon, Desk, DeskEvent, Down, FleetClock, FromHost, History, LinkId, Snapshot, ToHost, Up,
+};
+use tailbound_ledger::{Ledger, Standing};
+use tailbound_model::{HostName, Incarnation, Mono};
+use tailbound_planner::Fleet;
+
+use self::{
+    lanes::Lanes,
+    raft::{Disk, Raft},
+};
+use crate::{
+    clients::{Attempt, Reply},
+    network::{Clock, Io, Node, Packet, Time, millis},
+    world::RELAYS,
+};
+
+/// The history is judged at every fifth tick.
+const TICKS_PER_SETTLE: u64 = 5;
+const REFILL_WAIT: Time = millis(1000);
+
+/// One start of a server.
+pub struct Server {
+    index: usize,
+    pub raft: Raft,
+    lanes: Option<Lanes>,
+    pub view: View,
+    id: Incarnation,
+    time: FleetClock,
+    pub history: History,
+    peer_beacons: Vec<Beacon>,
+    /// When it will ask which peer for a copy of its history.
+    pub wants_history: Option<(Time, usize)>,
+    applied: usize,
+    unpublished: u64,
+    ticks: u64,
+}
+
+/// What the lanes plan from and speak through.
+pub struct View {
+    pub clock: Clock,
+    pub ledger: Ledger,
+    pub fleet: Fleet,
+    desk: Desk,
+    /// For the oracle: when the newest digest that has arrived from each host was really measured.
+    newest: BTreeMap<HostName, Time>,
+}
+
+impl Server {
+    pub fn start(io: &mut Io, index: usize, size: usize, disk: Disk, clock: Clock) -> Self {
+        let (id, own) = (Incarnation(io.random.random()), clock.own_time(io.now));
+        let (ledger, fleet, newest) = Default::default();
+        Self {
+            index,
+            raft: Raft::new(io, index, size, disk),
+            lanes: None,
+            view: View { clock, ledger, fleet, desk: Desk::new(id), newest },
+            id,
+            time: FleetClock::new(own),
+            history: History::new(id, own.second(clock.mono(io.now))),
+            peer_beacons: Vec::new(),
+            wants_history: None,
+            applied: 0,
+            unpublished: 0,
+            ticks: 0,
+        }
+    }
+
+    pub fn request(&mut self, io: &mut Io, attempt: Attempt) {
+        match &mut self.lanes {
+            Some(lanes) => lanes.submit(io.now, attempt),
+            None => io.oracle.reply(&attempt, Reply::Unavailable),
+        }
+    }
+
+    pub fn handle(&mut self, io: &mut Io, from: Node, packet: Packet) {
+        match (from, packet) {
+            (Node::Server(peer), Packet::Raft(envelope)) => {
+                self.raft.handle(io, peer, envelope);
+                self.follow_log(io);
+            }
+            (Node::Relay(relay), Packet::Up(up))
+                if up.addressee().is_none_or(|id| id == self.id) =>
+            {
+                self.handle_up(io, relay, up);
+            }
+            _ => {}
+        }
+        self.flush(io);
+    }
+
+    fn handle_up(&mut self, io: &mut Io, relay: usize, up: Up) {
+        let now = self.view.clock.mono(io.now);
+        match up {
+            Up::Host(host, start, message) => {
+                if let FromHost::Digest { sequence, .. } = message {
+                    let newest = self.view.newest.entry(host.clone()).or_default();
+                    *newest = io.oracle.measured[&(start, sequence)].max(*newest);
+                }
+                match self.view.desk.handle_host(now, LinkId(relay as u64), (host, start), message)
+                {
+                    Some(DeskEvent::Measured(new)) => {
+                        self.view.fleet.observe(new.digest, new.not_before)
+                    }
+                    Some(DeskEvent::Request(request)) => {
+                        self.lanes
+                            .iter_mut()
+                            .for_each(|lanes| lanes.from_hosts.push(request.clone()));
+                    }
+                    None => {}
+                }
+            }
+            Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+                for receipt in self.history.handle_bundle(self.time.time().second(now), bundle) {
+                    io.send(Node::Server(self.index), Node::Relay(relay), Packet::Down(receipt));
+                }
+            }
+            Up::Beacons(beacons) => {
+                self.time.handle_beacons(now, self.view.clock.own_time(io.now), &beacons);
+                self.peer_beacons = beacons;
+            }
+            Up::Logs { .. } => {}
+        }
+    }
+
+    pub fn tick(&mut self, io: &mut Io) {
+        let now = self.view.clock.mono(io.now);
+        self.raft.tick(io);
+        self.follow_log(io);
+        if let Some(lanes) = &mut self.lanes {
+            lanes.turn(io, &mut self.raft, &mut self.view);
+        }
+        self.ticks += 1;
+        if self.ticks.is_multiple_of(TICKS_PER_SETTLE) {
+            self.settle_history(io, now);
+        }
+        let beacons = vec![Beacon {
+            name: format!("server-{}", self.index).parse().expect("the name is valid"),
+            replica: self.id,
+            sent: now,
+            wall: self.view.clock.wall(io.now),
+            leading: self.view.desk.is_leading(),
+            progress: self.history.progress(),
+        }];
+        self.time.handle_beacons(now, self.view.clock.own_time(io.now), &beacons);
+        for relay in 0..RELAYS {
+            io.send(
+                Node::Server(self.index),
+                Node::Relay(relay),
+                Packet::Down(Down::Pulse(beacons.clone())),
+            );
+        }
+        self.flush(io);
+    }
+
+    fn settle_history(&mut self, io: &Io, now: Mono) {
+        self.history.handle_beacons(&std::mem::take(&mut self.peer_beacons));
+        for (host, order) in self.history.poll(self.time.time().second(now)) {
+            self.view.desk.send(&host, None, ToHost::Floor(order));
+        }
+        if let Some(peer) = self.history.poll_refill(now) {
+            let peer = peer.as_str().strip_prefix("server-").and_then(|n| n.parse().ok());
+            self.wants_history = peer.map(|peer| (io.now + REFILL_WAIT, peer));
+        }
+    }
+
+    pub fn copy_history(&self) -> Option<Snapshot> {
+        let mut copy = Snapshot::default();
+        self.history.snapshot().into_pieces().any(|piece| copy.push(piece)).then_some(copy)
+    }
+
+    /// Applies what is committed, follows the leadership, and publishes assignments.
+    fn follow_log(&mut self, io: &mut Io) {
+        let now = self.view.clock.mono(io.now);
+        let leading = self.raft.leading();
+        if self.lanes.as_ref().is_some_and(|lanes| Some(lanes.ballot) != leading) {
+            self.lanes.take().into_iter().for_each(|lanes| lanes.abandon(io));
+            self.view.desk.set_leading(now, false);
+        }
+        while self.applied < self.raft.commit {
+            self.applied += 1;
+            let applied =
+                crate::oracle::commit(io, self.applied, &self.raft.disk.log[self.applied - 1]);
+            self.view.ledger = applied.ledger.clone();
+            if let Some(lanes) = &mut self.lanes {
+                lanes.settle(io, &mut self.view, self.applied, &applied.outcomes);
+            }
+        }
+        if let (None, Some(ballot)) = (&self.lanes, leading) {
+            self.lanes = Some(Lanes::begin(io, ballot, &self.view));
+            self.view.desk.set_leading(now, true);
+            self.unpublished = 0;
+        }
+        let View { ledger, desk, .. } = &mut self.view;
+        for host in ledger.assignments_changed_from(self.unpublished) {
+            desk.publish(now, host.name(), ledger.assignment(host));
+            if host.standing == Standing::Forgotten {
+                desk.forget(host.name());
+                self.history.forget(host.name());
+            }
+        }
+        self.unpublished = ledger.version().index + 1;
+    }
+
+    fn flush(&mut self, io: &mut Io) {
+        for (link, down) in self.view.desk.poll() {
+            io.send(Node::Server(self.index), Node::Relay(link.0 as usize), Packet::Down(down));
+        }
+    }
+}
