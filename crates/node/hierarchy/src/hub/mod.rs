@@ -24,7 +24,7 @@ use tailbound_model::{HostName, Incarnation, JobId, UnixMillis};
 use tailbound_sketch::Summary;
 use tailbound_transport::{Identity, Listener, Role, clock};
 use tailbound_wire::Assignment;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::link::{Outlet, read_clocks};
@@ -94,6 +94,8 @@ struct Shared {
     replica: Incarnation,
     urgent: Mutex<Urgent>,
     history: Mutex<History>,
+    /// Whether it has had the time to copy a peer's history since it started.
+    caught_up: watch::Sender<bool>,
     clock: Mutex<FleetClock>,
     /// The latest from any relay, on their way from the urgent lane to the history.
     peer_beacons: Mutex<Vec<Beacon>>,
@@ -121,6 +123,7 @@ impl Hub {
                 progress: Progress::default(),
             }),
             history: Mutex::new(History::new(replica, own.second(now))),
+            caught_up: watch::Sender::new(false),
             clock: Mutex::new(FleetClock::new(own)),
             peer_beacons: Mutex::default(),
             log_queries: Mutex::default(),
@@ -182,6 +185,11 @@ impl Hub {
             return answer.map_err(LogError::Refused);
         }
         Err(LogError::Unreachable(host.clone()))
+    }
+
+    /// Returns once a server that has just started holds all the history that its peers can give it.
+    pub async fn caught_up(&self) {
+        drop(self.shared.caught_up.subscribe().wait_for(|caught_up| *caught_up).await);
     }
 
     /// A job's windows of `step` seconds, from fleet second `from` up to but not including `to`.

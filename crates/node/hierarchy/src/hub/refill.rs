@@ -11,6 +11,8 @@ use super::Shared;
 use crate::link::{Broken, every};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// By this long after its start, a replica has compared its history with its peers'.
+const FIRST_COMPARISON: Duration = Duration::from_secs(5);
 /// Lets the peer count whatever this replica gave a receipt for.
 const CATCH_UP: Duration = Duration::from_secs(1);
 /// The longest wait for one frame. Hosts hold their deltas while a copy is under way.
@@ -18,10 +20,15 @@ const FRAME_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Shared {
     pub(super) async fn keep_history_whole(self: Arc<Self>) {
-        let mut timer = every(CHECK_INTERVAL);
+        let (started, mut timer) = (clock::now(), every(CHECK_INTERVAL));
         loop {
             timer.tick().await;
-            let Some(peer) = self.history.lock().poll_refill(clock::now()) else { continue };
+            let Some(peer) = self.history.lock().poll_refill(clock::now()) else {
+                if clock::now().since(started) >= FIRST_COMPARISON {
+                    self.caught_up.send_replace(true);
+                }
+                continue;
+            };
             sleep(CATCH_UP).await;
             let copy = self.fetch_history(&peer).await;
             match &copy {

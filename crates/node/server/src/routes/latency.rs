@@ -43,6 +43,7 @@ pub async fn read(
         .or(from.map(|from| from as u64))
         .unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
     let targets = job.spec().template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);
+    replica.hub.caught_up().await;
     let stored = replica.hub.latency(job.id, from.min(to), to, step);
     let next = stored.get(PAGE_WINDOWS).map(|first_left_out| first_left_out.start.to_string());
     let windows = stored.iter().take(PAGE_WINDOWS).map(|stored| window(stored, targets));
