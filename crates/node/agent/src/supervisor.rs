@@ -14,7 +14,7 @@ use futures::{
 };
 use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
-use tailbound_model::{Mono, TaskId};
+use tailbound_model::{Mono, TaskId, Version};
 use tailbound_transport::clock;
 use tokio::{sync::mpsc, task::JoinHandle, time::MissedTickBehavior};
 
@@ -47,6 +47,8 @@ struct Supervisor {
     parts: Parts,
     keeper: Client,
     last_heartbeat: Mono,
+    /// The last assignment that the guard was told of.
+    applied: Version,
     probes: FuturesUnordered<LocalBoxFuture<'static, (TaskId, u32, Answer)>>,
     pulls: FuturesUnordered<Abortable<LocalBoxFuture<'static, Pulled>>>,
     /// The launches that wait for their image, and that the keeper has not heard of yet.
@@ -77,8 +79,9 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
         parts.lifecycle.adopt(task, memo.clone());
     }
     let (keeper, runs) = Client::connect(&parts.folder).await?;
-    let (last_heartbeat, probes, pulls, pulling, survey) = Default::default();
-    let mut this = Supervisor { parts, keeper, last_heartbeat, probes, pulls, pulling, survey };
+    let (last_heartbeat, applied, probes, pulls, pulling, survey) = Default::default();
+    let mut this =
+        Supervisor { parts, keeper, last_heartbeat, applied, probes, pulls, pulling, survey };
     this.handle_update(runs);
     this.parts.guard.adopted_all();
 
@@ -222,7 +225,8 @@ impl Supervisor {
                 }
             }
         }
-        if let Some(version) = self.parts.lifecycle.settled() {
+        if let Some(version) = self.parts.lifecycle.settled().filter(|v| *v != self.applied) {
+            self.applied = version;
             self.parts.guard.applied(version);
         }
     }

@@ -1,6 +1,6 @@
 //! Agents, keepers and whole hosts that die, pause or lose their disks.
 
-use std::fs;
+use std::{fs, time::Instant};
 
 use rustix::process::Signal;
 use tailbound_client::api::{HostState, LatencyQuery, Task};
@@ -73,15 +73,17 @@ async fn an_emptied_data_folder_costs_no_task() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn tasks_outlive_their_keeper_and_an_unseen_exit_is_run_again() {
+async fn tasks_outlive_their_keeper() {
     let (cluster, scratch, service, batch) = busy_host().await;
     kill(keeper_of(&service)).await;
     assert_undisturbed(&cluster, &scratch, &service, "after-keeper").await;
     assert!(is_alive(batch.pid.unwrap()));
 
     scratch.touch("go");
-    assert_ne!(task_in(&cluster, "batch", TaskState::Failed).await.id, batch.id);
-    assert_eq!(scratch.lines("batch").len(), 2);
+    let ended = task_in(&cluster, "batch", TaskState::Failed).await;
+    assert_eq!(ended.reason.as_deref(), Some("exited with code 7"));
+    // Where the kernel does not tell an orphan's exit code, it is run again as a new task.
+    assert_eq!(scratch.lines("batch").len(), if ended.id == batch.id { 1 } else { 2 });
     kill(service.pid.unwrap()).await;
     task_where(&cluster, "service", |task| task.ready && task.restarts == 1).await;
 }
@@ -103,6 +105,11 @@ async fn after_a_reboot_replicas_restart_and_batch_tasks_run_again() {
         kill(pid).await;
     }
     cluster.kill(HOST).unwrap();
+    // A reboot leaves no zombie to read an exit from. Nor does an init that never reaps, so that is
+    // not waited out.
+    let (zombie, killed) = (batch.pid.unwrap(), Instant::now());
+    let reaped = || status(zombie, "State").is_none() || killed.elapsed().as_secs() > 10;
+    eventually("the batch task to be reaped", async || reaped().then_some(())).await;
     cluster.restart(HOST).unwrap();
     let again = task_where(&cluster, "service", |task| task.ready && task.pid != service.pid).await;
     assert_eq!((again.id, again.restarts), (service.id, 1));

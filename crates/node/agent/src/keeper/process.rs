@@ -2,7 +2,12 @@
 
 use std::{
     fs, io,
-    os::fd::{AsFd, OwnedFd},
+    os::{
+        fd::{AsFd, AsRawFd, OwnedFd},
+        unix::process::ExitStatusExt,
+    },
+    process::ExitStatus,
+    time::Duration,
 };
 
 use rustix::process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
@@ -10,6 +15,10 @@ use serde::{Deserialize, Serialize};
 use tokio::io::unix::AsyncFd;
 
 use crate::lifecycle::Exit;
+
+/// An init that has not reaped an orphan after this many polls is taken never to.
+const REAP_POLLS: u32 = 100;
+const REAP_POLL: Duration = Duration::from_millis(30);
 
 /// Names one process for all time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,14 +62,39 @@ impl Identity {
     }
 }
 
-/// Waits for the process to end. Only its parent learns how.
+/// Waits for the process to end, and tells how it did if that can be known.
 pub async fn wait(handle: OwnedFd) -> io::Result<Exit> {
     // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
     let handle = unsafe { AsyncFd::register(handle) }?;
     handle.readable().await?.retain_ready();
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
-    let status = rustix::process::waitid(WaitId::PidFd(handle.as_fd()), options).ok().flatten();
-    let code = status.and_then(|status| status.exit_status()).map(Exit::Code);
-    let signal = status.and_then(|status| status.terminating_signal()).map(Exit::Signal);
-    Ok(code.or(signal).unwrap_or(Exit::Unseen))
+    let (code, signal) = match rustix::process::waitid(WaitId::PidFd(handle.as_fd()), options) {
+        Ok(Some(status)) => (status.exit_status(), status.terminating_signal()),
+        _ => match orphan_status(handle.get_ref()).await {
+            Some(status) => (status.code(), status.signal()),
+            None => (None, None),
+        },
+    };
+    Ok(code.map(Exit::Code).or(signal.map(Exit::Signal)).unwrap_or(Exit::Unseen))
+}
+
+/// The status of an earlier keeper's child. Linux 6.15 and later tell it once init has reaped it.
+async fn orphan_status(handle: &OwnedFd) -> Option<ExitStatus> {
+    let wanted = u64::from(libc::PIDFD_INFO_EXIT);
+    for _ in 0..REAP_POLLS {
+        // SAFETY: `pidfd_info` is plain data, and the request's number encodes its size.
+        let (result, info) = unsafe {
+            let mut info: libc::pidfd_info = std::mem::zeroed();
+            info.mask = wanted;
+            (libc::ioctl(handle.as_raw_fd(), libc::PIDFD_GET_INFO, &mut info), info)
+        };
+        if result == 0 && info.mask & wanted != 0 {
+            return Some(ExitStatus::from_raw(info.exit_code));
+        }
+        if result != 0 && io::Error::last_os_error().raw_os_error() != Some(libc::ESRCH) {
+            return None;
+        }
+        tokio::time::sleep(REAP_POLL).await;
+    }
+    None
 }

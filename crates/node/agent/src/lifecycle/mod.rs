@@ -148,8 +148,9 @@ impl Lifecycle {
 
     /// The launch succeeded.
     pub fn handle_running(&mut self, now: Mono, id: TaskId, attempt: u32, process: Process) {
+        let drain_delay = self.drain_delay;
         if let Some(task) = self.launch(id, attempt) {
-            task.handle_running(now, process);
+            task.handle_running(now, process, drain_delay);
         }
     }
 

@@ -68,6 +68,16 @@ impl Exiting {
         Self { process, terminate_at: None, kill_at: now, ask_port: false, exit, cause: None }
     }
 
+    /// A graceful end that first gives routers `drain_delay`, unless none can be sending to it.
+    fn stop(now: Mono, process: Process, task: &TaskAssignment, drain_delay: Duration) -> Self {
+        let routed = !task.batch && !drain_delay.is_zero();
+        let terminate_at = if routed { now + drain_delay } else { now };
+        Self {
+            ask_port: routed && task.template.ports.is_empty(),
+            ..Self::graceful(process, terminate_at, task.template.stop_timeout)
+        }
+    }
+
     fn graceful(process: Process, terminate_at: Mono, timeout: Duration) -> Self {
         Self {
             terminate_at: Some(terminate_at),
@@ -156,19 +166,15 @@ impl Task {
         }
         self.memo.verdict = Some(verdict);
         self.memo.ready = false;
-        let template = &self.memo.assignment.template;
         match &self.stage {
             Stage::Waiting { .. } => self.stage = Stage::Ended,
             Stage::Launching { .. } => {
                 self.stage = Stage::Exiting(Exiting::at_once(now, None, None))
             }
             Stage::Running { process, health } => {
-                let routed = !batch && health.was_ever_ready();
-                let terminate_at = if routed { now + drain_delay } else { now };
-                self.stage = Stage::Exiting(Exiting {
-                    ask_port: routed && template.ports.is_empty(),
-                    ..Exiting::graceful(process.clone(), terminate_at, template.stop_timeout)
-                });
+                let delay = if health.was_ever_ready() { drain_delay } else { Duration::ZERO };
+                let exiting = Exiting::stop(now, process.clone(), &self.memo.assignment, delay);
+                self.stage = Stage::Exiting(exiting);
             }
             Stage::Exiting(_) | Stage::Ended => {}
         }
@@ -182,14 +188,14 @@ impl Task {
         }
     }
 
-    pub fn handle_running(&mut self, now: Mono, process: Process) {
+    pub fn handle_running(&mut self, now: Mono, process: Process, drain_delay: Duration) {
         if !matches!(self.stage, Stage::Launching { .. }) {
             return;
         }
         let assignment = &self.memo.assignment;
         self.stage = if self.memo.verdict.is_some() {
             // The last agent was stopping it, and may not have got as far as SIGTERM.
-            Stage::Exiting(Exiting::graceful(process, now, assignment.template.stop_timeout))
+            Stage::Exiting(Exiting::stop(now, process, assignment, drain_delay))
         } else {
             let health = Health::new(&assignment.template, process.started, self.memo.ready);
             Stage::Running { process, health: Box::new(health) }

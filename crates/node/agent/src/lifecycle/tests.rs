@@ -214,6 +214,16 @@ fn a_replica_that_does_not_listen_needs_no_drain_and_its_children_keep_their_tim
 }
 
 #[test]
+fn an_agent_restart_does_not_cut_a_drain_short() {
+    let service = task(Class::Reserved, false);
+    let mut host = Host::running(&service);
+    host.assign(&[&stopped(&service)]);
+    host.restart();
+    assert_eq!(host.started(1) + &host.wait(5999), "1 probe Listening");
+    assert_eq!(host.wait(1), "1 terminate");
+}
+
+#[test]
 fn a_task_that_never_started_is_reported_stopped_at_once() {
     let never = stopped(&task(Class::Guaranteed, false));
     assert_eq!(Host::new().assign(&[&never]), "1 Ended(Stopped)");
