@@ -6,7 +6,7 @@ use tailbound_ledger::{
     AccessChange, Cause, Change, Command, Declaration, HostId, Job, Refusal, RequestKey,
     Transaction,
 };
-use tailbound_model::{HostName, JobName, JobSpec, Millicores, Resources, Shape, Template};
+use tailbound_model::{HostName, JobId, JobName, JobSpec, Millicores, Resources, Shape, Template};
 
 use crate::{
     Planner, Survey,
@@ -162,6 +162,7 @@ impl Planner {
     ) -> Result<Vec<Change>, Refusal> {
         let before = survey.ledger.job_named(spec.name.as_str());
         let (cpu, replicas) = starting_size(before, &spec);
+        let cpu = if before.is_none() { cpu.max(learned_from_twins(survey, &spec)) } else { cpu };
         let parent = before.map_or(0, |job| job.current.version);
         let declare =
             Change::Declare(Declaration { spec: spec.clone(), parent, cpu, replicas, cause });
@@ -214,6 +215,26 @@ fn starting_size(before: Option<&Job>, spec: &JobSpec) -> (Millicores, u32) {
         (old.cpu, &old.shape, rate(old)) == (spec.cpu, &spec.shape, rate(spec))
     });
     learned.map_or((spec.cpu, spec.shape.count()), |release| (release.cpu, release.replicas))
+}
+
+/// What a new service's replicas need, going by services that run the same program and have outgrown
+/// what they declared. Otherwise each would be admitted on the same wrong guess.
+fn learned_from_twins(survey: &Survey, spec: &JobSpec) -> Millicores {
+    let rate_of = |spec: &JobSpec, replicas: u32| {
+        Some(spec.template.promise.as_ref()?.rate as f64 / f64::from(replicas.max(1)))
+    };
+    let Some(rate) = rate_of(spec, spec.shape.count()) else { return Millicores(0) };
+    let grown = survey.ledger.tended_from(JobId(0)).filter(|job| job.current.cpu > job.spec().cpu);
+    let twins = grown.filter(|job| {
+        let (theirs, ours) = (&job.spec().template, &spec.template);
+        (&theirs.command, &theirs.image, &theirs.env) == (&ours.command, &ours.image, &ours.env)
+    });
+    let needs = twins.filter_map(|job| {
+        // Part of a replica's use does not grow with its rate, so a higher rate adds nothing here.
+        let share = (rate / rate_of(job.spec(), job.current.replicas)?).min(1.0);
+        Some(Millicores::from_cores(job.current.cpu.cores() * share))
+    });
+    needs.min().unwrap_or_default()
 }
 
 /// Gives the tasks that a new version keeps its CPU, and returns those that must move to get it.

@@ -38,6 +38,7 @@ pub async fn run(options: &Options) -> Result<bool> {
     let client = cluster.client().clone();
     let lag = heat_unseen(&mut cluster, Duration::from_secs(options.lag)).await?;
 
+    let began = std::time::Instant::now();
     let leader = cluster.leader().await?;
     let promise = if options.best_effort { "" } else { "promise = 'p99 under 25 ms at 10 rps'" };
     let burst = try_join_all((0..JOBS).map(async |number| {
@@ -53,9 +54,12 @@ pub async fn run(options: &Options) -> Result<bool> {
     let oldest =
         placements.iter().flatten().filter_map(|placement| placement.measurement_age_ms).max();
 
-    let running =
-        async || (client.cluster().await.ok()?.tasks.running >= u64::from(JOBS) + 2).then_some(());
-    let all_ran = until("every job to run", running).await.is_ok();
+    let running = async || {
+        let mut jobs = client.jobs().await.ok()?;
+        jobs.retain(|job| job.name.as_str().starts_with("job-") && job.ready == 1);
+        (jobs.len() == JOBS as usize).then(|| began.elapsed().as_secs_f64())
+    };
+    let all_ready_s = until("every job to run", running).await.ok();
     drop(lag);
     let mut jobs_on: BTreeMap<String, u32> = BTreeMap::new();
     for number in 0..JOBS {
@@ -67,10 +71,13 @@ pub async fn run(options: &Options) -> Result<bool> {
     let fair_share = JOBS * HOT_HOSTS.len() as u32 / HOSTS as u32;
     let allowed = if options.lag > 3 && !options.best_effort { 0 } else { fair_share };
     let overloaded = jobs_on.values().any(|jobs| f64::from(*jobs) * JOB_CPU > 1.0);
-    let met = all_ran && on_hot <= allowed && !overloaded && oldest.is_none_or(|age| age <= 3000);
+    let met = all_ready_s.is_some()
+        && on_hot <= allowed
+        && !overloaded
+        && oldest.is_none_or(|age| age <= 3000);
     println!(
         "{}",
-        json!({"jobs_on": jobs_on, "on_hot_hosts": on_hot, "oldest_measurement_ms": oldest, "all_ran": all_ran, "met": met})
+        json!({"jobs_on": jobs_on, "on_hot_hosts": on_hot, "oldest_measurement_ms": oldest, "all_ready_s": all_ready_s, "met": met})
     );
     // The cluster finds its nodes by their first command lines, which these no longer have.
     HOT_HOSTS.iter().try_for_each(|host| cluster.kill(host))?;
@@ -87,7 +94,12 @@ async fn heat_unseen(cluster: &mut Cluster, lag: Duration) -> Result<watch::Send
         *relay = crate::lag::start(relay.parse()?, lags.clone()).await?.to_string();
         cluster.restart(host)?;
     }
-    sleep(Duration::from_secs(5)).await;
+    sleep(Duration::from_secs(4)).await;
+    until("the hosts to report again", async || {
+        let hosts = cluster.client().hosts().await.ok()?.hosts;
+        hosts.iter().all(|host| host.measurement_age_ms.is_some_and(|age| age < 2000)).then_some(())
+    })
+    .await?;
     for host in HOT_HOSTS {
         let job = format!(
             "name = 'heat-{host}'\nclass = 'reserved'\ncpu = 0.01\nrequire = {{ host = '{host}' }}\n\

@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use tailbound_client::Client;
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_model::{Quantile, Target};
@@ -75,7 +76,16 @@ impl Service {
         let target =
             Target { quantile: Quantile::P99, latency: Duration::from_millis(self.target_ms) };
         let plan = load::Plan::steady(f64::from(self.rate) * share, vec![target]);
-        load::Client::start(load::Plan { seed: address.port().into(), ..plan }, vec![address])
+        let plan = load::Plan { seed: address.port().into(), ..plan };
+        // The client's thread inherits this one's CPUs: the half of the machine that no host has.
+        let pinned = std::thread::spawn(move || {
+            let count = std::thread::available_parallelism().map_or(1, usize::from);
+            let mut cpus = CpuSet::new();
+            (count / 2..count).for_each(|cpu| cpus.set(cpu));
+            sched_setaffinity(None, &cpus).expect("the upper half of the machine's CPUs");
+            load::Client::start(plan, vec![address])
+        });
+        pinned.join().expect("starting a client")
     }
 
     /// Drives every address at the promised rate at once.

@@ -20,6 +20,16 @@ fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
 }
 
 #[test]
+fn a_second_service_of_the_same_program_starts_at_the_size_that_the_first_needed() {
+    let mut world = World::new(1, 3.0);
+    world.programs.insert("web", Program { cores: 1.5, ..HEALTHY });
+    world.accept("first web; promise; cpu = 0.4");
+    world.run(12);
+    assert_eq!(world.refuse("second web; promise; cpu = 0.4").size.cpu, Millicores(2000));
+    world.accept("unlike other; promise; cpu = 0.4");
+}
+
+#[test]
 fn a_nearly_idle_service_keeps_what_it_declared() {
     let mut world = World::new(1, 8.0);
     world.programs.insert("web", Program { cores: 0.01, requests: 1, ..HEALTHY });
