@@ -172,31 +172,10 @@ impl Port {
             self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
             self.behind_link = behind_link;
             let age = oldest(|socket| socket.inode == 0);
-            self.accept.time(age, places);
-head = age.saturating_sub(Sockets::resolution());
+            self.accept.time(age, places, Sockets::resolution());
+            head = age.saturating_sub(Sockets::resolution());
         }
         let unaccepted = self.accept.wait(self.unaccepted).max(head);
-        let waiting = seen.iter().filter(|socket| socket.unread > 0 && counts(socket));
-            waiting.map(|socket| socket.since_received).max().unwrap_or_default()
-        };
-        let unread = oldest(|socket| socket.since_received < ABANDONED)
-            .saturating_sub(Sockets::resolution());
-        let behind_link = seen.iter().any(|socket| socket.queued_for_link > 0);
-
-        let mut head = Duration::ZERO;
-        if let Some(census) = census {
-            let listeners = at_port(&census.listeners);
-            let places: u32 = listeners.iter().map(|listener| listener.unread).sum();
-            self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
-            self.behind_link = behind_link;
-            let age = oldest(|socket| socket.inode == 0);
-            self.accept.time(age, places);
-head = age.saturating_sub(Sockets::resolution());
-        }
-        // A request that arrives now waits for those in the queue, and for the one being served. The
-        // head's age alone understates that, and is only known at a census.
-        let places = if self.unaccepted == 0 { 0.0 } else { f64::from(self.unaccepted) + 1.0 };
-        let unaccepted = self.ages.0.mul_f64(places / self.ages.1.max(LEAST_PLACES));
         let waiting =
             self.unaccepted + seen.iter().filter(|s| s.unread > 0 && s.inode != 0).count() as u32;
         PortSample {

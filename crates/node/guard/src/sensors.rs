@@ -130,7 +130,9 @@ impl Sensors {
             pieces.iter().for_each(|piece| seen(task.group.key().job, piece));
             let port = service.queues.sample(&mut self.network, service.port, census.as_ref());
             let ready = service.run_queue.take();
-let waits = Waits { socket: port.wait, run_queue: run_queue_wait(ready.waited, ready.waits),
+            let waits = Waits {
+                socket: port.wait,
+                run_queue: run_queue_wait(ready.waited, ready.waits),
                 link: if port.behind_link { link_wait } else { Duration::ZERO },
             };
             let arrived: u64 = pieces.iter().map(|piece| piece.spans.count()).sum();
