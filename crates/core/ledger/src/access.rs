@@ -2,7 +2,7 @@
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tailbound_model::{Secret, UnixMillis};
+use tailbound_model::{HostName, Secret, UnixMillis, Version};
 
 use crate::Refusal;
 
@@ -41,6 +41,17 @@ pub struct Access {
     pub enrolled: OrdMap<String, String>,
     /// Secrets, by name.
     pub secrets: OrdMap<String, Secret>,
+    /// The hosts that were ever forgotten, named as in `enrolled`.
+    revoked: OrdMap<String, Revocation>,
+}
+
+/// What forgetting a host did to its credentials.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// Join tokens from before this cannot take the host's name.
+    pub at: Version,
+    /// Whether the name is still shut out, because it has not enrolled again.
+    pub barred: bool,
 }
 
 /// A change to [`Access`].
@@ -52,7 +63,7 @@ pub enum AccessChange {
     AddToken([u8; 32], Token),
     /// Removes the token of this name.
     RevokeToken(String),
-    /// Claims a node name; refused if another key has it.
+    /// Claims a node name; refused if another key has it. It lets a forgotten host back in.
     Enrol {
         /// The node's role and name.
         node: String,
@@ -68,6 +79,18 @@ pub enum AccessChange {
 }
 
 impl Access {
+    /// What is held against a host's name.
+    pub fn revocation(&self, host: &HostName) -> Option<Revocation> {
+        self.revoked.get(&format!("agent/{host}")).copied()
+    }
+
+    /// Frees a host's name, and shuts it out until it enrols again.
+    pub(crate) fn revoke_host(&mut self, host: &HostName, at: Version) {
+        let node = format!("agent/{host}");
+        self.enrolled.remove(&node);
+        self.revoked.insert(node, Revocation { at, barred: true });
+    }
+
     pub(crate) fn apply(&mut self, change: &AccessChange) -> Result<(), Refusal> {
         let invalid = |text: String| Err(Refusal::Invalid(text));
         match change {
@@ -87,6 +110,9 @@ impl Access {
                     return invalid(format!(
                         "{node} is already enrolled; use a join token made for that name"
                     ));
+                }
+                if let Some(revocation) = self.revoked.get_mut(node) {
+                    revocation.barred = false;
                 }
             }
             AccessChange::Unenrol(node) => drop(self.enrolled.remove(node)),

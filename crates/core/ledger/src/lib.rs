@@ -24,7 +24,7 @@ mod state;
 mod task;
 mod time;
 
-pub use access::{Access, AccessChange, Role, Token};
+pub use access::{Access, AccessChange, Revocation, Role, Token};
 pub use change::{Cause, Change, Command, Declaration, Entry, Grant, TaskRef};
 pub use draft::{Draft, Transaction};
 pub use events::{Event, EventKind, Expired};

@@ -180,7 +180,11 @@ impl Session for Arc<Shared> {
                 self.assignments.send_replace(Some(assignment));
             }
             Some(HostEvent::Refused(reason)) => {
-                self.refusal.send_if_modified(|old| old.replace(reason.clone()) != Some(reason));
+                let is_new =
+                    |old: &mut Option<_>| old.replace(reason.clone()) != Some(reason.clone());
+                if self.refusal.send_if_modified(is_new) {
+                    tracing::error!("the cluster refuses this host: {reason}");
+                }
             }
             Some(HostEvent::Floor(order)) => drop(self.floors.send(order)),
             Some(HostEvent::Logs { replica, number, query }) => {

@@ -1,8 +1,9 @@
 //! Roles, secrets and enrolment.
 
-use std::process::Command;
+use std::{fs, process::Command};
 
 use serde_json::{Value, json};
+use tailbound_devcluster::Cluster;
 
 use crate::{
     common, hollow_cluster,
@@ -154,4 +155,35 @@ async fn an_api_that_is_not_on_loopback_speaks_only_tls() {
         Api::at(&cluster, url).until(200, &format!("PUT /v1/jobs/job-{number}"), SERVICE).await;
         assert_eq!(plain.call("GET /v1/health", "").await.status, 0);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forgotten_host_comes_back_only_with_a_new_join_token() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let api = Api::of(&cluster, "server-1");
+    let logged = async |cluster: &Cluster, text: &str| {
+        common::eventually(text, async || cluster.log("host-1").contains(text).then_some(())).await;
+    };
+    cluster.kill("host-1").unwrap();
+    api.expect(200, "POST /v1/hosts/host-1/forget", "").await;
+
+    cluster.restart("host-1").unwrap();
+    logged(&cluster, "remove tls/ from its data folder").await;
+    cluster.kill("host-1").unwrap();
+    fs::remove_dir_all(cluster.node("host-1").data_dir.join("tls")).unwrap();
+    cluster.restart("host-1").unwrap();
+    logged(&cluster, "the join tokens made until then").await;
+    api.expect(404, "GET /v1/hosts/host-1", "").await;
+
+    let issued =
+        api.expect(200, "POST /v1/join-tokens", r#"{"role": "agent", "name": "host-1"}"#).await;
+    fs::write(cluster.dir().join("join-tokens/host-1"), issued["token"].as_str().unwrap()).unwrap();
+    cluster.restart("host-1").unwrap();
+    api.until(
+        200,
+        "PUT /v1/jobs/web",
+        r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#,
+    )
+    .await;
+    common::ready_tasks(&cluster, "web", 1).await;
 }

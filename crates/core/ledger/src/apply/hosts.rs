@@ -14,6 +14,13 @@ const MAX_HOSTS: u32 = 100_000;
 
 impl Ledger {
     pub(super) fn register(&mut self, hello: &Hello) -> Result<(), Refusal> {
+        if self.access.revocation(&hello.host).is_some_and(|revocation| revocation.barred) {
+            return Err(Refusal::Invalid(format!(
+                "{} was forgotten, which revoked its certificate; to add it again, remove tls/ from \
+                 its data folder and start it with a new join token",
+                hello.host
+            )));
+        }
         let mut hello = hello.clone();
         hello.labels.insert("host".into(), hello.host.to_string());
         let hello = Arc::new(hello);
@@ -123,7 +130,7 @@ impl Ledger {
         for task in self.tasks_on(id) {
             self.abandon(&task, "its host was forgotten");
         }
-        self.access.enrolled.remove(&format!("agent/{}", self.host(id).name()));
+        self.access.revoke_host(&self.host(id).name().clone(), self.version);
         self.set_standing(id, Standing::Forgotten);
         self.host_mut(id).draining = false;
         self.reassign(id);

@@ -1,6 +1,6 @@
 //! Silent, returning, drained and forgotten hosts.
 
-use tailbound_ledger::{Outcome, Refusal, Standing};
+use tailbound_ledger::{AccessChange, Outcome, Refusal, Standing};
 use tailbound_model::Millicores;
 use tailbound_planner::Request;
 
@@ -65,7 +65,7 @@ fn a_drain_replaces_first_and_names_what_blocks_it() {
 }
 
 #[test]
-fn a_forgotten_host_is_emptied_and_fenced_until_its_agent_restarts() {
+fn a_forgotten_host_is_emptied_and_fenced_until_it_enrols_again() {
     let mut world = World::new(2, 4.0);
     world.accept("web web; promise; replicas = 2");
     let id = world.host("h1").id;
@@ -73,6 +73,13 @@ fn a_forgotten_host_is_emptied_and_fenced_until_its_agent_restarts() {
     world.run(2);
     assert!(world.ledger.assignment(world.ledger.host(id)).tasks.is_empty());
     assert_eq!(world.ready("web"), ["h2", "h2"]);
+    for start in [1, 2] {
+        assert!(matches!(world.register(1, 4.0, start), Outcome::Refused(Refusal::Invalid(_))));
+    }
+    world.request(Request::Access(AccessChange::Enrol {
+        node: "agent/h1".into(),
+        key: "new".into(),
+    }));
     assert_eq!(world.register(1, 4.0, 1), Outcome::Refused(Refusal::Fenced));
     assert!(matches!(world.register(1, 4.0, 2), Outcome::Accepted(_)));
 }

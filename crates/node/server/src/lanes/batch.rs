@@ -10,6 +10,7 @@ use tailbound_ledger::{Change, Draft, Outcome};
 use tailbound_model::{HostName, Incarnation};
 use tailbound_planner::Dispatcher;
 use tailbound_transport::clock;
+use tailbound_wire::Assignment;
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
@@ -94,6 +95,8 @@ fn take_requests(
                 asker.confirm(replica);
                 continue;
             }
+            // A host reports only once it has an assignment, so this start has been fenced since.
+            Request::Report(_) if known.is_none() => continue,
             Request::Hello(hello) => draft.push(Change::Register(hello)),
             Request::Report(report) => {
                 changes += report.tasks.len() + report.notices.len();
@@ -111,8 +114,21 @@ impl Asker {
             Outcome::Accepted(_) => self.confirm(replica),
             Outcome::Refused(refusal) => {
                 replica.hub.refuse(&self.host, self.incarnation, refusal.to_string());
+                self.dismiss_if_revoked(replica);
             }
             Outcome::Conflict(_) => {}
+        }
+    }
+
+    /// A forgotten host's room was given away, so it must end whatever it still runs.
+    fn dismiss_if_revoked(self, replica: &Replica) {
+        let ledger = replica.applied();
+        if ledger.access().revocation(&self.host).is_some_and(|revocation| revocation.barred) {
+            let (version, incarnation) = (ledger.version(), self.incarnation);
+            replica.hub.publish(
+                &self.host,
+                Assignment { version, incarnation, tasks: Default::default() },
+            );
         }
     }
 

@@ -3,23 +3,23 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Request as HttpRequest, State},
     http::StatusCode,
     response::{IntoResponse, Response},
 };
 use tailbound_api::{IssuedToken, NewJoinToken, NodeRole};
-use tailbound_ledger::AccessChange;
+use tailbound_ledger::{AccessChange, Ledger};
 use tailbound_planner::Request;
 use tailbound_transport::{
-    Role, clock,
+    NodeName, Role, clock,
     enrol::{Basis, Claim, JoinRequest, Names},
 };
 use tokio::task::spawn_blocking;
 
 use super::access::expiry;
 use crate::{
-    http::{self, ApiError, ApiResult, Input},
+    http::{self, ApiError, ApiResult, Cleared, Input},
     replica::Replica,
 };
 
@@ -27,6 +27,7 @@ const DEFAULT_TTL_SECONDS: u64 = 3600;
 
 pub async fn create_token(
     State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Input(new): Input<NewJoinToken>,
 ) -> ApiResult<Json<IssuedToken>> {
     let role = match new.role {
@@ -41,12 +42,12 @@ pub async fn create_token(
     };
     let names = names.map_err(|error| ApiError::invalid("name", error))?;
     let expires = expiry(new.ttl_seconds.unwrap_or(DEFAULT_TTL_SECONDS))?;
-    let token = replica.folder.authority.get()?.join_token(role, names, expires);
+    let token = replica.folder.authority.get()?.join_token(role, names, expires, ledger.version());
     Ok(Json(IssuedToken { token: token.to_string(), expires: Some(expires.seconds()) }))
 }
 
-/// Only a token for any unused name needs the quorum. A node that lost its disk, and holds a token
-/// for its own name, can therefore come back while the restart gate is waiting for it.
+/// A token for the node's own name needs no quorum, unless that host was forgotten. A server that
+/// lost its disk can therefore come back while the restart gate is waiting for it.
 pub async fn join(
     State(replica): State<Arc<Replica>>,
     request: HttpRequest,
@@ -60,19 +61,15 @@ pub async fn join(
             let status = StatusCode::from_u16(refusal.status()).unwrap_or(StatusCode::BAD_REQUEST);
             ApiError::new(status, "join_refused", refusal)
         })?;
-    match claim.basis {
-        Basis::BoundToken => {}
-        Basis::Renewal => check_not_forgotten(&replica, &claim)?,
-        Basis::OpenToken => {
-            replica.confirmed().await?;
-            if let Some(leaders_answer) = replica.forward(&parts, &body).await {
-                return Ok(leaders_answer);
-            }
-            for name in &claim.names {
-                let node = unused_name(&replica, claim.role, name.as_str())?;
-                let enrol = AccessChange::Enrol { node, key: claim.key_id.clone() };
-                replica.admission.submit(Request::Access(enrol), None, None, deadline).await?;
-            }
+    if !names_to_enrol(&replica.applied(), &claim)?.is_empty() {
+        let ledger = replica.confirmed().await?;
+        if let Some(leaders_answer) = replica.forward(&parts, &body).await {
+            return Ok(leaders_answer);
+        }
+        for name in names_to_enrol(&ledger, &claim)? {
+            let node = unused_name(&replica, claim.role, name.as_str())?;
+            let enrol = AccessChange::Enrol { node, key: claim.key_id.clone() };
+            replica.admission.submit(Request::Access(enrol), None, None, deadline).await?;
         }
     }
     let issue = move || {
@@ -100,14 +97,30 @@ fn unused_name(replica: &Replica, role: Role, name: &str) -> ApiResult<String> {
     Ok(node)
 }
 
-fn check_not_forgotten(replica: &Replica, claim: &Claim) -> ApiResult<()> {
-    let ledger = replica.applied();
-    let unknown = claim.names.iter().find(|name| ledger.host_named(name.as_str()).is_none());
-    match unknown {
-        Some(name) if claim.role == Role::Agent => {
-            let message = format!("{name} is not a host of this cluster; join with a new token");
-            Err(ApiError::new(StatusCode::FORBIDDEN, "join_refused", message))
-        }
-        _ => Ok(()),
+/// The names that must be committed as this key's before it is certified: all of an open token's,
+/// and those of forgotten hosts, for which only a token made since then counts.
+fn names_to_enrol<'a>(ledger: &Ledger, claim: &'a Claim) -> ApiResult<Vec<&'a NodeName>> {
+    let is_host = claim.role == Role::Agent;
+    if is_host && claim.token_issued > Some(ledger.version()) {
+        return Err(ApiError::no_quorum("this server has not caught up with the join token"));
     }
+    let mut names = Vec::new();
+    for name in &claim.names {
+        let revocation = ledger.access().revocation(name).filter(|_| is_host);
+        let revoked = revocation.is_some_and(|revocation| match claim.token_issued {
+            Some(issued) => issued < revocation.at,
+            None => revocation.barred,
+        });
+        if revoked {
+            let message = format!(
+                "{name} was forgotten, which revoked its certificate and the join tokens made until \
+                 then; make a new one with `tailbound join-token agent`"
+            );
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "join_refused", message));
+        }
+        if claim.basis == Basis::OpenToken || revocation.is_some_and(|it| it.barred) {
+            names.push(name);
+        }
+    }
+    Ok(names)
 }

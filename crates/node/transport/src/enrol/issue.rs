@@ -6,7 +6,7 @@ use rcgen::{CertificateSigningRequestParams, PublicKey, PublicKeyData};
 use ring::digest;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject};
 use serde::{Deserialize, Serialize};
-use tailbound_model::{Secret, UnixMillis};
+use tailbound_model::{Secret, UnixMillis, Version};
 
 use super::{JoinToken, Names};
 use crate::{Authority, NodeName, Peer, Role, certificate::Facts};
@@ -62,6 +62,8 @@ pub struct Claim {
     pub names: Vec<NodeName>,
     /// What the ledger must still be asked before issuing.
     pub basis: Basis,
+    /// The ledger's version when the token was made; absent for a renewal.
+    pub token_issued: Option<Version>,
     /// The SHA-256 of the node's key, in hex. The same key asking again is a retry, not a clash.
     pub key_id: String,
     addresses: Vec<String>,
@@ -110,13 +112,15 @@ impl Authority {
     pub fn check(&self, request: JoinRequest, now: UnixMillis) -> Result<Claim, JoinRefusal> {
         let key = check_form(&request).map_err(JoinRefusal::Invalid)?;
         let key_info = key.subject_public_key_info();
-        let basis = match &request.credential {
+        let (basis, token_issued) = match &request.credential {
             Credential::Token(token) => self.check_token(token.expose(), &request, now)?,
-            Credential::Certificate(pem) => self.check_renewal(pem, &request, &key_info, now)?,
+            Credential::Certificate(pem) => {
+                (self.check_renewal(pem, &request, &key_info, now)?, None)
+            }
         };
         let key_id = hex::encode(digest::digest(&digest::SHA256, &key_info));
         let JoinRequest { role, names, addresses, .. } = request;
-        Ok(Claim { role, names, basis, key_id, addresses, key })
+        Ok(Claim { role, names, basis, token_issued, key_id, addresses, key })
     }
 
     /// Signs the certificates that `claim` asks for.
@@ -136,7 +140,7 @@ impl Authority {
         text: &str,
         request: &JoinRequest,
         now: UnixMillis,
-    ) -> Result<Basis, JoinRefusal> {
+    ) -> Result<(Basis, Option<Version>), JoinRefusal> {
         use JoinRefusal::{Forbidden, Unauthenticated};
         let token: JoinToken = text.parse().map_err(|error| Unauthenticated(format!("{error}")))?;
         if !token.is_signed_by(self) {
@@ -154,7 +158,7 @@ impl Authority {
         }
         let mut asked = request.names.iter();
         match terms.names {
-            Names::Unused => Ok(Basis::OpenToken),
+            Names::Unused => Ok((Basis::OpenToken, Some(terms.issued))),
             Names::Exactly(only) if asked.any(|name| *name != only) => {
                 Err(Forbidden(format!("the join token is only for the name {only}")))
             }
@@ -163,7 +167,9 @@ impl Authority {
             {
                 Err(Forbidden(format!("the join token is only for names that start with {start}")))
             }
-            Names::Exactly(_) | Names::StartingWith(_) => Ok(Basis::BoundToken),
+            Names::Exactly(_) | Names::StartingWith(_) => {
+                Ok((Basis::BoundToken, Some(terms.issued)))
+            }
         }
     }
 

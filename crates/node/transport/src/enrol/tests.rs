@@ -65,7 +65,12 @@ impl Server {
     }
 
     fn token(&self, role: Role, names: Names) -> JoinToken {
-        self.authority.join_token(role, names, UnixMillis(clock::wall().0 + DAY_MS))
+        self.authority.join_token(
+            role,
+            names,
+            UnixMillis(clock::wall().0 + DAY_MS),
+            Default::default(),
+        )
     }
 
     fn args(&self, folder: &Path, node: &str, token: &str) -> NodeArgs {
@@ -123,7 +128,8 @@ async fn a_token_admits_only_what_it_names() {
     let agent = |names| server.token(Role::Agent, names);
     let mut promoted = server.token(Role::Relay, Names::Unused);
     promoted.terms.role = Role::Agent;
-    let expired = server.authority.join_token(Role::Agent, Names::Unused, clock::wall());
+    let expired =
+        server.authority.join_token(Role::Agent, Names::Unused, clock::wall(), Default::default());
     for (token, reason) in [
         (agent(Names::Exactly(name("h2"))).to_string(), "only for the name h2"),
         (agent(Names::StartingWith(name("h1-"))).to_string(), "names that start with h1-"),

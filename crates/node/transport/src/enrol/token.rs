@@ -7,7 +7,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use ring::hmac;
 use rustls::pki_types::TrustAnchor;
 use serde::{Deserialize, Serialize};
-use tailbound_model::UnixMillis;
+use tailbound_model::{UnixMillis, Version};
 
 use crate::{Authority, NodeName, Role};
 
@@ -30,6 +30,7 @@ pub(super) struct Terms {
     pub role: Role,
     pub names: Names,
     pub expires: UnixMillis,
+    pub issued: Version,
     authority_subject: Vec<u8>,
     authority_key: Vec<u8>,
 }
@@ -48,12 +49,20 @@ pub struct JoinToken {
 }
 
 impl Authority {
-    /// A token with which nodes of one `role` can join until `expires`.
-    pub fn join_token(&self, role: Role, names: Names, expires: UnixMillis) -> JoinToken {
+    /// A token with which nodes of one `role` can join until `expires`. `issued` is the ledger's
+    /// present version, which orders the token against revocations without any clock.
+    pub fn join_token(
+        &self,
+        role: Role,
+        names: Names,
+        expires: UnixMillis,
+        issued: Version,
+    ) -> JoinToken {
         let terms = Terms {
             role,
             names,
             expires,
+            issued,
             authority_subject: self.trust.anchor.subject.to_vec(),
             authority_key: self.trust.anchor.subject_public_key_info.to_vec(),
         };
