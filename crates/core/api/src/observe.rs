@@ -23,7 +23,8 @@ inputs! {
     pub struct LogQuery {
         /// Only this task; by default the job's newest tasks.
         pub task: Option<TaskId>,
-        /// The `cursor` of the previous answer, to get only what is new.
+        /// The `cursor` of the previous answer, to get what follows it, or `start` for the oldest
+        /// output kept. By default, the end of each task's output.
         pub cursor: Option<String>,
     }
 
@@ -36,11 +37,18 @@ inputs! {
         pub wait: Option<u64>,
     }
 
+    /// The query of `GET /v1/discovery/traefik`.
+    #[derive(Default)]
+    pub struct ServiceQuery {
+        /// Only these jobs, separated by commas.
+        pub jobs: Option<String>,
+    }
+
     /// The query of `GET /v1/discovery/prometheus`.
     #[derive(Default)]
     pub struct TargetQuery {
-        /// Only this job.
-        pub job: Option<JobName>,
+        /// Only these jobs, separated by commas.
+        pub jobs: Option<String>,
         /// Give this named port in place of `PORT`, and leave out tasks that lack it.
         pub port: Option<String>,
     }

@@ -9,7 +9,7 @@
 //!             +------------------ publisher <-------------------------------------+
 //! ```
 //!
-//! Every replica runs all of these. The lanes and the publisher act only while it leads.
+//! Every replica runs all of these. The lanes, their scout and the publisher act only while it leads.
 
 mod credentials;
 mod dashboard;

@@ -77,6 +77,13 @@ async fn watchers_wake_when_endpoints_and_events_change() {
     common::ready_tasks(&cluster, "web", 1).await;
     let before = api.get("/v1/jobs/web/endpoints").await;
     assert_eq!(before["endpoints"].as_array().unwrap().len(), 1);
+    let url = format!("http://{}", before["endpoints"][0]["address"].as_str().unwrap());
+    let traefik = api.get("/v1/discovery/traefik?jobs=absent,web").await;
+    assert_eq!(
+        traefik["http"]["services"]["web"]["loadBalancer"]["servers"],
+        json!([{"url": url}])
+    );
+    assert_eq!(api.get("/v1/discovery/prometheus?jobs=absent").await, json!([]));
     let watch = format!("/v1/jobs/web/endpoints?tag={}", before["tag"].as_str().unwrap());
     assert_eq!(api.get(&format!("{watch}&wait=1")).await, before);
 

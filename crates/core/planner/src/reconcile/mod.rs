@@ -20,7 +20,7 @@ use roster::Roster;
 
 /// The shortest time between two visits to one job.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
-/// Tasks looked at in one call: about a millisecond, which is what a client's request may wait.
+/// Tasks looked at in one call: about a millisecond.
 const TASKS_PER_CALL: usize = 2000;
 /// A visit to a job, or a drafted change, costs about as much as this many tasks.
 const VISIT_COST: usize = 10;
@@ -34,29 +34,45 @@ pub(crate) struct Sweep {
 
 impl Planner {
     /// Visits the next few services and adds what they need to `draft`. Call it every 10 ms or so.
-    pub fn reconcile(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono) {
+    /// Returns the jobs that needed something.
+    pub fn reconcile(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono) -> Vec<JobId> {
         if self.sweep.next.is_none() && now.since(self.sweep.began) >= SWEEP_INTERVAL {
             self.sweep = Sweep { next: Some(JobId(0)), began: now };
         }
-        let mut cost = 0;
+        let (mut cost, mut needy) = (0, Vec::new());
         while cost < TASKS_PER_CALL
             && let Some(next) = self.sweep.next
         {
-            let survey = Survey { ledger: draft.ledger(), fleet, now };
-            let Some(job) = survey.ledger.tended_from(next).next() else {
+            let ledger = draft.ledger();
+            let Some(job) = ledger.tended_from(next).next() else {
                 self.sweep.next = None;
-                return;
+                break;
             };
-            self.sweep.next = Some(JobId(job.id.0 + 1));
-            let mut transaction = Transaction::new(survey.ledger);
-            self.tend(&survey, &mut transaction, job);
-            let command = transaction.finish(None);
-            let searched = job.blocked.as_ref().map_or(0, |_| survey.ledger.host_slots() as usize);
-            cost += job.live.len() + searched + VISIT_COST * (1 + command.changes.len());
-            if !command.changes.is_empty() {
-                draft.push(command);
-            }
+            let id = job.id;
+            self.sweep.next = Some(JobId(id.0 + 1));
+            cost +=
+                job.live.len() + job.blocked.as_ref().map_or(0, |_| ledger.host_slots() as usize);
+            let changes = self.visit(draft, fleet, now, id);
+            cost += VISIT_COST * (1 + changes);
+            needy.extend((changes > 0).then_some(id));
         }
+        needy
+    }
+
+    /// Adds what one service or schedule needs to `draft`, and returns the number of changes.
+    pub fn visit(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono, id: JobId) -> usize {
+        let survey = Survey { ledger: draft.ledger(), fleet, now };
+        let Some(job) = survey.ledger.tended_from(id).next().filter(|job| job.id == id) else {
+            return 0;
+        };
+        let mut transaction = Transaction::new(survey.ledger);
+        self.tend(&survey, &mut transaction, job);
+        let command = transaction.finish(None);
+        let changes = command.changes.len();
+        if changes > 0 {
+            draft.push(command);
+        }
+        changes
     }
 
     /// Takes the first step that has anything to do; the next visit sees its result.

@@ -1,5 +1,6 @@
 //! HTTP plumbing that knows nothing of any one route.
 
+mod aside;
 mod error;
 mod extract;
 mod forward;
@@ -9,6 +10,7 @@ pub mod openapi;
 pub mod paging;
 mod route;
 
+pub use aside::{aside, json_aside};
 pub use error::{ApiError, ApiResult};
 pub use extract::{Input, Name, Query, parse_json, read_body};
 pub use forward::Forwarder;

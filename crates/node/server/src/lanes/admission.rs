@@ -1,44 +1,58 @@
 //! The lane that grants committed room: clients' writes, and the planner's tending of services.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
+    iter::from_fn,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use tailbound_ledger::{Draft, Outcome};
+use tailbound_model::JobId;
 use tailbound_planner::Planner;
 use tailbound_transport::clock;
-use tokio::time::timeout;
+use tokio::{sync::mpsc, time::sleep};
 
 use super::{Lead, Submissions, submission::Submission};
-use crate::{http::ApiError, replica::Replica};
+use crate::{http::ApiError, metrics::LaneMeter, replica::Replica};
 
-/// How often the planner visits the next few services.
-const TEND_INTERVAL: Duration = Duration::from_millis(10);
+/// How often an idle lane checks that it still leads.
+const IDLE_CHECK: Duration = Duration::from_millis(100);
 
 /// An entry is closed after this much planning, so that its first write is not kept waiting.
 const PLANNING_SLICE: Duration = Duration::from_millis(5);
 
+/// How long the writes in an entry wait for services to be tended.
+const TENDING_SLICE: Duration = Duration::from_micros(500);
+
 struct Lane<'a> {
     lead: Lead<'a>,
     planner: Planner,
-    tended: Instant,
+    meter: LaneMeter,
     /// Claimed writes that are in no log: new ones, and those that met a conflict.
     unplanned: VecDeque<Submission>,
 }
 
 /// Serves each term in which this replica leads.
-pub async fn run(replica: Arc<Replica>, mut submissions: Submissions) {
+pub async fn run(
+    replica: Arc<Replica>,
+    mut submissions: Submissions,
+    mut needy: mpsc::Receiver<JobId>,
+) {
     loop {
         let lead = tokio::select! {
-            lead = Lead::begin(&replica, "admission") => lead,
+            lead = Lead::begin(&replica) => lead,
             () = turn_away(&replica, &mut submissions) => return,
         };
         let planner = Planner::new(rand::random());
-        let mut lane = Lane { lead, planner, tended: Instant::now(), unplanned: VecDeque::new() };
+        let mut lane = Lane {
+            lead,
+            planner,
+            meter: replica.metrics.lane("admission"),
+            unplanned: VecDeque::new(),
+        };
         while lane.lead.is_current() {
-            lane.turn(&mut submissions).await;
+            lane.turn(&mut submissions, &mut needy).await;
         }
         lane.unplanned.into_iter().for_each(not_leading);
     }
@@ -61,29 +75,28 @@ fn not_leading(submission: Submission) {
 }
 
 impl Lane<'_> {
-    async fn turn(&mut self, submissions: &mut Submissions) {
+    async fn turn(&mut self, submissions: &mut Submissions, needy: &mut mpsc::Receiver<JobId>) {
+        let mut first_needy = None;
         if self.unplanned.is_empty() {
-            let idle = TEND_INTERVAL.saturating_sub(self.tended.elapsed());
-            let first = timeout(idle, submissions.recv()).await.ok().flatten();
-            self.unplanned.extend(first.and_then(Submission::claim));
+            tokio::select! {
+                biased;
+                Some(first) = submissions.recv() => self.unplanned.extend(first.claim()),
+                Some(job) = needy.recv() => first_needy = Some(job),
+                () = sleep(IDLE_CHECK) => return,
+            }
         }
         // Ages are taken after the quorum is confirmed. A client's gate has just done that, so
         // tending needs a confirmation of its own only when it travels alone.
-        let tend = self.unplanned.is_empty() || self.tended.elapsed() >= 2 * TEND_INTERVAL;
-        let tend = tend && self.has_tending();
-        if self.unplanned.is_empty() && (!tend || self.lead.replica.confirmed().await.is_err()) {
+        if self.unplanned.is_empty() && self.lead.replica.confirmed().await.is_err() {
             return;
         }
         let mut draft = self.lead.draft();
         let planned = self.plan(&mut draft, submissions);
-        if tend {
-            let fleet = self.lead.replica.measurements.fleet();
-            self.planner.reconcile(&mut draft, &fleet, clock::now());
-        }
+        self.tend(&mut draft, first_needy.into_iter().chain(from_fn(|| needy.try_recv().ok())));
         if draft.is_empty() {
             return;
         }
-        match self.lead.commit(draft).await {
+        match self.lead.commit(draft, &self.meter).await {
             Ok(outcomes) => {
                 planned
                     .into_iter()
@@ -97,22 +110,22 @@ impl Lane<'_> {
         }
     }
 
-    /// Rehearses the planner's next visits, and moves past them if they would change nothing.
-    fn has_tending(&mut self) -> bool {
-        let (mut rehearsal, mut draft) = (self.planner.clone(), self.lead.draft());
-        rehearsal.reconcile(&mut draft, &self.lead.replica.measurements.fleet(), clock::now());
-        self.tended = Instant::now();
-        if draft.is_empty() {
-            self.planner = rehearsal;
+    fn tend(&mut self, draft: &mut Draft, mut needy: impl Iterator<Item = JobId>) {
+        let (began, mut visited) = (Instant::now(), BTreeSet::new());
+        while began.elapsed() < TENDING_SLICE
+            && let Some(job) = needy.next()
+        {
+            if visited.insert(job) {
+                let fleet = self.lead.replica.measurements.fleet();
+                self.planner.visit(draft, &fleet, clock::now(), job);
+            }
         }
-        !draft.is_empty()
     }
 
     /// Drafts one command for each write, and returns the writes in the same order.
     fn plan(&mut self, draft: &mut Draft, submissions: &mut Submissions) -> Vec<Submission> {
         let (began, committed, mut planned) = (Instant::now(), draft.ledger().clone(), Vec::new());
-        let mut queued =
-            std::iter::from_fn(|| submissions.try_recv().ok()).filter_map(Submission::claim);
+        let mut queued = from_fn(|| submissions.try_recv().ok()).filter_map(Submission::claim);
         while began.elapsed() < PLANNING_SLICE
             && let Some(write) = self.unplanned.pop_front().or_else(|| queued.next())
         {

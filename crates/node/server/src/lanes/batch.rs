@@ -38,8 +38,9 @@ struct Asker {
 
 /// Serves each term in which this replica leads. Hosts repeat whatever is lost between terms.
 pub async fn run(replica: Arc<Replica>, mut requests: mpsc::Receiver<Request>) {
+    let meter = replica.metrics.lane("batch");
     loop {
-        let lead = Lead::begin(&replica, "batch").await;
+        let lead = Lead::begin(&replica).await;
         let mut dispatcher = Dispatcher::new(rand::random(), clock::now());
         let (mut committed, mut wait) = (Instant::now(), Duration::ZERO);
         while lead.is_current() {
@@ -53,7 +54,7 @@ pub async fn run(replica: Arc<Replica>, mut requests: mpsc::Receiver<Request>) {
                 continue;
             }
             committed = Instant::now();
-            match lead.commit(draft).await {
+            match lead.commit(draft, &meter).await {
                 Ok(outcomes) => {
                     askers
                         .into_iter()

@@ -6,9 +6,13 @@
 
 mod admission;
 mod batch;
+mod scout;
 mod submission;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 pub use submission::{Admission, Submissions, queue};
 use tailbound_consensus::ProposeError;
@@ -20,6 +24,9 @@ use tokio::{runtime::Handle, sync::mpsc, task::JoinSet};
 
 use crate::{metrics::LaneMeter, replica::Replica};
 
+/// The pause before a leader that cannot confirm its quorum asks again.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
 /// Gives each lane a thread, so that planning and serving requests cannot starve each other.
 pub fn spawn(
     parts: &mut JoinSet<()>,
@@ -27,31 +34,33 @@ pub fn spawn(
     submissions: Submissions,
     requests: mpsc::Receiver<Request>,
 ) {
-    let admission = admission::run(replica.clone(), submissions);
+    let (found, needy) = mpsc::channel(scout::MAX_FOUND);
+    let scout = scout::run(replica.clone(), found);
+    parts.spawn_blocking(|| Handle::current().block_on(scout));
+    let admission = admission::run(replica.clone(), submissions, needy);
     parts.spawn_blocking(|| Handle::current().block_on(admission));
     let batch = batch::run(replica.clone(), requests);
     parts.spawn_blocking(|| Handle::current().block_on(batch));
 }
 
-/// One lane during one term as leader.
+/// One loop during one term as leader.
 struct Lead<'a> {
     replica: &'a Replica,
     term: u64,
     tenure: Tenure,
-    meter: LaneMeter,
 }
 
 impl<'a> Lead<'a> {
     /// Waits until this replica leads and has applied everything from earlier terms.
-    async fn begin(replica: &'a Replica, lane: &'static str) -> Self {
+    async fn begin(replica: &'a Replica) -> Self {
         let mut leaders = replica.consensus.leader();
         loop {
             match replica.leading_term() {
                 Some(term) if let Ok(ledger) = replica.confirmed().await => {
                     let tenure = Tenure::begin(&ledger, clock::now());
-                    return Self { replica, term, tenure, meter: replica.metrics.lane(lane) };
+                    return Self { replica, term, tenure };
                 }
-                Some(_) => tokio::time::sleep(std::time::Duration::from_millis(20)).await,
+                Some(_) => tokio::time::sleep(RETRY_PAUSE).await,
                 None => drop(leaders.changed().await),
             }
         }
@@ -66,12 +75,12 @@ impl<'a> Lead<'a> {
     }
 
     /// Returns once the next draft would see this one's effects.
-    async fn commit(&self, draft: Draft) -> Result<Vec<Outcome>, ProposeError> {
+    async fn commit(&self, draft: Draft, meter: &LaneMeter) -> Result<Vec<Outcome>, ProposeError> {
         let began = Instant::now();
         let committed = self.replica.consensus.propose(&draft.finish()).await?;
         let mut applied = self.replica.consensus.applied();
         applied.wait_for(|applied| applied.version.index >= committed.index).await.ok();
-        self.meter.record(&committed.output, began.elapsed());
+        meter.record(&committed.output, began.elapsed());
         Ok(committed.output)
     }
 }

@@ -7,7 +7,7 @@ mod writer;
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Extension, Json,
+    Extension,
     extract::State,
     http::{HeaderMap, HeaderName, StatusCode, header},
 };
@@ -23,9 +23,8 @@ use prometheus_client::{
 use tailbound_ledger::Outcome;
 
 use crate::{
-    http::{ApiError, ApiResult, Cleared},
+    http::{ApiError, ApiResult, Cleared, aside},
     replica::Replica,
-    routes::aside,
 };
 
 /// Only this format carries native histograms.
@@ -146,7 +145,7 @@ pub async fn scrape(
 ) -> ApiResult<([(HeaderName, &'static str); 1], Vec<u8>)> {
     let accept = headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok());
     let protobuf = accept.is_some_and(|accept| accept.contains("application/vnd.google.protobuf"));
-    let Json(body) = aside(move || {
+    let body = aside(move || {
         let mut registry = replica.metrics.registry();
         registry.register_collector(Box::new(cluster::Scrape { replica, ledger }));
         if protobuf {

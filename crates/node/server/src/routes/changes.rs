@@ -6,6 +6,7 @@ use axum::{
     Extension, Json,
     extract::{FromRequest, FromRequestParts, Request as HttpRequest, State},
     http::StatusCode,
+    response::Response,
 };
 use tailbound_api::{Applied, Committed, Displaced, FieldChange, Plan, Scale};
 use tailbound_jobfile::limits::MAX_REPLICAS;
@@ -14,9 +15,9 @@ use tailbound_model::{JobName, JobSpec};
 use tailbound_planner::{Planner, Request, Tenure};
 use tailbound_transport::clock;
 
-use super::{aside, write::Write};
+use super::write::Write;
 use crate::{
-    http::{ApiError, ApiResult, Cleared, Input, Name, read_body},
+    http::{ApiError, ApiResult, Cleared, Input, Name, json_aside, read_body},
     replica::Replica,
     views,
 };
@@ -85,8 +86,8 @@ pub async fn plan(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     JobBody(spec): JobBody,
-) -> ApiResult<Json<Plan>> {
-    aside(move || rehearse(&replica, &ledger, spec)).await
+) -> ApiResult<Response> {
+    json_aside(move || rehearse(&replica, &ledger, spec)).await
 }
 
 /// Admits the job on a draft that is thrown away.

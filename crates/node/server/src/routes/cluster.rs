@@ -9,16 +9,15 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use tailbound_api::{Cluster, Committed, Fleet, Health, Member};
+use tailbound_api::{Cluster, Committed, Health, Member};
 use tailbound_consensus::BackupError;
 use tailbound_transport::NodeName;
 use tokio::sync::Mutex;
 use tokio_util::io::ReaderStream;
 
-use super::aside;
 use crate::{
     fleet,
-    http::{ApiError, ApiResult, Cleared, Name},
+    http::{ApiError, ApiResult, Cleared, Name, json_aside},
     replica::Replica,
     views,
 };
@@ -57,8 +56,8 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
 pub async fn fleet(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
-) -> ApiResult<Json<Fleet>> {
-    aside(move || {
+) -> ApiResult<Response> {
+    json_aside(move || {
         Ok(replica.measurements.survey(&ledger, |survey| fleet::summarise(&replica, &survey)))
     })
     .await

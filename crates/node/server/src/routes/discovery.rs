@@ -1,12 +1,16 @@
 //! Ready endpoints, in Tailbound's own form and in those of Traefik and Prometheus.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, Json, extract::State, response::Response};
 use serde::Serialize;
-use tailbound_api::{Endpoint, Endpoints, TargetQuery, WatchQuery};
+use tailbound_api::{Endpoint, Endpoints, ServiceQuery, TargetQuery, WatchQuery};
 use tailbound_ledger::{Job, Ledger};
-use tailbound_model::JobName;
+use tailbound_model::{Class, HostName, JobName};
 
 use super::{
     find_job,
@@ -14,9 +18,9 @@ use super::{
 };
 use crate::{
     credentials,
-    http::{ApiResult, Cleared, Name, Query},
+    http::{ApiResult, Cleared, Name, Query, json_aside},
     replica::Replica,
-    views::{self, services},
+    views,
 };
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(30);
@@ -47,7 +51,7 @@ fn tagged(ledger: &Ledger, name: &JobName) -> ApiResult<Endpoints> {
 /// Traefik's dynamic configuration. It holds services only: which of them face the world is for
 /// the proxy's own routers to say.
 #[derive(Serialize)]
-pub struct Traefik {
+struct Traefik {
     #[serde(skip_serializing_if = "Option::is_none")]
     http: Option<TraefikHttp>,
 }
@@ -73,46 +77,75 @@ struct TraefikServer {
     url: String,
 }
 
-pub async fn traefik(Extension(Cleared { ledger, .. }): Extension<Cleared>) -> Json<Traefik> {
-    let service = |job: &Job| {
-        let servers = views::endpoints(&ledger, job)
-            .map(|endpoint| TraefikServer { url: format!("http://{}", endpoint.address) });
-        let load_balancer = TraefikBalancer { servers: servers.collect() };
-        (job.name().clone(), TraefikService { load_balancer })
-    };
-    let services: BTreeMap<_, _> = services(&ledger).map(service).collect();
-    Json(Traefik { http: (!services.is_empty()).then_some(TraefikHttp { services }) })
+pub async fn traefik(
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Query(query): Query<ServiceQuery>,
+) -> ApiResult<Response> {
+    json_aside(move || {
+        let service = |job: &Job| {
+            let servers = views::endpoints(&ledger, job)
+                .map(|endpoint| TraefikServer { url: format!("http://{}", endpoint.address) });
+            let load_balancer = TraefikBalancer { servers: servers.collect() };
+            (job.name().clone(), TraefikService { load_balancer })
+        };
+        let services: BTreeMap<_, _> =
+            chosen(&ledger, query.jobs.as_deref()).map(service).collect();
+        Ok(Traefik { http: (!services.is_empty()).then_some(TraefikHttp { services }) })
+    })
+    .await
+}
+
+/// The running services that the `jobs` parameter names, or else all of them.
+fn chosen<'a>(ledger: &'a Ledger, jobs: Option<&'a str>) -> impl Iterator<Item = &'a Job> {
+    let names: Option<BTreeSet<_>> = jobs.map(|list| list.split(',').map(str::trim).collect());
+    views::services(ledger)
+        .filter(move |job| names.as_ref().is_none_or(|it| it.contains(job.name().as_str())))
 }
 
 /// One entry of Prometheus's `http_sd`.
 #[derive(Serialize)]
-pub struct TargetGroup {
+struct TargetGroup {
     targets: [String; 1],
-    labels: BTreeMap<&'static str, String>,
+    labels: TargetLabels,
+}
+
+#[derive(Serialize)]
+struct TargetLabels {
+    tailbound_job: JobName,
+    tailbound_host: HostName,
+    #[serde(rename = "__meta_tailbound_task")]
+    task: String,
+    #[serde(rename = "__meta_tailbound_class")]
+    class: Class,
 }
 
 pub async fn prometheus(
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Query(query): Query<TargetQuery>,
-) -> Json<Vec<TargetGroup>> {
-    let group = |job: &Job, endpoint: Endpoint| {
-        let address = match &query.port {
-            Some(port) => {
-                let (host, _) = endpoint.address.rsplit_once(':')?;
-                format!("{host}:{}", endpoint.ports.get(port)?)
-            }
-            None => endpoint.address,
-        };
-        let labels = [
-            ("tailbound_job", job.name().to_string()),
-            ("tailbound_host", endpoint.host.to_string()),
-            ("__meta_tailbound_task", endpoint.task.to_string()),
-            ("__meta_tailbound_class", job.class().to_string()),
-        ];
-        Some(TargetGroup { targets: [address], labels: labels.into() })
+) -> ApiResult<Response> {
+    json_aside(move || {
+        let groups = chosen(&ledger, query.jobs.as_deref()).flat_map(|job| {
+            views::endpoints(&ledger, job)
+                .filter_map(|at| target_group(job, at, query.port.as_deref()))
+        });
+        Ok(groups.collect::<Vec<_>>())
+    })
+    .await
+}
+
+fn target_group(job: &Job, endpoint: Endpoint, port: Option<&str>) -> Option<TargetGroup> {
+    let address = match port {
+        Some(port) => {
+            let (host, _) = endpoint.address.rsplit_once(':')?;
+            format!("{host}:{}", endpoint.ports.get(port)?)
+        }
+        None => endpoint.address,
     };
-    let jobs =
-        services(&ledger).filter(|job| query.job.as_ref().is_none_or(|only| only == job.name()));
-    let endpoints = jobs.flat_map(|job| views::endpoints(&ledger, job).map(move |at| (job, at)));
-    Json(endpoints.filter_map(|(job, endpoint)| group(job, endpoint)).collect())
+    let labels = TargetLabels {
+        tailbound_job: job.name().clone(),
+        tailbound_host: endpoint.host,
+        task: endpoint.task.to_string(),
+        class: job.class(),
+    };
+    Some(TargetGroup { targets: [address], labels })
 }

@@ -8,7 +8,7 @@ use tailbound_ledger::{Event, Expired, Ledger};
 
 use super::watch::{Watch, patience};
 use crate::{
-    http::{ApiError, ApiResult, Cleared, Query, paging},
+    http::{ApiError, ApiResult, Cleared, Query, aside, paging},
     replica::Replica,
     views,
 };
@@ -20,14 +20,13 @@ pub async fn list(
 ) -> ApiResult<Json<EventList>> {
     let after = paging::after(query.page.as_deref())?.or(query.after);
     let mut watch = Watch::new(&replica, patience(query.wait, Duration::ZERO)?);
-    let mut list = match (query.last, after) {
-        (Some(_), Some(_)) => {
-            return Err(ApiError::invalid("last", "give `last` or `after`, not both"));
-        }
-        (Some(_), None) => newest(&cleared.ledger, &query)?,
-        (None, _) => following(&cleared.ledger, &query, after)?,
-    };
-    drop(cleared);
+    let first_query = query.clone();
+    let mut list = aside(move || match (first_query.last, after) {
+        (Some(_), Some(_)) => Err(ApiError::invalid("last", "give `last` or `after`, not both")),
+        (Some(_), None) => newest(&cleared.ledger, &first_query),
+        (None, _) => following(&cleared.ledger, &first_query, after),
+    })
+    .await?;
     while list.events.is_empty()
         && let Some(ledger) = watch.next().await?
     {

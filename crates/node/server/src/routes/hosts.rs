@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, Json, extract::State, response::Response};
 use tailbound_api::{Committed, Host, HostList, PageQuery};
 use tailbound_ledger::Refusal;
 use tailbound_model::HostName;
 use tailbound_planner::Request;
 
-use super::{aside, write::Write};
+use super::write::Write;
 use crate::{
-    http::{ApiResult, Cleared, Name, Query, paging},
+    http::{ApiResult, Cleared, Name, Query, json_aside, paging},
     replica::Replica,
     views,
 };
@@ -19,10 +19,10 @@ pub async fn list(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Query(query): Query<PageQuery>,
-) -> ApiResult<Json<HostList>> {
+) -> ApiResult<Response> {
     let size = paging::size("limit", query.limit)?;
     let after: Option<HostName> = paging::after(query.page.as_deref())?;
-    aside(move || {
+    json_aside(move || {
         let hosts = ledger.hosts_after(after.as_ref().map_or("", HostName::as_str));
         let (hosts, next) = replica.measurements.survey(&ledger, |survey| {
             paging::cut(hosts.map(|host| views::host(&survey, host)), size, |host| {
@@ -38,8 +38,8 @@ pub async fn read(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Name(name): Name<HostName>,
-) -> ApiResult<Json<Host>> {
-    aside(move || {
+) -> ApiResult<Response> {
+    json_aside(move || {
         let host = ledger.host_named(name.as_str()).ok_or(Refusal::UnknownHost(name))?;
         Ok(replica.measurements.survey(&ledger, |survey| {
             let blockers = survey.drain_blockers(host).into_iter();

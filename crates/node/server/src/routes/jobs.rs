@@ -5,14 +5,15 @@ use std::sync::Arc;
 use axum::{
     Extension, Json,
     extract::State,
-    http::{HeaderName, header},
+    http::header,
+    response::{IntoResponse, Response},
 };
 use tailbound_api::{Job, JobList, JobQuery, PageQuery};
 use tailbound_model::{JobName, TaskId};
 
-use super::{aside, find_job};
+use super::find_job;
 use crate::{
-    http::{ApiResult, Cleared, Name, Query, paging},
+    http::{ApiResult, Cleared, Name, Query, aside, json_aside, paging},
     replica::Replica,
     views,
 };
@@ -21,10 +22,10 @@ pub async fn list(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Query(query): Query<JobQuery>,
-) -> ApiResult<Json<JobList>> {
+) -> ApiResult<Response> {
     let size = paging::size("limit", query.limit)?;
     let after: Option<JobName> = paging::after(query.page.as_deref())?;
-    aside(move || {
+    json_aside(move || {
         let jobs = ledger.jobs_after(after.as_ref().map_or("", JobName::as_str));
         let jobs = jobs.filter(|job| !job.stopped || query.all == Some(true));
         let (jobs, next) = paging::cut(jobs, size, |job| job.name().clone());
@@ -41,15 +42,16 @@ pub async fn read(
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Name(name): Name<JobName>,
     Query(query): Query<PageQuery>,
-) -> ApiResult<([(HeaderName, String); 1], Json<Job>)> {
+) -> ApiResult<Response> {
     let size = paging::size("limit", query.limit)?;
     let after = TaskId(paging::after(query.page.as_deref())?.unwrap_or(0));
-    let job = aside(move || {
+    aside(move || {
         let job = find_job(&ledger, &name)?;
         let tasks = ledger.list_tasks(job, after, size + 1).into_iter();
         let tasks = tasks.map(|task| views::task(&ledger, job, task));
         let (tasks, next) = paging::cut(tasks, size, |task| task.id);
-        Ok(Job {
+        let etag = [(header::ETAG, format!("\"{}\"", job.current.version))];
+        let body = Job {
             summary: replica
                 .measurements
                 .survey(&ledger, |survey| views::job_summary(&survey, job)),
@@ -57,8 +59,8 @@ pub async fn read(
             rollout: (!job.spec().shape.is_batch()).then(|| views::rollout(job)),
             tasks,
             next,
-        })
+        };
+        Ok((etag, Json(body)).into_response())
     })
-    .await?;
-    Ok(([(header::ETAG, format!("\"{}\"", job.summary.version))], job))
+    .await
 }

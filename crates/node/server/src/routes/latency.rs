@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{Latency, LatencyQuery, TargetCount, Window};
 use tailbound_model::{JobName, Quantile, Target};
 
 use super::find_job;
 use crate::{
-    http::{ApiError, ApiResult, Cleared, Name, Query, paging},
+    http::{ApiError, ApiResult, Cleared, Name, Query, json_aside, paging},
     replica::Replica,
     views::millis,
 };
@@ -27,7 +27,7 @@ pub async fn read(
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Name(name): Name<JobName>,
     Query(query): Query<LatencyQuery>,
-) -> ApiResult<Json<Latency>> {
+) -> ApiResult<Response> {
     let job = find_job(&ledger, &name)?;
     let step = query.step.unwrap_or(1);
     if step == 0 || step as f64 > LATEST_TIME {
@@ -42,12 +42,16 @@ pub async fn read(
     let from = paging::after(query.page.as_deref())?
         .or(from.map(|from| from as u64))
         .unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
-    let targets = job.spec().template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);
     replica.hub.caught_up().await;
-    let stored = replica.hub.latency(job.id, from.min(to), to, step);
-    let next = stored.get(PAGE_WINDOWS).map(|first_left_out| first_left_out.start.to_string());
-    let windows = stored.iter().take(PAGE_WINDOWS).map(|stored| window(stored, targets));
-    Ok(Json(Latency { windows: windows.collect(), next }))
+    let (job, template) = (job.id, job.spec().template.clone());
+    json_aside(move || {
+        let targets = template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);
+        let stored = replica.hub.latency(job, from.min(to), to, step);
+        let next = stored.get(PAGE_WINDOWS).map(|first_left_out| first_left_out.start.to_string());
+        let windows = stored.iter().take(PAGE_WINDOWS).map(|stored| window(stored, targets));
+        Ok(Latency { windows: windows.collect(), next })
+    })
+    .await
 }
 
 fn time(field: &str, given: Option<f64>) -> ApiResult<Option<f64>> {

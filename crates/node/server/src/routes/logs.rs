@@ -17,7 +17,10 @@ use crate::{
 const MAX_TASKS: usize = 32;
 const MAX_BYTES: u32 = 64 << 10;
 
-/// How far each task's output has been read.
+/// The cursor that has read nothing.
+const START: &str = "start";
+
+/// How far each task's output has been read. One that is not listed is read from its beginning.
 type Cursor = BTreeMap<TaskId, u64>;
 
 pub async fn read(
@@ -26,10 +29,10 @@ pub async fn read(
     Name(name): Name<JobName>,
     Query(query): Query<LogQuery>,
 ) -> ApiResult<Json<Logs>> {
-    let cursor = query.cursor.as_deref().map(parse_cursor).transpose()?.unwrap_or_default();
+    let cursor = query.cursor.as_deref().map(parse_cursor).transpose()?;
     let (tasks, more_tasks) = choose(&ledger, find_job(&ledger, &name)?, query.task)?;
     let ask = async |(task, host): (TaskId, HostName)| {
-        let from = cursor.get(&task).copied();
+        let from = cursor.as_ref().map(|cursor| cursor.get(&task).copied().unwrap_or(0));
         let query = tailbound_hierarchy::LogQuery { task, from, limit: MAX_BYTES };
         let chunk = replica.hub.logs(&host, query).await;
         let mut log = TaskLog { task, host, text: String::new(), error: None };
@@ -44,7 +47,7 @@ pub async fn read(
     };
     let answers = futures::future::join_all(tasks.into_iter().map(ask)).await;
     let read = answers.iter().filter_map(|(log, end)| Some(format!("{}-{}", log.task, (*end)?)));
-    let cursor = read.collect::<Vec<_>>().join("_");
+    let cursor = [START.into()].into_iter().chain(read).collect::<Vec<_>>().join("_");
     Ok(Json(Logs { logs: answers.into_iter().map(|(log, _)| log).collect(), cursor, more_tasks }))
 }
 
@@ -74,9 +77,9 @@ fn parse_cursor(text: &str) -> ApiResult<Cursor> {
         let (task, offset) = pair.split_once('-')?;
         Some((TaskId(task.parse().ok()?), offset.parse().ok()?))
     };
-    text.split('_').map(pair).collect::<Option<_>>().ok_or_else(|| {
-        ApiError::invalid("cursor", "pass the `cursor` of the previous answer, unchanged")
-    })
+    text.split('_').filter(|part| *part != START).map(pair).collect::<Option<_>>().ok_or_else(
+        || ApiError::invalid("cursor", "pass the `cursor` of the previous answer, unchanged"),
+    )
 }
 
 /// Leaves a character that was cut in two for the next read.

@@ -25,12 +25,11 @@ use tailbound_api::{
 };
 use tailbound_ledger::{Job, Ledger, Refusal};
 use tailbound_model::JobName;
-use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use crate::{
     http::{
         Access::{Local, Open, Read, Write},
-        ApiError, ApiResult, Route, openapi,
+        ApiResult, Route, openapi,
     },
     metrics,
 };
@@ -97,7 +96,8 @@ fn job_reads() -> Vec<Route> {
             .query::<api::WatchQuery>()
             .answer::<api::Endpoints>(),
         Route::new("GET /v1/discovery/traefik", Read(Reader), discovery::traefik)
-            .summary("Ready endpoints, for Traefik's HTTP provider"),
+            .summary("Ready endpoints, for Traefik's HTTP provider")
+            .query::<api::ServiceQuery>(),
         Route::new("GET /v1/discovery/prometheus", Read(Reader), discovery::prometheus)
             .summary("Ready endpoints, for Prometheus's http_sd")
             .query::<api::TargetQuery>(),
@@ -208,19 +208,4 @@ impl JsonSchema for JobFile {
 
 fn find_job<'a>(ledger: &'a Ledger, name: &JobName) -> ApiResult<&'a Job> {
     ledger.job_named(name.as_str()).ok_or_else(|| Refusal::UnknownJob(name.clone()).into())
-}
-
-/// Builds an answer whose cost grows with the cluster. Readers get half the cores and none of the
-/// threads that carry writes and measurements, so no dashboard can delay an admission.
-pub async fn aside<T: Send + 'static>(
-    build: impl FnOnce() -> ApiResult<T> + Send + 'static,
-) -> ApiResult<Json<T>> {
-    static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
-        Semaphore::new(
-            std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2)),
-        )
-    });
-    let turn = TURNS.acquire().await.map_err(ApiError::internal)?;
-    let built = spawn_blocking(move || (build(), drop(turn)).0).await;
-    built.map_err(ApiError::internal)?.map(Json)
 }

@@ -2,16 +2,15 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{Finding, Why, WhyQuery};
 use tailbound_ledger::{Event, EventKind, Host, Job, Refusal, Task};
 use tailbound_model::{Class, HostName, JobName, MAX_MEASUREMENT_AGE};
 use tailbound_planner::Survey;
 use tailbound_wire::{Tail, Throttle};
 
-use super::aside;
 use crate::{
-    http::{ApiResult, Cleared, Name, Query},
+    http::{ApiResult, Cleared, Name, Query, json_aside},
     replica::Replica,
     views,
 };
@@ -25,9 +24,11 @@ pub async fn explain(
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Name(name): Name<JobName>,
     Query(query): Query<WhyQuery>,
-) -> ApiResult<Json<Why>> {
-    aside(move || replica.measurements.survey(&ledger, |survey| why(&survey, name, query.host)))
-        .await
+) -> ApiResult<Response> {
+    json_aside(move || {
+        replica.measurements.survey(&ledger, |survey| why(&survey, name, query.host))
+    })
+    .await
 }
 
 fn why(survey: &Survey, name: JobName, only: Option<HostName>) -> ApiResult<Why> {
