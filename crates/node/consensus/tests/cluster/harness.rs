@@ -62,16 +62,20 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Servers 0 to `size - 1`, all voters.
-    pub async fn of(size: usize) -> Self {
+    pub fn unstarted() -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        let mut cluster = Self {
+        Self {
             running: BTreeMap::new(),
             addresses: (0..8).map(|server| (server, free_address())).collect(),
             authority: TestAuthority::default(),
             root: TempDir::new().unwrap(),
-        };
+        }
+    }
+
+    /// Servers 0 to `size - 1`, all voters.
+    pub async fn of(size: usize) -> Self {
+        let mut cluster = Self::unstarted();
         let first = Server::start(Config { init: true, ..cluster.config(0) }).await.unwrap();
         cluster.running.insert(0, first);
         for server in 1..size {
