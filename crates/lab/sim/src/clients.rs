@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::{RngExt, seq::IndexedRandom};
-use tailbound_ledger::{Outcome, RequestKey};
+use tailbound_ledger::{AccessChange, Outcome, RequestKey};
 use tailbound_planner::Request;
 
 use crate::{
@@ -33,6 +33,7 @@ pub enum Reply {
 pub struct Clients {
     /// Each with when it was last sent.
     unanswered: Vec<(Time, Attempt)>,
+    queued: Vec<Attempt>,
     sent: u64,
 }
 
@@ -42,6 +43,7 @@ impl Clients {
         self.unanswered.retain(|(_, attempt)| io.oracle.is_unknown(attempt.key));
         let fresh = if busy { *[0, 0, 0, 1, 1, 3].choose(&mut io.random).unwrap_or(&0) } else { 0 };
         let mut due: Vec<_> = (0..fresh).map(|_| self.invent(io, hosts)).collect();
+        due.append(&mut self.queued);
         self.unanswered.extend(due.iter().map(|attempt| (io.now, attempt.clone())));
         for (sent, attempt) in
             self.unanswered.iter_mut().filter(|(sent, _)| io.now > *sent + REPLY_TIMEOUT)
@@ -51,6 +53,22 @@ impl Clients {
         }
         due.iter().for_each(|attempt| io.oracle.sent(attempt));
         due
+    }
+
+    /// Enrols a host that was forgotten.
+    pub fn enrol(&mut self, host: usize) {
+        self.sent += 1;
+        let change =
+            AccessChange::Enrol { node: format!("agent/{}", host_name(host)), key: "key".into() };
+        self.queued.push(Attempt {
+            key: self.key(),
+            request: Request::Access(change),
+            best_effort: false,
+        });
+    }
+
+    fn key(&self) -> RequestKey {
+        RequestKey { id: self.sent.into(), fingerprint: 0 }
     }
 
     pub fn are_answered(&self) -> bool {
@@ -94,11 +112,7 @@ impl Clients {
             96 => Request::Forget { host },
             _ => Request::Undrain { host },
         };
-        Attempt {
-            key: RequestKey { id: self.sent.into(), fingerprint: 0 },
-            request,
-            best_effort: roll < 35,
-        }
+        Attempt { key: self.key(), request, best_effort: roll < 35 }
     }
 }
 

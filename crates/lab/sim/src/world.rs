@@ -252,6 +252,7 @@ impl World {
                 agent.handle(io, &mut self.machines[index], from, packet);
                 if agent.fenced {
                     // The operator who forgot the host reinstalls it.
+                    self.clients.enrol(index);
                     self.machines[index].reboot(io, true);
                     self.agents[index] = Some(Agent::start(io, &mut self.machines[index]));
                 }
