@@ -131,6 +131,11 @@ async fn each_run_is_new_and_its_output_stays_text() {
     assert_eq!(tailbound("cluster members --json", "").json()["tasks"]["succeeded"], 4);
     let logs = tailbound("logs say", "").exits(0).says("\\u{1b}[2Jkey of 7");
     assert!(!logs.out.contains('\x1b'));
+    tailbound("run - --wait", "name = 'long'\ncommand = ['seq', '50000']\ntasks = 1").exits(0);
+    let logs = tailbound("logs long --all", "").exits(0).out;
+    assert!(
+        logs.lines().map(|line| line.rsplit(' ').next().unwrap().parse()).eq((1..=50_000).map(Ok))
+    );
     tailbound("run - --wait", "name = 'no'\ncommand = ['false']\ntasks = 1")
         .exits(4)
         .says("1 failed");

@@ -17,6 +17,8 @@ use crate::{
 
 /// About a screenful.
 const TASKS_SHOWN: usize = 30;
+/// Pages are in order of id, so the tasks worth showing are picked from many more.
+const TASKS_READ: usize = 10_000;
 /// The stretch of time that the measured line covers.
 const RECENT_SECONDS: u64 = 10;
 /// The newest windows are still on their way up the relays.
@@ -26,7 +28,7 @@ const SETTLING_SECONDS: u64 = 2;
 pub struct Status {
     /// The job to show [default: list them all]
     job: Option<JobName>,
-    /// Show every task, not only the first 30
+    /// Show every task, not only 30
     #[arg(long, requires = "job")]
     all: bool,
     #[command(flatten)]
@@ -41,17 +43,33 @@ impl Status {
             session.show(JobList { jobs: client.jobs().await?, next: None }, print_jobs);
             return Ok(());
         };
-        let job = match self.all || session.json {
+        let mut job = match self.all || session.json {
             true => client.job(name.as_str()).await?,
-            false => client.job_head(name.as_str(), TASKS_SHOWN).await?,
+            false => client.job_head(name.as_str(), TASKS_READ).await?,
         };
         let recent = match job.summary.promise.is_some() && !session.json {
             true => recent_window(&session, name).await?,
             false => None,
         };
-        session.show(job, |job| print_job(&job, recent));
+        if !session.json {
+            job.tasks.sort_by_key(|task| interest(task, job.summary.batch));
+        }
+        let shown = if self.all { usize::MAX } else { TASKS_SHOWN };
+        session.show(job, |job| print_job(&job, recent, shown));
         Ok(())
     }
+}
+
+/// Sorts the tasks in trouble first, and those that have ended last.
+fn interest(task: &Task, batch: bool) -> (u8, u32) {
+    let rank = match task.state {
+        TaskState::Failed if batch => 0,
+        TaskState::Placed | TaskState::Running if !batch && !task.ready => 0,
+        TaskState::Placed | TaskState::Running => 1,
+        TaskState::Queued | TaskState::Lost => 2,
+        TaskState::Failed | TaskState::Stopped | TaskState::Succeeded => 3,
+    };
+    (rank, task.index)
 }
 
 async fn recent_window(session: &Session, job: &JobName) -> Outcome<Option<Window>> {
@@ -73,7 +91,10 @@ pub fn progress(job: &JobSummary) -> String {
                 (counts.queued, "queued"),
             ],
         ),
-        false => (format!("{} of {wanted} ready", job.ready), vec![(counts.queued, "queued")]),
+        false => (
+            format!("{} of {wanted} ready", grouped(job.ready.into())),
+            vec![(counts.queued, "queued")],
+        ),
     };
     let rest = rest.into_iter().filter(|(count, _)| *count > 0);
     rest.fold(done, |text, (count, state)| format!("{text}, {} {state}", grouped(count)))
@@ -95,7 +116,7 @@ fn print_jobs(list: JobList) {
     Table::new(&["JOB", "CLASS", "VERSION", "STATE", "TASKS", "PROMISE"], rows).print();
 }
 
-fn print_job(job: &Job, recent: Option<Window>) {
+fn print_job(job: &Job, recent: Option<Window>, tasks_shown: usize) {
     let summary = &job.summary;
     let fact = |label: &str, text: Text| say(Text::styled(DIM, label).padded(10).then(text));
     let kind = format!("  version {}, {}", summary.version, summary.class);
@@ -123,9 +144,13 @@ fn print_job(job: &Job, recent: Option<Window>) {
         const HEADINGS: &[&str] =
             &["TASK", "INDEX", "HOST", "STATE", "ADDRESS", "CPU", "MEMORY", "RESTARTS", "NOTE"];
         say("");
-        Table::new(HEADINGS, job.tasks.iter().map(|task| task_row(task, summary.batch))).print();
+        Table::new(
+            HEADINGS,
+            job.tasks.iter().take(tasks_shown).map(|task| task_row(task, summary.batch)),
+        )
+        .print();
     }
-    if job.next.is_some() {
+    if job.next.is_some() || job.tasks.len() > tasks_shown {
         say(Text::styled(DIM, "There are more tasks; --all shows them."));
     }
 }

@@ -109,6 +109,9 @@ pub struct Logs {
     /// Only this task, with no prefix on its lines [default: the job's newest tasks]
     #[arg(long, value_name = "ID")]
     task: Option<u64>,
+    /// Start at the oldest output that is kept [default: the last 64 KiB of each task's]
+    #[arg(long)]
+    all: bool,
     /// Keep printing new output; with --json, one piece on each line
     #[arg(long, short)]
     follow: bool,
@@ -120,8 +123,10 @@ impl Logs {
     pub async fn run(self) -> Outcome {
         let session = self.reading.connect()?;
         let (job, task) = (self.job.as_str(), self.task.map(TaskId));
-        let mut answer = session.client.logs(job, LogQuery { task, ..LogQuery::default() }).await?;
-        if session.json && !self.follow {
+        let cursor = self.all.then(|| "start".to_owned());
+        let mut answer = session.client.logs(job, LogQuery { task, cursor }).await?;
+        let streaming = self.follow || self.all;
+        if session.json && !streaming {
             say_json(&answer);
             return Ok(());
         }
@@ -136,12 +141,12 @@ impl Logs {
             let idle = answer.logs.iter().all(|log| log.text.is_empty());
             for log in answer.logs {
                 if !session.json {
-                    printer.print(log, self.follow);
+                    printer.print(log, streaming);
                 } else if !log.text.is_empty() {
                     say_json_line(&log);
                 }
             }
-            if !self.follow || terminal::is_closed() {
+            if !streaming || (idle && !self.follow) || terminal::is_closed() {
                 return Ok(());
             }
             if idle {

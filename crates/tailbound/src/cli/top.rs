@@ -78,7 +78,7 @@ fn summary(fleet: &Fleet) -> Vec<Text> {
     let troubles = troubles.into_iter().filter(|(count, ..)| *count > 0);
     let hosts =
         troubles.fold(Text::from(grouped(hosts.total.into())), |text, (count, state, style)| {
-            text.then(", ").then(Text::styled(style, format!("{count} {state}")))
+            text.then(", ").then(Text::styled(style, format!("{} {state}", grouped(count.into()))))
         });
     let tasks = [
         (tasks.running, "running"),

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use tailbound_client::{
     Error,
-    api::{Job, JobState, RolloutState},
+    api::{Job, JobState, RolloutState, Task},
 };
-use tailbound_model::JobName;
+use tailbound_model::{JobName, TaskState};
 
 use super::{Reading, Session, status::progress};
 use crate::{
@@ -14,13 +14,15 @@ use crate::{
     terminal::{DIM, GOOD, Text, note},
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Polls slow down as the wait grows, since a large job is costly for a server to read.
+const SHORTEST_POLL: Duration = Duration::from_millis(100);
+const LONGEST_POLL: Duration = Duration::from_secs(2);
 /// A large batch job changes at every poll, which must not fill a CI log.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Outlasts an election or a restart of the servers.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(60);
-/// Enough to find one task's reason for failing.
-const TASKS_READ: usize = 20;
+/// Enough to find one task's reason for not being ready.
+const TASKS_READ: usize = 200;
 
 /// The flags of a write that takes time to have its effect.
 #[derive(clap::Args)]
@@ -106,7 +108,7 @@ pub async fn poll(session: &Session, look: impl AsyncFn() -> Result<Step, Error>
             );
             reported = Some((Instant::now(), progress));
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep((started.elapsed() / 20).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
     }
 }
 
@@ -139,8 +141,9 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
     let rollout =
         rollout.filter(|rollout| awaited.is_none_or(|version| rollout.version == version));
     let version = awaited.or(rollout.map(|rollout| rollout.version)).unwrap_or(summary.version);
-    let task_reason =
-        job.tasks.iter().filter(|task| !task.ready).find_map(|task| task.reason.as_ref());
+    let is_live = |task: &&Task| matches!(task.state, TaskState::Placed | TaskState::Running);
+    let mut waiting = job.tasks.iter().filter(is_live).filter(|task| !task.ready && !task.outdated);
+    let task_reason = waiting.find_map(|task| task.reason.as_ref());
     let reason = rollout.and_then(|rollout| rollout.reason.as_ref()).or(task_reason);
     let because = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     let progress = progress(summary);

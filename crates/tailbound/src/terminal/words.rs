@@ -34,7 +34,11 @@ pub fn millis(millis: f64) -> String {
 }
 
 pub fn cores(cores: f64) -> String {
-    ((cores * 100.0).round() / 100.0).to_string()
+    match cores {
+        1_000.0.. => grouped(cores.round() as u64),
+        0.01.. => ((cores * 100.0).round() / 100.0).to_string(),
+        _ => ((cores * 1_000.0).round() / 1_000.0).to_string(),
+    }
 }
 
 /// Unix seconds as UTC.

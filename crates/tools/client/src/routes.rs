@@ -16,6 +16,8 @@ use tailbound_model::{JobSpec, Secret};
 use crate::{Client, Error, send::ANSWER_TIMEOUT};
 
 const NO_QUERY: &[(); 0] = &[];
+/// The largest page that a server gives.
+const PAGE: Option<usize> = Some(10_000);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Jobs.
@@ -87,7 +89,7 @@ impl Client {
         .await
     }
 
-    /// A job with at most `tasks` of its tasks, the live ones first.
+    /// A job with at most `tasks` of its tasks, in order of id.
     pub async fn job_head(&self, job: &str, tasks: usize) -> Result<Job, Error> {
         self.get(&["jobs", job], &PageQuery { page: None, limit: Some(tasks) }).await
     }
@@ -251,10 +253,10 @@ impl Client {
         next: fn(&mut T) -> &mut Option<String>,
         append: fn(&mut T, T),
     ) -> Result<T, Error> {
-        let mut whole: T = self.get(path, NO_QUERY).await?;
+        let mut whole: T = self.get(path, &PageQuery { page: None, limit: PAGE }).await?;
         let mut page = next(&mut whole).take();
         while page.is_some() {
-            let mut more: T = self.get(path, &PageQuery { page, limit: None }).await?;
+            let mut more: T = self.get(path, &PageQuery { page, limit: PAGE }).await?;
             page = next(&mut more).take();
             append(&mut whole, more);
         }

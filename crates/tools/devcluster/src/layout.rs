@@ -46,7 +46,7 @@ pub(crate) fn check(config: &Config) -> Result<()> {
 pub(crate) fn nodes(config: &Config, dir: &Path, ports: &mut Ports) -> Result<Vec<Node>> {
     ensure!(
         !ports.is_assigned(&format!("server-{}", config.servers + 1), "api"),
-        "the cluster in {} has more than {} servers; give the same --servers, or another folder",
+        "the cluster in {} was started with --servers above {}; give the same number, or another folder",
         dir.display(),
         config.servers
     );

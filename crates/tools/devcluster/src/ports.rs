@@ -13,7 +13,8 @@ use std::{
 
 use anyhow::{Context, Result};
 
-const RANGE: Range<u16> = 12_000..30_000;
+/// The ephemeral range starts at 32,768 on most kernels, and at 16,384 on some.
+const RANGE: Range<u16> = 10_000..16_000;
 const TRIES: usize = 1_000;
 
 /// The ports of one cluster. The servers' addresses are in the log, so they must never change.
