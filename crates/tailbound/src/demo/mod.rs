@@ -107,7 +107,7 @@ async fn play(client: &Client, cast: &Cast, seconds: u64) -> Result<()> {
     }
     load.end_after(Duration::from_secs(WARMUP_SECONDS + seconds));
     story.judge(load.finish().split_off(told(&story)));
-    view.show(&story);
+    view.finish(&story);
     say("");
     story.conclusion().into_iter().for_each(say);
     Ok(())

@@ -30,10 +30,17 @@ impl View {
         Self { live: Live::open(), seconds: seconds as usize, printed: 0 }
     }
 
+    /// Leaves the whole story on the screen, with the headlines that had to make room for later ones.
+    pub fn finish(mut self, story: &Story) {
+        let Some(mut live) = self.live.take() else { return self.show(story) };
+        live.draw(Vec::new());
+        screen(story.rows(), self.seconds, usize::MAX).into_iter().for_each(say);
+    }
+
     pub fn show(&mut self, story: &Story) {
         let rows = story.rows();
         match &mut self.live {
-            Some(live) => live.draw(screen(rows, self.seconds)),
+            Some(live) => live.draw(screen(rows, self.seconds, Live::size().1)),
             None => {
                 for (second, row) in rows.iter().enumerate().skip(self.printed) {
                     row.before.iter().map(plain_headline).for_each(say);
@@ -71,8 +78,8 @@ fn plain_line(second: usize, row: &Row) -> String {
     )
 }
 
-fn screen(rows: &[Row], seconds: usize) -> Vec<Text> {
-    let (columns, height) = Live::size();
+fn screen(rows: &[Row], seconds: usize, height: usize) -> Vec<Text> {
+    let columns = Live::size().0;
     let room = columns.saturating_sub(MARGINS).max(1);
     let chart = Chart {
         rows: &rows[rows.len().saturating_sub(room)..],
