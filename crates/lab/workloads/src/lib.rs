@@ -5,17 +5,18 @@
 //! delays them is easy to reason about.
 
 pub mod batch;
-mod descriptors;
 mod flags;
 pub mod load;
 mod otlp;
 pub mod service;
 pub mod spans;
+mod stalls;
 mod work;
 
 use std::{net::SocketAddr, process::ExitCode};
 
 pub use batch::Meter;
+pub use stalls::set_huge_pages;
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 pub(crate) use clock::Clock;
 pub(crate) use link::Link;
 use tailbound_isolation::CpuSet;
-use tailbound_workloads::{Meter, batch};
+use tailbound_workloads::{Meter, batch, set_huge_pages};
 
 use crate::scenario::Wiring;
 
@@ -43,6 +43,8 @@ impl Rig {
         ensure!(cpus.count() >= 2, "the benchmark needs two CPUs, one of them for its client");
         let host_cpus: Vec<_> = cpus.iter().take(cpus.count() - 1).map(|c| c.to_string()).collect();
         rustix::thread::sched_setaffinity(None, &mask(&cpus.last(1))).context("choosing a CPU")?;
+        // For the clients' sake. The tasks and the agent turn them on again.
+        set_huge_pages(false)?;
 
         let link = Link::new(lane)?;
         link.outside(|| -> Result<()> {

@@ -42,8 +42,12 @@ impl Agent {
         agent.args(["--shape", &rig.link.interface, "--shape-mbit", &Link::MBIT.to_string()]);
         agent.stdout(Stdio::null()).stderr(File::create(log)?);
         let cpus = mask(&rig.cpus);
-        // SAFETY: this is one system call, which neither allocates nor locks.
-        unsafe { agent.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &cpus)?)) };
+        let prepare = move || {
+            rustix::thread::sched_setaffinity(None, &cpus)?;
+            tailbound_workloads::set_huge_pages(true)
+        };
+        // SAFETY: these are two system calls, which neither allocate nor lock.
+        unsafe { agent.pre_exec(prepare) };
         let process = agent.spawn().context("starting the agent")?;
         Ok(Self { process, teardown: command("agent-teardown") })
     }

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tailbound_isolation::{Config, Isolation, TaskKey};
 use tailbound_model::{JobId, JobSpec, Millicores, TaskId};
 use tailbound_sketch::Summary;
+use tailbound_workloads::set_huge_pages;
 
 use super::Scheduler;
 use crate::{
@@ -91,8 +92,8 @@ impl<'a> Plain<'a> {
         let mut command = Command::new(&spec.template.command[0]);
         command.args(&spec.template.command[1..]).env_clear().env("PORT", port.to_string());
         command.current_dir(&self.rig.scratch).stdin(Stdio::null()).stdout(Stdio::null());
-        // SAFETY: joining is async-signal-safe.
-        unsafe { command.pre_exec(move || joiner.join()) };
+        // SAFETY: both calls are async-signal-safe.
+        unsafe { command.pre_exec(move || set_huge_pages(true).and_then(|()| joiner.join())) };
         self.tasks.push(command.spawn().with_context(|| format!("starting {}", spec.name))?);
         Ok(())
     }

@@ -5,7 +5,11 @@ mod plot;
 mod report;
 mod verdict;
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, ensure};
 
@@ -31,20 +35,20 @@ pub struct Options {
 pub(crate) fn run(options: &Options) -> Result<()> {
     let trials = gather::trials(Record::read_all(&options.records)?)?;
     ensure!(!trials.is_empty(), "found no complete run");
-    if let Some(policy) = &options.timeline {
-        report::timeline(&trials, policy);
-        return Ok(());
-    }
     let verdicts = verdict::judge(&trials);
-    report::table(&verdicts, options.detail);
     if let Some(path) = &options.plot {
         fs::write(path, plot::svg(&verdicts))
             .with_context(|| format!("writing {}", path.display()))?;
     }
-    Ok(())
+    let out = &mut io::stdout().lock();
+    let printed = match &options.timeline {
+        Some(policy) => report::timeline(out, &trials, policy),
+        None => report::table(out, &verdicts, options.detail),
+    };
+    Ok(printed
+        .or_else(|error| if error.kind() == ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })?)
 }
 
 pub(crate) fn print(records: Vec<Record>) -> Result<()> {
-    report::table(&verdict::judge(&gather::trials(records)?), true);
-    Ok(())
+    Ok(report::table(&mut io::stdout(), &verdict::judge(&gather::trials(records)?), true)?)
 }

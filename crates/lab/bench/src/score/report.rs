@@ -1,6 +1,9 @@
 //! Verdicts as Markdown tables, and runs second by second.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+};
 
 use tailbound_sketch::Summary;
 
@@ -10,14 +13,16 @@ use super::{
 };
 use crate::record::Part;
 
-pub(super) fn table(verdicts: &[Verdict], detail: bool) {
-    println!(
+pub(super) fn table(out: &mut impl Write, verdicts: &[Verdict], detail: bool) -> io::Result<()> {
+    writeln!(
+        out,
         "| Scenario | Policy | Runs | Holds | Score | Harvest | Lowest run | Bad windows | Alone | Worst run and service |"
-    );
-    println!("|---|---|--:|---|--:|--:|--:|--:|--:|--:|");
+    )?;
+    writeln!(out, "|---|---|--:|---|--:|--:|--:|--:|--:|--:|")?;
     for verdict in verdicts {
         let Verdict { scenario, policy, runs, .. } = verdict;
-        println!(
+        writeln!(
+            out,
             "| {scenario} | {policy} | {} | {} | {:.2} | {:.2} | {:.2} | {:.2}% | {:.2}% | {:.1}% |",
             runs.len(),
             if verdict.holds() { "yes" } else { "no" },
@@ -27,23 +32,25 @@ pub(super) fn table(verdicts: &[Verdict], detail: bool) {
             100.0 * verdict.bad_share(|promise| &promise.shared),
             100.0 * verdict.bad_share(|promise| &promise.alone),
             100.0 * runs.iter().map(|run| run.bad_share).fold(0.0, f64::max),
-        );
+        )?;
     }
 
-    println!(
+    writeln!(
+        out,
         "\n| Policy | Scenarios held | Mean score | Mean harvest | Mean bad windows |\n|---|--:|--:|--:|--:|"
-    );
+    )?;
     for (policy, all) in by_policy(verdicts) {
-        println!(
+        writeln!(
+            out,
             "| {policy} | {} of {} | {:.2} | {:.2} | {:.2}% |",
             all.iter().filter(|verdict| verdict.holds()).count(),
             all.len(),
             mean(all.iter().map(|verdict| verdict.score())),
             mean(all.iter().map(|verdict| verdict.harvest())),
             100.0 * mean(all.iter().map(|verdict| verdict.bad_share(|promise| &promise.shared))),
-        );
+        )?;
     }
-    verdicts.iter().filter(|_| detail).for_each(details);
+    verdicts.iter().filter(|_| detail).try_for_each(|verdict| details(out, verdict))
 }
 
 pub(super) fn by_policy(verdicts: &[Verdict]) -> BTreeMap<&str, Vec<&Verdict>> {
@@ -52,8 +59,8 @@ pub(super) fn by_policy(verdicts: &[Verdict]) -> BTreeMap<&str, Vec<&Verdict>> {
     groups
 }
 
-fn details(verdict: &Verdict) {
-    println!("\n{} under {}:", verdict.scenario, verdict.policy);
+fn details(out: &mut impl Write, verdict: &Verdict) -> io::Result<()> {
+    writeln!(out, "\n{} under {}:", verdict.scenario, verdict.policy)?;
     let describe = |Windows { count, bad, requests }: &Windows| {
         format!(
             "{bad} of {count} windows bad, tail {} ms, {} errors",
@@ -64,13 +71,13 @@ fn details(verdict: &Verdict) {
     for promise in &verdict.promises {
         let state = if promise.holds() { "holds" } else { "BROKEN" };
         let (shared, alone) = (describe(&promise.shared), describe(&promise.alone));
-        println!("- {} {state}: {shared} (alone: {alone})", promise.service);
+        writeln!(out, "- {} {state}: {shared} (alone: {alone})", promise.service)?;
     }
-    verdict.refusals.iter().for_each(|refusal| println!("- refused {refusal}"));
+    verdict.refusals.iter().try_for_each(|refusal| writeln!(out, "- refused {refusal}"))?;
     let harvests = verdict.jobs.iter().enumerate().map(|(job, name)| {
         format!("{name} {:.2}", mean(verdict.runs.iter().map(|run| run.harvests[job])))
     });
-    println!("- harvest: {}", harvests.collect::<Vec<_>>().join(", "));
+    writeln!(out, "- harvest: {}", harvests.collect::<Vec<_>>().join(", "))
 }
 
 /// The promised quantiles in milliseconds.
@@ -80,25 +87,26 @@ fn tails(requests: &Summary) -> String {
 }
 
 /// Each service's tail, starred when bad, and each job's share of its possible speed.
-pub(super) fn timeline(trials: &[Trial], policy: &str) {
+pub(super) fn timeline(out: &mut impl Write, trials: &[Trial], policy: &str) -> io::Result<()> {
     let part = if policy == "alone" { Part::Alone } else { Part::Shared(policy.to_owned()) };
     for (trial, run) in trials.iter().flat_map(|t| t.runs(&part).map(move |run| (t, run))) {
         let (scenario, measured) = (&trial.scenario, &run.measured);
-        println!("\n{}, seed {}, from Unix second {}", scenario.name, trial.seed, run.start);
+        writeln!(out, "\n{}, seed {}, from Unix second {}", scenario.name, trial.seed, run.start)?;
         let services = scenario.services.iter().map(|service| &service.name);
         let names = services.chain(scenario.jobs.iter().map(|job| &job.name));
-        println!("{:>5}{}", "", names.map(|name| format!("{name:>10} ")).collect::<String>());
+        writeln!(out, "{:>5}{}", "", names.map(|name| format!("{name:>10} ")).collect::<String>())?;
         let possible: Vec<f64> =
             (0..scenario.jobs.len()).map(|j| possible_speed(trial, j)).collect();
         for second in 0..measured.work[0].len() {
-            print!("{second:5}");
+            write!(out, "{second:5}")?;
             for window in measured.windows.iter().filter_map(|windows| windows.get(second)) {
-                print!("{:>10}{}", tails(window), if window.is_breach() { '*' } else { ' ' });
+                write!(out, "{:>10}{}", tails(window), if window.is_breach() { '*' } else { ' ' })?;
             }
             for (work, possible) in measured.work.iter().zip(&possible) {
-                print!("{:>10.2} ", work[second] as f64 / possible);
+                write!(out, "{:>10.2} ", work[second] as f64 / possible)?;
             }
-            println!();
+            writeln!(out)?;
         }
     }
+    Ok(())
 }

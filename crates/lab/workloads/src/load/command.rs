@@ -46,6 +46,7 @@ pub struct Options {
 
 /// Prints a line for each second, and then one for them all.
 pub(crate) fn run(options: Options) -> anyhow::Result<()> {
+    crate::set_huge_pages(false)?;
     let Options { shape, timeout, seed, .. } = options;
     let targets = vec![Target { quantile: Quantile::P99, latency: options.target }];
     let plan = Plan { rate: options.rate.into(), shape, targets, timeout, seed };

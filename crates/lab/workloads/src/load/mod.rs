@@ -46,7 +46,7 @@ impl Client {
     /// Starts as one of several clients that split a plan by replica. Requests for a replica given
     /// as `None` are left to another client.
     pub fn start_share(plan: Plan, replicas: Vec<Option<SocketAddr>>) -> Self {
-        crate::descriptors::reserve();
+        crate::stalls::reserve_descriptors();
         let (replicas, end) = (Mutex::new(replicas), Mutex::new(Duration::MAX));
         let shared = Arc::new(Shared { replicas, end, windows: Mutex::default() });
         let (started, theirs) = (Instant::now(), Arc::clone(&shared));

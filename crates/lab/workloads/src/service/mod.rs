@@ -25,8 +25,9 @@ use signal_hook::{
 };
 
 use crate::{
-    descriptors, flags,
+    flags,
     otlp::{Exporter, SpanQueue},
+    stalls,
 };
 
 /// What a service's speed depends on.
@@ -78,7 +79,8 @@ pub struct Options {
 
 /// Serves until SIGTERM or SIGINT, then finishes the requests in hand and exports their spans.
 pub(crate) fn run(options: Options) -> anyhow::Result<()> {
-    descriptors::reserve();
+    stalls::reserve_descriptors();
+    stalls::set_huge_pages(false)?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     let address = SocketAddr::new(options.bind, options.port);
     let (spans, export) = Exporter::from_env().map(SpanQueue::start).unzip();
