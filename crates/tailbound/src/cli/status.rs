@@ -64,7 +64,7 @@ impl Status {
 fn interest(task: &Task, batch: bool) -> (u8, u32) {
     let rank = match task.state {
         TaskState::Failed if batch => 0,
-        TaskState::Placed | TaskState::Running if !batch && !task.ready => 0,
+        TaskState::Placed | TaskState::Running if !(batch || task.ready || task.outdated) => 0,
         TaskState::Placed | TaskState::Running => 1,
         TaskState::Queued | TaskState::Lost => 2,
         TaskState::Failed | TaskState::Stopped | TaskState::Succeeded => 3,
@@ -184,6 +184,7 @@ fn task_row(task: &Task, batch: bool) -> Vec<Text> {
     let state = match task.state {
         TaskState::Running if batch => Text::from(task.state),
         TaskState::Running if task.ready => Text::styled(GOOD, "ready"),
+        TaskState::Running if task.outdated => Text::styled(DIM, "leaving"),
         TaskState::Running => Text::styled(WARN, "not ready"),
         TaskState::Failed | TaskState::Lost => Text::styled(BAD, task.state),
         state => Text::styled(DIM, state),

@@ -173,6 +173,12 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
         (JobState::Pending, _) if reason.is_none() && summary.counts.queued > 0 => {
             Step::Going(format!("{progress}; if this lasts, see `tailbound why {name}`"))
         }
+        _ if job.next.is_none() && job.tasks.iter().filter(is_live).any(|task| task.outdated) => {
+            let ready =
+                |old| job.tasks.iter().filter(|task| task.ready && task.outdated == old).count();
+            let (new, old, wanted) = (ready(false), ready(true), summary.wanted);
+            Step::Going(format!("{new} of {wanted} new replicas ready, {old} old serving{because}"))
+        }
         _ => Step::Going(format!("{progress}{because}")),
     }
 }

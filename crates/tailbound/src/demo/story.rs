@@ -107,7 +107,10 @@ impl Story {
         match (before, self.good_since_breach) {
             (None, Some(_)) => {
                 self.breaches += 1;
-                Some(headline(BAD, "BREACH", format!("the client sees a p99 of {tail}")))
+                let missed = window.tallies().map(|tally| tally.missed).sum();
+                let (missed, count) = (grouped(missed), grouped(window.count()));
+                let text = format!("{missed} of {count} requests missed the target; p99 is {tail}");
+                Some(headline(BAD, "BREACH", text))
             }
             (Some(_), None) => {
                 let text = format!("p99 is {tail}, and has held for {RECOVERY_WINDOWS} s");

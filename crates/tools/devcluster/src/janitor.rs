@@ -63,7 +63,12 @@ impl Orders {
             .map(|(agent, teardown)| {
                 let output = teardown?.wait_with_output()?;
                 let said = String::from_utf8_lossy(&output.stderr);
-                ensure!(output.status.success(), "removing the tasks of {}: {said}", agent.name);
+                ensure!(
+                    output.status.success(),
+                    "removing the tasks of {}: {}",
+                    agent.name,
+                    said.trim()
+                );
                 Ok(())
             })
             .collect();
