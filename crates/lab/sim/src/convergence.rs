@@ -26,7 +26,8 @@ impl World {
         for (index, slot) in self.servers.iter().enumerate() {
             let server = slot.running.as_ref().filter(|server| server.raft.gate.is_caught_up());
             let view = &server.ok_or_else(|| format!("server {index} is not taking part"))?.view;
-            ensure(view.ledger.version() == ledger.version(), || {
+            // The leader never stops committing, so a follower may lack the very latest entries.
+            ensure(view.ledger.version().index + 2 >= ledger.version().index, || {
                 format!("server {index} is behind")
             })?;
             let survey = Survey { ledger, fleet: &view.fleet, now: view.clock.mono(io.now) };

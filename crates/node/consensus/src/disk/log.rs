@@ -72,7 +72,9 @@ struct Write {
 
 impl Log {
     pub(super) fn open(path: &Path) -> Result<Self, StorageError> {
-        let (database, marks) = Database::open(path)?;
+        let (database, mut marks) = Database::open(path)?;
+        // A crash may have come after a commit was learned, and before its snapshot was stored.
+        marks.committed = marks.committed.filter(|&committed| Some(committed) <= marks.last);
         let shared = Arc::new(Shared {
             database: RwLock::new(Some(database)),
             cache: Mutex::new(Cache { marks, ..Cache::default() }),
@@ -261,9 +263,7 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
-        // A commit can be learned before its entry or snapshot has been stored.
-        let marks = self.marks();
-        Ok(marks.committed.filter(|&committed| marks.last.is_none_or(|last| committed <= last)))
+        Ok(self.marks().committed)
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

@@ -88,6 +88,17 @@ async fn reads_join_the_disk_to_the_cache() {
 }
 
 #[tokio::test]
+async fn a_commit_whose_entry_never_arrived_is_forgotten() {
+    let dir = TempDir::new().unwrap();
+    let folder = Folder::lock(dir.path()).unwrap();
+    let mut log = folder.open_or_start_empty("a").unwrap().log;
+    log.save_committed(Some(entry(1, 9, 0).log_id)).await.unwrap();
+    log.save_vote(&Vote::new(2, 1)).await.unwrap();
+    log.close();
+    assert_eq!(folder.open().unwrap().log.read_committed().await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn no_flipped_bit_or_truncation_goes_unnoticed() {
     let (dir, folder) = founded();
     let mut log = folder.open().unwrap().log;
