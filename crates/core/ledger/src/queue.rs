@@ -15,11 +15,18 @@ pub struct Queued {
     pub index: u32,
     /// The retries used at this position.
     pub failures: u32,
+    /// How often earlier tasks at this position were moved.
+    pub moves: u8,
     /// The host that it is being moved to.
     pub bound_for: Option<HostId>,
 }
 
 impl Queued {
+    /// A first attempt at position `index`, yet to be given its id.
+    pub(crate) fn at(index: u32) -> Self {
+        Self { id: TaskId(0), index, failures: 0, moves: 0, bound_for: None }
+    }
+
     fn plus(self, offset: u32) -> Self {
         Self { id: TaskId(self.id.0 + u64::from(offset)), index: self.index + offset, ..self }
     }

@@ -38,6 +38,8 @@ pub struct Task {
     pub restarts: u32,
     /// The retries used by earlier tasks at this position.
     pub failures: u32,
+    /// How often those tasks were moved to a better host.
+    pub moves: u8,
     /// The log index at which its host was told to run it.
     pub assigned_index: u64,
     /// When that was.

@@ -13,8 +13,8 @@ use crate::service::{submit, until};
 const HOSTS: usize = 6;
 const HOT_HOSTS: [&str; 2] = ["host-1", "host-2"];
 const JOBS: u32 = 200;
-/// The burst takes 90% of the cool hosts, each of which has one core.
-const JOB_CPU: f64 = 0.018;
+/// The burst takes nine tenths of what the cool hosts, of one core each, admit of unmeasured services.
+const JOB_CPU: f64 = 0.013;
 
 /// The flags of `lab herding`.
 #[derive(Debug, clap::Args)]

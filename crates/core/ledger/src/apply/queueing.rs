@@ -20,9 +20,9 @@ impl Ledger {
         Ok(())
     }
 
-    /// Queues `count` new tasks, numbered on from `index`.
-    fn enqueue(&mut self, id: JobId, index: u32, count: u32, failures: u32, to: Option<HostId>) {
-        let first = Queued { id: self.new_task_ids(count), index, failures, bound_for: to };
+    /// Queues `count` new tasks like `first`, with new ids.
+    fn enqueue(&mut self, id: JobId, first: Queued, count: u32) {
+        let first = Queued { id: self.new_task_ids(count), ..first };
         let now = self.stamp.steady;
         let job = self.job_mut(id);
         if job.queued() == 0 {
@@ -36,7 +36,9 @@ impl Ledger {
     pub(super) fn requeue(&mut self, task: &Task, failures: u32, to: Option<HostId>) {
         let job = &self.jobs[&task.job];
         if task.revision == job.current.revision && task.index < job.current.replicas {
-            self.enqueue(task.job, task.index, 1, failures, to);
+            let moves = task.moves.saturating_add(to.is_some().into());
+            let next = Queued { failures, moves, bound_for: to, ..Queued::at(task.index) };
+            self.enqueue(task.job, next, 1);
         }
     }
 
@@ -57,7 +59,7 @@ impl Ledger {
         filled.sort_unstable();
         let mut next = 0;
         for index in filled.into_iter().chain([count]) {
-            self.enqueue(id, next, index.saturating_sub(next), 0, None);
+            self.enqueue(id, Queued::at(next), index.saturating_sub(next));
             next = index + 1;
         }
     }
@@ -79,7 +81,7 @@ impl Ledger {
         let cause = if scheduled { "its schedule came due" } else { "on request" };
         let event = Event::new(EventKind::RunStarted).job(job.name()).because(cause);
         self.record(event);
-        self.enqueue(id, 0, count, 0, None);
+        self.enqueue(id, Queued::at(0), count);
         self.index_job(id);
         Ok(())
     }
@@ -95,7 +97,7 @@ impl Ledger {
             if fits && let Some(next) = self.job_mut(id).queue.pop() {
                 self.counts.tally(TaskState::Queued, -1);
                 let task = self.new_task(next.id, id, next.index, host);
-                self.add_task(Task { failures: next.failures, ..task });
+                self.add_task(Task { failures: next.failures, moves: next.moves, ..task });
             }
         }
         self.index_job(id);
@@ -120,6 +122,7 @@ impl Ledger {
             phase: None,
             restarts: 0,
             failures: 0,
+            moves: 0,
             assigned_index: self.version.index,
             assigned: self.stamp.steady,
             since: self.stamp.steady,

@@ -73,7 +73,7 @@ pub(super) fn relocate(survey: &Survey, rng: &mut SmallRng) -> Vec<Change> {
         changes.push(evict(task, best.host, reason));
         changes.extend(best.swap.map(|other| {
             let reason = format!(
-                "changes places with task {} of {}, which does harm on {} and none here",
+                "changes places with task {} of {}, which is hindered on {}",
                 task.id,
                 job.name(),
                 source.host.name()
@@ -83,6 +83,11 @@ pub(super) fn relocate(survey: &Survey, rng: &mut SmallRng) -> Vec<Change> {
         busy.extend([task.host, best.host]);
     }
     changes
+}
+
+/// Doubles a wait for each move after a task's first, so that wrong guesses cannot keep it from finishing.
+fn backed_off(wait: Duration, task: &Task) -> Duration {
+    wait * 2_u32.pow(task.moves.saturating_sub(1).min(9).into())
 }
 
 fn evict(task: &Task, to: HostId, reason: String) -> Change {
@@ -107,6 +112,7 @@ fn movers_on<'a>(survey: &Survey<'a>, room: &Room<'a>) -> Vec<Mover<'a>> {
         let task = tasks().rfind(|task| task.job == job.id)?;
         let age = survey.since(task.assigned);
         let lasted = |since, least: Duration| {
+            let least = backed_off(least, task);
             let patience = if task.batch { least.max(age / LIFE_DIVISOR) } else { least };
             Some(survey.now.since(since).min(age)).filter(|time| *time >= patience)
         };
@@ -122,7 +128,8 @@ fn movers_on<'a>(survey: &Survey<'a>, room: &Room<'a>) -> Vec<Mover<'a>> {
                 survey.job_name(victim),
                 harm.resource
             );
-            Some((allowance.share * device_share, evidence))
+            // A freeze or a probe passes; what lasts is the share that the host found safe.
+            Some((allowance.share.max(harm.kept) * device_share, evidence))
         };
         let sharing = || {
             let (device, since) =
@@ -168,6 +175,7 @@ fn destination<'a>(
         let owner = survey.ledger.job(other.job).filter(|_| !other.class.is_committed())?;
         let movable = other.job != job.id
             && !other.is_stopping()
+            && survey.since(other.assigned) >= backed_off(MIN_HELD, other)
             && (!other.batch || survey.since(other.assigned) < MAX_SWAP_AGE)
             && survey.suits(source.host, owner).is_ok()
             && job.size().memory <= target.memory + other.size.memory
@@ -178,7 +186,8 @@ fn destination<'a>(
                 * room.device_share(its_device, Some(leaving))
         };
         let gain = || {
-            let loss = on(target, other.job) - on(source, job.id);
+            // What the other might gain is left to a move of its own, or two culprits would trade places for ever.
+            let loss = (on(target, other.job) - on(source, job.id)).max(0.0);
             kept * target.device_share(device, Some(other.job)) - loss - MIN_GAIN
         };
         movable.then(|| (gain(), Some(&**other)))

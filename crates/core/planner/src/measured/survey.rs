@@ -94,6 +94,13 @@ impl<'a> Survey<'a> {
         replicas.collect()
     }
 
+    /// The fewest cores that `task` would use at an even part of its promised rate, if that is known.
+    pub(crate) fn use_at_promised_rate(&self, task: &Task, usage: &Usage) -> Option<f32> {
+        let job = self.ledger.job(task.job)?;
+        let rate = job.template_of(task).promise.as_ref()?.rate;
+        Some(usage.at(rate as f32 / job.current.replicas.max(1) as f32)?.low)
+    }
+
     /// The time since `moment` on the cluster's clock.
     pub(crate) fn since(&self, moment: Steady) -> Duration {
         self.ledger.stamp().steady.since(moment)

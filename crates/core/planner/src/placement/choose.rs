@@ -177,7 +177,7 @@ impl<'a> Misses<'a> {
         for (_, host, miss) in self.0.values().filter(|_| fitting + 1 == count) {
             let smaller = |size| survey.fit(host, job, size, search.urgency).is_ok();
             match *miss {
-                Miss::Cpu { free } | Miss::Load { free }
+                Miss::Cpu { free } | Miss::Load { free } | Miss::Headroom { free, .. }
                     if free.0 > 0 && smaller(Resources { cpu: free, ..job.size() }) =>
                 {
                     options.push(format!("cpu = {}", free.cores()));

@@ -47,6 +47,7 @@ pub(crate) enum Miss<'a> {
     Tail(JobId, f32),
     Spike(JobId, f32),
     Load { free: Millicores },
+    Headroom { free: Millicores, kept: Millicores },
 }
 
 impl Miss<'_> {
@@ -61,7 +62,7 @@ impl Miss<'_> {
             Self::Unmeasured(_) => Obstacle::Unmeasured,
             Self::Tail(..) => Obstacle::Tail,
             Self::Spike(..) => Obstacle::Spike,
-            Self::Load { .. } => Obstacle::Load,
+            Self::Load { .. } | Self::Headroom { .. } => Obstacle::Load,
         }
     }
 
@@ -69,7 +70,7 @@ impl Miss<'_> {
     pub(crate) fn distance(&self) -> f64 {
         match *self {
             Self::Stale(age) => age.map_or(f64::MAX, |age| age.as_secs_f64()),
-            Self::Cpu { free } | Self::Load { free } => -free.cores(),
+            Self::Cpu { free } | Self::Load { free } | Self::Headroom { free, .. } => -free.cores(),
             Self::Memory { free } => -(free.0 as f64),
             Self::Tail(_, share) | Self::Spike(_, share) => share.into(),
             Self::Label(..) | Self::Leaving | Self::Port(_) | Self::Unmeasured(_) => 0.0,
@@ -100,8 +101,13 @@ impl Miss<'_> {
                 name(job),
                 share * 100.0
             ),
+            Self::Headroom { free, kept } => {
+                format!(
+                    "{free} left after {kept} for the bursts of services that are not yet sized"
+                )
+            }
             Self::Load { free } => {
-                format!("{free} left once its tasks run at their promised rates")
+                format!("{free} left once its tasks run at their promised rates, with bursts")
             }
         }
     }
@@ -169,7 +175,18 @@ impl<'a> Survey<'a> {
         if need.cpu > measured_free {
             return Err(Miss::Load { free: measured_free });
         }
-        let by_cpu = measured_free.0.checked_div(need.cpu.0).unwrap_or(u32::MAX);
+        let mut by_cpu = measured_free.0.checked_div(need.cpu.0).unwrap_or(u32::MAX);
+        if urgency == Urgency::New && need.cpu.0 > 0 {
+            let unproven = self.unproven(host, view);
+            let headroom = |count: u32| match job.class() {
+                Class::Guaranteed => unproven.with(need.cpu, count).headroom(),
+                Class::Reserved | Class::BestEffort => unproven.headroom(),
+            };
+            let fits =
+                |count: &u32| Millicores(need.cpu.0 * count) + headroom(*count) <= measured_free;
+            let free = measured_free - headroom(1);
+            by_cpu = (1..=by_cpu).rfind(fits).ok_or(Miss::Headroom { free, kept: headroom(1) })?;
+        }
         let by_memory = free.memory.0.checked_div(need.memory.0).unwrap_or(u64::MAX);
         let taken = host.budget.cpu - measured_free + view.digest.other_cpu;
         let harmful = view.digest.batch.iter().any(|batch| {
@@ -194,15 +211,9 @@ impl<'a> Survey<'a> {
         let reserved = host.tasks.values().filter(|task| task.class == Class::Reserved);
         let mut cores = beyond(view.reserved_cores, reserved.map(|task| task.charge.cpu).sum());
         for (resident, usage) in view.residents().filter(|(resident, _)| resident.job != except) {
-            let (Some(task), Some(job)) =
-                (host.tasks.get(&resident.task), self.ledger.job(resident.job))
-            else {
-                continue;
-            };
-            let promised = job.template_of(task).promise.as_ref().map_or(0, |promise| promise.rate);
-            let predicted = usage.at(promised as f32 / job.current.replicas.max(1) as f32);
-            cores +=
-                beyond(usage.cores.max(predicted.map_or(0.0, |cores| cores.low)), task.size.cpu);
+            let Some(task) = host.tasks.get(&resident.task) else { continue };
+            let predicted = self.use_at_promised_rate(task, usage).unwrap_or(0.0);
+            cores += beyond(usage.cores.max(predicted), task.size.cpu);
         }
         Millicores::from_cores(cores.into())
     }

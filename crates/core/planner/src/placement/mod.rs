@@ -2,6 +2,7 @@
 
 mod choose;
 mod fit;
+mod headroom;
 mod staff;
 mod walk;
 

@@ -67,7 +67,7 @@ fn of_two_services_that_hurt_each_other_the_newer_moves() {
     let mut world = World::new(2, 2.0);
     world.accept("away a; class = 'reserved'; cpu = 2; require = { host = 'h2' }");
     let older = world.accept("older a; promise").placements[0].task;
-    world.accept("newer b; promise");
+    world.accept("newer b; class = 'reserved'");
     world.request(tailbound_planner::Request::Stop { job: "away".parse().unwrap() });
     world.programs.extend([("a", Program { tail: 2.0, ..HEALTHY }), ("b", HEALTHY)]);
     world.run(20);
