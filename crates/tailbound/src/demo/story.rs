@@ -107,7 +107,7 @@ impl Story {
         match (before, self.good_since_breach) {
             (None, Some(_)) => {
                 self.breaches += 1;
-                let missed = window.tallies().map(|tally| tally.missed).sum();
+                let missed = window.tallies().iter().map(|tally| tally.missed).sum();
                 let (missed, count) = (grouped(missed), grouped(window.count()));
                 let text = format!("{missed} of {count} requests missed the target; p99 is {tail}");
                 Some(headline(BAD, "BREACH", text))
