@@ -8,6 +8,7 @@ use std::{
     cell::RefCell,
     collections::BTreeMap,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -54,6 +55,9 @@ pub struct Args {
     /// Also admit a job every second, and breach a promise every 20 to time the throttle
     #[arg(long)]
     probe: bool,
+    /// Also run this many tasks that send spans as fast as they can, and are not audited
+    #[arg(long, value_name = "TASKS")]
+    flood: Option<u32>,
     /// Where this program is on the hosts [default: where it is here]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -68,6 +72,20 @@ struct Service {
 fn spans_command(program: &Path, kind: Kind) -> Vec<String> {
     let flags = format!("lab spans --rate {} --typical {}ms", kind.rate, kind.typical.as_millis());
     [program.display().to_string()].into_iter().chain(flags.split(' ').map(String::from)).collect()
+}
+
+/// It stays in warm-up, since a host takes no new service beside one whose spans are late.
+fn flood(program: &Path, tasks: u32) -> JobSpec {
+    let kind = Kind {
+        rate: 10_000_000,
+        typical: Duration::from_millis(1),
+        target: Duration::from_secs(1),
+    };
+    let command = spans_command(program, kind);
+    let mut spec =
+        mix::service("flood".into(), (tasks, kind.rate.into()), SMALL, kind.target, command);
+    Arc::make_mut(&mut spec.template).warmup = Duration::from_secs(3600);
+    spec
 }
 
 async fn start_services(
@@ -118,6 +136,12 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let (writer, servers) = (Writer::new(&target, findings)?, Servers::new(&target)?);
     let (client, services) =
         (Client::new(target)?, start_services(&args, &program, &writer, findings).await?);
+    if let Some(tasks) = args.flood {
+        writer
+            .apply("admit_service", &flood(&program, tasks))
+            .await
+            .context("the flood is refused")?;
+    }
     let first = clock::wall().0 / 1000 + 3;
     println!("{}", json!({"audits_from": first}));
 
