@@ -5,3 +5,4 @@ mod harness;
 mod members;
 mod replication;
 mod restores;
+mod storm;
