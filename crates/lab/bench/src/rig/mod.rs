@@ -63,6 +63,11 @@ impl Rig {
         })
     }
 
+    /// Where the replica with this number on the host listens, unless Tailbound chooses.
+    pub fn service_address(&self, replica: usize) -> SocketAddr {
+        (self.link.host_ip, PORT + 1 + replica as u16).into()
+    }
+
     pub fn wiring(&self) -> Wiring<'_> {
         let sink = SocketAddr::from((self.link.client_ip, PORT));
         Wiring { program: &self.program, meter: self.meter.address(), sink }

@@ -1,7 +1,7 @@
 //! Runs this host's share of the tasks in cgroups, under a rival's controller.
 
 use std::{
-    net::{SocketAddr, TcpListener},
+    net::SocketAddr,
     os::unix::process::CommandExt,
     process::{self, Child, Command, Stdio},
     time::{Duration, Instant},
@@ -80,7 +80,7 @@ impl<'a> Plain<'a> {
         Ok(plain)
     }
 
-    fn spawn(&mut self, job: JobId, spec: &JobSpec, port: u16) -> Result<()> {
+    fn spawn(&mut self, job: JobId, spec: &JobSpec, more_flags: &[String]) -> Result<()> {
         let task = TaskId(self.tasks.len() as u64);
         let group = self.isolation.task(TaskKey {
             task,
@@ -90,7 +90,7 @@ impl<'a> Plain<'a> {
         group.create(spec.size())?;
         let joiner = group.joiner()?;
         let mut command = Command::new(&spec.template.command[0]);
-        command.args(&spec.template.command[1..]).env_clear().env("PORT", port.to_string());
+        command.args(&spec.template.command[1..]).args(more_flags).env_clear();
         command.current_dir(&self.rig.scratch).stdin(Stdio::null()).stdout(Stdio::null());
         // SAFETY: both calls are async-signal-safe.
         unsafe { command.pre_exec(move || set_huge_pages(true).and_then(|()| joiner.join())) };
@@ -121,9 +121,11 @@ impl Scheduler for Plain<'_> {
             let mut replicas = vec![None; hosts.len()];
             for (replica, _) in replicas.iter_mut().zip(hosts).filter(|(_, h)| *h == self.rig.host)
             {
-                let port = TcpListener::bind("0.0.0.0:0")?.local_addr()?.port();
-                self.spawn(JobId(job), spec, port)?;
-                *replica = Some((self.rig.link.host_ip, port).into());
+                let address = self.rig.service_address(self.tasks.len());
+                let listen =
+                    [format!("--bind={}", address.ip()), format!("--port={}", address.port())];
+                self.spawn(JobId(job), spec, &listen)?;
+                *replica = Some(address);
             }
             self.replicas.push(replicas);
         }
@@ -138,7 +140,7 @@ impl Scheduler for Plain<'_> {
             if !hosts.contains(&self.rig.host) {
                 continue;
             }
-            self.spawn(JobId(job), spec, 0)?;
+            self.spawn(JobId(job), spec, &[])?;
             if let Rival::Caps { cores, quota, disk_mib } = self.rival {
                 let knobs = self.isolation.batch_job(JobId(job));
                 knobs.set_cores(Some(cores))?;
