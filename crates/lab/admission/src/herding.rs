@@ -14,7 +14,7 @@ const HOSTS: usize = 6;
 const HOT_HOSTS: [&str; 2] = ["host-1", "host-2"];
 const JOBS: u32 = 200;
 /// The burst takes nine tenths of what the cool hosts, of one core each, admit of unmeasured services.
-const JOB_CPU: f64 = 0.013;
+const JOB_CPU: f64 = 0.012;
 
 /// The flags of `lab herding`.
 #[derive(Debug, clap::Args)]

@@ -9,8 +9,8 @@ use tailbound_model::{Class, Millicores};
 use crate::measured::{HostView, Survey};
 
 /// Services that share cores also share their bursts, so the headroom grows only with the square
-/// root of their CPU. This factor fills 3 cores to 82%, and 32 to 94%.
-const POOLING_FACTOR: f64 = 0.35;
+/// root of their CPU. This factor fills 3 cores to about 78%, and 32 to 92%.
+const POOLING_FACTOR: f64 = 0.45;
 
 /// The reservations on one host that no measurement backs.
 #[derive(Clone, Copy, Debug, Default)]

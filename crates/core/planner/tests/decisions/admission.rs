@@ -80,7 +80,7 @@ fn a_quiet_service_counts_at_its_promised_rate() {
 
 #[test]
 fn a_burst_between_two_digests_spreads_evenly_and_fills_every_host() {
-    let mut world = World::new(50, 4.75);
+    let mut world = World::new(50, 4.9);
     for number in 0..200 {
         world.accept(&format!("s{number} web; promise"));
         let most = world.ledger.hosts_after("").map(|host| host.tasks.len()).max().unwrap();
@@ -92,14 +92,14 @@ fn a_burst_between_two_digests_spreads_evenly_and_fills_every_host() {
 #[test]
 fn unmeasured_services_leave_headroom_until_they_are_measured() {
     let mut world = World::new(1, 3.0);
-    world.accept("web web; promise; cpu = 0.3; replicas = 8");
+    world.accept("web web; promise; cpu = 0.3; replicas = 7");
     assert_eq!(
-        world.refuse("ninth web; promise; cpu = 0.3").exclusions[0].obstacle,
+        world.refuse("eighth web; promise; cpu = 0.3").exclusions[0].obstacle,
         Obstacle::Load
     );
-    world.programs.insert("web", Program { cores: 0.22, requests: 13, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 0.22, requests: 14, ..HEALTHY });
     world.run(2);
-    world.accept("ninth web; promise; cpu = 0.3");
+    world.accept("eighth web; promise; cpu = 0.3");
     World::new(1, 3.0).accept("alone web; promise; cpu = 3");
 }
 

@@ -10,7 +10,7 @@ const WEB: &str = "promise = 'p99 under 25 ms at 800 rps'; replicas = 8";
 
 /// Eight replicas on hosts that take ten: room for the surge and nothing more.
 fn serving() -> World {
-    let mut world = World::new(5, 2.4);
+    let mut world = World::new(5, 2.5);
     world.programs.extend([("v1", HEALTHY), ("v2", HEALTHY)]);
     world.accept(&format!("web v1; {WEB}"));
     world.run(10);
