@@ -30,4 +30,4 @@ a user namespace for each job is the way to lift that.
 
 Only runc is sent SIGTERM. It forwards signals, so signalling the whole group would deliver two.
 
-It was tested with podman 4.3.1 and runc 1.1.5 on cgroup v1. It has not been run on cgroup v2.
+It was tested with podman 4.3.1 and runc 1.1.5 on cgroup v1, and on cgroup v2 with Linux 6.1 under QEMU.

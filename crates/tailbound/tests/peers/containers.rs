@@ -20,7 +20,9 @@ impl Image {
         let root = scratch.path("root");
         for (program, name) in [("/bin/sh", "sh"), ("/bin/cat", "cat"), (PROGRAM, "tailbound")] {
             copy(program, &root.join("bin").join(name));
-            let libraries = String::from_utf8(run(Command::new("ldd").arg(program))).unwrap();
+            let libraries =
+                String::from_utf8(run(Command::new(program).env("LD_TRACE_LOADED_OBJECTS", "1")))
+                    .unwrap();
             for library in libraries.split_whitespace().filter(|word| word.starts_with('/')) {
                 copy(library, &root.join(&library[1..]));
             }
