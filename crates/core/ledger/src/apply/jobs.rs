@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use tailbound_model::{JobId, Millicores};
 
 use crate::{
-    Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Intent, Job, Ledger,
-    Refusal, Release, Rollout, Task, events::bounded, outcome::Rejection, queue::Queue,
+    Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Host, Intent, Job,
+    Ledger, Refusal, Release, Rollout, Task, events::bounded, outcome::Rejection, queue::Queue,
 };
 
 /// Ended jobs count until they expire, so this also allows 1,500 short jobs a second.
@@ -124,12 +124,16 @@ impl Ledger {
         let job = self.jobs[&id].clone();
         let mut in_use: Vec<u32> = self.tasks_of(&job).map(|(task, _)| task.revision).collect();
         job.live.values().for_each(|host| self.reassign(*host));
+        // A client can see every replica ready before the planner has recorded the rollout's end.
+        let serving = |(task, host): (&Task, &Host)| job.is_current(task) && task.is_ready(host);
+        let good = job.rollout == Rollout::Complete
+            || job.live.len() == job.current.replicas as usize && self.tasks_of(&job).all(serving);
 
         let job = self.job_mut(id);
         let before = std::mem::replace(&mut job.current, release);
         if job.stopped || before.spec.shape.is_batch() != to_batch {
             job.stable = None;
-        } else if job.rollout == Rollout::Complete {
+        } else if good {
             job.stable = Some(before);
         }
         in_use.extend(job.stable.as_ref().map(|stable| stable.revision));

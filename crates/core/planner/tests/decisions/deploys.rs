@@ -56,6 +56,17 @@ fn a_version_that_crashes_or_is_slow_is_undone_and_the_old_tasks_stay() {
 }
 
 #[test]
+fn a_version_is_one_to_return_to_from_the_moment_that_it_is_ready() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("bad", Program { starts: false, ..IDLE });
+    world.accept("web v1; promise");
+    world.hear_from("h1");
+    world.accept("web bad; promise");
+    world.run(3);
+    assert_eq!((world.job("web").current.version, programs(&world)), (3, vec!["v1".into()]));
+}
+
+#[test]
 fn a_rollback_at_any_moment_of_a_deploy_ends_whole() {
     for seconds in 0..30 {
         let mut world = serving();

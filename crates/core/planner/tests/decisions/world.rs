@@ -146,6 +146,11 @@ impl World {
         hosts
     }
 
+    /// Commits the host's report, and gives the planner no turn.
+    pub fn hear_from(&mut self, host: &str) {
+        self.commit(Change::Report(self.report(self.host(host))));
+    }
+
     pub fn notice(&mut self, host: &str, notice: Notice) {
         let mut report = blank_report(self.host(host));
         report.notices.push((report.sequence, notice));
