@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_model::{JobId, Mono, Resource};
 
-use crate::pacer::Pacer;
+use crate::{Use, pacer::Pacer};
 
 /// A probe at a level that broke a window is repeated no sooner, so probing breaks at most one
 /// window in a thousand.
@@ -13,26 +13,35 @@ pub(crate) const LONG_MEMORY: Duration = Duration::from_secs(1100);
 /// Below this level, a higher cap wins too little work to be worth any risk to a window.
 pub(crate) const MEAGRE: f64 = 0.1;
 
+/// The lowest rates that the kernel's knobs hold a job to. Writes that queue behind a disk cap can
+/// hold file system locks, so that one is never a trickle.
+const LEAST_RATE: Use = Use { cpu: 0.01, disk: 2e6, network: 1e4 };
+/// A job that uses this share of what it is allowed would probably use more.
+const PRESSING: f64 = 0.6;
+/// A cap that the job has not run into for this many seconds costs it nothing.
+const DORMANT_AFTER: f64 = 10.0;
+
 /// The pacer lets a capped job pass its cap by this much, so it stays out of a working knob's way.
 const SLACK: f64 = 1.3;
 const BURST: f64 = 0.3;
 const MAX_DEBT: f64 = 30.0;
-/// A cap that the job has not run into for this many seconds costs it nothing.
-const DORMANT_AFTER: f64 = 10.0;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Cap {
-    /// The share of `full` that is allowed: 1 is free, 0 frozen.
-    pub level: f64,
+    pub resource: Resource,
     /// The job's unthrottled use of the resource.
     pub full: f64,
     /// How often it has been found guilty.
     pub strikes: u32,
     pub hurt: Option<Hurt>,
-    /// When the level was last settled.
+    /// When a trial or a verdict last settled the level.
     pub settled: Mono,
-    /// Whether the servers are still to be told of it, once the job runs into it.
-    pub unreported: bool,
+    /// Whether no trial has found out yet if the job can have more.
+    pub untested: bool,
+    /// The share of `full` that is allowed: 1 is free, 0 frozen.
+    level: f64,
+    /// The job's use since the level was set, and the seconds that this covers.
+    spent: (f64, f64),
     /// Seconds since the job last ran into it.
     idle: f64,
     pacer: Pacer,
@@ -53,68 +62,25 @@ pub(crate) struct Hurt {
 }
 
 impl Cap {
-    pub fn free(full: f64) -> Self {
+    pub fn free(resource: Resource, full: f64) -> Self {
         Self {
-            level: 1.0,
+            resource,
             full,
             strikes: 0,
             hurt: None,
             settled: Mono(0),
-            unreported: false,
+            untested: false,
+            level: 1.0,
+            spent: (0.0, 0.0),
             idle: 0.0,
             pacer: Pacer::default(),
         }
     }
 
-    /// A cap for another job, which has done no harm yet, at a rate that is known to be safe.
-    pub fn as_precaution(&self, resource: Resource) -> Self {
-        let level = self.level.max(Self::least_level(resource));
-        Self {
-            level,
-            hurt: self.hurt,
-            unreported: true,
-            idle: DORMANT_AFTER,
-            ..Self::free(self.full)
-        }
-    }
-
-    pub fn set_level(&mut self, level: f64) {
-        (self.level, self.idle) = (level, 0.0);
-    }
-
-    /// Takes the job's use in this tick and over the last few, and returns what the tick cost it, in
-    /// seconds of its allowance.
-    pub fn observe(&mut self, seconds: f64, used: f64, latest: f64) -> f64 {
-        self.idle = if self.is_pressed(latest, self.level) { 0.0 } else { self.idle + seconds };
-        let Some(allowed) = self.allowed().filter(|&allowed| allowed > 0.0) else {
-            (self.pacer, self.full) = (Pacer::default(), self.full.max(latest));
-            return 0.0;
-        };
-        self.pacer.charge(used, allowed * SLACK, seconds, MAX_DEBT)
-    }
-
-    /// Whether a job that uses this much would use more than `level` allows.
-    pub fn is_pressed(&self, used: f64, level: f64) -> bool {
-        self.is_in_debt() || used >= 0.6 * self.full * level
-    }
-
-    /// Whether it has held the job back lately.
-    pub fn binds(&self) -> bool {
-        !self.is_free() && self.idle < DORMANT_AFTER
-    }
-
-    /// Whether the job has got past the knob, and must be frozen to make up for it.
-    pub fn is_in_debt(&self) -> bool {
-        self.pacer.debt() > BURST
-    }
-
-    pub fn is_free(&self) -> bool {
-        self.level >= 1.0
-    }
-
-    /// The rate of use that is allowed, if it is limited.
-    pub fn allowed(&self) -> Option<f64> {
-        (!self.is_free()).then_some(self.level * self.full)
+    /// A cap on a job that has done no harm yet. `full` is what another job used.
+    pub fn precaution(resource: Resource, full: f64) -> Self {
+        let level = Self::first_level(resource);
+        Self { level, untested: true, idle: DORMANT_AFTER, ..Self::free(resource, full) }
     }
 
     /// Where a suspect's return starts: low enough that even the worst culprit does little harm.
@@ -128,5 +94,72 @@ impl Cap {
     /// Below this, the job is frozen instead.
     pub fn least_level(resource: Resource) -> f64 {
         Self::first_level(resource) / 8.0
+    }
+
+    /// Whether it limits bytes, which harm alike whoever moves them, and which can get past the
+    /// knobs. What a core does to a cache depends on the job.
+    pub fn is_on_bytes(&self) -> bool {
+        matches!(self.resource, Resource::Disk | Resource::Network)
+    }
+
+    pub fn level(&self) -> f64 {
+        self.level
+    }
+
+    pub fn set_level(&mut self, level: f64) {
+        (self.level, self.spent, self.idle) = (level, (0.0, 0.0), 0.0);
+    }
+
+    /// Lifts it and forgets its history.
+    pub fn lift(&mut self) {
+        *self = Self::free(self.resource, self.full);
+    }
+
+    pub fn is_free(&self) -> bool {
+        self.level >= 1.0
+    }
+
+    /// The rate of use that is allowed, if it is limited.
+    pub fn allowed(&self) -> Option<f64> {
+        (!self.is_free()).then(|| (self.level * self.full).max(LEAST_RATE.of(self.resource)))
+    }
+
+    /// Takes the job's use in this tick and over the last few, and returns what the tick cost it, in
+    /// seconds of its allowance.
+    pub fn observe(&mut self, seconds: f64, used: Use, latest: Use) -> f64 {
+        let (used, latest) = (used.of(self.resource), latest.of(self.resource));
+        self.spent = (self.spent.0 + used * seconds, self.spent.1 + seconds);
+        let pressed = self.is_in_debt() || latest >= PRESSING * self.full * self.level;
+        self.idle = if pressed { 0.0 } else { self.idle + seconds };
+        let Some(allowed) = self.allowed() else {
+            (self.pacer, self.full) = (Pacer::default(), self.full.max(latest));
+            return 0.0;
+        };
+        self.pacer.charge(used, allowed * SLACK, seconds, MAX_DEBT)
+    }
+
+    /// Whether the job, since the level was set, has on average used what `level` would allow.
+    pub fn has_used(&self, level: f64) -> bool {
+        self.spent.0 >= PRESSING * self.full * level * self.spent.1
+    }
+
+    /// Whether it has used much more than the knob allows since the level was set.
+    pub fn leaks(&self) -> bool {
+        self.is_in_debt() || self.has_used(3.0 * self.level)
+    }
+
+    /// Whether it holds the job back just now.
+    pub fn is_pressed(&self) -> bool {
+        !self.is_free() && self.idle < 0.5
+    }
+
+    /// Whether it has held the job back lately.
+    pub fn binds(&self) -> bool {
+        !self.is_free() && self.idle < DORMANT_AFTER
+    }
+
+    /// Whether the job has got past the knob, and must be frozen to make up for it.
+    pub fn is_in_debt(&self) -> bool {
+        self.pacer.debt() > BURST
     }
 }

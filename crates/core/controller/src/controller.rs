@@ -7,6 +7,7 @@ use tailbound_wire::{BatchUse, Notice, NoticeKind, Resident, Throttle};
 
 use crate::{
     GRACE, Guaranteed, Limits, Reading,
+    cap::Hurt,
     floor::{self, Floor},
     job::Job,
     notices::{Notices, Topic, describe, notice, percent},
@@ -84,11 +85,6 @@ impl Controller {
         }
     }
 
-    /// Switches to the AIMD design, for comparison.
-    pub fn use_aimd(&mut self) {
-        self.search.aimd = true;
-    }
-
     /// Starts protecting a task, or takes note of its restart or changed promise.
     pub fn add_guaranteed(&mut self, task: TaskId, spec: Guaranteed) {
         let service = self.services.entry(task).or_insert_with(|| Service::new(spec.clone()));
@@ -110,10 +106,16 @@ impl Controller {
     /// Forgets a task of any class.
     pub fn remove(&mut self, now: Mono, task: TaskId) {
         self.services.remove(&task);
-        for job in self.jobs.values_mut() {
-            if job.tasks.remove(&task).is_some() {
-                job.changed = now;
-            }
+        let job = self.jobs.values_mut().find(|job| job.tasks.contains_key(&task));
+        let Some(job) = job else { return };
+        job.tasks.remove(&task);
+        job.changed = now;
+        if !job.is_present() {
+            let harms: Vec<Hurt> = job.caps.values().filter_map(|cap| cap.hurt).collect();
+            harms
+                .into_iter()
+                .filter(|hurt| hurt.confirmed)
+                .for_each(|hurt| self.culprit_left(hurt));
         }
         let mut departed = 0;
         self.jobs.retain(|_, job| {
@@ -122,6 +124,17 @@ impl Controller {
             departed += usize::from(remembered);
             job.is_present() || (remembered && departed <= MAX_DEPARTED_JOBS)
         });
+    }
+
+    /// Its harm says nothing about the host any more, and others may have been capped for it.
+    fn culprit_left(&mut self, hurt: Hurt) {
+        let victims = self.services.values_mut().filter(|service| service.spec.job == hurt.victim);
+        victims.for_each(|service| service.spikes.forget(hurt.at));
+        let others = self.jobs.values_mut().filter(|job| job.is_present());
+        for cap in others.flat_map(|job| job.caps.values_mut()).filter(|cap| !cap.is_on_bytes()) {
+            cap.untested |=
+                cap.hurt.is_some_and(|own| own.victim == hurt.victim && own.at > hurt.at);
+        }
     }
 
     /// Applies the floor because the service `job`, merged over all its hosts, had two bad windows.

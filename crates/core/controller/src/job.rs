@@ -12,6 +12,10 @@ use crate::{
     pacer::Slice,
 };
 
+/// A process cannot die until its queued writes are done, so a stopping job gets at least this many
+/// bytes a second. Lifting the cap altogether would let them all hit the disk at once.
+const STOPPING_DISK_RATE: f64 = 5e7;
+
 #[derive(Debug)]
 pub(crate) struct Job {
     pub name: JobName,
@@ -67,8 +71,8 @@ impl Job {
         self.used.blend(used, seconds);
         self.peak = self.peak.zip(self.latest, |peak, now| now.max(peak * (1.0 - seconds / 10.0)));
         let mut cost = self.halver.observe(seconds, self.running, used);
-        for (&resource, cap) in &mut self.caps {
-            cost = cost.max(cap.observe(seconds, used.of(resource), self.latest.of(resource)));
+        for cap in self.caps.values_mut() {
+            cost = cost.max(cap.observe(seconds, used, self.latest));
         }
         if self.running > 0.0 {
             self.slice.adapt(cost);
@@ -91,7 +95,7 @@ impl Job {
     /// The cap on `resource`, made or brought up to date while the job's use is still unthrottled.
     pub fn cap(&mut self, resource: Resource) -> &mut Cap {
         let full = self.peak.of(resource).max(Use::NOTABLE.of(resource));
-        let cap = self.caps.entry(resource).or_insert_with(|| Cap::free(full));
+        let cap = self.caps.entry(resource).or_insert_with(|| Cap::free(resource, full));
         if cap.is_free() && !self.held {
             cap.full = full;
         }
@@ -100,24 +104,14 @@ impl Job {
 
     /// The share of its unthrottled use that is allowed by the caps that it has lately run into.
     pub fn level(&self) -> f64 {
-        self.caps.values().filter(|cap| cap.binds()).map(|cap| cap.level).fold(1.0, f64::min)
-    }
-
-    /// Whether it would use more of the resource than `level` allows, as far as can be seen.
-    pub fn presses_on(&self, resource: Resource, level: f64) -> bool {
-        self.caps.get(&resource).is_some_and(|cap| cap.is_pressed(self.used.of(resource), level))
-    }
-
-    /// Whether a pacer is making up for a knob that leaks.
-    pub fn is_in_debt(&self) -> bool {
-        self.caps.values().any(Cap::is_in_debt)
+        self.caps.values().filter(|cap| cap.binds()).map(Cap::level).fold(1.0, f64::min)
     }
 
     /// Decides its limits until the next tick.
     pub fn limits(&mut self, floor_on: bool) -> Limits {
-        let leaky = [Resource::Disk, Resource::Network].map(|resource| self.caps.get(&resource));
-        let leaky =
-            leaky.into_iter().flatten().any(|cap| cap.binds() || (self.held && cap.is_free()));
+        // Bytes can get past their knobs, so a job that is capped on them starts with short runs.
+        let on_bytes = || self.caps.values().filter(|cap| cap.is_on_bytes());
+        let leaky = on_bytes().any(|cap| cap.binds() || self.held);
         if (floor_on && !self.halver.is_on()) || (self.held && leaky) {
             self.slice = Slice::CAUTIOUS;
         } else if !floor_on && !leaky {
@@ -126,17 +120,18 @@ impl Job {
         self.halver.set(floor_on);
         // A task that is stopping must run to shut down, so only the floor holds its job back.
         let stopping = self.tasks.values().any(|&stopping| stopping);
-        let stopped = self.held || self.level() == 0.0 || self.is_in_debt();
+        let stopped = self.held || self.level() == 0.0 || self.caps.values().any(Cap::is_in_debt);
         let frozen = self.halver.is_in_debt() || (stopped && !stopping);
         self.running = if frozen { 0.0 } else { self.slice.share() };
+        let least_disk = if stopping { STOPPING_DISK_RATE } else { 0.0 };
         let allowed = |resource| self.caps.get(&resource).and_then(Cap::allowed);
         let cpu = [Resource::Cpu, Resource::Cache].into_iter().filter_map(allowed).reduce(f64::min);
         Limits {
             frozen,
             run_for: (!frozen && self.running < 1.0).then(|| TICK.mul_f64(self.running)),
             cores: cpu.map(|cores| (cores.ceil() as usize).max(1)),
-            cpu_quota: cpu.map(|cores| Millicores::from_cores(cores.max(0.01))),
-            disk_rate: allowed(Resource::Disk).map(|rate| rate.max(1e5) as u64),
+            cpu_quota: cpu.map(Millicores::from_cores),
+            disk_rate: allowed(Resource::Disk).map(|rate| rate.max(least_disk) as u64),
             network_rate: allowed(Resource::Network).map(|rate| rate as u64),
         }
     }

@@ -25,6 +25,7 @@ mod queues;
 mod reading;
 mod search;
 mod service;
+mod spikes;
 mod windows;
 
 use std::time::Duration;

@@ -2,12 +2,13 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tailbound_model::{Millicores, Mono, Quantile, Target, TaskId};
+use tailbound_model::{Millicores, Mono, Quantile, Target, TaskId, WINDOW};
 use tailbound_sketch::Summary;
 use tailbound_wire::{Resident, Tail};
 
 use crate::{
     Guaranteed, Piece, ServiceReading, Use, Waits, evidence,
+    spikes::Spikes,
     windows::{Grid, Windows},
 };
 
@@ -22,8 +23,8 @@ const SAME_SLICE: Duration = Duration::from_millis(10);
 
 /// The windows behind a digest's `recent` tail.
 const RECENT_WINDOWS: i64 = 5;
-/// How long a spike stays in a digest's `worst` tail.
-const SPIKE_MEMORY: Duration = Duration::from_secs(15 * 60);
+/// A task's first windows with traffic are a cold start, and not a spike that will come again.
+const COLD_WINDOWS: i64 = 10;
 
 /// Spans older than this on arrival, or none for this long, leave a busy task unmeasured.
 const SPAN_PATIENCE: Duration = Duration::from_millis(2500);
@@ -46,6 +47,14 @@ pub(crate) struct View {
     pub waits: Waits,
 }
 
+impl View {
+    /// Whether a typical request took `factor` times as long as in `other`, waits included.
+    pub fn is_slower(&self, other: &Self, factor: f64) -> bool {
+        let typical = |view: &Self| view.median + view.waits.total().as_secs_f64();
+        self.median > other.median * factor || typical(self) > typical(other) * factor * 2.0
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Service {
     pub spec: Guaranteed,
@@ -65,8 +74,8 @@ pub(crate) struct Service {
     last_tardy: Option<Mono>,
     /// The recent tail, as of the latest window.
     recent: f64,
-    /// The worst tails since each time, falling.
-    spikes: VecDeque<(Mono, f64)>,
+    served_windows: i64,
+    pub spikes: Spikes,
 }
 
 impl Service {
@@ -83,7 +92,8 @@ impl Service {
             last_timely: None,
             last_tardy: None,
             recent: 0.0,
-            spikes: VecDeque::new(),
+            served_windows: 0,
+            spikes: Spikes::default(),
         }
     }
 
@@ -118,14 +128,12 @@ impl Service {
         let pooled = self.windows.pooled(RECENT_WINDOWS);
         self.median = pooled.quantile(Quantile::P50).unwrap_or_default();
         self.recent = self.recent_spans(&pooled).max(self.recent_waits(now));
-        while self.spikes.pop_front_if(|(at, _)| now.since(*at) > SPIKE_MEMORY).is_some() {}
-        if !self.is_warming(now - Duration::from_secs(RECENT_WINDOWS as u64))
-            || self.spec.warmup.is_zero()
-        {
-            let sure = evidence::sure_tail(&pooled, &self.spec.targets);
-            while self.spikes.pop_back_if(|(_, tail)| *tail <= sure).is_some() {}
-            self.spikes.push_back((now, sure));
-        }
+        let served = self.windows.get(0).is_some_and(|window| !window.spans.is_empty());
+        self.served_windows += i64::from(served);
+        let cold = self.served_windows < COLD_WINDOWS + RECENT_WINDOWS
+            || self.is_warming(now - WINDOW * RECENT_WINDOWS as u32);
+        self.spikes
+            .add(now, if cold { 0.0 } else { evidence::sure_tail(&pooled, &self.spec.targets) });
     }
 
     /// Few requests give a noisy tail, which counts only as far as a longer stretch agrees.
@@ -218,8 +226,8 @@ impl Service {
                 let tallies = self.pieces_between(from, now).filter_map(|p| p.spans.tally(*target));
                 let (judged, missed) =
                     tallies.fold((0, 0), |(j, m), t| (j + t.judged, m + t.missed));
-                missed >= evidence::convincing(target.quantile, judged)
-                    || queued >= evidence::convincing(target.quantile, looks)
+                missed >= target.quantile.convincing(judged)
+                    || queued >= target.quantile.convincing(looks)
             };
             self.spec.targets.iter().any(too_many)
         };
@@ -228,7 +236,7 @@ impl Service {
     }
 
     pub fn resident(&self, task: TaskId, now: Mono) -> Resident {
-        let worst = self.spikes.front().map_or(0.0, |(_, tail)| *tail) as f32;
+        let worst = self.spikes.worst() as f32;
         let heard = self.last_timely.is_some_and(|at| now.since(at) <= HISTORY);
         let tail = if self.recent <= 1.0 && self.is_unmeasured(now) {
             Tail::Unmeasured

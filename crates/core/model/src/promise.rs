@@ -30,6 +30,22 @@ impl Quantile {
     pub fn is_over(self, late: u64, count: u64) -> bool {
         late > count.saturating_sub(self.rank(count))
     }
+
+    /// How many of `count` requests must be late to show that this quantile is really over its
+    /// target. A service right at its target gets there about once in a hundred looks.
+    pub fn convincing(self, count: u64) -> u64 {
+        let allowed = (1.0 - self.share()) * count as f64;
+        (allowed + 2.5 * allowed.sqrt() + 1.5).ceil() as u64
+    }
+
+    /// Whether one window of `count` requests is bad.
+    ///
+    /// Up to p99 that is exactly [`Quantile::is_over`]. A window may hold too few requests to
+    /// measure a higher quantile, where one miss in 700 would break p99.9, so there the misses must
+    /// be convincing, or break p99.
+    pub fn breaks_window(self, late: u64, count: u64) -> bool {
+        self.min(Self::P99).is_over(late, count) || late >= self.convincing(count)
+    }
 }
 
 /// One bound on the tail, such as "p99 under 25 ms".
@@ -83,6 +99,13 @@ mod tests {
         assert!(Quantile::P99.is_over(2, 100));
         assert!(Quantile::P99.is_over(1, 99));
         assert!(!Quantile::P99.is_over(0, 0));
+    }
+
+    #[test]
+    fn one_miss_in_a_small_window_breaks_p99_but_not_p999() {
+        assert!(Quantile::P99.breaks_window(1, 99) && !Quantile::P99.breaks_window(7, 700));
+        assert!(!Quantile::P999.breaks_window(1, 700) && Quantile::P999.breaks_window(5, 700));
+        assert!(Quantile::P999.breaks_window(2, 150));
     }
 
     #[test]

@@ -72,9 +72,7 @@ impl Control {
     pub fn run(mut self, inbox: &mpsc::Receiver<Command>) {
         let _unprivileged =
             rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE);
-        if crate::experiment("aimd") {
-            self.controller.use_aimd();
-        }
+
         self.undo_keeper();
         loop {
             let (now, tick) = (clock::now(), self.next_tick());

@@ -21,10 +21,3 @@ mod sensors;
 mod spans;
 
 pub use handle::{Config, Eviction, Guard, Stats, Watched};
-
-/// Whether `TAILBOUND_EXPERIMENT` names a design that is being compared with the default.
-fn experiment(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TAILBOUND_EXPERIMENT").unwrap_or_default());
-    *CHOSEN == name
-}

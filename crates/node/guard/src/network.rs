@@ -130,7 +130,6 @@ pub(crate) struct Port {
 
 /// What a [`Port`] shows at one tick.
 pub(crate) struct PortSample {
-    pub waiting: u32,
     pub sent: u64,
     /// The age of the oldest unread request.
     pub wait: Duration,
@@ -176,10 +175,7 @@ impl Port {
             head = age.saturating_sub(Sockets::resolution());
         }
         let unaccepted = self.accept.wait(self.unaccepted).max(head);
-        let waiting =
-            self.unaccepted + seen.iter().filter(|s| s.unread > 0 && s.inode != 0).count() as u32;
         PortSample {
-            waiting,
             sent,
             wait: unread.max(unaccepted),
             behind_link: behind_link || self.behind_link,

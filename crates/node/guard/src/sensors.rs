@@ -33,29 +33,6 @@ struct Service {
     queues: Port,
     meter: UseMeter,
     run_queue: RunQueueCounter,
-    rate: f64,
-    canary: Option<(std::net::TcpStream, Mono)>,
-}
-
-impl Service {
-    /// Keeps one request of its own in flight, and returns how long it has gone unanswered.
-    fn canary(&mut self, now: Mono) -> Duration {
-        use std::io::{ErrorKind, Read, Write};
-        if let Some((stream, sent)) = &mut self.canary
-            && stream.read(&mut [0; 4096]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-        {
-            return now.since(*sent);
-        }
-        let address = ([127, 0, 0, 1], self.port).into();
-        let stream = std::net::TcpStream::connect_timeout(&address, Duration::from_millis(5));
-        self.canary = stream.ok().and_then(|mut stream| {
-            stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").ok()?;
-            stream.shutdown(std::net::Shutdown::Write).ok()?;
-            stream.set_nonblocking(true).ok()?;
-            Some((stream, now))
-        });
-        Duration::ZERO
-    }
 }
 
 struct Job {
@@ -134,23 +111,6 @@ impl Sensors {
                 socket: port.wait,
                 run_queue: run_queue_wait(ready.waited, ready.waits),
                 link: if port.behind_link { link_wait } else { Duration::ZERO },
-            };
-            let arrived: u64 = pieces.iter().map(|piece| piece.spans.count()).sum();
-            service.rate += (arrived as f64 / elapsed.as_secs_f64().max(0.01) - service.rate) * 0.2;
-            let waits = if crate::experiment("spans") {
-                Waits::default()
-            } else if crate::experiment("lengths") {
-                // Little's law.
-                Waits {
-                    socket: Duration::from_secs_f64(
-                        f64::from(port.waiting) / service.rate.max(1.0),
-                    ),
-                    ..waits
-                }
-            } else if crate::experiment("canary") {
-                Waits { socket: service.canary(now), ..Waits::default() }
-            } else {
-                waits
             };
             let used = service.meter.take(task.group.cpu_time(), port.sent, elapsed);
             reading.services.insert(id, ServiceReading { pieces, used, waits });

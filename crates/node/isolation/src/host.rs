@@ -187,6 +187,10 @@ impl Isolation {
     /// Kills every task, and removes the groups and the shaping.
     pub fn teardown(&self) -> Result<()> {
         let unshaped = self.shaper.as_ref().map_or(Ok(()), |shaper| shaper.remove());
+        // A killed process lives on until its queued writes are done.
+        for task in self.tasks().into_iter().filter(|task| !task.committed) {
+            let _uncapped_or_gone = self.batch_job(task.job).set_disk_rate(None);
+        }
         let attempt = || {
             self.set_batch_frozen(false).or_else(|e| if e.is_gone() { Ok(()) } else { Err(e) })?;
             self.tasks().into_iter().try_for_each(|task| self.task(task).kill())?;

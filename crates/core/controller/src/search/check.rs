@@ -6,19 +6,20 @@ use tailbound_model::{Mono, Resource, TaskId};
 use tailbound_wire::NoticeKind;
 
 use super::{
-    Excuse, Host, LEAST_COMFORT, Phase, SAME, Search,
+    Host, Phase, Search,
+    lessons::SAME,
     suspects::{Clue, Suspect},
     trial::Trial,
     verdict::Finding,
 };
 use crate::{
-    notices::{Topic, describe, notice},
+    notices::{Topic, describe},
     service::{Service, View},
 };
 
 /// The shortest and longest look at a service after a cut.
 const LOOK: (Duration, Duration) = (Duration::from_millis(150), Duration::from_secs(2));
-/// How long, beyond that look, the first suspects get to prove guilty before the rest are frozen.
+/// How long the first suspects get to prove guilty before the rest are frozen too.
 const WIDEN_AFTER: Duration = Duration::from_millis(300);
 /// How long everything stays frozen without relief before batch work is cleared.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -26,12 +27,7 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 const WRITEBACK_PATIENCE: Duration = Duration::from_secs(6);
 /// The same while the service is catching up on a backlog.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
-/// Freezing is tried again after this long, doubling while the same breach lasts.
-const FIRST_EXCUSE: Duration = Duration::from_secs(30);
-const LONGEST_EXCUSE: Duration = Duration::from_secs(600);
 
-/// Three alarms within this are a pattern.
-const RECURRING: Duration = Duration::from_secs(90);
 /// A job that stands out twice within this is guilty, even if no trial reproduces the harm.
 const SHARED_MEMORY: Duration = Duration::from_secs(120);
 const SURGE_MEMORY: Duration = Duration::from_secs(2 * 3600);
@@ -41,8 +37,7 @@ pub(super) struct Check {
     victim: TaskId,
     alarm: View,
     /// The victim's usual tail and mean before the alarm.
-    usual_tail: f64,
-    usual_mean: f64,
+    usual: (f64, f64),
     cut_at: Mono,
     /// When the last job was frozen.
     widened_at: Mono,
@@ -51,7 +46,7 @@ pub(super) struct Check {
 }
 
 impl Search {
-    /// Freezes the job on trial, else those that stand out, else every active one.
+    /// Freezes the job on trial, else those with the weightiest clue against them.
     pub(super) fn cut(
         &mut self,
         host: &mut Host,
@@ -60,20 +55,22 @@ impl Search {
         trial: Option<Trial>,
     ) -> Phase {
         let (now, service) = (host.now, &host.services[&victim]);
-        if let Some(job) = trial.as_ref().and_then(|trial| host.jobs.get_mut(&trial.suspect.job)) {
-            job.held = true;
-        } else if !self.freeze(host, victim, &alarm, Clue::Shared)
-            && !self.freeze(host, victim, &alarm, Clue::Present)
-        {
-            self.since = now;
-            return self.next(host);
+        if let Some(trial) = &trial {
+            host.hold(trial.suspect.job, true);
+        } else {
+            self.accept_alibis(host, victim);
+            let clues = [Clue::Surge, Clue::Shared, Clue::Present];
+            let frozen = host.jobs.values().any(|job| job.is_present() && job.level() == 0.0);
+            if !clues.into_iter().any(|clue| self.freeze(host, victim, &alarm, clue)) && !frozen {
+                self.since = now;
+                return Phase::Calm;
+            }
         }
-        let (usual_tail, usual_mean) = (service.usual_tail(), service.usual_mean());
+        let usual = (service.usual_tail(), service.usual_mean());
         Phase::Checking(Box::new(Check {
             victim,
             alarm,
-            usual_tail,
-            usual_mean,
+            usual,
             cut_at: now,
             widened_at: now,
             trial,
@@ -108,11 +105,15 @@ impl Search {
         let view = service.view(seen - look, seen);
         if view.tail <= 1.0 && view.tail * SAME < check.alarm.tail {
             self.since = seen;
-            for (task, service) in host.services {
-                let lessons = self.lessons.entry(*task).or_default();
-                lessons.quiet = Some((host.now, service.view(seen - look, seen)));
+            let quiet_before = self.lessons[&check.victim].quiet(host.now);
+            for (&task, service) in host.services {
+                self.lessons(task).set_quiet(host.now, service.view(seen - look, seen));
             }
-            return self.relieved(host, *check, view);
+            // Slower than both before and after, so that a drifting machine convicts nobody.
+            let slowed =
+                quiet_before.iter().chain([&view]).all(|quiet| check.alarm.is_slower(quiet, SAME));
+            let finding = Finding { victim: check.victim, view: check.alarm, slowed };
+            return self.relieved(host, *check, finding, view);
         }
         if frozen_for >= WIDEN_AFTER && self.freeze(host, check.victim, &view, Clue::Present) {
             check.widened_at = host.now;
@@ -124,64 +125,53 @@ impl Search {
             DRAIN_PATIENCE
         } else if suspects.any(|s| s.resource == Resource::Disk && s.stands_out()) {
             WRITEBACK_PATIENCE
-        } else if (view.median / self.lessons[&check.victim].familiar).ln().abs() < SAME.ln() {
+        } else if self.lessons[&check.victim].is_familiar(&view) {
             WIDEN_AFTER
         } else {
             PATIENCE
         };
         if frozen_for < patience {
-            return Phase::Checking(check);
+            Phase::Checking(check)
+        } else {
+            self.clear_batch(host, *check, view)
         }
-        self.clear_batch(host, *check, view)
     }
 
     /// The victim is well again. Decides whether the freeze did that, and so how to thaw.
-    fn relieved(&mut self, host: &mut Host, check: Check, quiet: View) -> Phase {
+    fn relieved(&mut self, host: &mut Host, check: Check, finding: Finding, quiet: View) -> Phase {
         let (now, service) = (host.now, &host.services[&check.victim]);
         let just_before = service.view(check.cut_at - LOOK.0, check.cut_at);
         let was_over = check.alarm.tail > 1.0;
         let passed_by_itself = was_over && just_before.requests > 0 && just_before.tail <= 1.0;
-        let finding = Finding { victim: check.victim, view: check.alarm, broke: was_over };
         if let Some(trial) = check.trial {
             let others_cured_it = check.widened_at != check.cut_at;
             return self.interrupted(host, trial, finding, passed_by_itself || others_cured_it);
         }
-        let lessons = self.lessons.entry(check.victim).or_default();
-        let continuing =
-            Duration::from_secs_f64((1000.0 / service.rate().max(1.0)).clamp(3.0, 30.0));
-        let continues = lessons.incidents.back().is_some_and(|at| now.since(*at) < continuing);
-        lessons.incidents.retain(|at| now.since(*at) < RECURRING);
-        lessons.incidents.push_back(now);
-        // Spikes that keep coming while batch work eats the slack: leave more slack.
-        let spiky = lessons.incidents.len() >= 3
-            && check.usual_tail > LEAST_COMFORT
-            && check.usual_tail > quiet.tail * SAME
-            && check.usual_mean > quiet.mean * SAME;
-        if spiky {
-            lessons.comfort = (lessons.comfort.min(check.usual_tail) * 0.8).max(LEAST_COMFORT);
-        }
-        let suspects = std::mem::take(&mut self.waiting);
-        for suspect in suspects {
+        let repeated =
+            self.lessons(check.victim).note_incident(now, service.rate(), check.usual, &quiet);
+        for suspect in std::mem::take(&mut self.waiting) {
             let Some(job) = host.jobs.get_mut(&suspect.job) else { continue };
             let memory = if suspect.clue == Clue::Surge { SURGE_MEMORY } else { SHARED_MEMORY };
             let noted = suspect.stands_out() && !service.is_warming(now);
             let earlier = noted.then(|| job.implicated.insert(suspect.resource, now)).flatten();
+            let likely =
+                suspect.stands_out() || (suspect.clue > Clue::Present && !passed_by_itself);
             if earlier.is_some_and(|at| now.since(at) < memory) {
                 self.convict_repeater(host, suspect, finding);
-            } else if suspect.stands_out()
-                || continues
-                || spiky
-                || !was_over
-                || (suspect.clue > Clue::Present && !passed_by_itself)
-            {
+            } else if likely || repeated || !was_over {
                 let text = format!(
                     "frozen, to be let back step by step, because {}",
                     describe(service, &check.alarm)
                 );
-                let kind = NoticeKind::Throttled(Some(service.spec.job));
-                host.notices.post(now, Topic::Frozen, notice(kind, Some(suspect.job), text));
+                host.post(
+                    Topic::Frozen,
+                    NoticeKind::Throttled(Some(service.spec.job)),
+                    suspect.job,
+                    text,
+                );
                 self.waiting.push_back(suspect);
             } else {
+                // Probably a hiccup. If it was not, the next alarm comes at once.
                 job.held = false;
             }
         }
@@ -191,23 +181,20 @@ impl Search {
     /// Freezing did not help. The floor still applies while the breach lasts.
     fn clear_batch(&mut self, host: &mut Host, check: Check, view: View) -> Phase {
         let (now, service) = (host.now, &host.services[&check.victim]);
-        let lessons = self.lessons.entry(check.victim).or_default();
         if view.tail <= 1.0 {
-            lessons.quiet = Some((now, view));
-        } else {
-            let lasts = lessons.excuse.map_or(FIRST_EXCUSE, |e| LONGEST_EXCUSE.min(e.lasts * 2));
-            lessons.familiar = view.median;
-            lessons.excuse = Some(Excuse { tail: view.tail, since: now, lasts });
-            let text = format!(
-                "best-effort work is not the cause: after {:.1} s with all of it frozen, {}",
-                now.since(check.widened_at).as_secs_f64(),
-                describe(service, &view)
-            );
-            let notice = notice(NoticeKind::NotBatch, Some(service.spec.job), text);
-            host.notices.post(now, Topic::NotBatch, notice);
-            self.pardon(host, service.spec.job);
+            self.lessons(check.victim).set_quiet(now, view);
+            return self.abandon(host, check.trial);
         }
-        self.abandon(host, check.trial)
+        self.lessons(check.victim).excuse(now, &view);
+        let text = format!(
+            "best-effort work is not the cause: after {:.1} s with all of it frozen, {}",
+            now.since(check.widened_at).as_secs_f64(),
+            describe(service, &view)
+        );
+        host.post(Topic::NotBatch, NoticeKind::NotBatch, service.spec.job, text);
+        let calm = self.abandon(host, check.trial);
+        self.pardon(host, check.victim);
+        calm
     }
 
     fn abandon(&mut self, host: &mut Host, trial: Option<Trial>) -> Phase {
@@ -219,9 +206,8 @@ impl Search {
     }
 }
 
-/// Long enough for six more misses if the harm went on as it was, so that luck rarely passes for help.
+/// Long enough for six more misses if the harm went on as it was, so luck rarely passes for help.
 fn look(service: &Service, harm: &View) -> Duration {
     let needed = (6 * harm.requests).checked_div(harm.missed).unwrap_or(100).max(50);
-    let seconds = needed as f64 / service.rate().max(1.0);
-    Duration::from_secs_f64(seconds).clamp(LOOK.0, LOOK.1)
+    Duration::from_secs_f64(needed as f64 / service.rate().max(1.0)).clamp(LOOK.0, LOOK.1)
 }

@@ -2,17 +2,23 @@
 
 use std::time::Duration;
 
-use tailbound_model::{Mono, Resource};
+use tailbound_model::JobId;
+use tailbound_wire::NoticeKind;
 
 use super::{
-    Host, Phase, Search,
+    Host, Search,
     suspects::{Clue, Suspect},
-    trial::Trial,
+    trial::{Purpose, Trial},
 };
-use crate::cap::{Cap, Hurt, MEAGRE};
+use crate::{
+    cap::{Cap, Hurt, MEAGRE},
+    notices::{Topic, amount},
+};
 
 /// The time for which a cap stands, and every window is good, before it is raised.
 const SETTLE: Duration = Duration::from_secs(8);
+/// The same for a cap that has never been tested: long enough to see that the job still wants more.
+const UNTESTED_SETTLE: Duration = Duration::from_millis(600);
 const STRIDE: f64 = 1.5;
 /// A cap rises only while each service's usual tail is under this share of what it tolerates.
 const ROOM: f64 = 0.8;
@@ -20,63 +26,68 @@ const ROOM: f64 = 0.8;
 const LIGHTER: f64 = 0.7;
 
 impl Search {
-    /// Starts a trial of the cap that has waited longest, if any may rise.
-    pub(super) fn probe(&mut self, host: &mut Host) -> Phase {
-        let now = host.now;
-        let has_room = host.services.iter().all(|(task, service)| {
-            let lessons = &self.lessons[task];
-            let quiet = lessons.quiet(now).map_or(0.0, |quiet| quiet.tail);
-            service.windows.bad().trailing_zeros() >= SETTLE.as_secs() as u32
-                && !service.is_unmeasured(now)
-                && service.usual_tail() <= quiet.max(lessons.tolerable(now, false) * ROOM)
-        });
-        if !has_room || host.floor_on {
-            return Phase::Calm;
-        }
+    /// Starts a trial of the cap that has waited longest, if any may rise. A cap that the job is not
+    /// pressing on cannot be tested, and may be guarding against a spike.
+    pub(super) fn probe(&self, host: &mut Host) -> Option<Trial> {
+        let has_room = host.new_window && self.has_room(host);
         let jobs = host.jobs.iter().filter(|(_, job)| job.is_present());
-        let caps =
-            jobs.flat_map(|(&id, job)| job.caps.iter().map(move |(&r, cap)| (id, job, r, cap)));
-        let candidates = caps.filter_map(|(id, job, resource, cap)| {
-            // A cap that the job is not pressing on cannot be tested, and may guard against a spike.
-            let binds = !cap.is_free() && job.presses_on(resource, cap.level);
-            let level = self.next_level(host, resource, cap).filter(|_| binds)?;
-            Some((
-                cap.settled,
-                Suspect { job: id, resource, clue: Clue::Record, goal: level },
-                cap.level,
-            ))
+        let caps = jobs.flat_map(|(&id, job)| job.caps.values().map(move |cap| (id, cap)));
+        let trials = caps.filter(|(_, cap)| cap.is_pressed()).filter_map(|(id, cap)| {
+            let trial = if cap.untested {
+                explore(host, id, cap)
+            } else {
+                self.step_up(host, id, cap).filter(|_| has_room)
+            };
+            Some((cap.settled, trial?))
         });
-        let Some((_, suspect, safe)) = candidates.min_by_key(|(settled, ..)| *settled) else {
-            return Phase::Calm;
-        };
-        let trial = Trial {
-            suspect,
-            level: suspect.goal,
-            safe,
-            probing: true,
-            forgiven: false,
-            tail_before: 0.0,
-            since: now,
-        };
-        trial.apply(host).map_or(Phase::Calm, Phase::Trying)
+        let (_, trial) = trials.min_by_key(|(settled, _)| *settled)?;
+        let trial = trial.apply(host)?;
+        if trial.purpose == Purpose::Explore && !host.services.is_empty() {
+            let rate = amount(trial.suspect.resource, host.cap(trial.suspect)?.allowed()?);
+            let text =
+                format!("rises step by step from {rate}, since more has harmed a service here");
+            host.post(Topic::Frozen, NoticeKind::Throttled(None), trial.suspect.job, text);
+        }
+        Some(trial)
     }
 
-    fn next_level(&self, host: &Host, resource: Resource, cap: &Cap) -> Option<f64> {
-        let level = (cap.level * STRIDE).clamp(Cap::least_level(resource), 1.0);
+    fn has_room(&self, host: &Host) -> bool {
+        let now = host.now;
+        !host.floor_on
+            && host.services.iter().all(|(task, service)| {
+                let lessons = &self.lessons[task];
+                let quiet = lessons.quiet(now).map_or(0.0, |quiet| quiet.tail);
+                service.windows.bad().trailing_zeros() >= SETTLE.as_secs() as u32
+                    && !service.is_unmeasured(now)
+                    && service.usual_tail() <= quiet.max(lessons.tolerable(now, false) * ROOM)
+            })
+    }
+
+    fn step_up(&self, host: &Host, job: JobId, cap: &Cap) -> Option<Trial> {
+        let level = (cap.level() * STRIDE).clamp(Cap::least_level(cap.resource), 1.0);
+        let may_retry = host.now >= self.next_retry;
         let allowed = |hurt: Hurt| {
+            let expired = host.now >= hurt.expires && (may_retry || !hurt.confirmed);
             let lighter = victim_rate(host, hurt) < hurt.rate * LIGHTER;
-            let expired = host.now >= hurt.expires && (!hurt.confirmed || self.may_retry(host.now));
-            let well_below = level >= MEAGRE
-                && level * STRIDE <= hurt.level
-                && (cap.strikes <= 1 || self.may_retry(host.now));
-            lighter || expired || well_below
+            let well_below = level >= MEAGRE && level * STRIDE <= hurt.level;
+            // A second strike shows that the job's phases, or the traffic, come back.
+            expired || ((lighter || well_below) && (cap.strikes <= 1 || may_retry))
         };
-        (host.now.since(cap.settled) >= SETTLE && cap.hurt.is_none_or(allowed)).then_some(level)
+        let due = host.now.since(cap.settled) >= SETTLE && cap.hurt.is_none_or(allowed);
+        due.then(|| Trial::new(suspect(job, cap, level), Purpose::Probe, level, cap.level()))
     }
+}
 
-    fn may_retry(&self, now: Mono) -> bool {
-        now >= self.next_retry
-    }
+fn explore(host: &Host, job: JobId, cap: &Cap) -> Option<Trial> {
+    let measured = host.services.values().all(|service| !service.is_unmeasured(host.now));
+    let level = cap.level().max(Cap::least_level(cap.resource));
+    (measured && host.now.since(cap.settled) >= UNTESTED_SETTLE)
+        .then(|| Trial::new(suspect(job, cap, 1.0), Purpose::Explore, level, 0.0))
+}
+
+fn suspect(job: JobId, cap: &Cap, goal: f64) -> Suspect {
+    let clue = if cap.is_on_bytes() { Clue::Shared } else { Clue::Record };
+    Suspect { job, resource: cap.resource, clue, goal }
 }
 
 fn victim_rate(host: &Host, hurt: Hurt) -> f64 {

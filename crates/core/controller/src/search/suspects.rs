@@ -71,7 +71,7 @@ impl Suspect {
             (new, Clue::New),
         ];
         let clue = clues.into_iter().find(|(holds, _)| *holds).map_or(Clue::Present, |(_, c)| c);
-        Self { job: id, resource, clue, goal: cap.level }
+        Self { job: id, resource, clue, goal: cap.level() }
     }
 
     /// Whether the measurements point at it, beyond its being there.

@@ -33,6 +33,7 @@ fn silence_is_unmeasured_when_busy_and_idle_otherwise() {
 #[test]
 fn a_spike_is_remembered_for_longer_than_ten_minutes() {
     let mut world = World::new(1, 500.0);
+    world.run(15.0);
     world.delay = Duration::from_millis(30);
     world.run(1.2);
     world.delay = Duration::ZERO;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailbound_controller::Use;
-use tailbound_model::Resource;
+use tailbound_model::{Resource, TaskId};
 
 use crate::world::{CPU, DISK, SERVICE, World};
 
@@ -81,7 +81,7 @@ fn hiccups_and_a_naturally_tight_target_cost_innocent_jobs_little() {
 }
 
 #[test]
-fn a_rare_spike_does_not_come_a_third_time() {
+fn a_rare_spike_does_not_come_a_second_time() {
     let mut world = World::new(1, 1000.0);
     world.service_use.disk = 4e6;
     let (steady, spiky) = (world.add(CPU, 0.0), world.add(CPU, 0.0));
@@ -90,11 +90,11 @@ fn a_rare_spike_does_not_come_a_third_time() {
         (world.job(spiky).appetite, world.job(spiky).harm) = (DISK, 40.0);
         let broken = world.bad_windows_in(1.2);
         (world.job(spiky).appetite, world.job(spiky).harm) = (CPU, 0.0);
-        assert!(round < 2 || broken == 0, "round {round}");
+        assert!(round == 0 || broken == 0, "round {round}");
         world.run(8.8);
     }
     assert!([steady, spiky].iter().all(|&job| world.job(job).work > 2900.0));
-    assert_eq!(world.harms().pop().unwrap().culprit, spiky);
+    assert!(world.limits[&spiky].disk_rate.is_some());
 }
 
 #[test]
@@ -116,7 +116,7 @@ fn a_job_that_harms_at_any_speed_is_evicted_and_one_whose_victim_left_is_freed()
     world.run(400.0);
     assert_eq!(world.evicted.len(), 1);
     world.controller.remove(world.now, SERVICE.0);
-    world.run(2.0);
+    world.run(3.0);
     assert!(world.run(1.0)[&job] > 0.99);
 }
 
@@ -129,6 +129,19 @@ fn one_disk_culprit_teaches_the_host_to_cap_the_next_before_it_does_harm() {
     assert!(world.controller.batch().iter().any(|job| job.job == changing && job.allowed == 1.0));
 
     (world.job(changing).appetite, world.job(changing).harm) = (DISK, 30.0);
-    assert_eq!(world.bad_windows_in(5.0), 0);
+    assert_eq!(world.bad_windows_in(10.0), 0);
     assert_eq!(world.harms().pop().unwrap().culprit, changing);
+}
+
+#[test]
+fn a_stopping_task_is_let_run_and_drain_its_writes() {
+    let mut world = World::new(1, 1000.0);
+    world.service_use.disk = 4e6;
+    let writer = world.add(DISK, 10_000.0);
+    world.run(30.0);
+    assert!(world.limits[&writer].frozen);
+    world.controller.stopping(TaskId(writer.0));
+    world.run(0.1);
+    let limits = world.limits[&writer];
+    assert!(!limits.frozen && limits.disk_rate.is_some_and(|rate| rate >= 50_000_000));
 }

@@ -1,0 +1,124 @@
+//! What the search has learned about one service.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailbound_model::Mono;
+
+use crate::service::{Service, View};
+
+/// A figure within this factor of another is the same, as far as noise lets us tell.
+pub(super) const SAME: f64 = 1.2;
+
+/// The tail, as a share of the target, up to which batch work may push a service.
+const COMFORT: f64 = 0.75;
+/// The same for a job whose cap is meagre anyway, and whose harm tends to come in bursts.
+const CAUTIOUS_COMFORT: f64 = 0.55;
+/// Repeated spikes lower a service's comfort, but not below this: a tail so far under its target
+/// does not explain them.
+const LEAST_COMFORT: f64 = 0.3;
+/// Comfort returns by this much a window: a tenth in ten minutes.
+const COMFORT_RECOVERY: f64 = 0.1 / 600.0;
+
+/// How long a view that was taken with batch work frozen stays a fair comparison.
+const QUIET_LIFE: Duration = Duration::from_secs(300);
+/// Three alarms within this are a pattern.
+const RECURRING: Duration = Duration::from_secs(90);
+/// Freezing is tried again after this long, doubling while the same breach lasts.
+const FIRST_EXCUSE: Duration = Duration::from_secs(30);
+const LONGEST_EXCUSE: Duration = Duration::from_secs(600);
+
+#[derive(Debug)]
+pub(super) struct Lessons {
+    comfort: f64,
+    /// How it did when the suspects were last frozen.
+    quiet: Option<(Mono, View)>,
+    /// Its latest alarms.
+    incidents: VecDeque<Mono>,
+    /// Set while it is harmed by something that freezing did not cure.
+    excuse: Option<Excuse>,
+    /// Its median span when freezing last did not help, by which the same trouble is known again.
+    familiar: f64,
+    /// Until then, its alarms convict nobody unless it is also measurably slowed.
+    pub noisy_until: Mono,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Excuse {
+    /// Its tail with all batch work frozen.
+    tail: f64,
+    since: Mono,
+    lasts: Duration,
+}
+
+impl Default for Lessons {
+    fn default() -> Self {
+        Self {
+            comfort: COMFORT,
+            quiet: None,
+            incidents: VecDeque::new(),
+            excuse: None,
+            familiar: 0.0,
+            noisy_until: Mono(0),
+        }
+    }
+}
+
+impl Lessons {
+    pub fn close_window(&mut self, now: Mono, service: &Service) {
+        self.comfort = COMFORT.min(self.comfort + COMFORT_RECOVERY);
+        let recovered = service.windows.bad() & 0b111 == 0;
+        self.excuse.take_if(|excuse| recovered && now.since(excuse.since).as_secs() >= 3);
+    }
+
+    pub fn quiet(&self, now: Mono) -> Option<View> {
+        self.quiet.filter(|(at, _)| now.since(*at) < QUIET_LIFE).map(|(_, view)| view)
+    }
+
+    pub fn set_quiet(&mut self, now: Mono, view: View) {
+        self.quiet = Some((now, view));
+    }
+
+    /// The highest tail that is no reason to hold batch work back.
+    pub fn tolerable(&self, now: Mono, cautious: bool) -> f64 {
+        let comfort = if cautious { self.comfort.min(CAUTIOUS_COMFORT) } else { self.comfort };
+        comfort.max(self.quiet(now).map_or(0.0, |quiet| quiet.tail * SAME))
+    }
+
+    /// Notes an alarm that passed while the suspects were frozen, and says whether it was more than
+    /// a hiccup. `usual` is the service's tail and mean before it.
+    pub fn note_incident(&mut self, now: Mono, rate: f64, usual: (f64, f64), quiet: &View) -> bool {
+        // Lasting harm raises its next alarm within about a thousand requests.
+        let soon = Duration::from_secs_f64((1000.0 / rate.max(1.0)).clamp(3.0, 30.0));
+        let continues = self.incidents.back().is_some_and(|at| now.since(*at) < soon);
+        self.incidents.retain(|at| now.since(*at) < RECURRING);
+        self.incidents.push_back(now);
+        // Spikes that keep coming while batch work eats the slack: leave more slack.
+        let (tail, mean) = usual;
+        let eaten = tail > LEAST_COMFORT.max(quiet.tail * SAME) && mean > quiet.mean * SAME;
+        let spiky = eaten && self.incidents.len() >= 3;
+        if spiky {
+            self.comfort = (self.comfort.min(tail) * 0.8).max(LEAST_COMFORT);
+        }
+        continues || spiky
+    }
+
+    /// Notes that the service looked like `view` with all batch work frozen.
+    pub fn excuse(&mut self, now: Mono, view: &View) {
+        let lasts = self.excuse.map_or(FIRST_EXCUSE, |last| LONGEST_EXCUSE.min(last.lasts * 2));
+        self.excuse = Some(Excuse { tail: view.tail, since: now, lasts });
+        self.familiar = view.median;
+    }
+
+    pub fn is_excused(&self) -> bool {
+        self.excuse.is_some()
+    }
+
+    /// Whether an alarm is only the trouble that freezing has lately failed to cure.
+    pub fn excuses(&self, now: Mono, alarm: &View) -> bool {
+        self.excuse.is_some_and(|e| now < e.since + e.lasts && alarm.tail < 3.0 * e.tail)
+    }
+
+    pub fn is_familiar(&self, view: &View) -> bool {
+        view.median < self.familiar * SAME && self.familiar < view.median * SAME
+    }
+}

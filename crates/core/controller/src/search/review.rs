@@ -1,0 +1,81 @@
+//! Looking after the caps that stand.
+
+use std::time::Duration;
+
+use tailbound_model::TaskId;
+use tailbound_wire::NoticeKind;
+
+use super::{Host, Search, verdict::report_harm};
+use crate::{
+    cap::Cap,
+    notices::{Topic, percent},
+};
+
+/// The servers are reminded this often of a cap that still binds, in case a move has become possible.
+const REMINDER: Duration = Duration::from_secs(60);
+/// A job that has been frozen this long gives its memory back and queues for another host. Moves that
+/// have somewhere to go are the planner's, and come much sooner.
+const EVICT_AFTER: Duration = Duration::from_secs(300);
+
+/// How long one culprit's use of the disk or link makes the host wary of every other job's.
+const WARINESS: Duration = Duration::from_secs(3600);
+
+impl Search {
+    /// Caps each job's use of a resource through which a service has been harmed, before the job has
+    /// done any harm. That costs it nothing until it turns to the resource, and then one trial.
+    pub(super) fn take_precautions(&mut self, host: &mut Host) {
+        self.wary_of
+            .retain(|_, (at, _)| host.now.since(*at) < WARINESS && !host.services.is_empty());
+        for (&resource, &(learned, full)) in &self.wary_of {
+            for job in host.jobs.values_mut().filter(|job| !job.held) {
+                let cleared = |cap: &Cap| !cap.is_free() || cap.untested || cap.settled >= learned;
+                // A job that already uses the resource, and was not frozen for it, is doing no harm.
+                if !job.caps.get(&resource).is_some_and(cleared) && !job.used.is_notable(resource) {
+                    job.caps.insert(resource, Cap::precaution(resource, full));
+                }
+            }
+        }
+    }
+
+    /// Once a window: lifts caps whose victim has left, repeats reports, and evicts the long frozen.
+    pub(super) fn review_caps(&mut self, host: &mut Host) -> Vec<(TaskId, String)> {
+        let now = host.now;
+        let remind = now.since(self.reminded) >= REMINDER;
+        if remind {
+            self.reminded = now;
+        }
+        let (mut evictions, mut reminders, mut freed) = (Vec::new(), Vec::new(), Vec::new());
+        for (&id, job) in host.jobs.iter_mut().filter(|(_, job)| job.is_present() && !job.held) {
+            for (&resource, cap) in job.caps.iter_mut().filter(|(_, cap)| !cap.is_free()) {
+                let Some(hurt) = cap.hurt else { continue };
+                let victim = host.services.values().find(|service| service.spec.job == hurt.victim);
+                let Some(victim) = victim else {
+                    // The victim may be back in a moment, as its replacement, so the cap rises by trial.
+                    (cap.hurt, cap.untested) = (None, true);
+                    freed.push(id);
+                    continue;
+                };
+                let (name, lasted) = (&victim.spec.name, now.since(cap.settled));
+                if cap.level() == 0.0 && now.since(cap.settled.max(job.changed)) >= EVICT_AFTER {
+                    let reason = format!("it harms {name} through the {resource} at any speed");
+                    evictions.extend(job.tasks.keys().map(|&task| (task, reason.clone())));
+                    job.changed = now;
+                } else if remind && hurt.confirmed && cap.binds() && lasted >= REMINDER / 2 {
+                    let (kept, seconds) = (percent(cap.level()), lasted.as_secs());
+                    let text = format!(
+                        "held to {kept} of its {resource} use for {seconds} s, to protect {name}"
+                    );
+                    reminders.push((id, resource, text));
+                }
+            }
+        }
+        for (id, resource, text) in reminders {
+            report_harm(host, id, resource, text);
+        }
+        for id in freed {
+            let text = "the service that it harmed has left the host".to_owned();
+            host.post(Topic::Restored, NoticeKind::Restored, id, text);
+        }
+        evictions
+    }
+}

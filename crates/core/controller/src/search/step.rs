@@ -1,0 +1,76 @@
+//! Judging one step of a trial.
+
+use std::time::Duration;
+
+use tailbound_model::Resource;
+
+use super::{
+    Host, Search,
+    lessons::SAME,
+    suspects::Clue,
+    trial::{Purpose, Trial},
+    verdict::Finding,
+};
+use crate::{cap::MEAGRE, service::Service};
+
+/// A step lasts until each service has served this many requests, within the bounds below.
+const REQUESTS: f64 = 200.0;
+const SHORTEST: Duration = Duration::from_millis(250);
+const LONGEST: Duration = Duration::from_secs(2);
+/// Harm through the disk comes in bursts, and a surge may be over, so their steps last this long.
+const SHORTEST_FOR_BURSTS: Duration = Duration::from_secs(1);
+/// A step that strains a service is watched this many times as long before it counts as failed.
+const STRAINED_STEPS: u32 = 4;
+/// A probe above a standing cap is in no hurry.
+const PROBE_STEPS: u32 = 4;
+/// A mean that has risen by this factor bears out a high tail, which by itself is noisy.
+const HIGHER_MEAN: f64 = 1.1;
+
+/// How one step of a trial went for the service that fared worst.
+#[derive(Default)]
+pub(super) struct Strain {
+    /// Its tail, as a share of what it tolerates.
+    pub share: f64,
+    /// Present if it did measurably worse than with the suspects frozen.
+    pub finding: Option<Finding>,
+    /// Whether there is no point in watching the step any longer.
+    pub lasting: bool,
+}
+
+impl Search {
+    /// How the step has gone, once every service has been watched for long enough.
+    pub(super) fn judge_step(&self, host: &Host, trial: &Trial) -> Option<Strain> {
+        let mut worst = Strain::default();
+        for (&victim, service) in host.services {
+            let (lessons, seen) = (&self.lessons[&victim], service.seen_until(host.now));
+            let step = length(trial, service) * if host.floor_on { 2 } else { 1 };
+            let watched = seen.since(trial.since);
+            if watched < step {
+                return None;
+            } else if lessons.is_excused() {
+                continue;
+            }
+            let view = service.view(trial.since, seen);
+            let tail = view.tail.min(service.view(seen - step, seen).tail);
+            let cautious = trial.level < MEAGRE && trial.suspect.stands_out();
+            let share = tail / lessons.tolerable(host.now, cautious);
+            let quiet = lessons.quiet(host.now);
+            let slowed = quiet.is_some_and(|quiet| view.is_slower(&quiet, SAME));
+            let worse = slowed || quiet.is_none_or(|quiet| view.mean > quiet.mean * HIGHER_MEAN);
+            if (worse, share) > (worst.finding.is_some(), worst.share) {
+                let finding = worse.then_some(Finding { victim, view, slowed });
+                let lasting = watched >= step * STRAINED_STEPS || tail > 1.0 || cautious;
+                worst = Strain { share, finding, lasting };
+            }
+        }
+        Some(worst)
+    }
+}
+
+fn length(trial: &Trial, service: &Service) -> Duration {
+    let bursty = trial.suspect.resource == Resource::Disk || trial.suspect.clue == Clue::Surge;
+    let least = if bursty { SHORTEST_FOR_BURSTS } else { SHORTEST };
+    let seconds = if service.rate() == 0.0 { 0.0 } else { REQUESTS / service.rate() };
+    let length = Duration::from_secs_f64(seconds).clamp(least, LONGEST);
+    if trial.purpose == Purpose::Probe { length * PROBE_STEPS } else { length }
+}

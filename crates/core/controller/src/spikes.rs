@@ -1,0 +1,39 @@
+//! The memory of a task's worst moments, which admission looks at.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailbound_model::Mono;
+
+/// Longer than the ten minutes between the rare spikes that break a p99.9 promise.
+const MEMORY: Duration = Duration::from_secs(15 * 60);
+
+/// A verdict comes at most this long after the harm that led to it.
+const BEFORE_VERDICT: Duration = Duration::from_secs(20);
+/// Tails are pooled over a few windows, so that harm shows for this long after it has ended.
+const AFTER_VERDICT: Duration = Duration::from_secs(7);
+
+#[derive(Debug, Default)]
+pub(crate) struct Spikes {
+    tails: VecDeque<(Mono, f64)>,
+    ignored_until: Mono,
+}
+
+impl Spikes {
+    pub fn add(&mut self, now: Mono, tail: f64) {
+        while self.tails.pop_front_if(|(at, _)| now.since(*at) > MEMORY).is_some() {}
+        if now > self.ignored_until {
+            self.tails.push_back((now, tail));
+        }
+    }
+
+    /// Forgets the harm that a job was convicted of at `verdict`, now that the job has left.
+    pub fn forget(&mut self, verdict: Mono) {
+        let harm = verdict - BEFORE_VERDICT..=verdict + AFTER_VERDICT;
+        self.tails.retain(|(at, _)| !harm.contains(at));
+        self.ignored_until = self.ignored_until.max(*harm.end());
+    }
+
+    pub fn worst(&self) -> f64 {
+        self.tails.iter().map(|(_, tail)| *tail).fold(0.0, f64::max)
+    }
+}
