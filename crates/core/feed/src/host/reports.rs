@@ -14,6 +14,9 @@ const RESEND_AFTER: Duration = Duration::from_secs(1);
 const MAX_NOTICES: usize = 256;
 
 /// Each item is kept with the sequence of the first report that carries it.
+///
+/// One report is in flight at a time. Each repeats all that is unconfirmed, so sending one for every
+/// change would give the leader more to do the further it fell behind.
 #[derive(Debug, Default)]
 pub(super) struct Reports {
     tasks: BTreeMap<TaskId, (u64, TaskStatus)>,
@@ -41,16 +44,18 @@ impl Reports {
         let sequence = sequence.min(self.last_sequence);
         self.tasks.retain(|_, (first, _)| *first > sequence);
         self.notices.retain(|(first, _)| *first > sequence);
+        if sequence == self.last_sequence {
+            self.hurry();
+        }
     }
 
-    /// The last report may have been lost.
+    /// Stops waiting for the last report.
     pub fn hurry(&mut self) {
         self.resend_at = Mono(0);
     }
 
     pub fn poll(&mut self, now: Mono, sender: &Hello) -> Option<Report> {
-        let waiting = !self.tasks.is_empty() || !self.notices.is_empty();
-        if !(self.changed || waiting && now >= self.resend_at) {
+        if now < self.resend_at || self.tasks.is_empty() && self.notices.is_empty() {
             return None;
         }
         self.last_sequence += u64::from(self.changed);
