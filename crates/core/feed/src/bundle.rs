@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId};
-use tailbound_sketch::Summary;
+use tailbound_sketch::{Summary, Tally};
 
 /// Requests of one job that ended in one fleet second on one host, and were not handed over before.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +33,13 @@ pub struct Cell {
 }
 
 impl Cell {
+    /// Whether these requests, as one window, are over a target.
+    pub(crate) fn is_bad(&self) -> bool {
+        let breaks =
+            |tally: &Tally| tally.target.quantile.breaks_window(tally.missed, tally.judged);
+        self.sketch.tallies().iter().any(breaks)
+    }
+
     pub(crate) fn merge(&mut self, other: &Cell) {
         self.sketch.merge(&other.sketch);
         self.tasks = self.tasks.saturating_add(other.tasks);

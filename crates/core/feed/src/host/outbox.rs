@@ -68,7 +68,7 @@ impl Outbox {
             self.had_tasks = !roster.is_empty();
         }
         self.last_sequence += 1;
-        let bad = bundle.cells.iter().filter(|(_, cell)| cell.sketch.is_breach());
+        let bad = bundle.cells.iter().filter(|(_, cell)| cell.is_bad());
         let name = Contributor {
             host: host.clone(),
             incarnation,

@@ -36,8 +36,7 @@ impl Breaches {
         let is_bad = |second: u64, job: JobId| {
             store.get(second, job).is_some_and(|stored| {
                 let complete = stored.cell.tasks >= rosters.tasks(job);
-                (complete || second + PATIENCE_SECONDS <= now_second)
-                    && stored.cell.sketch.is_breach()
+                (complete || second + PATIENCE_SECONDS <= now_second) && stored.cell.is_bad()
             })
         };
         let mut orders = BTreeSet::new();

@@ -60,8 +60,10 @@ pub(super) struct Stored {
 impl Stored {
     /// As part of a longer window.
     fn verdicts(&self, second: u64) -> (u32, Option<Worst>) {
-        let sketch = &self.cell.sketch;
-        (sketch.is_breach().into(), sketch.quantile(Quantile::P99).map(|p99| Worst { second, p99 }))
+        (
+            self.cell.is_bad().into(),
+            self.cell.sketch.quantile(Quantile::P99).map(|p99| Worst { second, p99 }),
+        )
     }
 
     fn add_verdicts(&mut self, (bad_seconds, worst): (u32, Option<Worst>)) {
