@@ -6,6 +6,7 @@
 mod common;
 
 mod bench;
+mod chaos;
 mod containers;
 mod dashboard;
 mod discovery;

@@ -1,0 +1,86 @@
+//! A file system of its own for each server, so that it can lose what was never synced.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::fd::AsRawFd,
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+
+use super::{execute, scratch};
+
+const IMAGE_BYTES: u64 = 1 << 30;
+/// From the kernel's `include/uapi/linux/ext4.h`.
+const EXT4_IOC_SHUTDOWN: u32 = 0x8004_587d;
+const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
+
+pub struct Disk {
+    image: String,
+    folder: String,
+}
+
+impl Disk {
+    /// Mounts an empty file system at `folder`.
+    pub fn create(server: &str, folder: &Path) -> Result<Self> {
+        fs::create_dir_all(folder)?;
+        let image = scratch(&format!("{server}.ext4"));
+        let disk = Self { image, folder: folder.display().to_string() };
+        disk.format()?;
+        Ok(disk)
+    }
+
+    fn format(&self) -> Result<()> {
+        let image = File::create_new(&self.image)?;
+        image.set_len(IMAGE_BYTES)?;
+        execute("mkfs.ext4", ["-q", &self.image])?;
+        self.mount()
+    }
+
+    fn mount(&self) -> Result<()> {
+        execute("mount", ["-o", "loop", &self.image, &self.folder])
+    }
+
+    fn unmount(&self) -> Result<()> {
+        execute("umount", [self.folder.as_str()])
+    }
+
+    fn old_image(&self) -> String {
+        format!("{}.old", self.image)
+    }
+
+    /// Stops all writing at once, flushing nothing.
+    pub fn cut_power(&self) -> Result<()> {
+        let root = File::open(&self.folder)?;
+        let flags = EXT4_GOING_FLAGS_NOLOGFLUSH;
+        // SAFETY: this request reads one `u32` through the pointer, and `flags` outlives the call.
+        let status = unsafe { libc::ioctl(root.as_raw_fd(), EXT4_IOC_SHUTDOWN as _, &flags) };
+        ensure!(status == 0, "shutting {} down: {}", self.folder, io::Error::last_os_error());
+        Ok(())
+    }
+
+    /// Comes back with what had reached the device. Here and below, the server must be dead.
+    pub fn restore_power(&self) -> Result<()> {
+        self.unmount()?;
+        self.mount()
+    }
+
+    /// Takes the copy that [`Self::roll_back`] returns to. The server must be paused.
+    pub fn copy(&self) -> Result<()> {
+        rustix::fs::syncfs(File::open(&self.folder)?)?;
+        execute("cp", ["--sparse=always", &self.image, &self.old_image()])
+    }
+
+    pub fn roll_back(&self) -> Result<()> {
+        self.unmount()?;
+        fs::rename(self.old_image(), &self.image).context("putting the old disk back")?;
+        self.mount()
+    }
+
+    pub fn replace(&self) -> Result<()> {
+        self.unmount()?;
+        fs::remove_file(&self.image)?;
+        self.format()
+    }
+}

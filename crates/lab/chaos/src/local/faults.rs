@@ -1,0 +1,255 @@
+//! The faults. Each is undone before it returns.
+
+use std::{fmt, ops::Range, slice};
+
+use anyhow::Result;
+use clap::ValueEnum;
+use rand::RngExt;
+
+use super::{clocks, rig::Rig};
+use crate::history::Condition;
+
+/// Past the 5 s in which a server must refuse, and the 3 s for which measurements are good, but
+/// short of the 15 s after which a silent host's tasks are rightly replaced.
+const LONG: Range<f64> = 7.0..9.0;
+/// The counter gives up on a receiver that refuses connections for over 6 s.
+const RESTART: Range<f64> = 4.0..5.0;
+/// Either side of an election timeout.
+const BLINK: Range<f64> = 0.1..1.5;
+const BLINKS: usize = 6;
+/// Holds at least one whole staged breach.
+const OUTAGE: Range<f64> = 22.0..24.0;
+const CLOCK_ERROR_SECONDS: Range<i32> = 120..600;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    /// The leader is killed.
+    LeaderKill,
+    /// The leader dies without a packet to say so.
+    LeaderVanish,
+    /// The leader is paused.
+    LeaderPause,
+    /// The leader is paused briefly, again and again, to catch it in mid-decision.
+    LeaderStutter,
+    /// The leader is cut off briefly, again and again.
+    LeaderFlap,
+    /// All followers pause, so that the leader's proposals commit late.
+    FollowersStall,
+    /// The largest minority of the servers is killed, the leader among them.
+    MinorityDown,
+    /// A majority of the servers is killed.
+    MajorityDown,
+    /// The leader is cut off with a minority.
+    MinorityPartition,
+    /// The leader's minority takes a relay and two hosts with it.
+    Split,
+    /// The leader hears nothing, and then is not heard.
+    OneWay,
+    /// The leader and one follower cannot reach each other.
+    PartialPartition,
+    /// One server loses power.
+    PowerLossOne,
+    /// All servers lose power together.
+    PowerLossAll,
+    /// No server runs for over 20 s.
+    Outage,
+    /// A server that alone in its new majority held recent writes comes back with an old disk.
+    OldDisk,
+    /// The same with an empty disk.
+    EmptyDisk,
+    /// Each relay is killed in turn.
+    RelayKill,
+    /// Each relay is paused in turn.
+    RelayPause,
+    /// Each relay in turn stops hearing the servers, so their receipts are lost.
+    RelayDeaf,
+    /// All relays are killed.
+    RelaysDown,
+    /// Each agent is killed in turn.
+    AgentKill,
+    /// Each agent is paused in turn.
+    AgentPause,
+    /// Each host is cut off in turn.
+    HostCut,
+    /// Two hosts are cut off for long enough to be given up.
+    HostsLost,
+    /// Two hosts' clocks step minutes ahead and then behind, and the hosts fall silent each time.
+    HostClock,
+    /// The same for the clocks of the leader and a relay.
+    ServerClock,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("none is skipped").get_name())
+    }
+}
+
+impl Fault {
+    pub async fn inflict(self, rig: &mut Rig, leader: &str) -> Result<()> {
+        let servers = rig.ranked_servers(leader);
+        let (leader, followers) = servers.split_at(1);
+        let (minority, majority) = servers.split_at((servers.len() - 1) / 2);
+        let (relays, hosts) = (rig.relays.clone(), rig.hosts.clone());
+        match self {
+            Self::LeaderKill => kill(rig, leader, RESTART).await,
+            Self::LeaderVanish => vanish(rig, leader).await,
+            Self::LeaderPause => pause(rig, leader, LONG).await,
+            Self::LeaderStutter => blink(rig, &servers, pause).await,
+            Self::LeaderFlap => blink(rig, &servers, isolate).await,
+            Self::FollowersStall => {
+                for seconds in [BLINK, BLINK, RESTART, LONG] {
+                    pause(rig, followers, seconds).await?;
+                    rig.wait(BLINK).await;
+                }
+                Ok(())
+            }
+            Self::MinorityDown => kill(rig, minority, LONG).await,
+            Self::MajorityDown => strand(rig, majority, minority).await,
+            Self::MinorityPartition => isolate(rig, minority, LONG).await,
+            Self::Split => {
+                isolate(rig, &[minority, &relays[..1], &hosts[..2]].concat(), LONG).await
+            }
+            Self::OneWay => one_way(rig, leader).await,
+            Self::PartialPartition => {
+                cut(rig, &[(leader, &followers[..1]), (&followers[..1], leader)], &[]).await
+            }
+            Self::PowerLossOne => {
+                let victim = rig.random.random_range(0..2);
+                power_loss(rig, &servers[victim..=victim], BLINK).await
+            }
+            Self::PowerLossAll => power_loss(rig, &servers, BLINK).await,
+            Self::Outage => kill(rig, &servers, OUTAGE).await,
+            Self::OldDisk | Self::EmptyDisk => amnesia(rig, &servers, self == Self::OldDisk).await,
+            Self::RelayKill => in_turn(rig, &relays, RESTART, kill).await,
+            Self::RelayPause => in_turn(rig, &relays, RESTART, pause).await,
+            Self::RelayDeaf => {
+                for relay in relays.chunks(1) {
+                    cut(rig, &[(&servers, relay)], &[]).await?;
+                }
+                Ok(())
+            }
+            Self::RelaysDown => strand(rig, &relays, &hosts).await,
+            Self::AgentKill => in_turn(rig, &hosts, RESTART, kill).await,
+            Self::AgentPause => in_turn(rig, &hosts, LONG, pause).await,
+            Self::HostCut => in_turn(rig, &hosts, LONG, isolate).await,
+            Self::HostsLost => isolate(rig, &rig.unsteady_hosts(), OUTAGE).await,
+            Self::HostClock => skew(rig, &rig.unsteady_hosts()).await,
+            Self::ServerClock => skew(rig, &[leader, &relays[..1]].concat()).await,
+        }
+    }
+}
+
+async fn kill(rig: &mut Rig, nodes: &[String], seconds: Range<f64>) -> Result<()> {
+    rig.kill(nodes)?;
+    rig.wait(seconds).await;
+    rig.restart(nodes)
+}
+
+async fn pause(rig: &mut Rig, nodes: &[String], seconds: Range<f64>) -> Result<()> {
+    rig.pause(nodes)?;
+    rig.wait(seconds).await;
+    rig.resume(nodes)
+}
+
+async fn isolate(rig: &mut Rig, nodes: &[String], seconds: Range<f64>) -> Result<()> {
+    rig.isolate(nodes)?;
+    rig.wait(seconds).await;
+    rig.heal()
+}
+
+async fn cut(rig: &mut Rig, links: &[(&[String], &[String])], cut_off: &[String]) -> Result<()> {
+    rig.cut(links, cut_off)?;
+    rig.wait(LONG).await;
+    rig.heal()
+}
+
+async fn power_loss(rig: &mut Rig, servers: &[String], seconds: Range<f64>) -> Result<()> {
+    rig.cut_power(servers)?;
+    rig.wait(seconds).await;
+    rig.restart(servers)
+}
+
+async fn vanish(rig: &mut Rig, leader: &[String]) -> Result<()> {
+    rig.isolate(leader)?;
+    kill(rig, leader, RESTART).await?;
+    rig.heal()
+}
+
+async fn one_way(rig: &mut Rig, leader: &[String]) -> Result<()> {
+    cut(rig, &[(&rig.network.others(leader), leader)], leader).await?;
+    rig.wait(RESTART).await;
+    let leader = [rig.cluster.leader().await?];
+    cut(rig, &[(&leader, &rig.network.others(&leader))], &leader).await
+}
+
+/// Kills the nodes through which `stranded` reach a majority.
+async fn strand(rig: &mut Rig, victims: &[String], stranded: &[String]) -> Result<()> {
+    rig.kill(victims)?;
+    rig.note(stranded, Condition::CutOff, true);
+    rig.wait(LONG).await;
+    rig.note(stranded, Condition::CutOff, false);
+    rig.restart(victims)
+}
+
+async fn in_turn(
+    rig: &mut Rig,
+    nodes: &[String],
+    seconds: Range<f64>,
+    act: impl AsyncFn(&mut Rig, &[String], Range<f64>) -> Result<()>,
+) -> Result<()> {
+    for node in nodes.chunks(1) {
+        act(rig, node, seconds.clone()).await?;
+        rig.wait(BLINK).await;
+    }
+    Ok(())
+}
+
+/// Hits whichever server leads at the time.
+async fn blink(
+    rig: &mut Rig,
+    servers: &[String],
+    act: impl AsyncFn(&mut Rig, &[String], Range<f64>) -> Result<()>,
+) -> Result<()> {
+    for _ in 0..BLINKS {
+        let leader = rig.cluster.leader().await.unwrap_or_else(|_| servers[0].clone());
+        act(rig, &[leader], BLINK).await?;
+        rig.wait(BLINK).await;
+    }
+    Ok(())
+}
+
+/// A bare majority acknowledges writes. One of its servers then forgets them, and finds itself with
+/// the servers that never had them. Together these are a majority too, and must not act as one.
+async fn amnesia(rig: &mut Rig, servers: &[String], has_old_disk: bool) -> Result<()> {
+    let (knowing, lagging) = servers.split_at(servers.len() / 2 + 1);
+    let (victim, keepers) = knowing.split_last().expect("a majority is not empty");
+    let victims = slice::from_ref(victim);
+    if has_old_disk {
+        rig.pause(victims)?;
+        rig.disks[victim].copy()?;
+        rig.resume(victims)?;
+        rig.wait(BLINK).await;
+    }
+    rig.isolate(lagging)?;
+    rig.wait(RESTART).await;
+    rig.kill(victims)?;
+    rig.isolate(keepers)?;
+    let disk = &rig.disks[victim];
+    if has_old_disk { disk.roll_back() } else { disk.replace() }?;
+    rig.restart(victims)?;
+    rig.wait(LONG).await;
+    rig.heal()
+}
+
+/// A wrong clock could make old measurements look new, so a contested host falls silent under it.
+async fn skew(rig: &mut Rig, nodes: &[String]) -> Result<()> {
+    for sign in [1, -1] {
+        let error = sign * rig.random.random_range(CLOCK_ERROR_SECONDS);
+        nodes.iter().try_for_each(|node| clocks::set(node, error))?;
+        rig.wait(RESTART).await;
+        isolate(rig, &rig.unsteady_hosts(), LONG).await?;
+    }
+    rig.wait(RESTART).await;
+    nodes.iter().try_for_each(|node| clocks::set(node, 0))
+}

@@ -1,0 +1,123 @@
+//! A whole run on one machine: a cluster in namespaces of its own, and the faults put to it.
+
+mod clocks;
+mod disks;
+mod faults;
+mod network;
+mod rig;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use faults::Fault;
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
+use rig::Rig;
+use rustix::thread::UnshareFlags;
+use tailbound_devcluster::StopSignals;
+
+use crate::{
+    block_on,
+    history::{self, Entry, Journal, Record},
+    record::{self, Recorder},
+    sleep,
+};
+
+/// Lets the clients work undisturbed between two faults.
+const REST_SECONDS: f64 = 2.0;
+
+/// The flags of a run on this machine. It needs root, iproute2, nftables, e2fsprogs and libfaketime.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// Chooses the order of the faults, their victims and their lengths.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The number of servers.
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=7))]
+    servers: u8,
+    /// The faults of one round, separated by commas; by default all.
+    #[arg(long, value_enum, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// How often to go through the faults.
+    #[arg(long, default_value_t = 1)]
+    rounds: u16,
+    /// Keep the history and the nodes' logs in this folder.
+    #[arg(long)]
+    keep: Option<PathBuf>,
+}
+
+/// Runs the faults, and gives the history.
+pub fn run(options: &Options) -> Result<Vec<Record>> {
+    ensure!(rustix::process::geteuid().is_root(), "a fault run needs root, to make namespaces");
+    // SAFETY: only the unsharing of file descriptors can break other threads, and it is not asked for.
+    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNET | UnshareFlags::NEWNS) }
+        .context("making namespaces for the run")?;
+    // From here on, every link, firewall rule and mount is private, and ends with the last process.
+    execute("mount", ["--make-rprivate", "/"])?;
+    execute("mount", ["-t", "tmpfs", "-o", "mode=755", "chaos", SCRATCH])?;
+    let kept = options.keep.as_deref().unwrap_or(SCRATCH.as_ref());
+    fs::create_dir_all(kept).with_context(|| format!("creating {}", kept.display()))?;
+    let history = kept.join("history.jsonl");
+    block_on(async {
+        let mut signals = StopSignals::listen()?;
+        tokio::select! {
+            outcome = conduct(options, Journal::create(&history)?) => outcome,
+            () = signals.received() => anyhow::bail!("interrupted"),
+        }
+    })?;
+    history::read(&[history])
+}
+
+/// Covered with a private file system for the run. libfaketime leaves its semaphores here too.
+const SCRATCH: &str = "/dev/shm";
+
+async fn conduct(options: &Options, journal: Journal) -> Result<()> {
+    let mut rig = Rig::start(options, journal.clone()).await?;
+    let workload = record::Options { seed: options.seed, task_env: rig.task_env() };
+    let outcome = async {
+        let recorder = Recorder::start(rig.cluster.target(), journal.clone(), workload).await?;
+        let began = journal.now();
+        for fault in schedule(options) {
+            sleep(REST_SECONDS).await;
+            let Ok(leader) = recorder.api.leader().await else { break };
+            println!("{:6.1} s  {fault}, led by {leader}", journal.now() - began);
+            journal.log(Entry::Fault { name: fault.to_string() });
+            fault.inflict(&mut rig, &leader).await.with_context(|| fault.to_string())?;
+            if recorder.api.wait_until_whole().await.is_err() {
+                break;
+            }
+            rig.note_unexpected_exits();
+        }
+        recorder.finish().await
+    }
+    .await;
+    if let Some(folder) = &options.keep {
+        rig.save_logs(folder)?;
+    }
+    outcome
+}
+
+fn schedule(options: &Options) -> Vec<Fault> {
+    let round = if options.faults.is_empty() { Fault::value_variants() } else { &options.faults };
+    let mut faults = round.repeat(options.rounds.into());
+    faults.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(options.seed));
+    faults
+}
+
+/// Runs a system tool to its end.
+fn execute<'a>(program: &str, arguments: impl IntoIterator<Item = &'a str>) -> Result<()> {
+    let mut command = Command::new(program);
+    let output = command.args(arguments).output();
+    let output = output.with_context(|| format!("running {program}; is it installed?"))?;
+    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+/// The path of a file of this run's own.
+fn scratch(name: &str) -> String {
+    Path::new(SCRATCH).join(name).display().to_string()
+}

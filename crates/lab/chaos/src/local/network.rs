@@ -1,0 +1,80 @@
+//! A network namespace for each node, routed through the run's own, where nftables cuts links.
+//!
+//! The clients live in the routing namespace, so they reach both sides of any partition.
+
+use std::{collections::BTreeMap, fs, net::Ipv4Addr};
+
+use anyhow::Result;
+
+use super::{execute, scratch};
+
+const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 254);
+
+pub struct Network {
+    addresses: BTreeMap<String, Ipv4Addr>,
+}
+
+impl Network {
+    pub fn build(nodes: &[String]) -> Result<Self> {
+        execute("ip", "link set lo up".split(' '))?;
+        fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        nft(
+            "add table ip chaos; add chain ip chaos cuts { type filter hook forward priority 0; }",
+        )?;
+        let mut addresses = BTreeMap::new();
+        for (node, number) in nodes.iter().zip(1..) {
+            let (address, file) = (Ipv4Addr::new(10, 0, 0, number), Self::namespace(node));
+            fs::write(&file, "")?;
+            execute("unshare", [&format!("--net={file}"), "true"])?;
+            for outside in [
+                format!("link add {node} up type veth peer name eth0 netns {file}"),
+                format!("address add {ROUTER} peer {address} dev {node}"),
+            ] {
+                execute("ip", outside.split(' '))?;
+            }
+            for inside in [
+                "link set lo up",
+                "link set eth0 up",
+                &format!("address add {address} peer {ROUTER} dev eth0"),
+                &format!("route add default via {ROUTER}"),
+            ] {
+                execute("nsenter", format!("--net={file} ip {inside}").split(' '))?;
+            }
+            addresses.insert(node.clone(), address);
+        }
+        Ok(Self { addresses })
+    }
+
+    /// The file that names a node's namespace.
+    pub fn namespace(node: &str) -> String {
+        scratch(&format!("{node}.net"))
+    }
+
+    pub fn address(&self, node: &str) -> Ipv4Addr {
+        self.addresses[node]
+    }
+
+    /// Every node but `these`.
+    pub fn others(&self, these: &[String]) -> Vec<String> {
+        self.addresses.keys().filter(|node| !these.contains(node)).cloned().collect()
+    }
+
+    /// Drops what each pair's first group sends to its second, in one step that ends earlier cuts.
+    pub fn cut(&self, links: &[(&[String], &[String])]) -> Result<()> {
+        let set = |nodes: &[String]| {
+            nodes.iter().map(|node| self.address(node).to_string()).collect::<Vec<_>>().join(",")
+        };
+        let rules = links.iter().map(|(from, to)| {
+            format!(
+                "; add rule ip chaos cuts ip saddr {{{}}} ip daddr {{{}}} drop",
+                set(from),
+                set(to)
+            )
+        });
+        nft(&format!("flush chain ip chaos cuts{}", rules.collect::<String>()))
+    }
+}
+
+fn nft(commands: &str) -> Result<()> {
+    execute("nft", [commands])
+}

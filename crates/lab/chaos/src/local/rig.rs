@@ -1,0 +1,215 @@
+//! The local cluster, and the single acts that faults are made of.
+//!
+//! A condition is logged after it takes hold and before it is lifted, so it was truly in force for
+//! all the time that the history says.
+
+use std::{
+    collections::BTreeMap,
+    env, fs,
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
+use rustix::{
+    process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
+    thread::{CpuSet, sched_getaffinity},
+};
+use tailbound_devcluster::{Cluster, Config, NodeOptions};
+
+use super::{Options, clocks, disks::Disk, network::Network, scratch};
+use crate::{
+    history::{Condition, Entry, Journal},
+    record::STEADY_CLOCK,
+    sleep,
+    witness::Witness,
+};
+
+const RELAYS: usize = 2;
+/// The recorder stages breaches on the odd hosts and competes for the even ones. The first two have
+/// steady clocks, so there is one host of each of the four kinds.
+const HOSTS: usize = 4;
+const STEADY_HOSTS: usize = 2;
+
+pub struct Rig {
+    _witnesses: Vec<Witness>,
+    pub cluster: Cluster,
+    pub network: Network,
+    pub disks: BTreeMap<String, Disk>,
+    pub servers: Vec<String>,
+    pub relays: Vec<String>,
+    pub hosts: Vec<String>,
+    pub random: Xoshiro256PlusPlus,
+    journal: Journal,
+    cut_off: Vec<String>,
+}
+
+impl Rig {
+    pub async fn start(options: &Options, journal: Journal) -> Result<Self> {
+        let names = |kind: &str, count| (1..=count).map(|n| format!("{kind}-{n}")).collect();
+        let [servers, relays, hosts]: [Vec<String>; 3] =
+            [names("server", options.servers.into()), names("relay", RELAYS), names("host", HOSTS)];
+        let nodes = [&servers[..], &relays, &hosts].concat();
+        let network = Network::build(&nodes)?;
+        // Hosts name their cgroups after their folders, so two runs must not share one.
+        let dir = PathBuf::from(scratch(&format!("cluster-{}", std::process::id())));
+        let mut disks = BTreeMap::new();
+        for server in &servers {
+            disks.insert(server.clone(), Disk::create(server, &dir.join(server))?);
+        }
+        let mut config = Config {
+            dir: Some(dir),
+            servers: servers.len(),
+            relays: RELAYS,
+            hosts: HOSTS,
+            host_cpus: host_cpus()?,
+            ..Config::new(env::current_exe()?)
+        };
+        for node in &nodes {
+            let mut prefix = vec!["nsenter".into(), format!("--net={}", Network::namespace(node))];
+            let mut args = Vec::new();
+            if hosts[..STEADY_HOSTS].contains(node) {
+                args.push(format!("--label={}={}", STEADY_CLOCK.0, STEADY_CLOCK.1));
+            } else {
+                clocks::set(node, 0)?;
+                prefix.push("env".into());
+                let variables = clocks::environment(node).into_iter();
+                prefix.extend(variables.map(|(name, value)| format!("{name}={value}")));
+            }
+            let ip = Some(network.address(node).into());
+            config.nodes.insert(node.clone(), NodeOptions { prefix, args, ip });
+        }
+        let witness = |host: &String| {
+            Witness::start(host, Network::namespace(host).as_ref(), journal.clone())
+        };
+        Ok(Self {
+            cluster: Cluster::start(config).await?,
+            _witnesses: hosts.iter().map(witness).collect::<Result<_>>()?,
+            random: Xoshiro256PlusPlus::seed_from_u64(options.seed),
+            cut_off: Vec::new(),
+            network,
+            disks,
+            servers,
+            relays,
+            hosts,
+            journal,
+        })
+    }
+
+    /// The hosts whose clocks may be stepped: one with breaches, and one that is contested.
+    pub fn unsteady_hosts(&self) -> Vec<String> {
+        self.hosts[STEADY_HOSTS..].to_vec()
+    }
+
+    /// A host's service must see the same clock as its agent, as it would on one machine.
+    pub fn task_env(&self) -> BTreeMap<String, BTreeMap<String, String>> {
+        let hosts = self.unsteady_hosts().into_iter();
+        hosts.map(|host| (host.clone(), clocks::environment(&host))).collect()
+    }
+
+    /// The leader, then the other servers in a seeded order.
+    pub fn ranked_servers(&mut self, leader: &str) -> Vec<String> {
+        let mut servers = self.servers.clone();
+        servers.shuffle(&mut self.random);
+        servers.sort_by_key(|server| server != leader);
+        servers
+    }
+
+    /// Waits for a seeded number of seconds.
+    pub async fn wait(&mut self, seconds: Range<f64>) {
+        sleep(self.random.random_range(seconds)).await;
+    }
+
+    pub fn note(&self, nodes: &[String], condition: Condition, active: bool) {
+        for node in nodes {
+            self.journal.log(Entry::Condition { node: node.clone(), condition, active });
+        }
+    }
+
+    fn pid(&self, node: &str) -> Result<Pid> {
+        Pid::from_raw(self.cluster.node(node).pid.try_into()?).context("it never started")
+    }
+
+    fn signal(&self, nodes: &[String], signal: Signal) -> Result<()> {
+        nodes.iter().try_for_each(|node| Ok(kill_process(self.pid(node)?, signal)?))
+    }
+
+    /// Kills the nodes at the same instant, as nearly as may be.
+    pub fn kill(&mut self, nodes: &[String]) -> Result<()> {
+        self.signal(nodes, Signal::KILL)?;
+        self.note(nodes, Condition::Down, true);
+        nodes.iter().try_for_each(|node| self.cluster.kill(node))
+    }
+
+    pub fn restart(&mut self, nodes: &[String]) -> Result<()> {
+        self.note(nodes, Condition::Down, false);
+        nodes.iter().try_for_each(|node| self.cluster.restart(node))
+    }
+
+    pub fn pause(&self, nodes: &[String]) -> Result<()> {
+        self.signal(nodes, Signal::STOP)?;
+        for node in nodes {
+            let changed = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(self.pid(node)?), changed)?;
+        }
+        self.note(nodes, Condition::Paused, true);
+        Ok(())
+    }
+
+    pub fn resume(&self, nodes: &[String]) -> Result<()> {
+        self.note(nodes, Condition::Paused, false);
+        self.signal(nodes, Signal::CONT)
+    }
+
+    /// Kills the servers, and drops whatever they wrote without syncing it.
+    pub fn cut_power(&mut self, servers: &[String]) -> Result<()> {
+        self.signal(servers, Signal::KILL)?;
+        servers.iter().try_for_each(|server| self.disks[server].cut_power())?;
+        self.kill(servers)?;
+        servers.iter().try_for_each(|server| self.disks[server].restore_power())
+    }
+
+    /// Replaces the cuts in the network. They leave `cut_off` with no way to a majority.
+    pub fn cut(&mut self, links: &[(&[String], &[String])], cut_off: &[String]) -> Result<()> {
+        self.note(&self.cut_off, Condition::CutOff, false);
+        self.network.cut(links)?;
+        self.cut_off = cut_off.to_vec();
+        self.note(cut_off, Condition::CutOff, true);
+        Ok(())
+    }
+
+    /// Parts a group that has a minority of the servers, or none, from all other nodes.
+    pub fn isolate(&mut self, group: &[String]) -> Result<()> {
+        let others = self.network.others(group);
+        self.cut(&[(group, &others), (&others, group)], group)
+    }
+
+    pub fn heal(&mut self) -> Result<()> {
+        self.cut(&[], &[])
+    }
+
+    pub fn note_unexpected_exits(&mut self) {
+        for (node, status) in self.cluster.reap() {
+            let waiting_for = format!("{}, which ended by itself ({status})", node.name);
+            self.journal.log(Entry::Stuck { waiting_for });
+        }
+    }
+
+    pub fn save_logs(&self, folder: &Path) -> Result<()> {
+        for node in self.cluster.nodes() {
+            fs::copy(&node.log, folder.join(format!("{}.log", node.name)))?;
+        }
+        Ok(())
+    }
+}
+
+/// One CPU for each host, chosen at random so that concurrent runs seldom share them.
+fn host_cpus() -> Result<Vec<String>> {
+    let allowed = sched_getaffinity(None)?;
+    let mut cpus: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect();
+    cpus.shuffle(&mut rand::rng());
+    // On a machine with two, this still parts the hosts that have hogs.
+    let cpu_of = |host: usize| cpus[[0, 2, 1, 3][host] % cpus.len()].to_string();
+    Ok((0..HOSTS).map(cpu_of).collect())
+}

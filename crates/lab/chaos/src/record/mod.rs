@@ -1,0 +1,157 @@
+//! The workload, and the record of all that it sent and received. It knows nothing of the faults.
+
+mod api;
+mod clients;
+mod residents;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::Result;
+pub use api::Api;
+use clients::{Arena, Clients, events_path, latency_path};
+pub use residents::STEADY_CLOCK;
+use residents::{Residents, stage_breaches};
+use serde_json::Value;
+use tailbound_client::Target;
+use tokio::sync::Semaphore;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    history::{Entry, Journal, Request, Time},
+    sleep,
+};
+
+/// A restarted server may take 10 s to copy the latency history of a peer.
+const QUIET_SECONDS: f64 = 15.0;
+/// Few enough windows that an answer has one page.
+const LATENCY_PAGE_SECONDS: u64 = 100;
+
+#[derive(Default)]
+pub struct Options {
+    pub seed: u64,
+    /// More variables for the service on a host.
+    pub task_env: BTreeMap<String, BTreeMap<String, String>>,
+}
+
+pub struct Recorder {
+    pub api: Api,
+    residents: Residents,
+    began: Time,
+    stop: CancellationToken,
+    running: TaskTracker,
+}
+
+impl Recorder {
+    /// Returns once the resident jobs run and the clients have started.
+    pub async fn start(target: &Target, journal: Journal, options: Options) -> Result<Self> {
+        let run = format!("chaos{}", journal.now() as u64 % 100_000);
+        let api = Api::connect(target, journal, options.seed).await?;
+        api.wait_until_whole().await?;
+        let residents = Residents::admit(&api, &run, &options).await?;
+        let arena = |host: &Value| {
+            let name = residents.contested.iter().find(|name| host["name"] == **name)?;
+            let free = host["budget"]["cpu"].as_f64()? - host["committed"]["cpu"].as_f64()?;
+            Some(Arena::new(name.clone(), free))
+        };
+        let arenas = api.hosts().await?.iter().filter_map(arena).collect();
+        let clients = Clients::new(api.clone(), run, arenas);
+        api.journal.log(Entry::Began(residents.stage.clone()));
+
+        let (stop, running) = Default::default();
+        let recorder = Self { began: api.journal.now(), api, residents, stop, running };
+        recorder.repeat(0.04, 24, &clients, Clients::contend);
+        recorder.repeat(0.05, 64, &clients, Clients::probe_freshness);
+        recorder.repeat(0.025, 64, &clients, Clients::read);
+        recorder.repeat(0.5, 4, &clients, Clients::follow_events);
+        let counter = recorder.residents.counter.clone();
+        recorder.repeat(1.0, 8, &clients, move |clients| clients.read_latency(counter.clone()));
+        for server in recorder.api.servers() {
+            recorder.repeat(0.5, 16, &clients, move |clients| clients.submit_batch(server.clone()));
+        }
+        let breaches = stage_breaches(recorder.api.clone(), recorder.residents.breached.clone());
+        recorder.running.spawn(recorder.stop.clone().run_until_cancelled_owned(breaches));
+        Ok(recorder)
+    }
+
+    /// Starts `action` every so many seconds, without waiting for it, unless `most` are under way.
+    fn repeat<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        seconds: f64,
+        most: usize,
+        clients: &Arc<Clients>,
+        action: impl Fn(Arc<Clients>) -> F + Send + 'static,
+    ) {
+        let (clients, running) = (Arc::clone(clients), self.running.clone());
+        let slots = Arc::new(Semaphore::new(most));
+        self.running.spawn(self.stop.clone().run_until_cancelled_owned(async move {
+            while let Ok(slot) = Arc::clone(&slots).acquire_owned().await {
+                let work = action(Arc::clone(&clients));
+                running.spawn(async move {
+                    work.await;
+                    drop(slot);
+                });
+                sleep(seconds).await;
+            }
+        }));
+    }
+
+    /// Settles every open write, takes a last look at the cluster, and stops the resident jobs.
+    /// No fault may be in force.
+    pub async fn finish(mut self) -> Result<()> {
+        self.stop.cancel();
+        self.running.close();
+        if let Err(error) = self.wind_down().await {
+            // The history says so too, and what it holds can still be checked.
+            eprintln!("{error:#}");
+        }
+        self.api.journal.close()
+    }
+
+    async fn wind_down(&mut self) -> Result<()> {
+        let api = &self.api;
+        api.wait_until_whole().await?;
+        api.in_time("every write to be settled", self.running.wait()).await?;
+        let ended = api.journal.now() as u64;
+        sleep(QUIET_SECONDS).await;
+        let is_idle = |cluster: &Value| {
+            (cluster["tasks"]["queued"] == 0 && cluster["tasks"]["placed"] == 0).then_some(())
+        };
+        api.poll("the batch queue to empty", None, "/v1/cluster", is_idle).await?;
+
+        let windows: Vec<_> = self.residents.load.drain(..).flat_map(|it| it.finish()).collect();
+        let requests: u64 = windows.iter().map(|window| window.count()).sum();
+        let requests_failed = windows.iter().map(|window| window.errors()).sum();
+        let requests_served = requests - requests_failed;
+        api.journal.log(Entry::Settled { requests_served, requests_failed });
+
+        for server in api.servers() {
+            let windows =
+                (self.began as u64..ended).step_by(LATENCY_PAGE_SECONDS as usize).map(|from| {
+                    let to = ended.min(from + LATENCY_PAGE_SECONDS);
+                    latency_path(&self.residents.counter, from, to)
+                });
+            for path in
+                ["/v1/cluster".to_owned(), "/v1/hosts".to_owned()].into_iter().chain(windows)
+            {
+                api.poll(&path, Some(&server), &path, |_| Some(())).await?;
+            }
+        }
+        self.read_all_events().await?;
+        for job in &self.residents.jobs {
+            api.in_time(job, api.settle(&Request::stop(job))).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the events afresh, so that any that changed since they were followed will show.
+    async fn read_all_events(&self) -> Result<()> {
+        let mut after = None;
+        loop {
+            let turn = |page: &Value| Some((page["cursor"].as_u64(), page["next"].is_null()));
+            match self.api.poll("the events", None, &events_path(after), turn).await? {
+                (_, true) => return Ok(()),
+                (cursor, false) => after = cursor,
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The jobs that stay for the whole run, their load, and the breaches staged in them.
+
+use std::{net::SocketAddr, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tailbound_workloads::{load, service::set_delay};
+
+use super::{Api, Options};
+use crate::{
+    history::{Entry, Request, Stage},
+    sleep,
+};
+
+/// The label of the hosts that run the counter. Their clocks must not be stepped, because a source
+/// of so many spans a second would then repeat or skip seconds.
+pub const STEADY_CLOCK: (&str, &str) = ("clock", "steady");
+
+/// So loose that only a staged breach misses it, even on a busy machine.
+const PROMISE: &str = "p99 under 250 ms at 200 requests per second";
+const REQUESTS_PER_SECOND: f64 = 200.0;
+const BREACH_DELAY: Duration = Duration::from_millis(300);
+/// Two windows, the 5 s allowed, and over 2 s in which to see the throttle.
+const BREACH_LENGTH: Duration = Duration::from_secs(10);
+const BREACH_GAP_SECONDS: f64 = 11.0;
+const SPANS_PER_SECOND: u64 = 500;
+
+pub struct Residents {
+    pub jobs: Vec<String>,
+    pub counter: String,
+    pub stage: Stage,
+    /// The hosts that have a hog, with their services' addresses.
+    pub breached: Vec<(String, SocketAddr)>,
+    /// The other hosts. Admission bars new promises from a host after a breach, so clients need these.
+    pub contested: Vec<String>,
+    pub load: Vec<load::Client>,
+}
+
+impl Residents {
+    /// Puts a loaded service on every host, a hog on every other one, and one counter across hosts.
+    pub async fn admit(api: &Api, run: &str, options: &Options) -> Result<Self> {
+        let hosts = api.hosts().await?;
+        let name = |host: &Value| host["name"].as_str().unwrap_or_default().to_owned();
+        let (label, steady) = STEADY_CLOCK;
+        let counted_hosts: Vec<String> =
+            hosts.iter().filter(|host| host["labels"][label] == steady).map(name).collect();
+        ensure!(counted_hosts.len() >= 2, "give two or more agents --label {label}={steady}");
+        let stage = Stage {
+            servers: api.servers(),
+            hosts: hosts.iter().map(name).collect(),
+            hog_prefix: format!("{run}-hog-"),
+            breach_delay: BREACH_DELAY.as_secs_f64(),
+            spans_per_second: SPANS_PER_SECOND * counted_hosts.len() as u64,
+            counted_hosts,
+        };
+        let counter = json!({
+            "name": format!("{run}-counter"), "replicas": stage.counted_hosts.len(),
+            "command": ["tailbound", "lab", "spans", "--rate", SPANS_PER_SECOND.to_string()],
+            "promise": "p99 under 10 s at 100 requests per second",
+            "cpu": 0.05, "memory": "64MiB", "require": { label: steady },
+        });
+        let (jobs, breached, contested, load) = Default::default();
+        let mut residents =
+            Self { jobs, counter: name(&counter), stage, breached, contested, load };
+        for (position, host) in hosts.iter().enumerate() {
+            let cores = host["budget"]["cpu"].as_f64().unwrap_or(1.0).ceil();
+            let host = name(host);
+            let service = json!({
+                "name": format!("{run}-service-{host}"), "command": ["tailbound", "lab", "service"],
+                "promise": PROMISE, "cpu": 0.25, "memory": "256MiB", "require": { "host": host },
+                "env": options.task_env.get(&host).cloned().unwrap_or_default(),
+            });
+            let task = residents.start(api, service).await?;
+            let address =
+                task["address"].as_str().context("a ready task has no address")?.parse()?;
+            let plan = load::Plan {
+                seed: options.seed + position as u64,
+                ..load::Plan::steady(REQUESTS_PER_SECOND, Vec::new())
+            };
+            residents.load.push(load::Client::start(plan, vec![address]));
+            if position % 2 == 1 {
+                residents.contested.push(host);
+                continue;
+            }
+            let hog = json!({
+                "name": format!("{}{host}", residents.stage.hog_prefix),
+                "command": ["tailbound", "lab", "batch", "--threads", cores.to_string()],
+                "cpu": 0.1, "memory": "64MiB", "require": { "host": host },
+            });
+            residents.start(api, hog).await?;
+            residents.breached.push((host, address));
+        }
+        residents.start(api, counter).await?;
+        Ok(residents)
+    }
+
+    /// Waits until all of a new job's tasks are ready, and gives the first.
+    async fn start(&mut self, api: &Api, spec: Value) -> Result<Value> {
+        let name = spec["name"].as_str().unwrap_or_default().to_owned();
+        let request = Request::submit(spec);
+        let outcome = api.in_time(&name, api.settle(&request)).await?;
+        ensure!(outcome.success().is_some(), "{name} was not admitted: {outcome:?}");
+        let ready = |job: &Value| (job["ready"] == job["wanted"]).then(|| job["tasks"][0].clone());
+        let task = api.poll(&format!("{name} to be ready"), None, &request.path, ready).await;
+        self.jobs.push(name);
+        task
+    }
+}
+
+/// Slows each service in turn, as a slow dependency would, for ever.
+pub async fn stage_breaches(api: Api, services: Vec<(String, SocketAddr)>) {
+    for (host, address) in services.into_iter().cycle() {
+        sleep(BREACH_GAP_SECONDS).await;
+        let until = api.journal.now() + BREACH_LENGTH.as_secs_f64();
+        let slow = move || set_delay(address, BREACH_DELAY, Some(BREACH_LENGTH));
+        api.journal.log(match tokio::task::spawn_blocking(slow).await {
+            Ok(Ok(())) => Entry::Breach { host, until },
+            _ => Entry::Stuck { waiting_for: format!("the service on {host} to answer") },
+        });
+    }
+}

@@ -1,0 +1,120 @@
+//! Samples a host's tasks from `/proc` and the cgroup files, asking the product nothing.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::mpsc::{self, RecvTimeoutError},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::history::{Entry, Journal, Process};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// A root agent runs each job as this user plus the job's id.
+const FIRST_TASK_UID: u32 = 1_879_048_192;
+const CGROUPS: &str = "/sys/fs/cgroup";
+const SCHED_IDLE: &str = "5";
+
+/// Each cgroup file that can hold a task back, and how it starts when it does not.
+const UNRESTRAINED: [(&str, Option<&str>); 8] = [
+    ("cpu.cfs_quota_us", Some("-1")),
+    ("cpu.max", Some("max")),
+    ("cpu.idle", Some("0")),
+    ("cgroup.freeze", Some("0")),
+    ("freezer.state", Some("THAWED")),
+    ("blkio.throttle.read_bps_device", None),
+    ("blkio.throttle.write_bps_device", None),
+    ("io.max", None),
+];
+
+/// Samples until it is dropped.
+pub struct Witness {
+    stop: mpsc::Sender<()>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Witness {
+    /// Watches the tasks in the network namespace that `namespace` names.
+    pub fn start(host: &str, namespace: &Path, journal: Journal) -> Result<Self> {
+        ensure!(rustix::process::geteuid().is_root(), "only root can look into tasks");
+        let namespace = fs::metadata(namespace).context("finding the host's network")?.ino();
+        let (stop, stopped) = mpsc::channel();
+        let host = host.to_owned();
+        let thread = thread::spawn(move || {
+            while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                journal.log(Entry::Sample { host: host.clone(), tasks: scan(namespace) });
+            }
+        });
+        Ok(Self { stop, thread: Some(thread) })
+    }
+}
+
+impl Drop for Witness {
+    fn drop(&mut self) {
+        // Either fails only if the thread has panicked, which the missing samples will show.
+        let _ = self.stop.send(());
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn scan(namespace: u64) -> Vec<Process> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let ours = entries.filter(|entry| {
+        entry.metadata().is_ok_and(|owner| owner.uid() >= FIRST_TASK_UID)
+            && fs::metadata(entry.path().join("ns/net")).is_ok_and(|net| net.ino() == namespace)
+    });
+    ours.filter_map(|entry| examine(&entry.path())).collect()
+}
+
+/// `None` if the process is no task, or has just ended.
+fn examine(folder: &Path) -> Option<Process> {
+    let environment = fs::read_to_string(folder.join("environ")).ok()?;
+    let variables: BTreeMap<_, _> =
+        environment.split('\0').filter_map(|pair| pair.split_once('=')).collect();
+    let stat = fs::read_to_string(folder.join("stat")).ok()?;
+    let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    // The numbers are those of proc_pid_stat(5).
+    let field = |number: usize| fields.get(number - 3).copied();
+    let ticks = field(14)?.parse::<f64>().ok()? + field(15)?.parse::<f64>().ok()?;
+    let restraint = match (field(3)?, field(41)?) {
+        ("T", _) => Some("SIGSTOP".to_owned()),
+        (_, SCHED_IDLE) => Some("SCHED_IDLE".to_owned()),
+        _ => cgroup_restraint(&fs::read_to_string(folder.join("cgroup")).ok()?),
+    };
+    Some(Process {
+        job: (*variables.get("TAILBOUND_JOB")?).to_owned(),
+        task: variables.get("TAILBOUND_TASK_ID")?.parse().ok()?,
+        pid: stat.split_once(' ')?.0.parse().ok()?,
+        used: ticks / rustix::param::clock_ticks_per_second() as f64,
+        restraint,
+    })
+}
+
+/// Looks at the task's groups and their parents, as far up as the product made them.
+fn cgroup_restraint(memberships: &str) -> Option<String> {
+    let groups: Vec<PathBuf> = memberships.lines().filter_map(group_folder).collect();
+    let made = groups
+        .iter()
+        .flat_map(|group| group.ancestors())
+        .filter(|group| group.iter().any(|part| part.to_string_lossy().starts_with("tailbound-")));
+    made.flat_map(|group| UNRESTRAINED.map(|(file, free)| (group.join(file), free))).find_map(
+        |(file, free)| {
+            let setting = fs::read_to_string(&file).ok()?;
+            let name = file.file_name()?.display();
+            (setting.split_whitespace().next() != free)
+                .then(|| format!("{name}={}", setting.trim()))
+        },
+    )
+}
+
+fn group_folder(membership: &str) -> Option<PathBuf> {
+    let (controllers, path) = membership.split_once(':')?.1.split_once(":/")?;
+    let unified = Path::new(CGROUPS).join("unified");
+    let is_hybrid = controllers.is_empty() && unified.exists();
+    Some(if is_hybrid { unified } else { Path::new(CGROUPS).join(controllers) }.join(path))
+}
