@@ -96,8 +96,11 @@ impl Ledger {
             .chain(live.map(|(id, host)| Listed::Live(&self.host(*host).tasks[id])))
             .chain(self.finished_of(job).filter(|task| task.id > after).map(Listed::Finished))
             .collect();
+        if tasks.len() > limit {
+            tasks.select_nth_unstable_by_key(limit, Listed::id);
+            tasks.truncate(limit);
+        }
         tasks.sort_unstable_by_key(Listed::id);
-        tasks.truncate(limit);
         tasks
     }
 }
