@@ -29,9 +29,12 @@ impl Api {
     }
 
     pub fn at(cluster: &Cluster, url: String) -> Self {
-        let http = tailbound_transport::https::client(cluster.target().ca_pem.as_deref()).unwrap();
-        let api = Self { http: http.build().unwrap(), url, headers: Vec::new() };
-        api.token(cluster.target().token.expose())
+        Self::new(url, cluster.target().ca_pem.as_deref(), cluster.target().token.expose())
+    }
+
+    pub fn new(url: String, ca_pem: Option<&str>, token: &str) -> Self {
+        let http = tailbound_transport::https::client(ca_pem).unwrap();
+        Self { http: http.build().unwrap(), url, headers: Vec::new() }.token(token)
     }
 
     pub fn token(&self, token: &str) -> Self {

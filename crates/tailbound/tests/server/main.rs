@@ -10,6 +10,7 @@ mod http;
 mod membership;
 mod reading;
 mod requests;
+mod stored;
 
 use tailbound_devcluster::{Cluster, Config};
 

@@ -1,0 +1,65 @@
+//! Data written by released versions opens whole. `scripts/store-data-folder` makes the archives.
+
+use std::{fs, net::TcpListener, path::Path, process::Command};
+
+use serde_json::Value;
+
+use crate::{common, http::Api};
+
+/// Asserts that `now` has all that `then` had. A later version may add fields and events.
+fn assert_kept(then: &Value, now: &Value, place: &str) {
+    match then {
+        Value::Object(fields) => fields
+            .iter()
+            .for_each(|(name, value)| assert_kept(value, &now[name], &format!("{place}.{name}"))),
+        Value::Array(items) => (0..)
+            .zip(items)
+            .for_each(|(at, item)| assert_kept(item, &now[at], &format!("{place}[{at}]"))),
+        _ => assert_eq!(then, now, "{place}"),
+    }
+}
+
+async fn assert_opens_whole(stored: &Path, from_backup: bool) {
+    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [api, peer, feed] = listeners.map(|port| port.local_addr().unwrap().to_string());
+    let server = || {
+        let mut server = Command::new(common::PROGRAM);
+        server.args([
+            "server", "--name", "server-1", "--api", &api, "--peer", &peer, "--feed", &feed,
+        ]);
+        server.arg("--data-dir").arg(stored.join(if from_backup { "restored" } else { "data" }));
+        server
+    };
+    if from_backup {
+        assert!(server().arg("--restore").arg(stored.join("backup")).status().unwrap().success());
+    }
+    let _server = tokio::process::Command::from(server()).kill_on_drop(true).spawn().unwrap();
+
+    let token = fs::read_to_string(stored.join("token")).unwrap();
+    let api = Api::new(format!("http://{api}"), None, &token);
+    let answers: Value =
+        serde_json::from_slice(&fs::read(stored.join("answers.json")).unwrap()).unwrap();
+    for (path, then) in answers.as_object().unwrap() {
+        assert_kept(then, &api.until(200, &format!("GET {path}"), "").await, path);
+    }
+    let keyed = api.header("Idempotency-Key", "stored");
+    let replayed =
+        keyed.until(200, "PUT /v1/jobs/cache", r#"{"command": ["cache"], "class": "reserved"}"#);
+    assert_eq!(replayed.await["changed"], true, "the first outcome is repeated");
+    api.expect(200, "PUT /v1/jobs/new", r#"{"command": ["true"], "tasks": 1}"#).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_stored_folder_and_backup_opens_whole() {
+    let archives = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/server/stored");
+    let archives: Vec<_> =
+        fs::read_dir(archives).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!archives.is_empty());
+    for archive in archives {
+        let stored = tempfile::tempdir().unwrap();
+        let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&stored).status();
+        assert!(unpacked.unwrap().success());
+        assert_opens_whole(stored.path(), false).await;
+        assert_opens_whole(stored.path(), true).await;
+    }
+}
