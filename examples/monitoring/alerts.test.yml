@@ -6,8 +6,7 @@ tests:
   - name: a healthy cluster, with an idle service and a quiet one that had one slow request
     interval: 1m
     input_series:
-      - { series: 'tailbound_server_is_leader{instance="a"}', values: 1+0x90 }
-      - { series: 'tailbound_server_has_leader{instance="a"}', values: 1+0x90 }
+      - { series: 'tailbound_server_has_quorum{instance="a"}', values: 1+0x90 }
       - { series: 'tailbound_server_held{instance="a"}', values: 0+0x90 }
       - { series: 'tailbound_server_voters{instance="a"}', values: 1+0x90 }
       - { series: 'tailbound_server_applied_index{instance="a"}', values: 0+60x90 }
@@ -54,8 +53,7 @@ tests:
   - name: a fleet and its servers in trouble, under a leader that commits nothing
     interval: 1m
     input_series:
-      - { series: 'tailbound_server_is_leader{instance="a"}', values: 1+0x90 }
-      - { series: 'tailbound_server_has_leader{instance="a"}', values: 1+0x90 }
+      - { series: 'tailbound_server_has_quorum{instance="a"}', values: 1+0x90 }
       - { series: 'tailbound_server_held{instance="a"}', values: 0+0x90 }
       - { series: 'tailbound_server_voters{instance="a"}', values: 3+0x90 }
       - { series: 'tailbound_server_applied_index{instance="a"}', values: 7+0x90 }

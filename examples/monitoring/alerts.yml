@@ -88,14 +88,14 @@ groups:
     rules:
       # `absent` also covers servers that cannot be scraped at all.
       - alert: TailboundNoQuorum
-        expr: absent(tailbound_server_is_leader == 1) or on () (max(changes(tailbound_server_applied_index[2m])) == 0)
+        expr: absent(tailbound_server_has_quorum == 1) or on () (max(changes(tailbound_server_applied_index[2m])) == 0)
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "The servers commit nothing. Tasks keep running, but none can be placed or replaced."
           runbook: docs/monitoring.md#servers
       - alert: TailboundServerMissing
-        expr: count(tailbound_server_held == 0 and tailbound_server_has_leader == 1) < max(tailbound_server_voters)
+        expr: sum(tailbound_server_has_quorum) < max(tailbound_server_voters)
         for: 5m
         labels: { severity: ticket }
         annotations:

@@ -1,5 +1,6 @@
 //! The whole cluster in one summary, for `top`, the dashboard and the metrics.
 
+use rayon::prelude::*;
 use tailbound_api::{Fleet, Harvest, HostCounts, PromiseStatus};
 use tailbound_ledger::{EventKind, Job, Standing};
 use tailbound_model::{MAX_MEASUREMENT_AGE, PromiseState, Resources, Target};
@@ -55,7 +56,8 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     }
     let now = replica.hub.now();
     let to = (now.0 / 1000).saturating_sub(ARRIVING_SECONDS);
-    let promises = views::services(ledger).filter_map(|job| promise(replica, survey, job, to));
+    let services: Vec<_> = views::services(ledger).collect();
+    let promises = services.into_par_iter().filter_map(|job| promise(replica, survey, job, to));
     let mut promises: Vec<_> = promises.collect();
     let severity = |promise: &PromiseStatus| WORST_FIRST.iter().position(|it| *it == promise.state);
     let closeness = |promise: &PromiseStatus| promise.tail_ms.unwrap_or(0.0) / promise.target_ms;

@@ -1,5 +1,7 @@
 //! What a running server's parts share.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use serde::{Deserialize, Serialize};
 use tailbound_consensus::{Consensus, Member, StateMachine};
 use tailbound_hierarchy::Hub;
@@ -44,6 +46,8 @@ pub struct Replica {
     pub metrics: Metrics,
     pub forwarder: Forwarder,
     pub request_slots: Semaphore,
+    /// The last term in which this replica, as leader, caught up with all earlier terms.
+    pub established_term: AtomicU64,
 }
 
 impl Replica {
@@ -61,6 +65,11 @@ impl Replica {
     pub fn leading_term(&self) -> Option<u64> {
         let leader = self.consensus.leader();
         leader.borrow().as_ref().filter(|leader| leader.is_me).map(|leader| leader.term)
+    }
+
+    /// Whether it leads, and so has applied every write that was acknowledged before or by it.
+    pub fn is_established(&self) -> bool {
+        self.leading_term() == Some(self.established_term.load(Ordering::Acquire))
     }
 
     /// The leader's name, as last heard.

@@ -73,6 +73,7 @@ pub async fn run(options: Options) -> Result<()> {
         admission,
         measurements: Default::default(),
         metrics: Default::default(),
+        established_term: Default::default(),
         request_slots: tokio::sync::Semaphore::new(MAX_REQUESTS),
     });
     let result = serve(&replica, &ports, events, submissions).await;

@@ -54,7 +54,8 @@ async fn a_lone_server_refuses_reads_and_writes_and_never_applies_them() {
             tokio::join!(api.call("PUT /v1/jobs/no", SERVICE), api.call("GET /v1/jobs", ""));
         assert_eq!((write.status, read.status), (503, 503), "{write:?} {read:?}");
         assert!(began.elapsed() < Duration::from_secs(5));
-        assert_eq!(api.call("GET /metrics", "").await.status, 200);
+        let metrics = api.call("GET /metrics", "").await.body.to_string();
+        assert!(metrics.contains("server_has_quorum 0") && !metrics.contains("tailbound_hosts"));
 
         others.for_each(|server| cluster.resume(server).unwrap());
         api.until(200, "PUT /v1/jobs/yes", SERVICE).await;

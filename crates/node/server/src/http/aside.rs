@@ -1,6 +1,6 @@
 //! Building answers whose cost grows with the cluster.
 //!
-//! Readers get half the cores, and none of the threads that carry writes and measurements, so no
+//! Readers get at most half the cores, and none of the threads that carry writes and measurements, so no
 //! dashboard can delay an admission.
 
 use std::{sync::LazyLock, thread::available_parallelism};
@@ -9,24 +9,39 @@ use axum::{
     Json,
     response::{IntoResponse, Response},
 };
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::Serialize;
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::sync::oneshot;
 
 use super::{ApiError, ApiResult};
 
-static TURNS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, |it| it.get().div_ceil(2))));
+/// Beyond this, walking the ledger waits for memory and not for a core.
+const MAX_THREADS: usize = 8;
 
-/// Runs `build` on a thread of its own, when its turn comes.
+static READERS: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let half = available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+    ThreadPoolBuilder::new()
+        .num_threads(half.min(MAX_THREADS))
+        .thread_name(|_| "reader".into())
+        // A panic has been printed by now, and fails its own request alone.
+        .panic_handler(drop)
+        .build()
+        .expect("the system can start a few threads")
+});
+
+/// Runs `build` on the readers' threads, which its parallel iterators also use.
 pub async fn aside<T: Send + 'static>(
     build: impl FnOnce() -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<T> {
-    let turn = TURNS.acquire().await.map_err(ApiError::internal)?;
-    let built = spawn_blocking(move || {
-        let _turn = turn;
-        build()
+    let (sender, built) = oneshot::channel();
+    READERS.spawn(move || {
+        if !sender.is_closed() {
+            sender.send(build()).ok();
+        }
     });
-    built.await.map_err(ApiError::internal)?
+    built
+        .await
+        .map_err(|_| ApiError::internal("building the answer failed; see the server's log"))?
 }
 
 /// As [`aside`], and encodes the body there too.

@@ -14,6 +14,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use tailbound_api::Role;
+use tailbound_consensus::Refusal;
 use tailbound_ledger::Ledger;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -29,6 +30,9 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// The follower that forwarded a request has used some of its patience, and will try again.
 const FORWARDED_PATIENCE: Duration = Duration::from_millis(750);
 
+/// Spans an election, and is well within a scraper's time limit.
+const LOCAL_PATIENCE: Duration = Duration::from_secs(1);
+
 /// A 503 is promised within 5 s, so a later one is reported as the weaker 504.
 const LATEST_REFUSAL: Duration = Duration::from_millis(4_900);
 
@@ -38,8 +42,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// What the gate hands to a handler.
 #[derive(Clone)]
 pub struct Cleared {
-    /// Holds every write acknowledged before the request arrived, unless the route is local.
+    /// Holds every write acknowledged before the request arrived, if `confirmed`.
     pub ledger: Arc<Ledger>,
+    /// False only for a local route on a server that has no quorum.
+    pub confirmed: bool,
     /// The name of the caller's token.
     pub caller: String,
     /// When a write that has not been proposed is refused.
@@ -100,14 +106,25 @@ impl Gate {
         deadline: Instant,
     ) -> ApiResult<Cleared> {
         let token = bearer(headers)?;
-        let ledger = match self.access {
-            Access::Local(_) => self.replica.applied(),
-            _ => timeout_at(deadline, self.replica.confirmed())
-                .await
-                .map_err(|_| ApiError::no_quorum(tailbound_consensus::Refusal::NoQuorum))??,
+        let confirm_by = async |deadline| {
+            let confirmed = timeout_at(deadline, self.replica.confirmed()).await;
+            confirmed.unwrap_or_else(|_| Err(Refusal::NoQuorum.into()))
+        };
+        let (ledger, confirmed) = match self.access {
+            Access::Local(_) => match confirm_by(Instant::now() + LOCAL_PATIENCE).await {
+                Ok(ledger) => (ledger, true),
+                Err(_) => (self.replica.applied(), false),
+            },
+            // The follower has just confirmed the quorum, through this leader.
+            Access::Write(_)
+                if headers.contains_key(FORWARDED) && self.replica.is_established() =>
+            {
+                (self.replica.applied(), true)
+            }
+            _ => (confirm_by(deadline).await?, true),
         };
         let caller = credentials::authorize(&ledger, token, role)?;
-        Ok(Cleared { ledger: Arc::new(ledger), caller, deadline })
+        Ok(Cleared { ledger: Arc::new(ledger), confirmed, caller, deadline })
     }
 
     /// Runs the handler here or forwards the request, and tries again for as long as each attempt

@@ -22,7 +22,7 @@ type SchemaOf = fn(&mut SchemaGenerator) -> Schema;
 pub enum Access {
     /// Anyone; no quorum is needed.
     Open,
-    /// Answered from what this replica has applied, so that it works without a quorum.
+    /// As `Read`, but without a quorum it is answered from what this replica has applied.
     Local(Role),
     /// Answered by any replica, after it has confirmed the quorum and caught up.
     Read(Role),

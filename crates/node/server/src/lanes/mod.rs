@@ -10,7 +10,7 @@ mod scout;
 mod submission;
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -57,6 +57,7 @@ impl<'a> Lead<'a> {
         loop {
             match replica.leading_term() {
                 Some(term) if let Ok(ledger) = replica.confirmed().await => {
+                    replica.established_term.fetch_max(term, Ordering::Release);
                     let tenure = Tenure::begin(&ledger, clock::now());
                     return Self { replica, term, tenure };
                 }

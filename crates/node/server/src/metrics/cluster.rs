@@ -21,7 +21,8 @@ const FLOOR_OVERDUE: u64 = 0b111_1111;
 /// Everything that one scrape reads.
 pub struct Scrape {
     pub replica: Arc<Replica>,
-    pub ledger: Arc<Ledger>,
+    /// Absent without a quorum, so that old figures never pass for the present ones.
+    pub ledger: Option<Arc<Ledger>>,
 }
 
 impl fmt::Debug for Scrape {
@@ -34,7 +35,10 @@ impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (mut out, replica) = (Writer(encoder), &*self.replica);
         server(&mut out, replica)?;
-        replica.measurements.survey(&self.ledger, |survey| {
+        let help = "1 if this server reached a majority during this scrape.";
+        out.gauge("server_has_quorum", help, self.ledger.is_some().into())?;
+        let Some(ledger) = &self.ledger else { return Ok(()) };
+        replica.measurements.survey(ledger, |survey| {
             let fleet = fleet::summarise(replica, &survey);
             hosts(&mut out, &fleet, &survey)?;
             work(&mut out, &fleet, survey.ledger)?;
@@ -45,12 +49,10 @@ impl Collector for Scrape {
 
 fn server(out: &mut Writer, replica: &Replica) -> fmt::Result {
     let (status, feed) = (replica.consensus.status(), replica.hub.stats());
-    let has_leader = replica.leader_name().is_some();
     let voters = replica.consensus.members().iter().filter(|seat| seat.voter).count();
     let expiry = replica.identity.expires().seconds();
     for (name, help, value) in [
         ("server_is_leader", "1 if this server leads.", status.is_leader.into()),
-        ("server_has_leader", "1 if this server knows of a leader.", has_leader.into()),
         ("server_held", "1 while this server stands aside.", status.hold.is_some().into()),
         ("server_voters", "Voting servers in the cluster.", voters as f64),
         ("server_applied_index", "The last log entry applied.", status.applied_index as f64),

@@ -140,12 +140,13 @@ impl LaneMeter {
 
 pub async fn scrape(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, confirmed, .. }): Extension<Cleared>,
     headers: HeaderMap,
 ) -> ApiResult<([(HeaderName, &'static str); 1], Vec<u8>)> {
     let accept = headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok());
     let protobuf = accept.is_some_and(|accept| accept.contains("application/vnd.google.protobuf"));
     let body = aside(move || {
+        let ledger = confirmed.then_some(ledger);
         let mut registry = replica.metrics.registry();
         registry.register_collector(Box::new(cluster::Scrape { replica, ledger }));
         if protobuf {

@@ -7,6 +7,7 @@ use std::{
 };
 
 use axum::{Extension, Json, extract::State, response::Response};
+use rayon::prelude::*;
 use serde::Serialize;
 use tailbound_api::{Endpoint, Endpoints, ServiceQuery, TargetQuery, WatchQuery};
 use tailbound_ledger::{Job, Ledger};
@@ -96,10 +97,11 @@ pub async fn traefik(
 }
 
 /// The running services that the `jobs` parameter names, or else all of them.
-fn chosen<'a>(ledger: &'a Ledger, jobs: Option<&'a str>) -> impl Iterator<Item = &'a Job> {
+fn chosen<'a>(ledger: &'a Ledger, jobs: Option<&'a str>) -> impl ParallelIterator<Item = &'a Job> {
     let names: Option<BTreeSet<_>> = jobs.map(|list| list.split(',').map(str::trim).collect());
-    views::services(ledger)
-        .filter(move |job| names.as_ref().is_none_or(|it| it.contains(job.name().as_str())))
+    let is_named =
+        |job: &&Job| names.as_ref().is_none_or(|names| names.contains(job.name().as_str()));
+    views::services(ledger).filter(is_named).collect::<Vec<_>>().into_par_iter()
 }
 
 /// One entry of Prometheus's `http_sd`.
@@ -124,7 +126,7 @@ pub async fn prometheus(
     Query(query): Query<TargetQuery>,
 ) -> ApiResult<Response> {
     json_aside(move || {
-        let groups = chosen(&ledger, query.jobs.as_deref()).flat_map(|job| {
+        let groups = chosen(&ledger, query.jobs.as_deref()).flat_map_iter(|job| {
             views::endpoints(&ledger, job)
                 .filter_map(|at| target_group(job, at, query.port.as_deref()))
         });

@@ -8,6 +8,7 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
+use rayon::prelude::*;
 use tailbound_api::{Job, JobList, JobQuery, PageQuery};
 use tailbound_model::{JobName, TaskId};
 
@@ -30,7 +31,7 @@ pub async fn list(
         let jobs = jobs.filter(|job| !job.stopped || query.all == Some(true));
         let (jobs, next) = paging::cut(jobs, size, |job| job.name().clone());
         let jobs = replica.measurements.survey(&ledger, |survey| {
-            jobs.into_iter().map(|job| views::job_summary(&survey, job)).collect()
+            jobs.into_par_iter().map(|job| views::job_summary(&survey, job)).collect()
         });
         Ok(JobList { jobs, next })
     })
