@@ -15,6 +15,8 @@ fn assert_kept(then: &Value, now: &Value, place: &str) {
         Value::Array(items) => (0..)
             .zip(items)
             .for_each(|(at, item)| assert_kept(item, &now[at], &format!("{place}[{at}]"))),
+        // The archive spells 32.0 as 32.
+        Value::Number(number) => assert_eq!(number.as_f64(), now.as_f64(), "{place}"),
         _ => assert_eq!(then, now, "{place}"),
     }
 }
