@@ -44,7 +44,7 @@ acknowledgement is credited when it is given and survives its sender's restart, 
 | 3 to 4 | 1 | 0 | 2 | 0 | 2,324,402 |
 | 4 to 3 | 2 | 1 | 1 | 1 | 56,655,486 |
 | 4 to 3 | 1 | 0 | 2 | 1 | 6,510,226 |
-| 4 to 5 | 1 | 0 | 1 | 0 | 2,120,070 |
+| 4 to 5 | 1 | 0 | 2 | 0 | 36,808,828 |
 | 5 to 4 | 1 | 0 | 1 | 1 | 3,872,645 |
 | 5 to 4 | 1 | 0 | 2 | 0 | 18,263,869 |
 

@@ -1,0 +1,58 @@
+# The simulator
+
+## The problem
+
+The promises fail in rare orders of events: a digest from before a pause, a grant drafted before a failover, a refill
+between two resends. A test with real processes takes seconds to try one order, and cannot repeat it. It also cannot know
+the truth, such as when a measurement was really taken.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The whole daemons under turmoil or madsim | Both build. But openraft's authors needed forks of turmoil and futures-util for exact replay, and redb, TLS, threads and cgroups would each need a stand-in. Not tried further |
+| The cores over one shared, perfect log | No deposed leader, no minority side and no gate, which is where the first two promises are at risk. Not built |
+| **The cores over a small Raft, on one event queue** | Chosen |
+
+The stand-in is 400 lines. It costs us any sight of openraft, the disk and the daemons' loops. So the consensus crate has a
+storm of random crashes, wipes and rollbacks against the real library, and the chaos runs use real processes.
+
+Each committed entry is applied once and shared by the servers, which must present the same entry at each index. That keeps a
+seed to about a twentieth of a CPU-second. Replicas that apply differently would show as a seed that does not replay.
+
+## What it found
+
+No seed has broken one of the five promises. All four finds came from the checks at the end of a run.
+
+| Bug | Seeds | Cause |
+|---|---|---|
+| Request counters rose by up to 11% too much | 17 of 4,000 | A replica copied a peer's history, which lacked deltas that it had counted. The host resent them, and they were added again |
+| Two harmful jobs traded hosts every 3 to 4 s, for ever | 4 of 6,000 | Each swap promised a gain from the partner's side, and each restarted two tasks, so none finished |
+| A harmless job stayed frozen for over 400 s | 2 of 6,000 | It was on trial when a capped neighbour spiked, and a cap of zero was never tried again |
+| The search for a culprit hung, with every suspect frozen | 9 of 1,500 | A trial allowed less CPU than the smallest quota, so the job was always in debt, and the trial waited for the debt to clear |
+
+The last appeared minutes after the commit that caused it. The third is a wrong verdict rather than a broken rule, and
+convergence now excuses a job that a host has convicted, so the simulator would not see it again.
+
+## Can it fail?
+
+With each of `crates/lab/chaos/planted` applied:
+
+| Planted bug | Seeds of 300 that fail | How |
+|---|---|---|
+| Budgets checked only in the planner | 84 | The audit |
+| The gate off | 12 | An index is committed twice |
+| Age from the host's wall clock | 172 | 90 claim less than the true age; 82 never see fresh data |
+| A throttle that needs the leader | 29 | The work goes on |
+| Acknowledging before the sync | Out of its sight | The disk is modelled |
+
+## Wrong guesses
+
+- **The first version was too kind.** It saw one ledger conflict in 200 seeds, because a lane waits for its last entry. A
+  lane that gives up on a slow commit plans the next from the same ledger, and modelling that gave 1,107 in 4,000.
+- **The first throttle check hardly noticed a missing floor:** 1 seed of 300. The search's freeze and the servers' order each
+  gave the 2 s that it asked for. Demanding the throttle for as long as the breach lasts made it 9.
+- That demand then failed 124 of 3,000 seeds with nothing wrong. A job that is present for one tick cannot run for half of
+  it, so the check allows one tick.
+- **Convergence first meant only that the books balance.** Three of the four bugs appeared when it also had to finish the
+  batch work. A fixed deadline then failed queues that were merely long, so it runs from the last finished task.
