@@ -59,6 +59,8 @@ pub(crate) struct Hurt {
     pub expires: Mono,
     /// Whether the evidence is good enough to move the job on.
     pub confirmed: bool,
+    /// The victim's alarms since, for which the job was too slow to be blamed.
+    pub alibis: u32,
 }
 
 impl Cap {
@@ -141,11 +143,6 @@ impl Cap {
     /// Whether the job, since the level was set, has on average used what `level` would allow.
     pub fn has_used(&self, level: f64) -> bool {
         self.spent.0 >= PRESSING * self.full * level * self.spent.1
-    }
-
-    /// Whether it has used much more than the knob allows since the level was set.
-    pub fn leaks(&self) -> bool {
-        self.is_in_debt() || self.has_used(3.0 * self.level)
     }
 
     /// Whether it holds the job back just now.

@@ -8,7 +8,7 @@ use crate::{Use, pacer::Pacer};
 
 /// The share of its unthrottled use that a job keeps: far enough under half that any one second,
 /// with its whole number of runs, is at most half.
-pub(crate) const SHARE: f64 = 0.4;
+pub(crate) const SHARE: f64 = 0.44;
 
 /// Covers two whole seconds, however they are aligned.
 const MIN_HOLD: Duration = Duration::from_secs(3);

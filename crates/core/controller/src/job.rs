@@ -107,6 +107,11 @@ impl Job {
         self.caps.values().filter(|cap| cap.binds()).map(Cap::level).fold(1.0, f64::min)
     }
 
+    /// Whether it runs in short slices, because the knobs do not hold it.
+    pub fn is_paced(&self) -> bool {
+        !self.halver.is_on() && self.slice.share() < 0.5
+    }
+
     /// Decides its limits until the next tick.
     pub fn limits(&mut self, floor_on: bool) -> Limits {
         // Bytes can get past their knobs, so a job that is capped on them starts with short runs.

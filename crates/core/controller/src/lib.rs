@@ -33,7 +33,7 @@ use std::time::Duration;
 pub use controller::{Controller, Decision, Health};
 pub use deltas::{Delta, Deltas};
 pub use intake::{Clocks, Intake, Piece};
-pub use queues::{AcceptQueue, LinkQueue, run_queue_wait};
+pub use queues::{AcceptQueue, LinkQueue, reply_wait, run_queue_wait};
 pub use reading::{Guaranteed, Limits, Reading, ServiceReading, Use, Waits};
 
 /// How often the controller is told the counters and decides.

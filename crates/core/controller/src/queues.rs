@@ -9,6 +9,9 @@ const LEAST_PLACES: f64 = 4.0;
 /// Earlier timings count for no more than this many times the latest, so a stall is soon forgotten.
 const MAX_RATIO: f64 = 4.0;
 
+/// The most times that one reply is believed to wait in a link's queue.
+const MAX_PASSES: u32 = 8;
+
 /// Learns how long each place in one accept queue takes.
 ///
 /// The queue's length is cheap to read and the age of its head is not. The length alone says little,
@@ -42,6 +45,15 @@ impl AcceptQueue {
 pub fn run_queue_wait(total: Duration, waits: u64) -> Duration {
     let waits = waits.max(1) as f64;
     total.mul_f64((1.0 + waits.ln()).min(3.0) / waits)
+}
+
+/// What a standing queue for the link, of length `link_wait`, costs a service. `oldest` is the age
+/// of the request behind its oldest reply that has not left, if there is one.
+///
+/// A handshake, a small congestion window or pacing sends a reply through the queue several times,
+/// which only its age shows. A stream's age means nothing, so the queue bounds what is believed.
+pub fn reply_wait(link_wait: Duration, oldest: Option<Duration>) -> Duration {
+    oldest.map_or(Duration::ZERO, |age| age.clamp(link_wait, link_wait * MAX_PASSES))
 }
 
 /// Follows the queue in front of one link.
@@ -93,5 +105,7 @@ mod tests {
         let waits = [(0, 0), (500_000, 1), (500_000, 5_000_001)];
         let waits = waits.map(|(backlog, sent)| link.wait(100 * MS, backlog, sent).as_millis());
         assert_eq!(waits, [0, 0, 10]);
+        let ages = [None, Some(MS), Some(30 * MS), Some(9000 * MS)];
+        assert_eq!(ages.map(|age| reply_wait(10 * MS, age).as_millis()), [0, 10, 30, 80]);
     }
 }

@@ -74,6 +74,8 @@ pub(crate) struct Service {
     last_tardy: Option<Mono>,
     /// The recent tail, as of the latest window.
     recent: f64,
+    /// What waits have lately added to its spans' tail, as a share of the tightest target.
+    overhead: f64,
     served_windows: i64,
     pub spikes: Spikes,
 }
@@ -92,6 +94,7 @@ impl Service {
             last_timely: None,
             last_tardy: None,
             recent: 0.0,
+            overhead: 0.0,
             served_windows: 0,
             spikes: Spikes::default(),
         }
@@ -127,7 +130,8 @@ impl Service {
     pub fn close_window(&mut self, now: Mono) {
         let pooled = self.windows.pooled(RECENT_WINDOWS);
         self.median = pooled.quantile(Quantile::P50).unwrap_or_default();
-        self.recent = self.recent_spans(&pooled).max(self.recent_waits(now));
+        self.overhead = self.typical_wait(now - WINDOW * RECENT_WINDOWS as u32, now);
+        self.recent = (self.recent_spans(&pooled) + self.overhead).max(self.recent_waits(now));
         let served = self.windows.get(0).is_some_and(|window| !window.spans.is_empty());
         self.served_windows += i64::from(served);
         let cold = self.served_windows < COLD_WINDOWS + RECENT_WINDOWS
@@ -183,9 +187,15 @@ impl Service {
         counts.max().unwrap_or(0) as f64
     }
 
+    /// Whether computing, or waiting to, is enough of its usual latency to explain a slowdown.
+    pub fn is_cpu_bound(&self, view: &View) -> bool {
+        let computing = self.used.cpu / self.rate().max(1.0) + view.waits.run_queue.as_secs_f64();
+        computing >= self.median.as_secs_f64() / 3.0
+    }
+
     /// The median tail of the latest windows, which one spike does not move.
     pub fn usual_tail(&self) -> f64 {
-        self.usual(|spans| evidence::tail(spans, &self.spec.targets))
+        self.usual(|spans| evidence::tail(spans, &self.spec.targets)) + self.overhead
     }
 
     /// Likewise the mean span, in seconds.
@@ -206,7 +216,8 @@ impl Service {
         View {
             requests: spans.count(),
             missed: missed(&spans),
-            tail: evidence::tail(&spans, &self.spec.targets).max(self.waited(waits)),
+            tail: (evidence::tail(&spans, &self.spec.targets) + self.typical_wait(from, to))
+                .max(self.waited(waits)),
             median: spans.quantile(Quantile::P50).unwrap_or_default().as_secs_f64(),
             mean: mean(&spans),
             waits,
@@ -261,20 +272,37 @@ impl Service {
         self.pieces.range(first..).take_while(move |piece| piece.at <= to)
     }
 
-    /// Each tick samples the queues once, so the longest sample is discounted as chance.
-    fn waits_between(&self, from: Mono, to: Mono) -> Waits {
+    /// The samples of its queues, longest first.
+    fn samples(&self, from: Mono, to: Mono) -> Vec<Waits> {
         let samples = self.waits.iter().rev().skip_while(|(at, _)| *at > to);
         let mut samples: Vec<Waits> =
             samples.take_while(|(at, _)| *at > from).map(|(_, waits)| *waits).collect();
         samples.sort_by_key(|waits| std::cmp::Reverse(waits.total()));
-        samples.get(1).or(samples.last()).copied().unwrap_or_default()
+        samples
+    }
+
+    /// Each tick samples the queues once, so the longest sample is discounted as chance.
+    fn waits_between(&self, from: Mono, to: Mono) -> Waits {
+        let samples = self.samples(from, to);
+        samples.get(1).or(samples.first()).copied().unwrap_or_default()
+    }
+
+    /// What waits add to a slow span, as a share of the tightest target. Each sample is the longest
+    /// wait at its moment, so a request picked for being slow waits about half of a typical one.
+    fn typical_wait(&self, from: Mono, to: Mono) -> f64 {
+        let samples = self.samples(from, to);
+        let typical = samples.get(samples.len() / 2).copied().unwrap_or_default();
+        (typical.total() / 2).div_duration_f64(self.tightest())
     }
 
     /// The latency of a typical request that has these waits, as a share of the tightest target.
     fn waited(&self, waits: Waits) -> f64 {
-        let tightest = self.spec.targets.iter().map(|target| target.latency).min();
         // Slow handlers are for the spans to judge, or they would count for seconds after they end.
-        tightest.map_or(0.0, |t| (waits.total() + self.median.min(t / 2)).div_duration_f64(t))
+        (waits.total() + self.median.min(self.tightest() / 2)).div_duration_f64(self.tightest())
+    }
+
+    fn tightest(&self) -> Duration {
+        self.spec.targets.iter().map(|target| target.latency).min().unwrap_or(Duration::MAX)
     }
 }
 

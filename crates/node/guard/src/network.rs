@@ -1,7 +1,8 @@
 //! Sampling the queues that spans miss, and what each job sends.
 //!
 //! Listing every connection costs the kernel a walk over its whole hash table, so that is done about
-//! once a second, and sooner only when connections wait to be accepted. In between, a few sockets of
+//! once a second, and sooner only when connections wait to be accepted or packets for a link. In
+//! between, a few sockets of
 //! each task are looked up by name.
 
 use std::{
@@ -124,8 +125,8 @@ pub(crate) struct Port {
     listeners: Vec<SocketId>,
     unaccepted: u32,
     accept: AcceptQueue,
-    /// Whether the last census found its replies queued for a link.
-    behind_link: bool,
+    /// What the last census found of replies that were still leaving.
+    reply: Option<Duration>,
 }
 
 /// What a [`Port`] shows at one tick.
@@ -133,8 +134,8 @@ pub(crate) struct PortSample {
     pub sent: u64,
     /// The age of the oldest unread request.
     pub wait: Duration,
-    /// Whether its replies are among the packets that wait for a link.
-    pub behind_link: bool,
+    /// If replies are still leaving the machine, the age of the oldest one's request.
+    pub reply: Option<Duration>,
 }
 
 impl Port {
@@ -162,23 +163,24 @@ impl Port {
         };
         let unread = oldest(|socket| socket.since_received < ABANDONED)
             .saturating_sub(Sockets::resolution());
-        let behind_link = seen.iter().any(|socket| socket.queued_for_link > 0);
+        let mut reply = seen.iter().filter(|socket| socket.sending).map(|s| s.since_received).max();
 
         let mut head = Duration::ZERO;
         if let Some(census) = census {
             let listeners = at_port(&census.listeners);
             let places: u32 = listeners.iter().map(|listener| listener.unread).sum();
             self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
-            self.behind_link = behind_link;
+            self.reply = reply;
             let age = oldest(|socket| socket.inode == 0);
             self.accept.time(age, places, Sockets::resolution());
             head = age.saturating_sub(Sockets::resolution());
         }
+        reply = reply.or(self.reply.map(|_| Duration::ZERO));
         let unaccepted = self.accept.wait(self.unaccepted).max(head);
         PortSample {
             sent,
             wait: unread.max(unaccepted),
-            behind_link: behind_link || self.behind_link,
+            reply: reply.map(|age| age.saturating_sub(Sockets::resolution() / 2)),
         }
     }
 }

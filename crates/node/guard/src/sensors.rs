@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_controller::{Piece, Reading, ServiceReading, Waits, run_queue_wait};
+use tailbound_controller::{Piece, Reading, ServiceReading, Waits, reply_wait, run_queue_wait};
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, socket_inodes};
 use tailbound_model::{JobId, Memory, Mono, TaskId};
 
@@ -17,6 +17,9 @@ use crate::{
 const RELIST_EVERY: Duration = Duration::from_secs(1);
 /// A task this young is listed at every tick, so that a newcomer's first harm has a known source.
 const YOUNG: Duration = Duration::from_millis(1500);
+
+/// Behind a queue this long, it is worth finding every reply that waits in it.
+const NOTABLE_LINK_WAIT: Duration = Duration::from_micros(500);
 
 struct Task {
     group: TaskGroup,
@@ -110,7 +113,7 @@ impl Sensors {
             let waits = Waits {
                 socket: port.wait,
                 run_queue: run_queue_wait(ready.waited, ready.waits),
-                link: if port.behind_link { link_wait } else { Duration::ZERO },
+                link: reply_wait(link_wait, port.reply),
             };
             let used = service.meter.take(task.group.cpu_time(), port.sent, elapsed);
             reading.services.insert(id, ServiceReading { pieces, used, waits });
@@ -165,7 +168,8 @@ impl Sensors {
         if !any {
             return (None, Duration::ZERO);
         }
-        (self.network.census(now, urgent), self.network.link_wait(elapsed))
+        let link_wait = self.network.link_wait(elapsed);
+        (self.network.census(now, urgent || link_wait >= NOTABLE_LINK_WAIT), link_wait)
     }
 
     /// How each guaranteed task's exports have gone since the last call.

@@ -40,8 +40,8 @@ pub struct Socket {
     pub unread: u32,
     /// The time since data last arrived, give or take [`Sockets::resolution`].
     pub since_received: Duration,
-    /// Bytes that it has handed to the link and that are still queued on this machine.
-    pub queued_for_link: u32,
+    /// Whether bytes that were written to it have yet to leave this machine.
+    pub sending: bool,
     /// Bytes that the peer has acknowledged.
     pub sent: u64,
 }
@@ -97,6 +97,8 @@ fn request(SocketId { family, id }: SocketId, states: u32) -> Vec<u8> {
 fn parse(message: &[u8]) -> Option<Socket> {
     let attributes = message.get(MESSAGE_BYTES..)?;
     let info = attribute(attributes, INET_DIAG_INFO)?;
+    let unsent = u32_at(info, 144)?;
+    let in_qdisc = u32_at(attribute(attributes, INET_DIAG_SKMEMINFO)?, 8)?;
     Some(Socket {
         id: SocketId { family: message[0], id: *message[4..].first_chunk()? },
         port: u16::from_be(u16_at(message, 4)?),
@@ -104,7 +106,7 @@ fn parse(message: &[u8]) -> Option<Socket> {
         inode: u32_at(message, 68)?,
         since_received: Duration::from_millis(u32_at(info, 52)?.into()),
         sent: u64_at(info, 120)?,
-        queued_for_link: u32_at(attribute(attributes, INET_DIAG_SKMEMINFO)?, 8)?,
+        sending: unsent > 0 || in_qdisc > 0,
     })
 }
 

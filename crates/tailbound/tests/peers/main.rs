@@ -11,5 +11,6 @@ mod containers;
 mod dashboard;
 mod discovery;
 mod gunicorn;
+mod knobs;
 mod otel;
 mod python;

@@ -11,7 +11,7 @@ pub(super) const SAME: f64 = 1.2;
 
 /// The tail, as a share of the target, up to which batch work may push a service.
 const COMFORT: f64 = 0.75;
-/// The same for a job whose cap is meagre anyway, and whose harm tends to come in bursts.
+/// The same for a job whose cap is meagre anyway, or whose harm comes in bursts.
 const CAUTIOUS_COMFORT: f64 = 0.55;
 /// Repeated spikes lower a service's comfort, but not below this: a tail so far under its target
 /// does not explain them.

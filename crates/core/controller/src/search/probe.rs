@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_model::JobId;
+use tailbound_model::{JobId, Resource};
 use tailbound_wire::NoticeKind;
 
 use super::{
@@ -69,7 +69,8 @@ impl Search {
         let allowed = |hurt: Hurt| {
             let expired = host.now >= hurt.expires && (may_retry || !hurt.confirmed);
             let lighter = victim_rate(host, hurt) < hurt.rate * LIGHTER;
-            let well_below = level >= MEAGRE && level * STRIDE <= hurt.level;
+            let well_below =
+                cap.resource != Resource::Disk && level >= MEAGRE && level * STRIDE <= hurt.level;
             // A second strike shows that the job's phases, or the traffic, come back.
             expired || ((lighter || well_below) && (cap.strikes <= 1 || may_retry))
         };

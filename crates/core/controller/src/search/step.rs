@@ -11,7 +11,7 @@ use super::{
     trial::{Purpose, Trial},
     verdict::Finding,
 };
-use crate::{cap::MEAGRE, service::Service};
+use crate::service::Service;
 
 /// A step lasts until each service has served this many requests, within the bounds below.
 const REQUESTS: f64 = 200.0;
@@ -52,7 +52,7 @@ impl Search {
             }
             let view = service.view(trial.since, seen);
             let tail = view.tail.min(service.view(seen - step, seen).tail);
-            let cautious = trial.level < MEAGRE && trial.suspect.stands_out();
+            let cautious = trial.is_delicate();
             let share = tail / lessons.tolerable(host.now, cautious);
             let quiet = lessons.quiet(host.now);
             let slowed = quiet.is_some_and(|quiet| view.is_slower(&quiet, SAME));

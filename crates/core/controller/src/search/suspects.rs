@@ -44,8 +44,11 @@ impl Suspect {
     /// Judges by the job's use just now, so call it before freezing the job.
     pub fn new(now: Mono, id: JobId, job: &mut Job, victim: &Service, view: &View) -> Self {
         let waits = view.waits;
-        let dominates =
-            |wait: Duration| view.missed == 0 && !wait.is_zero() && wait * 2 >= waits.total();
+        let dominates = |wait: Duration| {
+            wait * 2 >= waits.total()
+                && wait.as_secs_f64() > view.mean
+                && view.missed * 4 <= view.requests
+        };
         let (resource, shared) = if dominates(waits.link) {
             (Resource::Network, job.peak.is_notable(Resource::Network))
         } else if victim.used.disk >= DISK_BOUND && job.peak.is_notable(Resource::Disk) {

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     cap::{Cap, MEAGRE},
+    job::Job,
     notices::{Topic, percent},
 };
 
@@ -43,6 +44,8 @@ pub(super) struct Trial {
     pub since: Mono,
     /// The highest level that has passed; 0 if none has.
     pub safe: f64,
+    /// Whether the job was last seen running in short slices.
+    pub paced: bool,
     /// The strain at that level.
     strain: Option<f64>,
     /// Whether an alarm has already been put down to chance.
@@ -51,7 +54,16 @@ pub(super) struct Trial {
 
 impl Trial {
     pub fn new(suspect: Suspect, purpose: Purpose, level: f64, safe: f64) -> Self {
-        Self { suspect, purpose, level, since: Mono(0), safe, strain: None, forgiven: false }
+        Self {
+            suspect,
+            purpose,
+            level,
+            since: Mono(0),
+            safe,
+            paced: false,
+            strain: None,
+            forgiven: false,
+        }
     }
 
     pub fn returning(suspect: Suspect) -> Self {
@@ -81,6 +93,12 @@ impl Trial {
         host.cap(self.suspect).into_iter().for_each(|cap| cap.set_level(level));
     }
 
+    /// Whether to stop well short of harm: the job gains too little, or harms without warning.
+    pub fn is_delicate(&self) -> bool {
+        self.suspect.stands_out()
+            && (self.level < MEAGRE || self.suspect.resource == Resource::Disk)
+    }
+
     fn last_good(&self) -> f64 {
         if self.safe > 0.0 || self.purpose == Purpose::Probe { self.safe } else { self.level }
     }
@@ -94,6 +112,7 @@ impl Search {
             trial.undo(host);
             return self.next(host);
         };
+        trial.paced = job.is_some_and(Job::is_paced);
         // A job that is frozen most of the time proves nothing by doing no harm.
         let waits = cap.is_in_debt() && host.now.since(trial.since) < DEBT_PATIENCE;
         let Some(strain) = self.judge_step(host, &trial).filter(|_| !waits) else {
@@ -107,7 +126,7 @@ impl Search {
             Some(finding) if strain.share > 1.0 => {
                 return self.convict(host, &trial, finding, false);
             }
-            Some(finding) if risky && trial.level < MEAGRE.min(trial.suspect.goal) => {
+            Some(finding) if risky && trial.is_delicate() && trial.level < trial.suspect.goal => {
                 (trial.safe, trial.level) = (trial.level, trial.level * STRIDE);
                 return self.convict(host, &trial, finding, false);
             }
@@ -143,7 +162,8 @@ impl Search {
         finding: Finding,
         doubtful: bool,
     ) -> Phase {
-        let plain = trial.suspect.stands_out() || (finding.slowed && !doubtful);
+        let plain =
+            trial.suspect.stands_out() || (finding.corroborates(host, trial.suspect) && !doubtful);
         if plain || trial.forgiven || trial.purpose == Purpose::Probe {
             return self.convict(host, &trial, finding, true);
         }

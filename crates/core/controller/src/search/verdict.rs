@@ -11,7 +11,7 @@ use super::{
     trial::{Purpose, Trial},
 };
 use crate::{
-    cap::{Cap, Hurt, LONG_MEMORY},
+    cap::{Cap, Hurt, LONG_MEMORY, MEAGRE},
     notices::{Topic, amount, describe, percent},
     service::View,
 };
@@ -23,6 +23,8 @@ const SHORT_MEMORY: Duration = Duration::from_secs(15);
 const THIN_STRIKES: u32 = 3;
 /// Verdicts this recent fall when the same service turns out to suffer with everything frozen.
 const PARDON: Duration = Duration::from_secs(30);
+/// Alarms while a job is all but frozen that overturn a verdict on good evidence.
+const ALIBIS: u32 = 3;
 /// How long thin evidence from a service is ignored once it has proved wrong.
 const NOISY: Duration = Duration::from_secs(300);
 
@@ -35,7 +37,18 @@ pub(super) struct Finding {
     pub slowed: bool,
 }
 
+impl Finding {
+    /// Whether more than a high tail points at the suspect.
+    pub fn corroborates(&self, host: &Host, suspect: Suspect) -> bool {
+        let by_cpu = matches!(suspect.resource, Resource::Cpu | Resource::Cache);
+        let could = !by_cpu || host.services[&self.victim].is_cpu_bound(&self.view);
+        suspect.stands_out() || (self.slowed && could)
+    }
+}
+
 struct Sentence {
+    /// What happened, as the start of a clause about the victim.
+    because: &'static str,
     /// The level that did harm.
     hurt: f64,
     /// The level that the job is held to.
@@ -56,24 +69,31 @@ impl Search {
         alarmed: bool,
     ) -> Phase {
         self.disregard_until(host.now);
-        let corroborated = finding.slowed || trial.suspect.stands_out();
+        let corroborated = finding.corroborates(host, trial.suspect);
         if !corroborated && host.now < self.lessons[&finding.victim].noisy_until {
             trial.undo(host);
             host.hold(trial.suspect.job, false);
             return self.next(host);
         }
         let probing = trial.purpose == Purpose::Probe;
-        // A job that gets past its knob does its harm in bursts, however low the cap.
-        let leaks = host.cap(trial.suspect).is_some_and(|cap| cap.is_on_bytes() && cap.leaks());
+
         let level = match (trial.safe > 0.0 || probing, alarmed) {
-            (false, true) if leaks => 0.0,
+            // A job that gets past its knob does its harm in bursts, however low the cap.
+            (_, true) if trial.paced && trial.level < MEAGRE => 0.0,
             (false, _) if corroborated => trial.level / 4.0,
             (false, _) => trial.level,
-            (true, true) if !probing => trial.safe.min(trial.level / 3.0),
+            (true, true) if !probing => {
+                trial.safe.min(trial.level / if trial.is_delicate() { 4.0 } else { 3.0 })
+            }
             (true, _) => trial.safe,
         };
-        let sentence =
-            Sentence { hurt: trial.level, level, corroborated, grave: alarmed || !probing };
+        let sentence = Sentence {
+            because: if alarmed { "when it ran faster," } else { "it was taking the slack, and" },
+            hurt: trial.level,
+            level,
+            corroborated,
+            grave: alarmed || !probing,
+        };
         self.sentence(host, trial.suspect, finding, sentence);
         self.next(host)
     }
@@ -84,7 +104,13 @@ impl Search {
         // A rare spike gives no chance to search, and must not come a third time.
         let level = if suspect.clue == Clue::Surge { first / 4.0 } else { first * 2.0 };
         let level = level.min(suspect.goal / 4.0);
-        let sentence = Sentence { hurt: level * 2.0, level, corroborated: true, grave: true };
+        let sentence = Sentence {
+            because: "for the second time it was busy just as",
+            hurt: level * 2.0,
+            level,
+            corroborated: true,
+            grave: true,
+        };
         self.sentence(host, suspect, finding, sentence);
     }
 
@@ -109,14 +135,22 @@ impl Search {
             LONG_MEMORY.min(SHORT_MEMORY * (1 << cap.strikes.saturating_sub(1).min(8)))
         };
         let (victim, rate, expires) = (service.spec.job, service.rate(), now + memory);
-        cap.hurt = Some(Hurt { level: sentence.hurt, victim, rate, at: now, expires, confirmed });
+        cap.hurt = Some(Hurt {
+            level: sentence.hurt,
+            victim,
+            rate,
+            at: now,
+            expires,
+            confirmed,
+            alibis: 0,
+        });
         let held = format!(
             "{} ({} of its unthrottled use)",
             amount(cap.resource, cap.level() * cap.full),
             percent(cap.level())
         );
         let (name, harm) = (&host.jobs[&suspect.job].name, describe(service, &finding.view));
-        let text = format!("{name} is held to {held}, because in a trial of it {harm}");
+        let text = format!("{name} is held to {held}: {} {harm}", sentence.because);
         if confirmed {
             self.grow_wary(host, suspect);
             report_harm(host, suspect.job, suspect.resource, text);
@@ -135,12 +169,17 @@ impl Search {
         }
     }
 
-    /// The victim is in trouble again, so jobs that were cut deeply on thin evidence are innocent.
+    /// The victim is in trouble again, which speaks for the jobs that are already cut deeply.
     pub(super) fn accept_alibis(&mut self, host: &mut Host, victim: TaskId) {
         let job = host.services[&victim].spec.job;
         for cap in host.jobs.values_mut().flat_map(|job| job.caps.values_mut()) {
-            let thin = cap.hurt.is_some_and(|hurt| hurt.victim == job && !hurt.confirmed);
-            if thin && cap.strikes > 0 && cap.level() <= Cap::first_level(cap.resource) {
+            let (level, first) = (cap.level(), Cap::first_level(cap.resource));
+            let judged = cap.strikes > 0 && !cap.is_on_bytes();
+            let Some(hurt) = cap.hurt.as_mut().filter(|hurt| judged && hurt.victim == job) else {
+                continue;
+            };
+            hurt.alibis += u32::from(level <= if hurt.confirmed { first / 4.0 } else { first });
+            if hurt.alibis >= if hurt.confirmed { ALIBIS } else { 1 } {
                 cap.lift();
                 self.lessons(victim).noisy_until = host.now + NOISY;
             }

@@ -32,7 +32,7 @@ fn every_job_is_halved_in_every_second_of_a_breach_newcomers_too() {
             assert!(speeds.values().all(|&speed| speed <= 0.56), "{rate} {second} {speeds:?}");
         }
         let speeds = world.run(10.0);
-        assert!(speeds.values().all(|speed| (0.25..0.45).contains(speed)), "{rate} {speeds:?}");
+        assert!(speeds.values().all(|speed| (0.25..0.5).contains(speed)), "{rate} {speeds:?}");
         assert!(world.notices.iter().any(|notice| notice.kind == NoticeKind::NotBatch));
         assert!(world.harms().is_empty() && world.evicted.is_empty());
 

@@ -145,3 +145,21 @@ fn a_stopping_task_is_let_run_and_drain_its_writes() {
     let limits = world.limits[&writer];
     assert!(!limits.frozen && limits.disk_rate.is_some_and(|rate| rate >= 50_000_000));
 }
+
+#[test]
+fn a_dependency_that_comes_and_goes_convicts_nobody_for_long() {
+    let mut world = World::new(1, 1000.0);
+    world.service_use.cpu = 0.05;
+    let jobs = [world.add(CPU, 0.0), world.add(CPU, 0.0)];
+    world.run(20.0);
+    for round in 0..100 {
+        world.delay = Duration::from_millis(15);
+        world.run(0.2);
+        world.delay = Duration::ZERO;
+        world.run(0.3 + f64::from(round % 7) / 10.0);
+    }
+    world.run(60.0);
+    let speeds = world.run(10.0);
+    assert!(jobs.iter().all(|job| speeds[job] > 0.99), "{speeds:?}");
+    assert_eq!(world.harms(), []);
+}
