@@ -35,6 +35,7 @@ pub struct Clients {
     unanswered: Vec<(Time, Attempt)>,
     queued: Vec<Attempt>,
     sent: u64,
+    service: usize,
 }
 
 impl Clients {
@@ -78,7 +79,11 @@ impl Clients {
     fn invent(&mut self, io: &mut Io, hosts: usize) -> Attempt {
         self.sent += 1;
         let random = &mut io.random;
-        let service = format!("service-{}", random.random_range(0..SERVICES));
+        // Writes to one service often come together, and then share an entry.
+        if random.random_bool(0.6) {
+            self.service = random.random_range(0..SERVICES);
+        }
+        let service = format!("service-{}", self.service);
         let job = service.parse().expect("the name is valid");
         let host = host_name(random.random_range(0..hosts));
         let (roll, count) = (random.random_range(0..100), random.random_range(1..=3));

@@ -23,7 +23,7 @@ use crate::{
     clients::{Attempt, Reply},
     host::host_name,
     network::{Io, Time, millis},
-    server::raft::Record,
+    server::raft::{Proposal, Record},
 };
 
 #[derive(Default)]
@@ -75,6 +75,7 @@ pub fn commit(io: &mut Io, index: usize, record: &Record) -> Rc<Applied> {
         if proposal.for_best_effort {
             oracle.check_undisturbed(&before);
         }
+        oracle.check_aim(proposal, &outcomes);
         oracle.check_writes();
     }
     let applied =
@@ -150,6 +151,27 @@ impl Oracle {
             self.require(false, || {
                 format!("promise 1: the ledger does not hold what write {id} was told")
             });
+        }
+    }
+
+    /// Ids are handed out as an entry is applied, so one that its draft foresaw may go to other work.
+    fn check_aim(&mut self, proposal: &Proposal, outcomes: &[Outcome]) {
+        let applied = proposal
+            .entry
+            .commands
+            .iter()
+            .zip(outcomes)
+            .filter(|(_, outcome)| matches!(outcome, Outcome::Accepted(_)));
+        for change in applied.flat_map(|(command, _)| &command.changes) {
+            let (Change::StopTask { task, .. } | Change::Resize { task, .. }) = change else {
+                continue;
+            };
+            let owner = |ledger: &Ledger| Some(ledger.job(ledger.task(*task)?.job)?.name().clone());
+            if let (Some(meant), Some(hit)) = (owner(&proposal.expected), owner(&self.ledger)) {
+                self.require(meant == hit, || {
+                    format!("promise 1: a change to {meant} hit task {} of {hit}", task.task)
+                });
+            }
         }
     }
 

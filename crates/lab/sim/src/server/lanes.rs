@@ -149,10 +149,10 @@ impl Lanes {
         draft: Draft,
         for_best_effort: bool,
     ) -> Option<usize> {
-        let after = draft.ledger().clone();
+        let expected = draft.ledger().clone();
         let entry = draft.finish();
-        io.oracle.check_ages(io.now, &entry, [&view.ledger, &after], &view.newest);
-        raft.propose(io, Some(Proposal { entry, for_best_effort }))
+        io.oracle.check_ages(io.now, &entry, [&view.ledger, &expected], &view.newest);
+        raft.propose(io, Some(Proposal { entry, expected, for_best_effort }))
     }
 
     /// Takes the outcomes of the entry at `index`.

@@ -11,7 +11,7 @@ use std::{
 
 use rand::RngExt;
 use tailbound_gate::{Answer, Ballot, Gate, Pass, Position, Roster, Verdict};
-use tailbound_ledger::Entry;
+use tailbound_ledger::{Entry, Ledger};
 
 use crate::network::{Io, Node, Packet, Time, millis};
 
@@ -28,6 +28,8 @@ pub struct Record {
 
 pub struct Proposal {
     pub entry: Entry,
+    /// The ledger as its author expected the entry to leave it.
+    pub expected: Ledger,
     /// Whether nothing in it was planned for the sake of committed work.
     pub for_best_effort: bool,
 }
