@@ -2,7 +2,7 @@
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, Secret, UnixMillis, Version};
+use tailbound_model::{HostName, Secret, Template, UnixMillis, Version};
 
 use crate::Refusal;
 
@@ -82,6 +82,15 @@ impl Access {
     /// What is held against a host's name.
     pub fn revocation(&self, host: &HostName) -> Option<Revocation> {
         self.revoked.get(&format!("agent/{host}")).copied()
+    }
+
+    pub(crate) fn check_secrets(&self, template: &Template) -> Result<(), Refusal> {
+        let missing = template.secrets.iter().find(|(_, name)| !self.secrets.contains_key(*name));
+        missing.map_or(Ok(()), |(key, name)| {
+            Err(Refusal::Invalid(format!(
+                "secrets.{key}: there is no secret named {name}; run `tailbound secret set {name}`"
+            )))
+        })
     }
 
     /// Frees a host's name, and shuts it out until it enrols again.

@@ -208,33 +208,45 @@ fn scaled(spec: &JobSpec, count: u32) -> Result<Arc<JobSpec>, Refusal> {
 /// What was learned about a job's size carries over while the figures that it rests on stay the same.
 fn starting_size(before: Option<&Job>, spec: &JobSpec) -> (Millicores, u32) {
     let rate = |spec: &JobSpec| spec.template.promise.as_ref().map(|promise| promise.rate);
-    let releases = before.filter(|job| !job.stopped).into_iter();
-    let mut releases = releases.flat_map(|job| std::iter::once(&job.current).chain(&job.stable));
+    let before = before.filter(|job| !job.stopped);
+    let mut releases =
+        before.into_iter().flat_map(|job| std::iter::once(&job.current).chain(&job.stable));
     let learned = releases.find(|release| {
         let old = &release.spec;
         (old.cpu, &old.shape, rate(old)) == (spec.cpu, &spec.shape, rate(spec))
     });
-    learned.map_or((spec.cpu, spec.shape.count()), |release| (release.cpu, release.replicas))
+    if let Some(release) = learned {
+        return (release.cpu, release.replicas);
+    }
+    // Another rate or number of replicas does not make a guess right that was found too small.
+    let same_guess = before.filter(|job| job.spec().cpu == spec.cpu);
+    let needed = same_guess.and_then(|job| need_going_by(job, spec)).unwrap_or_default();
+    (spec.cpu.max(needed), spec.shape.count())
+}
+
+/// What a replica of `spec` needs if it behaves like those of `job`, and they have outgrown their guess.
+fn need_going_by(job: &Job, spec: &JobSpec) -> Option<Millicores> {
+    let rate_of = |spec: &JobSpec, replicas: u32| {
+        Some(spec.template.promise.as_ref()?.rate as f64 / f64::from(replicas.max(1)))
+    };
+    let share = rate_of(spec, spec.shape.count())? / rate_of(job.spec(), job.current.replicas)?;
+    // Part of a replica's use does not grow with its rate, so a higher rate adds nothing here.
+    let need = Millicores::from_cores(job.current.cpu.cores() * share.min(1.0));
+    (job.current.cpu > job.spec().cpu).then_some(need)
 }
 
 /// What a new service's replicas need, going by services that run the same program and have outgrown
 /// what they declared. Otherwise each would be admitted on the same wrong guess.
 fn learned_from_twins(survey: &Survey, spec: &JobSpec) -> Millicores {
-    let rate_of = |spec: &JobSpec, replicas: u32| {
-        Some(spec.template.promise.as_ref()?.rate as f64 / f64::from(replicas.max(1)))
-    };
-    let Some(rate) = rate_of(spec, spec.shape.count()) else { return Millicores(0) };
+    if spec.template.promise.is_none() {
+        return Millicores(0);
+    }
     let grown = survey.ledger.tended_from(JobId(0)).filter(|job| job.current.cpu > job.spec().cpu);
     let twins = grown.filter(|job| {
         let (theirs, ours) = (&job.spec().template, &spec.template);
         (&theirs.command, &theirs.image, &theirs.env) == (&ours.command, &ours.image, &ours.env)
     });
-    let needs = twins.filter_map(|job| {
-        // Part of a replica's use does not grow with its rate, so a higher rate adds nothing here.
-        let share = (rate / rate_of(job.spec(), job.current.replicas)?).min(1.0);
-        Some(Millicores::from_cores(job.current.cpu.cores() * share))
-    });
-    needs.min().unwrap_or_default()
+    twins.filter_map(|job| need_going_by(job, spec)).min().unwrap_or_default()
 }
 
 /// Gives the tasks that a new version keeps its CPU, and returns those that must move to get it.

@@ -57,21 +57,20 @@ impl<'a> Survey<'a> {
 
     fn judge(
         &self,
-        job: &Job,
+        job: &'a Job,
         promise: &Promise,
         replicas: &[Replica],
         rate: f64,
     ) -> (PromiseState, String) {
         let count = replicas.len();
         if count == 0 {
-            let trouble = self.ledger.tasks_of(job).find_map(|(task, _)| task.trouble());
             let young = self.since(job.declared) < START_GRACE + job.spec().template.warmup;
             let state = if young && job.failed_version.is_none() {
                 PromiseState::Probation
             } else {
                 PromiseState::Broken
             };
-            let cause = trouble.or(job.blocked.as_deref()).map(|cause| format!(": {cause}"));
+            let cause = self.hindrance(job).map(|cause| format!(": {cause}"));
             return (state, format!("no replica is ready{}", cause.unwrap_or_default()));
         }
         let promised = promise.rate as f64;
@@ -116,7 +115,13 @@ impl<'a> Survey<'a> {
         self.judge_slack(job, replicas)
     }
 
-    fn judge_slack(&self, job: &Job, replicas: &[Replica]) -> (PromiseState, String) {
+    /// What keeps a replica from starting, or from having room.
+    fn hindrance(&self, job: &'a Job) -> Option<&'a str> {
+        let trouble = self.ledger.tasks_of(job).find_map(|(task, _)| task.trouble());
+        trouble.or(job.blocked.as_deref())
+    }
+
+    fn judge_slack(&self, job: &'a Job, replicas: &[Replica]) -> (PromiseState, String) {
         let tails = replicas.iter().filter_map(|replica| Some((replica, replica.tail()?)));
         let Some((worst, tail)) = tails.max_by(|a, b| a.1.total_cmp(&b.1)) else {
             return (PromiseState::Unmeasured, "no requests arrive".into());
@@ -127,11 +132,11 @@ impl<'a> Survey<'a> {
                 .is_some_and(|(resident, _)| !resident.warming && bad_of_last(resident, 5) >= 2)
         });
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
-        match (shaky, &job.blocked) {
+        match (shaky, self.hindrance(job)) {
             (Some(replica), _) => (PromiseState::AtRisk, describe(replica)),
             _ if tail > RISKY_TAIL => (PromiseState::AtRisk, describe(worst)),
-            (_, Some(blocked)) if ready < wanted => {
-                (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {blocked}"))
+            (_, Some(cause)) if ready < wanted => {
+                (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
             }
             _ => (PromiseState::Holding, describe(worst)),
         }

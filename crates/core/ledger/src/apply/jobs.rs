@@ -35,20 +35,16 @@ impl Ledger {
         if before.map_or(0, |job| job.current.version) != *parent {
             return Err(Conflict::Job.into());
         }
-        let mut secrets = spec.template.secrets.iter();
-        if let Some((key, name)) =
-            secrets.find(|(_, name)| !self.access.secrets.contains_key(*name))
-        {
-            return Err(Refusal::Invalid(format!(
-                "secrets.{key}: there is no secret named {name}; run `tailbound secret set {name}`"
-            ))
-            .into());
+        self.access.check_secrets(&spec.template)?;
+        // Budgets bound committed work, which a flood of best-effort work must not shut out.
+        if !spec.template.class.is_committed() {
+            if before.is_none() && self.jobs.len() >= MAX_JOBS {
+                let text =
+                    format!("the cluster holds its limit of {MAX_JOBS} jobs; try again later");
+                return Err(Refusal::Limit(text).into());
+            }
+            self.check_queue_room(*replicas)?;
         }
-        if before.is_none() && self.jobs.len() >= MAX_JOBS {
-            let text = format!("the cluster holds its limit of {MAX_JOBS} jobs; try again later");
-            return Err(Refusal::Limit(text).into());
-        }
-        self.check_queue_room(*replicas)?;
 
         let release = Release {
             version: parent + 1,
@@ -175,6 +171,10 @@ impl Ledger {
         }
         let job = self.job_mut(id);
         let (kind, reason) = if let Some(reason) = failure {
+            if job.rollout == Rollout::RollingBack {
+                // The version that it left is not one to return to.
+                job.stable.take_if(|stable| stable.revision != job.current.revision);
+            }
             job.rollout = Rollout::Failed;
             job.failed_version = Some(FailedVersion { version, reason: bounded(reason).into() });
             (EventKind::RolloutFailed, format!("version {version}: {reason}"))

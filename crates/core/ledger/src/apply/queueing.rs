@@ -71,6 +71,8 @@ impl Ledger {
         }
         let (count, idle, wall) = (job.current.replicas, job.is_idle(), self.stamp.wall);
         self.check_queue_room(count)?;
+        // A job that had ended did not keep its secrets from being removed.
+        self.access.check_secrets(&job.spec().template)?;
         let job = self.job_mut(id);
         if scheduled {
             job.scheduled = wall;

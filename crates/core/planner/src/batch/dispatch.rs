@@ -1,6 +1,6 @@
 //! Places queued best-effort tasks. Waiting jobs take turns, so a large one cannot starve a small one.
 
-use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_ledger::{Change, HostId, Job};
@@ -11,7 +11,10 @@ use super::{
     harm::expected_kept,
     room::{Room, Sharing},
 };
-use crate::{Survey, placement::eligible_hosts};
+use crate::{
+    Survey,
+    placement::{eligible_hosts, fixed_ports},
+};
 
 /// The most placements in one log entry, which bounds how long it can hold up an admission.
 const MAX_PLACEMENTS: usize = 1000;
@@ -27,6 +30,8 @@ struct Round<'a> {
     survey: Survey<'a>,
     /// Only ever looked up, so its order cannot reach a decision.
     rooms: HashMap<HostId, Room<'a>>,
+    /// Hosts that were given a task with a fixed port, which the ledger does not show yet.
+    ports_given: BTreeSet<HostId>,
     looks: usize,
     /// Needs that a walk of every host has failed to meet.
     hopeless: Vec<(&'a BTreeMap<String, String>, Resources, Sharing)>,
@@ -35,8 +40,13 @@ struct Round<'a> {
 impl Dispatcher {
     pub(super) fn place_waiting(&mut self, survey: &Survey) -> Vec<Change> {
         let waiting = survey.ledger.waiting();
-        let mut round =
-            Round { survey: *survey, rooms: HashMap::new(), looks: 0, hopeless: Vec::new() };
+        let mut round = Round {
+            survey: *survey,
+            rooms: HashMap::new(),
+            ports_given: BTreeSet::new(),
+            looks: 0,
+            hopeless: Vec::new(),
+        };
         let (mut changes, mut placed) = (Vec::new(), 0);
         let turn = (MAX_PLACEMENTS / waiting.len().max(1)).max(32);
         let first = self.next_job;
@@ -65,6 +75,16 @@ impl<'a> Round<'a> {
         self.rooms.entry(host).or_insert_with(|| Room::measure(&survey, survey.ledger.host(host)))
     }
 
+    /// Charges one task of `job` to the host, unless its fixed ports may have just been given away.
+    fn charge(&mut self, host: HostId, job: &Job) -> bool {
+        let fixed = fixed_ports(&job.spec().template.ports).next().is_some();
+        let free = !fixed || self.ports_given.insert(host);
+        if free {
+            self.room(host).charge(job.size());
+        }
+        free
+    }
+
     /// Hosts for up to `count` of the job's next tasks, in the order of its queue.
     fn place(&mut self, rng: &mut SmallRng, job: &'a Job, count: usize) -> Vec<HostId> {
         let (survey, size) = (self.survey, job.size());
@@ -74,10 +94,10 @@ impl<'a> Round<'a> {
             let open = survey.ledger.host(host);
             if survey.suits(open, job).and_then(|()| survey.port_room(open, job, None)).is_err()
                 || size.memory > self.room(host).memory
+                || !self.charge(host, job)
             {
                 break;
             }
-            self.room(host).charge(size);
             hosts.push(host);
         }
 
@@ -86,15 +106,13 @@ impl<'a> Round<'a> {
         while hosts.len() < count
             && let Some((_, host, kept, ports)) = best.pop()
         {
-            let room = self.room(host);
-            if !room.takes(size, sharing) {
+            if !self.room(host).takes(size, sharing) || !self.charge(host, job) {
                 continue;
             }
-            room.charge(size);
             hosts.push(host);
             sharing = sharing.after_first();
             if ports > 1 {
-                best.push((rank(room, size, kept, rng), host, kept, ports));
+                best.push((rank(self.room(host), size, kept, rng), host, kept, ports));
             }
         }
         hosts

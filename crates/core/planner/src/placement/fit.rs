@@ -113,7 +113,9 @@ impl Miss<'_> {
     }
 }
 
-fn fixed_ports(ports: &std::collections::BTreeMap<String, u16>) -> impl Iterator<Item = u16> {
+pub(crate) fn fixed_ports(
+    ports: &std::collections::BTreeMap<String, u16>,
+) -> impl Iterator<Item = u16> {
     ports.values().copied().filter(|port| *port != 0)
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Change, Intent, Rollout, Transaction};
+use tailbound_ledger::{Change, Intent, Job, Rollout, Transaction};
 use tailbound_wire::Phase;
 
 use super::{
@@ -31,23 +31,21 @@ impl Planner {
         let job = roster.job;
         let settle =
             |failure| Change::Settle { job: job.id, version: job.current.version, failure };
-        let can_undo =
-            job.stable.as_ref().is_some_and(|stable| stable.revision != job.current.revision);
         match job.rollout {
             Rollout::Complete => {}
-            Rollout::Failed if can_undo => {
+            Rollout::Failed if job.stable.is_some() && is_untried(job) => {
                 // Without room it is tried again on the next visit, while the old replicas serve on.
                 for change in self.roll_back(survey, job).unwrap_or_default() {
                     step(transaction, change);
                 }
             }
             _ if roster.is_whole() => step(transaction, settle(None)),
-            Rollout::Rolling => {
+            Rollout::Rolling | Rollout::RollingBack => {
                 if let Some(failure) = self.find_failure(survey, transaction, roster) {
                     step(transaction, settle(Some(failure)));
                 }
             }
-            Rollout::Failed | Rollout::RollingBack => {}
+            Rollout::Failed => {}
         }
     }
 
@@ -60,8 +58,10 @@ impl Planner {
         roster: &Roster,
     ) -> Option<String> {
         let job = roster.job;
-        let started = roster.filled().filter(|replica| {
-            replica.task.intent == Intent::Run && replica.task.assigned_index >= job.declared_index
+        // Replicas that a good version started get until the deadline to recover from a mishap.
+        let all = is_untried(job) || survey.since(job.declared) > deadline(job);
+        let started = roster.filled().filter(|Replica { task, .. }| {
+            task.intent == Intent::Run && (all || task.assigned_index >= job.declared_index)
         });
         let started: Vec<_> = started.collect();
         let mut failures = started.iter().filter_map(|r| Some((*r, failure(survey, roster, r)?)));
@@ -84,14 +84,24 @@ impl Planner {
     }
 }
 
+/// Whether the job's tasks run something other than its last good version.
+fn is_untried(job: &Job) -> bool {
+    job.stable.as_ref().is_none_or(|stable| stable.revision != job.current.revision)
+}
+
+fn deadline(job: &Job) -> Duration {
+    DEADLINE + job.spec().template.warmup
+}
+
 fn failure(survey: &Survey, roster: &Roster, replica: &Replica) -> Option<String> {
     let Replica { task, host, .. } = replica;
     let place = || format!("task {} on {}", task.id, host.name());
-    let deadline = DEADLINE + roster.job.spec().template.warmup;
+    let deadline = deadline(roster.job);
     let overdue =
         matches!(task.phase, Some(Phase::Running { .. })) && survey.since(task.since) > deadline;
-    // Only a version that replaces another is held to its tail; a first one is marked broken instead.
-    let replaces = roster.surplus.iter().any(|(_, cause)| *cause == Surplus::Outdated);
+    // A first version or a rollback is not held to its tail, and is marked broken instead.
+    let replaces = roster.job.rollout == Rollout::Rolling
+        && roster.surplus.iter().any(|(_, cause)| *cause == Surplus::Outdated);
     if task.restarts >= MAX_RESTARTS && !replica.is_ready() {
         let cause = task.trouble().unwrap_or("it keeps exiting");
         Some(format!("{} failed {} times: {cause}", place(), task.restarts))

@@ -105,10 +105,13 @@ impl<'a> Roster<'a> {
         self.keepers.iter().flatten()
     }
 
+    fn is_staffed(&self) -> bool {
+        self.keepers.iter().all(|keeper| keeper.is_some_and(|keeper| keeper.is_ready()))
+    }
+
     /// Whether every place has a ready replica, and no other replica runs on a reachable host.
     pub(super) fn is_whole(&self) -> bool {
-        self.keepers.iter().all(|keeper| keeper.is_some_and(|keeper| keeper.is_ready()))
-            && self.surplus.iter().all(|(_, cause)| *cause == Surplus::Lost)
+        self.is_staffed() && self.surplus.iter().all(|(_, cause)| *cause == Surplus::Lost)
     }
 
     /// Whether no rollout or move is under way.
@@ -146,6 +149,7 @@ impl<'a> Roster<'a> {
         }
         let proven = |keeper: &Option<Replica>| keeper.is_some_and(|k| self.is_proven(survey, &k));
         let all_proven = self.keepers.iter().all(proven);
+        let rolled_out = self.job.rollout == Rollout::Complete && self.is_staffed();
         let nothing_ending = self.job.live.len() == self.filled().count() + self.surplus.len();
         let mut make_way = self.job.queued() > 0
             && survey.since(self.job.queued_since) >= QUEUE_PATIENCE
@@ -158,6 +162,8 @@ impl<'a> Roster<'a> {
                 (Surplus::Lost, _) => false,
                 (Surplus::ScaledDown, _) => true,
                 _ if requeue => true,
+                // Its host missed the rollout, which is past failing, so no proof would undo it.
+                (Surplus::Outdated, _) if rolled_out => true,
                 (_, None) => all_proven || !replica.is_ready(),
                 (_, Some(None)) => std::mem::take(&mut make_way),
                 (_, Some(keeper)) => proven(keeper) || !replica.is_ready(),

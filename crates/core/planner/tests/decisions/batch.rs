@@ -1,7 +1,7 @@
 //! The batch queue, and moves that follow learned harm.
 
-use tailbound_ledger::{JobState, Listed};
-use tailbound_model::{Resource, TaskId};
+use tailbound_ledger::{AccessChange, JobState, Listed, Outcome, Refusal};
+use tailbound_model::{Resource, Secret, TaskId};
 use tailbound_planner::Request;
 use tailbound_wire::{Harm, Notice, NoticeKind};
 
@@ -69,6 +69,41 @@ fn run_always_starts_a_run_and_a_schedule_starts_one_each_time() {
         (world.ledger.counts().succeeded, world.job("nightly").state()),
         (9, JobState::Scheduled)
     );
+}
+
+#[test]
+fn a_full_queue_refuses_more_batch_work_but_no_promise() {
+    let mut world = World::new(1, 4.0);
+    for number in 0..20 {
+        world.accept(&format!("b{number} hog; tasks = 1000000"));
+    }
+    let outcome = world.request(submit("more hog; tasks = 1"));
+    assert!(matches!(outcome, Outcome::Refused(Refusal::Limit(_))), "{outcome:?}");
+    world.accept("web web; promise");
+}
+
+#[test]
+fn a_finished_job_cannot_run_again_without_its_secret() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
+    world.request(Request::Access(AccessChange::SetSecret("key".into(), Secret::new("text"))));
+    let Request::Submit { spec } = submit("once ok; tasks = 1; secrets = { KEY = 'key' }") else {
+        panic!()
+    };
+    world.request(Request::Run { spec: spec.clone() });
+    world.run(2);
+    world.request(Request::Access(AccessChange::RemoveSecret("key".into())));
+    let outcome = world.request(Request::Run { spec });
+    assert!(matches!(outcome, Outcome::Refused(Refusal::Invalid(_))), "{outcome:?}");
+}
+
+#[test]
+fn two_jobs_that_wait_together_never_get_the_same_port() {
+    let mut world = World::new(1, 4.0);
+    world.accept("a hog; ports = { admin = 9000 }");
+    world.accept("b hog; ports = { admin = 9000 }");
+    world.run(5);
+    assert_eq!(world.host("h1").tasks.len(), 1);
 }
 
 /// A sensitive service with a throttled writer on h1, and a tolerant one with a hog on h2. Both are full.

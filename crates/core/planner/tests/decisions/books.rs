@@ -51,6 +51,18 @@ fn a_key_keeps_its_first_outcome_even_a_refusal() {
 }
 
 #[test]
+fn keys_that_stand_for_long_answers_are_forgotten_sooner() {
+    let mut world = World::new(4, 64.0);
+    let job = "big x; class = 'reserved'; replicas = 2000; cpu = 0.1; memory = '16MiB'";
+    world.accept(job);
+    let (repeat, key) = (world.plan(&submit(job)), |id| RequestKey { id, fingerprint: 0 });
+    for id in 0..600 {
+        world.commit(Command { key: Some(key(id)), ..repeat.clone() });
+    }
+    assert!(world.ledger.recall(key(0)).is_none() && world.ledger.recall(key(200)).is_some());
+}
+
+#[test]
 fn room_is_freed_only_when_the_host_reports_the_end() {
     let mut world = World::new(1, 4.0);
     world.accept("a a; promise; cpu = 4");

@@ -137,3 +137,54 @@ fn best_effort_replicas_roll_too_even_with_no_memory_to_spare() {
     world.run_checking(30, |world| assert!(!world.ready("web").is_empty()));
     assert_eq!(programs(&world), ["v2"; 2]);
 }
+
+#[test]
+fn a_bad_version_is_undone_even_if_it_is_resized_or_scaled_meanwhile() {
+    for change in ["replicas = 2; cpu = 0.5", "replicas = 1"] {
+        let mut world = World::new(4, 4.0);
+        world.programs.insert("bad", Program { starts: false, ..IDLE });
+        world.accept("web v1; promise; replicas = 2");
+        world.run(3);
+        world.accept("web bad; promise; replicas = 2");
+        world.accept(&format!("web bad; promise; {change}"));
+        world.run(5);
+        assert_eq!(programs(&world), ["v1"; 2], "{change}");
+    }
+}
+
+#[test]
+fn a_rollout_that_can_never_be_whole_ends_as_failed_and_a_rollback_is_not_undone() {
+    let web = || "web".parse().unwrap();
+    for request in [Request::Scale { job: web(), replicas: 1 }, Request::Rollback { job: web() }] {
+        let mut world = World::new(2, 4.0);
+        for program in ["v1", "v2"] {
+            world.accept(&format!("web {program}; promise; replicas = 2"));
+            world.run(10);
+        }
+        let broken = Program { starts: false, ..IDLE };
+        world.programs.extend([("v1", broken), ("v2", broken)]);
+        world.run(1);
+        world.request(request);
+        world.run(70);
+        let job = world.job("web");
+        assert_eq!((job.current.version, job.state()), (3, JobState::Failed));
+    }
+}
+
+#[test]
+fn an_old_version_on_a_host_that_missed_the_deploy_is_stopped_even_if_the_new_one_is_slow() {
+    let mut world = World::new(2, 4.0);
+    world.programs.extend([("v1", HEALTHY), ("v2", Program { tail: 3.0, ..HEALTHY })]);
+    world.accept("web v1; promise; require = { host = 'h1' }");
+    world.run(3);
+    world.silent.insert("h1".into());
+    world.run(20);
+    world.accept("web v2; promise");
+    world.run(5);
+    world.silent.clear();
+    world.run(5);
+    assert_eq!(
+        (world.job("web").rollout, programs(&world)),
+        (Rollout::Complete, vec!["v2".into()])
+    );
+}

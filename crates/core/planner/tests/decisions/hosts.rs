@@ -1,10 +1,10 @@
 //! Silent, returning, drained and forgotten hosts.
 
 use tailbound_ledger::{AccessChange, Outcome, Refusal, Standing};
-use tailbound_model::Millicores;
+use tailbound_model::{Millicores, PromiseState};
 use tailbound_planner::Request;
 
-use crate::world::World;
+use crate::world::{HEALTHY, Program, World};
 
 fn lost(world: &World) -> usize {
     world.ledger.hosts_after("").filter(|host| host.standing == Standing::Lost).count()
@@ -82,4 +82,17 @@ fn a_forgotten_host_is_emptied_and_fenced_until_it_enrols_again() {
     }));
     assert_eq!(world.register(1, 4.0, 1), Outcome::Refused(Refusal::Fenced));
     assert!(matches!(world.register(1, 4.0, 2), Outcome::Accepted(_)));
+}
+
+#[test]
+fn a_promise_is_at_risk_while_one_of_its_replicas_keeps_crashing() {
+    let mut world = World::new(2, 4.0);
+    world.programs.insert("web", Program { requests: 50, ..HEALTHY });
+    world.accept("web web; promise; replicas = 2");
+    world.run(10);
+    let state = |world: &World| world.survey().assess(world.job("web")).state.unwrap();
+    assert_eq!(state(&world), PromiseState::Holding);
+    world.crashing.insert("h1".into());
+    world.run(2);
+    assert_eq!(state(&world), PromiseState::AtRisk);
 }

@@ -5,5 +5,6 @@ mod batch;
 mod books;
 mod deploys;
 mod hosts;
+mod random;
 mod sizing;
 mod world;

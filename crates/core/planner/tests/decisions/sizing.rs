@@ -1,6 +1,7 @@
 //! Reservations and replicas that follow the promised rate.
 
 use tailbound_model::Millicores;
+use tailbound_planner::Request;
 
 use crate::world::{HEALTHY, Program, World};
 
@@ -64,12 +65,31 @@ fn a_saturated_service_gains_replicas_up_to_its_limit_only() {
 
 #[test]
 fn of_two_services_that_hurt_each_other_the_newer_moves() {
-    let mut world = World::new(2, 2.0);
-    world.accept("away a; class = 'reserved'; cpu = 2; require = { host = 'h2' }");
-    let older = world.accept("older a; promise").placements[0].task;
-    world.accept("newer b; class = 'reserved'");
-    world.request(tailbound_planner::Request::Stop { job: "away".parse().unwrap() });
-    world.programs.extend([("a", Program { tail: 2.0, ..HEALTHY }), ("b", HEALTHY)]);
-    world.run(20);
-    assert_eq!((world.tasks("older")[0].id, world.ready("newer")), (older, vec!["h2".into()]));
+    for newer in ["promise", "class = 'reserved'"] {
+        let mut world = World::new(2, 2.5);
+        world.accept("away a; class = 'reserved'; cpu = 2; require = { host = 'h2' }");
+        let older = world.accept("older a; promise").placements[0].task;
+        world.accept(&format!("newer b; {newer}"));
+        world.request(Request::Stop { job: "away".parse().unwrap() });
+        // Together they crowd the host, yet neither asks for more than it reserved.
+        let busy = Program { cores: 0.9, requests: 120, ..HEALTHY };
+        world.programs.extend([("a", Program { tail: 2.0, ..busy }), ("b", busy)]);
+        world.run(20);
+        assert_eq!((world.tasks("older")[0].id, world.ready("newer")), (older, vec!["h2".into()]));
+    }
+}
+
+#[test]
+fn scaling_keeps_what_was_learned_about_a_replicas_size() {
+    for (replicas, cpu) in [(1, 2000), (4, 1000)] {
+        let mut world = World::new(4, 8.0);
+        world.programs.insert("web", Program { cores: 1.5, requests: 50, ..HEALTHY });
+        world.accept("web web; promise; cpu = 0.4; replicas = 2");
+        world.run(12);
+        world.request(Request::Scale { job: "web".parse().unwrap(), replicas });
+        let (job, tasks) = (world.job("web"), world.tasks("web"));
+        let current = tasks.iter().filter(|task| job.is_current(task));
+        let sizes: Vec<_> = current.map(|task| task.size.cpu).collect();
+        assert_eq!(sizes, vec![Millicores(cpu); replicas as usize]);
+    }
 }

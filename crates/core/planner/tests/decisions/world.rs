@@ -39,6 +39,8 @@ pub struct World {
     pub now: Mono,
     pub programs: BTreeMap<&'static str, Program>,
     pub silent: BTreeSet<String>,
+    /// Hosts on which no program starts.
+    pub crashing: BTreeSet<String>,
     /// The share that a host allows a best-effort job, by their names.
     pub allowed: BTreeMap<(String, String), f32>,
     planner: Planner,
@@ -57,6 +59,7 @@ impl World {
             fleet: Fleet::default(),
             programs: BTreeMap::new(),
             silent: BTreeSet::new(),
+            crashing: BTreeSet::new(),
             allowed: BTreeMap::new(),
             ledger,
             now,
@@ -164,23 +167,30 @@ impl World {
     pub fn run_checking(&mut self, seconds: u32, mut check: impl FnMut(&World)) {
         for step in 0..seconds * 4 {
             self.now = self.now + STEP;
-            let mut draft = self.draft();
-            for host in self.ledger.hosts_after("") {
-                if !self.silent.contains(host.name().as_str()) {
-                    draft.push(Change::Report(self.report(host)));
-                    if step % 4 == 3 {
-                        let digest = Arc::new(self.digest(host));
-                        self.fleet.observe(digest, self.now);
-                    }
-                }
+            if step % 4 == 3 {
+                let digests: Vec<_> = self.heard().map(|host| self.digest(host)).collect();
+                digests.into_iter().for_each(|it| self.fleet.observe(Arc::new(it), self.now));
             }
-            self.dispatcher.dispatch(&mut draft, &self.fleet, self.now);
-            self.propose(draft);
+            self.run_batch_lane();
             let mut draft = self.draft();
             self.planner.reconcile(&mut draft, &self.fleet, self.now);
             self.propose(draft);
             check(self);
         }
+    }
+
+    /// Commits the reports of all hosts that are heard, and whatever the dispatcher then decides.
+    pub fn run_batch_lane(&mut self) {
+        let mut draft = self.draft();
+        for host in self.heard() {
+            draft.push(Change::Report(self.report(host)));
+        }
+        self.dispatcher.dispatch(&mut draft, &self.fleet, self.now);
+        self.propose(draft);
+    }
+
+    fn heard(&self) -> impl Iterator<Item = &Host> {
+        self.ledger.hosts_after("").filter(|host| !self.silent.contains(host.name().as_str()))
     }
 
     fn program(&self, task: &TaskAssignment) -> Program {
@@ -189,7 +199,8 @@ impl World {
 
     fn report(&self, host: &Host) -> Report {
         let statuses = self.ledger.assignment(host).tasks.into_iter().map(|(id, task)| {
-            let program = self.program(&task);
+            let mut program = self.program(&task);
+            program.starts &= !self.crashing.contains(host.name().as_str());
             let phase = match (task.desired, program.exit) {
                 (Desired::Stop, _) => Phase::Ended(Ending::Stopped),
                 _ if !program.starts => Phase::Backoff { reason: "exit code 1".into() },

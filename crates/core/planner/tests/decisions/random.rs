@@ -1,0 +1,120 @@
+//! Random requests and faults, after which every job must come to rest as it was declared.
+
+use std::collections::BTreeSet;
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use tailbound_ledger::{AccessChange, Job, JobState, Rollout};
+use tailbound_planner::Request;
+
+use crate::world::{HEALTHY, IDLE, Program, World, submit};
+
+const SEEDS: u64 = 300;
+const HOSTS: u32 = 5;
+const JOBS: [&str; 3] = ["a", "b", "c"];
+
+fn random_job(rng: &mut SmallRng, name: &str) -> String {
+    let count = rng.random_range(1..=5);
+    let (programs, shape): (&[_], _) = match rng.random_range(0..8) {
+        0 => (&["ok", "fails"], format!("tasks = {count}; retries = 1")),
+        1 | 2 => (&["v1", "v2", "typo"], format!("replicas = {count}")),
+        3 | 4 => (&["v1", "v2", "typo"], format!("class = 'reserved'; replicas = {count}")),
+        _ => (&["v1", "v2", "typo", "slow", "heavy"], format!("promise; replicas = {count}")),
+    };
+    let extras = [
+        "cpu = 1",
+        "cpu = 0.5",
+        "cpu = 1.5",
+        "memory = '3GiB'",
+        "require = { zone = 'a' }",
+        "require = { zone = 'b' }",
+        "ports = { admin = 9000 }",
+    ];
+    format!("{name} {}; {shape}; {}", programs.choose(rng).unwrap(), extras.choose(rng).unwrap())
+}
+
+fn disturb(world: &mut World, rng: &mut SmallRng) {
+    let (name, number) = (*JOBS.choose(rng).unwrap(), rng.random_range(1..=HOSTS));
+    let (job, host) = (name.parse().unwrap(), format!("h{number}"));
+    let request = match rng.random_range(0..22) {
+        0 | 1 => Request::Scale { job, replicas: rng.random_range(1..=5) },
+        2 => Request::Restart { job },
+        3 | 4 => Request::Rollback { job },
+        5 => Request::Stop { job },
+        6 => Request::Drain { host: host.parse().unwrap() },
+        7 => Request::Undrain { host: host.parse().unwrap() },
+        8 => Request::Forget { host: host.parse().unwrap() },
+        9 => return world.silent.extend([host]),
+        10 => return world.silent.clear(),
+        11 => return start_agent(world, number, rng.random_range(2.0..6.0), rng.random()),
+        12 => return world.run(20),
+        13 => return world.crashing = [host].into(),
+        14 => return world.crashing.clear(),
+        _ => submit(&random_job(rng, name)),
+    };
+    let command = world.plan(&request);
+    // The other lane may commit in between.
+    if rng.random_bool(0.3) {
+        world.run_batch_lane();
+    }
+    world.commit(command);
+}
+
+fn start_agent(world: &mut World, number: u32, cores: f64, incarnation: u64) {
+    let node = format!("agent/h{number}");
+    world.request(Request::Access(AccessChange::Enrol { node, key: "key".into() }));
+    world.register(number, cores, incarnation);
+}
+
+/// What is still wrong with a job, now that it has had the room and the time.
+fn unrest(world: &World, job: &Job) -> Option<String> {
+    let tasks = world.tasks(job.name().as_str());
+    let places: BTreeSet<_> =
+        tasks.iter().filter(|task| job.is_current(task)).map(|task| task.index).collect();
+    let wanted = job.current.replicas as usize;
+    let at_rest = match job.state() {
+        JobState::Stopped => true,
+        JobState::Succeeded | JobState::Failed if job.spec().shape.is_batch() => {
+            job.succeeded + job.failed == wanted as u64
+        }
+        JobState::Failed => {
+            places.len() == wanted
+                && job.stable.as_ref().is_none_or(|stable| stable.revision == job.current.revision)
+        }
+        JobState::Running => {
+            job.rollout == Rollout::Complete && (places.len(), tasks.len()) == (wanted, wanted)
+        }
+        _ => false,
+    };
+    (!at_rest).then(|| format!("{job:#?}\n{tasks:#?}"))
+}
+
+#[test]
+fn every_job_comes_to_rest_after_random_requests_and_faults() {
+    for seed in 0..SEEDS {
+        let (mut rng, mut world) = (SmallRng::seed_from_u64(seed), World::new(HOSTS, 4.0));
+        let light = Program { cores: 0.2, requests: 20, ..HEALTHY };
+        world.programs.extend([
+            ("v1", light),
+            ("v2", light),
+            ("slow", Program { tail: 3.0, ..light }),
+            ("heavy", Program { cores: 1.5, requests: 100, ..light }),
+            ("typo", Program { starts: false, ..IDLE }),
+            ("ok", Program { exit: Some(true), ..IDLE }),
+            ("fails", Program { exit: Some(false), ..IDLE }),
+        ]);
+        for _ in 0..40 {
+            disturb(&mut world, &mut rng);
+            world.run(rng.random_range(0..3));
+        }
+        world.silent.clear();
+        world.crashing.clear();
+        // Enough for every replica to have a host of its own in either zone.
+        for number in HOSTS + 1..=HOSTS + 60 {
+            start_agent(&mut world, number, 4.0, 1);
+        }
+        world.run(100);
+        for job in JOBS.iter().filter_map(|name| world.ledger.job_named(name)) {
+            assert!(unrest(&world, job).is_none(), "seed {seed}: {}", unrest(&world, job).unwrap());
+        }
+    }
+}
