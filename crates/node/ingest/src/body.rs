@@ -14,7 +14,8 @@ use crate::{
     request::{Envelope, Transport},
 };
 
-/// The largest export, before and after inflating. OTLP recommends this for HTTP.
+/// The largest export, before and after inflating. OTLP recommends 64 MiB, which is as much as a
+/// whole agent should take; this is still 40 kB for each span of an SDK's largest batch.
 pub const MAX_EXPORT_BYTES: usize = 20 << 20;
 
 /// Bounds the bodies that are arriving or waiting for their turn.

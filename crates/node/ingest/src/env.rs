@@ -68,6 +68,14 @@ pub fn task_env(task: &TaskEnv<'_>, job_env: &BTreeMap<String, String>) -> Vec<(
     env.added
 }
 
+/// The share of requests that a job's own sampler records, if its variables name one.
+pub(crate) fn sampled_share(job_env: &BTreeMap<String, String>) -> Option<f64> {
+    let env = Overlay { job_env, added: Vec::new() };
+    let by_ratio = env.get("OTEL_TRACES_SAMPLER")?.to_lowercase().ends_with("traceidratio");
+    let share = env.get("OTEL_TRACES_SAMPLER_ARG")?.parse().ok()?;
+    (by_ratio && share > 0.0 && share < 1.0).then_some(share)
+}
+
 /// Points each signal at the receiver, or leaves it to the job's own collector.
 fn route(task: &TaskEnv<'_>, env: &mut Overlay<'_>) {
     let prefix = |signal| match signal {

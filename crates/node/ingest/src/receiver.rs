@@ -1,6 +1,7 @@
 //! The receiver's thread and port, and the registration of tasks.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     io,
     net::SocketAddr,
@@ -125,6 +126,13 @@ pub struct Registration {
 }
 
 impl Registration {
+    /// Takes note of a sampler named in the job's variables, since many leave no mark on their spans.
+    pub fn expect_sampling(&self, job_env: &BTreeMap<String, String>) {
+        if let Some(share) = crate::env::sampled_share(job_env) {
+            self.task.expect_sampling(share);
+        }
+    }
+
     /// What the task has sent so far.
     pub fn stats(&self) -> Stats {
         self.task.stats.lock().clone()

@@ -33,7 +33,7 @@ pub struct Stats {
     /// Spans that were rejected for ending before they start, or for having no start.
     pub reversed_spans: u64,
     /// An estimate of the requests that the task's sampler kept back, from the thresholds in the
-    /// spans that it sent. A sampler that writes no threshold goes unnoticed.
+    /// spans that it sent, or else from its job's variables.
     pub unsampled_spans: u64,
     /// Trace exports that had been counted before.
     pub duplicate_exports: u64,
@@ -68,6 +68,8 @@ struct History {
     older: HashSet<u64>,
     /// The part of a span that `Stats::unsampled_spans` is still owed.
     unsampled: f64,
+    /// How many more requests a span stands for, unless its batch says so itself.
+    unsampled_per_span: f64,
 }
 
 impl History {
@@ -92,6 +94,10 @@ impl Task {
             history: Mutex::default(),
             paid_up: tokio::sync::Mutex::default(),
         }
+    }
+
+    pub fn expect_sampling(&self, share: f64) {
+        self.history.lock().unsampled_per_span = 1.0 / share - 1.0;
     }
 
     /// Runs `work` when it is this task's turn. However many connections a task opens, it has one
@@ -124,7 +130,9 @@ impl Task {
         if batch.reversed > 0 {
             stats.last_rejection = Some(REVERSED.into());
         }
-        let unsampled = history.unsampled + batch.unsampled;
+        let expected = history.unsampled_per_span * batch.requests.len() as f64;
+        let unsampled =
+            history.unsampled + if batch.unsampled > 0.0 { batch.unsampled } else { expected };
         stats.unsampled_spans = stats.unsampled_spans.saturating_add(unsampled as u64);
         history.unsampled = unsampled.fract();
         // The sink's owner may read the stats while it holds the lock that the sink needs.

@@ -70,6 +70,25 @@ async fn reversed_spans_are_rejected_through_partial_success() {
 }
 
 #[tokio::test]
+async fn a_sampler_named_in_the_jobs_variables_is_allowed_for() {
+    let receiver = start(None);
+    let span = json!({"kind": 2, "startTimeUnixNano": 1, "endTimeUnixNano": 2});
+    let body = json!({"resourceSpans": [{"scopeSpans": [{"spans": [span, span]}]}]});
+    for (sampler, ratio, unsampled) in [
+        ("traceidratio", "0.25", 6),
+        ("parentbased_traceidratio", "0.5", 2),
+        ("traceidratio", "1", 0),
+        ("always_on", "0.25", 0),
+    ] {
+        let task = Task::new(&receiver);
+        let env = [("OTEL_TRACES_SAMPLER", sampler), ("OTEL_TRACES_SAMPLER_ARG", ratio)];
+        task.registration.expect_sampling(&env.map(|(k, v)| (k.into(), v.into())).into());
+        assert_eq!(task.status("traces", JSON, body.to_string().into()).await, 200);
+        assert_eq!(task.registration.stats().unsampled_spans, unsampled, "{sampler} {ratio}");
+    }
+}
+
+#[tokio::test]
 async fn json_is_read_however_it_was_written() {
     let receiver = start(None);
     let task = Task::new(&receiver);
