@@ -27,7 +27,9 @@ async fn endpoints(cluster: &Cluster) -> Vec<SocketAddr> {
 /// Runs `change` on a two-replica service under load, until every surplus replica is gone.
 async fn under_load(change: impl AsyncFnOnce(&Cluster)) {
     let cluster = common::start(small_config(3)).await;
-    deploy(&cluster, "'--ready-after', '1s'", RolloutState::Complete).await;
+    // The change may come before the first rollout is recorded as complete.
+    common::submit(&cluster, &version("'--ready-after', '1s'")).await;
+    common::ready_tasks(&cluster, "web", 2).await;
     let spec = common::job(&cluster, &version(""));
     let targets = spec.template.promise.as_ref().unwrap().targets.clone();
     let load = Client::start(Plan::steady(200.0, targets), endpoints(&cluster).await);

@@ -72,6 +72,12 @@ async fn an_emptied_data_folder_costs_no_task() {
     assert_eq!(scratch.lines("batch").len(), 1);
 }
 
+fn kernel_version() -> (u32, u32) {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let mut numbers = release.split(|c: char| !c.is_ascii_digit()).map(|it| it.parse().unwrap());
+    (numbers.next().unwrap(), numbers.next().unwrap())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn tasks_outlive_their_keeper() {
     let (cluster, scratch, service, batch) = busy_host().await;
@@ -82,8 +88,10 @@ async fn tasks_outlive_their_keeper() {
     scratch.touch("go");
     let ended = task_in(&cluster, "batch", TaskState::Failed).await;
     assert_eq!(ended.reason.as_deref(), Some("exited with code 7"));
-    // Where the kernel does not tell an orphan's exit code, it is run again as a new task.
-    assert_eq!(scratch.lines("batch").len(), if ended.id == batch.id { 1 } else { 2 });
+    // The kernel tells an orphan's exit code once init has reaped it. Else it is run as a new task.
+    let told = kernel_version() >= (6, 15) && status(batch.pid.unwrap(), "State").is_none();
+    let expected = if told { (true, 1) } else { (false, 2) };
+    assert_eq!((ended.id == batch.id, scratch.lines("batch").len()), expected);
     kill(service.pid.unwrap()).await;
     task_where(&cluster, "service", |task| task.ready && task.restarts == 1).await;
 }
@@ -116,6 +124,7 @@ async fn after_a_reboot_replicas_restart_and_batch_tasks_run_again() {
     scratch.touch("go");
     let ended = task_in(&cluster, "batch", TaskState::Failed).await;
     assert_eq!(ended.reason.as_deref(), Some("exited with code 7"));
+    assert_eq!((ended.id == batch.id, scratch.lines("batch").len()), (false, 2));
 }
 
 #[tokio::test(flavor = "multi_thread")]
