@@ -6,7 +6,7 @@ use anyhow::Context;
 use tailbound_guard::Guard;
 use tailbound_hierarchy::{LogChunk, LogRequest, Uplink};
 use tailbound_isolation::{Home, Isolation, Link};
-use tailbound_model::{Incarnation, Memory, Millicores, Resources};
+use tailbound_model::{Incarnation, Memory, Resources};
 use tailbound_transport::{Role, enrol::Node};
 use tailbound_wire::Hello;
 use tokio::{
@@ -140,7 +140,7 @@ fn open_groups(
 
 fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation) -> Hello {
     let capacity = Resources {
-        cpu: Millicores::from_cores(isolation.cpus().count() as f64),
+        cpu: isolation.cpu(),
         memory: options.memory.unwrap_or_else(|| Memory(isolation.memory().0 / 10 * 9)),
     };
     let mut missing_controls = isolation.missing_controls();

@@ -48,6 +48,7 @@ impl Spans {
                 sink.lock().record(tailbound_controller::Clocks { now, wall, fleet }, spans);
             }
         });
+        registration.expect_sampling(&task.template.env);
         Self { registration, intake, reviewed: Stats::default() }
     }
 

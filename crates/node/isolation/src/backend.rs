@@ -106,6 +106,10 @@ pub(crate) trait Backend: Debug + Send + Sync {
         None
     }
 
+    fn cpu_limit(&self) -> Option<Millicores> {
+        None
+    }
+
     fn oom_kills(&self, _task: TaskKey) -> u64 {
         0
     }

@@ -105,6 +105,15 @@ impl Isolation {
         &self.cpus
     }
 
+    /// Those CPUs' time, or the quota of a cgroup above the tasks if that is less.
+    pub fn cpu(&self) -> Millicores {
+        self.shared_quota().unwrap_or(Millicores::from_cores(self.cpus.count() as f64))
+    }
+
+    fn shared_quota(&self) -> Option<Millicores> {
+        self.backend.cpu_limit().filter(|limit| limit.cores() < self.cpus.count() as f64)
+    }
+
     /// The machine's memory, or the limit of a cgroup above the tasks if that is less.
     pub fn memory(&self) -> Memory {
         let system = rustix::system::sysinfo();
@@ -120,6 +129,9 @@ impl Isolation {
     /// The controls that this host lacks, each as a phrase for users.
     pub fn missing_controls(&self) -> Vec<String> {
         let mut missing = self.backend.missing_controls();
+        missing.extend(self.shared_quota().map(|quota| {
+            format!("CPU priority (all tasks share a quota of {quota}; give fewer `--cpus`)")
+        }));
         if self.shaper.is_none() {
             missing.push("network priority (no interface was given to shape)".to_owned());
         }

@@ -66,8 +66,10 @@ impl Shaper {
         let bits_per_second = u64::from(mbit) * 1_000_000;
         let shaper = Self { interface, bits_per_second, backend, classes: Mutex::default() };
         shaper.install()?;
+        // A class that exists keeps its rate, since the process that capped it may be alive.
+        let present = tc(&format!("class show dev {}", shaper.interface))?;
         let mut jobs = shaper.backend.tasks(Node::BATCH).into_iter().map(|task| task.job);
-        jobs.try_for_each(|job| shaper.add(job))?;
+        jobs.try_for_each(|job| shaper.adopt(job, &present))?;
         Ok(shaper)
     }
 
@@ -88,6 +90,11 @@ impl Shaper {
 
     /// Gives a job its class, unless it has one.
     pub fn add(&self, job: JobId) -> Result<()> {
+        self.adopt(job, "")
+    }
+
+    /// As `add`, but leaves alone a class that is in the listing `present`.
+    fn adopt(&self, job: JobId, present: &str) -> Result<()> {
         let mut classes = self.classes.lock();
         if classes.contains_key(&job) {
             return Ok(());
@@ -97,7 +104,9 @@ impl Shaper {
         let class =
             candidates.into_iter().find(|class| !classes.values().any(|used| used == class));
         let class = class.ok_or_else(|| Error::other("classify a job", "no class is free"))?;
-        self.set_class(class, self.bits_per_second)?;
+        if !present.contains(&format!("class htb 7b:{class:x} ")) {
+            self.set_class(class, self.bits_per_second)?;
+        }
         classes.insert(job, class);
         self.classify(&classes)
     }

@@ -3,6 +3,8 @@
 
 mod mounts;
 mod setup;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -107,6 +109,17 @@ impl Cgroups {
         }
     }
 
+    /// Makes a committed job weigh what its tasks, which may differ in size, do together.
+    fn weigh_job(&self, job: Node) -> Result<()> {
+        let base = &self.bases[&Controller::Cpu];
+        let (file, per_core) = if base.v2 { ("cpu.weight", 100.0) } else { ("cpu.shares", 1024.0) };
+        let weight = |task| {
+            let text = read(Node::Task(task).path(&base.dir, &self.key).join(file)).ok()?;
+            text.trim().parse::<f64>().ok()
+        };
+        self.set_weight(job, self.tasks(job).into_iter().filter_map(weight).sum::<f64>() / per_core)
+    }
+
     fn limit_memory(&self, node: Node, limit: Memory) -> Result<()> {
         match self.dir(Controller::Memory, node) {
             Some((dir, true)) => {
@@ -164,10 +177,8 @@ impl Backend for Cgroups {
         if !task.committed {
             return Ok(());
         }
-        // Replicas of one job have the same size, and the job weighs what they do together.
-        let job = Node::Job { committed: true, job: task.job };
         self.set_weight(Node::Task(task), cpu.cores())?;
-        self.set_weight(job, cpu.cores() * self.tasks(job).len() as f64)
+        self.weigh_job(Node::Job { committed: true, job: task.job })
     }
 
     fn joiner(&self, task: TaskKey) -> Result<Joiner> {
@@ -211,7 +222,10 @@ impl Backend for Cgroups {
             let failed = |cause| Error::new(format!("remove {}", dir.display()), cause);
             unless_gone(fs::remove_dir(&dir).map_err(failed))?;
         }
-        Ok(())
+        match node.parent() {
+            Some(job @ Node::Job { committed: true, .. }) => unless_gone(self.weigh_job(job)),
+            _ => Ok(()),
+        }
     }
 
     fn cpu_time(&self, node: Node) -> Result<Duration> {
@@ -239,6 +253,11 @@ impl Backend for Cgroups {
         let file = if base.v2 { "memory.max" } else { "memory.limit_in_bytes" };
         let limit = |dir: &Path| read(dir.join(file)).ok()?.trim().parse().ok();
         base.dir.ancestors().filter_map(limit).min().map(Memory)
+    }
+
+    fn cpu_limit(&self) -> Option<Millicores> {
+        let base = &self.bases[&Controller::Cpu];
+        base.dir.ancestors().filter_map(|dir| cpu_quota(dir, base.v2)).min()
     }
 
     fn oom_kills(&self, task: TaskKey) -> u64 {
@@ -289,15 +308,16 @@ impl Backend for Cgroups {
         let Some((dir, v2)) = self.dir(Controller::Disk, batch_job(job)) else { return Ok(()) };
         let unlimited = if v2 { "max" } else { "0" };
         let rate = bytes_per_second.map_or(unlimited.to_owned(), |rate| rate.max(2).to_string());
-        for disk in disks() {
+        let cap = |disk: String| {
             if v2 {
-                write(dir.join("io.max"), format!("{disk} rbps={rate} wbps={rate}"))?;
-            } else {
-                write(dir.join("blkio.throttle.read_bps_device"), format!("{disk} {rate}"))?;
-                write(dir.join("blkio.throttle.write_bps_device"), format!("{disk} {rate}"))?;
+                return write(dir.join("io.max"), format!("{disk} rbps={rate} wbps={rate}"));
             }
-        }
-        Ok(())
+            write(dir.join("blkio.throttle.read_bps_device"), format!("{disk} {rate}"))?;
+            write(dir.join("blkio.throttle.write_bps_device"), format!("{disk} {rate}"))
+        };
+        // A device that refuses must not leave the others as they were.
+        let results: Vec<_> = disks().into_iter().map(cap).collect();
+        results.into_iter().collect()
     }
 
     fn unified_dir(&self, node: Node) -> Option<(PathBuf, usize)> {
@@ -305,6 +325,15 @@ impl Backend for Cgroups {
         let levels = std::iter::successors(Some(node), |node| node.parent()).count();
         Some((self.members(node), base.depth + levels))
     }
+}
+
+/// The CPU quota of one cgroup, if it has one.
+fn cpu_quota(dir: &Path, v2: bool) -> Option<Millicores> {
+    let files: &[_] = if v2 { &["cpu.max"] } else { &["cpu.cfs_quota_us", "cpu.cfs_period_us"] };
+    let text: String = files.iter().filter_map(|file| read(dir.join(file)).ok()).collect();
+    // No quota reads as "max" or "-1".
+    let mut numbers = text.split_whitespace().map(|number| number.parse::<u64>().ok());
+    Some(Millicores::from_cores(numbers.next()?? as f64 / numbers.next()?? as f64))
 }
 
 /// `dir` and the cgroups beneath it, which a container runtime may have made.
