@@ -42,7 +42,7 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             *most = count.max(*most);
             let is_kept = during.start > facts.settled && start > history_began;
             let flaw = match count.cmp(&due) {
-                std::cmp::Ordering::Greater => "counts spans twice",
+                std::cmp::Ordering::Greater => "has too many spans",
                 std::cmp::Ordering::Equal => continue,
                 _ if is_excused(start) => continue,
                 _ if is_kept => "has lost spans",

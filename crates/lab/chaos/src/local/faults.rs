@@ -17,6 +17,9 @@ const RESTART: Range<f64> = 4.0..5.0;
 /// Either side of an election timeout.
 const BLINK: Range<f64> = 0.1..1.5;
 const BLINKS: usize = 6;
+/// Hosts report once a second.
+const ONE_REPORT: Range<f64> = 1.1..1.3;
+const LAG: Range<f64> = 2.0..4.0;
 /// Holds at least one whole staged breach.
 const OUTAGE: Range<f64> = 22.0..24.0;
 const CLOCK_ERROR_SECONDS: Range<i32> = 120..600;
@@ -73,7 +76,7 @@ pub enum Fault {
     HostCut,
     /// Two hosts are cut off for long enough to be given up.
     HostsLost,
-    /// Two hosts' clocks step minutes ahead and then behind, and the hosts fall silent each time.
+    /// Two hosts' clocks step minutes ahead and then behind, and their reports come late each time.
     HostClock,
     /// The same for the clocks of the leader and a relay.
     ServerClock,
@@ -242,14 +245,26 @@ async fn amnesia(rig: &mut Rig, servers: &[String], has_old_disk: bool) -> Resul
     rig.heal()
 }
 
-/// A wrong clock could make old measurements look new, so a contested host falls silent under it.
+/// A wrong clock could make old measurements look new, so reports come late under it.
 async fn skew(rig: &mut Rig, nodes: &[String]) -> Result<()> {
     for sign in [1, -1] {
         let error = sign * rig.random.random_range(CLOCK_ERROR_SECONDS);
         nodes.iter().try_for_each(|node| clocks::set(node, error))?;
         rig.wait(RESTART).await;
-        isolate(rig, &rig.unsteady_hosts(), LONG).await?;
+        deliver_late(rig).await?;
     }
     rig.wait(RESTART).await;
     nodes.iter().try_for_each(|node| clocks::set(node, 0))
+}
+
+/// Two hosts' last reports wait in paused relays, and arrive when the hosts have long been silent.
+async fn deliver_late(rig: &mut Rig) -> Result<()> {
+    let relays = rig.relays.clone();
+    rig.pause(&relays)?;
+    rig.wait(ONE_REPORT).await;
+    rig.isolate(&rig.unsteady_hosts())?;
+    rig.wait(LAG).await;
+    rig.resume(&relays)?;
+    rig.wait(RESTART).await;
+    rig.heal()
 }

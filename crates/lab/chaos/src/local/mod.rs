@@ -45,6 +45,9 @@ pub struct Options {
     /// How often to go through the faults.
     #[arg(long, default_value_t = 1)]
     rounds: u16,
+    /// The build to put the faults to; by default this one.
+    #[arg(long)]
+    program: Option<PathBuf>,
     /// Keep the history and the nodes' logs in this folder.
     #[arg(long)]
     keep: Option<PathBuf>,

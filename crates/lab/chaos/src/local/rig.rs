@@ -64,7 +64,7 @@ impl Rig {
             relays: RELAYS,
             hosts: HOSTS,
             host_cpus: host_cpus()?,
-            ..Config::new(env::current_exe()?)
+            ..Config::new(options.program.clone().map_or_else(env::current_exe, Ok)?)
         };
         for node in &nodes {
             let mut prefix = vec!["nsenter".into(), format!("--net={}", Network::namespace(node))];

@@ -68,8 +68,8 @@ impl Recorder {
         for server in recorder.api.servers() {
             recorder.repeat(0.5, 16, &clients, move |clients| clients.submit_batch(server.clone()));
         }
-        let breaches = stage_breaches(recorder.api.clone(), recorder.residents.breached.clone());
-        recorder.running.spawn(recorder.stop.clone().run_until_cancelled_owned(breaches));
+        let (api, services) = (recorder.api.clone(), recorder.residents.breached.clone());
+        recorder.running.spawn(stage_breaches(api, services, recorder.stop.clone()));
         Ok(recorder)
     }
 
@@ -116,7 +116,9 @@ impl Recorder {
         let is_idle = |cluster: &Value| {
             (cluster["tasks"]["queued"] == 0 && cluster["tasks"]["placed"] == 0).then_some(())
         };
-        api.poll("the batch queue to empty", None, "/v1/cluster", is_idle).await?;
+        if api.poll("the batch queue to empty", None, "/v1/cluster", is_idle).await.is_err() {
+            self.ask_after_unfinished_jobs().await?;
+        }
 
         let windows: Vec<_> = self.residents.load.drain(..).flat_map(|it| it.finish()).collect();
         let requests: u64 = windows.iter().map(|window| window.count()).sum();
@@ -139,6 +141,20 @@ impl Recorder {
         self.read_all_events().await?;
         for job in &self.residents.jobs {
             api.in_time(job, api.settle(&Request::stop(job))).await?;
+        }
+        Ok(())
+    }
+
+    /// Puts the cluster's own explanations in the history, for whoever looks into the failure.
+    async fn ask_after_unfinished_jobs(&self) -> Result<()> {
+        let unfinished = |list: &Value| {
+            let jobs = list["jobs"].as_array()?.iter().filter(|job| job["state"] == "pending");
+            Some(jobs.map(|job| job["name"].clone()).take(3).collect::<Vec<_>>())
+        };
+        for job in self.api.poll("the jobs", None, "/v1/jobs", unfinished).await? {
+            let path = format!("/v1/jobs/{}", job.as_str().unwrap_or_default());
+            self.api.send(&Request::get(format!("{path}/why"))).await;
+            self.api.send(&Request::get(path)).await;
         }
         Ok(())
     }

@@ -1,10 +1,11 @@
 //! The jobs that stay for the whole run, their load, and the breaches staged in them.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tailbound_workloads::{load, service::set_delay};
+use tokio_util::sync::CancellationToken;
 
 use super::{Api, Options};
 use crate::{
@@ -22,7 +23,7 @@ const REQUESTS_PER_SECOND: f64 = 200.0;
 const BREACH_DELAY: Duration = Duration::from_millis(300);
 /// Two windows, the 5 s allowed, and over 2 s in which to see the throttle.
 const BREACH_LENGTH: Duration = Duration::from_secs(10);
-const BREACH_GAP_SECONDS: f64 = 11.0;
+const BREACH_GAP_SECONDS: f64 = 1.0;
 const SPANS_PER_SECOND: u64 = 500;
 
 pub struct Residents {
@@ -107,15 +108,28 @@ impl Residents {
     }
 }
 
-/// Slows each service in turn, as a slow dependency would, for ever.
-pub async fn stage_breaches(api: Api, services: Vec<(String, SocketAddr)>) {
+/// Slows each service in turn, as a slow dependency would, until `stop`.
+pub async fn stage_breaches(
+    api: Api,
+    services: Vec<(String, SocketAddr)>,
+    stop: CancellationToken,
+) {
     for (host, address) in services.into_iter().cycle() {
-        sleep(BREACH_GAP_SECONDS).await;
-        let until = api.journal.now() + BREACH_LENGTH.as_secs_f64();
-        let slow = move || set_delay(address, BREACH_DELAY, Some(BREACH_LENGTH));
-        api.journal.log(match tokio::task::spawn_blocking(slow).await {
-            Ok(Ok(())) => Entry::Breach { host, until },
-            _ => Entry::Stuck { waiting_for: format!("the service on {host} to answer") },
-        });
+        if stop.run_until_cancelled(sleep(BREACH_GAP_SECONDS)).await.is_none() {
+            return;
+        }
+        let (journal, breached) = (api.journal.clone(), host.clone());
+        // We end it ourselves, since the service would time it by a clock that may be stepped.
+        let breach = move || {
+            set_delay(address, BREACH_DELAY, None)?;
+            let until = journal.now() + BREACH_LENGTH.as_secs_f64();
+            journal.log(Entry::Breach { host: breached, until });
+            thread::sleep(BREACH_LENGTH);
+            set_delay(address, Duration::ZERO, None)
+        };
+        if !matches!(tokio::task::spawn_blocking(breach).await, Ok(Ok(()))) {
+            let waiting_for = format!("the service on {host} to answer");
+            api.journal.log(Entry::Stuck { waiting_for });
+        }
     }
 }
