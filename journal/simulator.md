@@ -22,7 +22,7 @@ seed to about a twentieth of a CPU-second. Replicas that apply differently would
 
 ## What it found
 
-No seed has broken one of the five promises. All four finds came from the checks at the end of a run.
+The first few thousand seeds found four bugs, all by the checks at the end of a run.
 
 | Bug | Seeds | Cause |
 |---|---|---|
@@ -33,6 +33,17 @@ No seed has broken one of the five promises. All four finds came from the checks
 
 The last appeared minutes after the commit that caused it. The third is a wrong verdict rather than a broken rule, and
 convergence now excuses a job that a host has convicted, so the simulator would not see it again.
+
+Then 100,000 seeds found three more, none of which had shown in the 4,000 before.
+
+| Bug | Seeds | Cause |
+|---|---|---|
+| A stop hit another job's task | 2 | Two writes to one service shared an entry, and the second named a task id that the first would get. The other lane committed first and took that id |
+| A breach with no throttle | 1 | The task exited between the end of its second bad window and the verdict, and its windows went with it |
+| A harmful job made next to no progress | 1 | It was tried at nearly full speed and frozen again. We did not get to the bottom of it |
+
+The first showed only as a batch job that ended one task short. A direct check, and clients that write to one service in
+bursts, made it 1 seed in 5,000, and showed that it could stop another service's replica too.
 
 ## Can it fail?
 
@@ -54,5 +65,5 @@ With each of `crates/lab/chaos/planted` applied:
   gave the 2 s that it asked for. Demanding the throttle for as long as the breach lasts made it 9.
 - That demand then failed 124 of 3,000 seeds with nothing wrong. A job that is present for one tick cannot run for half of
   it, so the check allows one tick.
-- **Convergence first meant only that the books balance.** Three of the four bugs appeared when it also had to finish the
+- **Convergence first meant only that the books balance.** Three of the first four bugs appeared when it also had to finish the
   batch work. A fixed deadline then failed queues that were merely long, so it runs from the last finished task.
