@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, JobName, JobSpec, Millicores, TaskId};
 use tailbound_wire::{Hello, Report};
 
-use crate::{AccessChange, Afterwards, HostId, Refusal, RequestKey, Stamp};
+use crate::{AccessChange, Afterwards, HostId, Ledger, Refusal, RequestKey, Stamp};
 
-/// One log entry. Its commands succeed or fail one by one. An empty entry only advances the clock.
+/// One log entry. Its commands succeed or fail one by one, but after a conflict only
+/// those that rest on no plan are applied. An empty entry only advances the clock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     /// When it was drafted.
@@ -82,6 +83,65 @@ pub enum Change {
     Forget(HostId),
     /// Changes tokens, secrets or the certificate authority.
     Access(AccessChange),
+    /// Changes nothing, and conflicts unless these ids stand for what the command's author foresaw.
+    Expect(Foreseen),
+}
+
+impl Change {
+    /// The job and the tasks that it names by id.
+    pub(crate) fn names(&self) -> (Option<JobId>, [Option<TaskRef>; 2]) {
+        match self {
+            Self::Confirm(job) | Self::StopJob(job) => (Some(*job), [None; 2]),
+            Self::Run { job, .. }
+            | Self::Settle { job, .. }
+            | Self::Size { job, .. }
+            | Self::Block { job, .. }
+            | Self::Dispatch { job, .. } => (Some(*job), [None; 2]),
+            Self::Grant(Grant { job, host, inherits, replaces, .. }) => {
+                (Some(*job), [inherits.map(|task| TaskRef { host: *host, task }), *replaces])
+            }
+            Self::Resize { task, .. } | Self::StopTask { task, .. } => (None, [Some(*task), None]),
+            Self::Declare(_)
+            | Self::Refuse { .. }
+            | Self::Register(_)
+            | Self::Report(_)
+            | Self::SetLost { .. }
+            | Self::SetDraining { .. }
+            | Self::Forget(_)
+            | Self::Access(_)
+            | Self::Expect(_) => (None, [None; 2]),
+        }
+    }
+}
+
+/// A job or task that an earlier command of the same entry creates. Ids are given out when an entry is
+/// applied, so one that is committed in between may take those that the draft foresaw.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Foreseen {
+    job: JobId,
+    name: JobName,
+    /// With its index and revision.
+    task: Option<(TaskRef, u32, u32)>,
+}
+
+impl Foreseen {
+    pub(crate) fn job(ledger: &Ledger, job: JobId) -> Option<Self> {
+        Some(Self { job, name: ledger.job(job)?.name().clone(), task: None })
+    }
+
+    pub(crate) fn task(ledger: &Ledger, reference: TaskRef) -> Option<Self> {
+        let task = ledger.task(reference)?;
+        let job = Self::job(ledger, task.job)?;
+        Some(Self { task: Some((reference, task.index, task.revision)), ..job })
+    }
+
+    pub(crate) fn holds(&self, ledger: &Ledger) -> bool {
+        let found = match self.task {
+            Some((task, ..)) => Self::task(ledger, task),
+            None => Self::job(ledger, self.job),
+        };
+        found.as_ref() == Some(self)
+    }
 }
 
 /// A new version of a job.

@@ -1,19 +1,23 @@
 //! Builds a log entry on a private copy of the ledger, so that each command sees those before it.
 
-use crate::{Change, Command, Conflict, Entry, Ledger, Outcome, Receipt, RequestKey, Stamp};
+use crate::{
+    Change, Command, Conflict, Entry, Foreseen, Ledger, Outcome, Receipt, RequestKey, Stamp,
+};
 
 /// An entry in the making.
 #[derive(Clone, Debug)]
 pub struct Draft {
     ledger: Ledger,
     commands: Vec<Command>,
+    /// The last job and task ids that were given out before it began.
+    committed_ids: (u64, u64),
 }
 
 impl Draft {
     /// Starts an entry that follows `ledger`.
     pub fn new(mut ledger: Ledger, stamp: Stamp) -> Self {
         ledger.advance(ledger.version.index + 1, stamp);
-        Self { ledger, commands: Vec::new() }
+        Self { committed_ids: (ledger.last_job, ledger.last_task), ledger, commands: Vec::new() }
     }
 
     /// The ledger as the commands so far would leave it.
@@ -33,10 +37,25 @@ impl Draft {
 
     /// Adds a command, and returns the outcome that it has if nothing else is committed first.
     pub fn push(&mut self, command: impl Into<Command>) -> Outcome {
-        let command = command.into();
+        let mut command = command.into();
+        command.changes.splice(..0, self.foreseen(&command.changes));
         let outcome = self.ledger.apply_command(&command, true);
         self.commands.push(command);
         outcome
+    }
+
+    /// A check for each job and task that `changes` name and that this draft has created.
+    fn foreseen(&self, changes: &[Change]) -> Vec<Change> {
+        let (ledger, (last_job, last_task)) = (&self.ledger, self.committed_ids);
+        let mut checks = Vec::new();
+        for (job, tasks) in changes.iter().map(Change::names) {
+            let job = job.filter(|job| job.0 > last_job);
+            let tasks = tasks.into_iter().flatten().filter(|task| task.task.0 > last_task);
+            checks.extend(job.and_then(|job| Foreseen::job(ledger, job)));
+            checks.extend(tasks.filter_map(|task| Foreseen::task(ledger, task)));
+        }
+        checks.dedup();
+        checks.into_iter().map(Change::Expect).collect()
     }
 
     /// The entry to propose.

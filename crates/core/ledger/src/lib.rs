@@ -25,7 +25,7 @@ mod task;
 mod time;
 
 pub use access::{Access, AccessChange, Revocation, Role, Token};
-pub use change::{Cause, Change, Command, Declaration, Entry, Grant, TaskRef};
+pub use change::{Cause, Change, Command, Declaration, Entry, Foreseen, Grant, TaskRef};
 pub use draft::{Draft, Transaction};
 pub use events::{Event, EventKind, Expired};
 pub use history::{FINISHED_RETENTION, Finished, Listed};

@@ -206,8 +206,8 @@ pub enum Conflict {
     /// A committed job was declared without all its replicas.
     #[error("not every replica was granted")]
     Incomplete,
-    /// The refusal counted on an earlier command of its entry, which was not applied.
-    #[error("an earlier command was not applied")]
+    /// It counted on an earlier command of its entry, which did not go as drafted.
+    #[error("an earlier command did not go as drafted")]
     Premise,
 }
 

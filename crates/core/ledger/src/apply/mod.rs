@@ -53,7 +53,11 @@ impl Ledger {
             return outcome;
         }
         let result = match command.changes.as_slice() {
-            [Change::Refuse { .. }] if !as_drafted => Err(Conflict::Premise.into()),
+            [Change::Register(_) | Change::Report(_) | Change::Dispatch { .. }] => {
+                self.apply_changes(&command.changes)
+            }
+            // Any other may have been planned on what an earlier command would have done.
+            _ if !as_drafted => Err(Conflict::Premise.into()),
             [change] if !matches!(change, Change::Declare(_)) => {
                 self.apply_changes(&command.changes)
             }
@@ -146,6 +150,8 @@ impl Ledger {
             Change::SetDraining { host, draining } => self.set_draining(*host, *draining)?,
             Change::Forget(host) => self.forget(*host)?,
             Change::Access(change) => self.change_access(change)?,
+            Change::Expect(foreseen) if foreseen.holds(self) => {}
+            Change::Expect(_) => return Err(Conflict::Premise.into()),
         }
         Ok(())
     }

@@ -22,6 +22,42 @@ fn two_leaders_cannot_grant_the_same_room() {
 }
 
 #[test]
+fn a_command_never_hits_a_task_that_took_the_id_that_it_foresaw() {
+    let mut world = World::new(1, 8.0);
+    world.accept("other x; class = 'reserved'; replicas = 2");
+    world.accept("web web; class = 'reserved'");
+    let draft = world.plan_together(&[
+        submit("web web; class = 'reserved'; replicas = 2"),
+        submit("web web; class = 'reserved'; replicas = 2; cpu = 0.5"),
+    ]);
+    world.accept("other x; class = 'reserved'; replicas = 3");
+    let before = world.tasks("other");
+    let outcomes = world.propose(draft);
+    assert!(matches!(outcomes[..], [Outcome::Accepted(_), Outcome::Conflict(_)]), "{outcomes:?}");
+    assert_eq!(world.tasks("other"), before);
+}
+
+#[test]
+fn a_command_never_hits_a_job_that_took_the_id_that_it_foresaw() {
+    let mut world = World::new(1, 4.0);
+    let draft =
+        world.plan_together(&[submit("mine x"), Request::Stop { job: "mine".parse().unwrap() }]);
+    world.accept("other x");
+    assert_eq!(world.propose(draft)[1], Outcome::Conflict(Conflict::Premise));
+    assert!(!world.job("other").stopped);
+}
+
+#[test]
+fn a_repeat_is_not_confirmed_if_the_write_before_it_was_not_applied() {
+    let mut world = World::new(1, 4.0);
+    world.accept("web v1; class = 'reserved'");
+    let draft = world.plan_together(&[0, 1].map(|_| submit("web v1; class = 'reserved'; cpu = 3")));
+    world.accept("other x; class = 'reserved'; cpu = 2");
+    let conflicts = [Conflict::OverBudget, Conflict::Premise].map(Outcome::Conflict);
+    assert_eq!(world.propose(draft), conflicts);
+}
+
+#[test]
 fn a_grant_on_old_measurements_or_a_partial_one_is_not_applied() {
     let mut world = World::new(2, 4.0);
     let mut command = world.plan(&submit("a a; promise; replicas = 2"));

@@ -91,7 +91,7 @@ impl World {
         self.tenure.draft(self.ledger.clone(), self.now, wall)
     }
 
-    fn propose(&mut self, draft: Draft) -> Vec<Outcome> {
+    pub fn propose(&mut self, draft: Draft) -> Vec<Outcome> {
         let outcomes = self.ledger.apply(self.ledger.version().index + 1, &draft.finish());
         self.ledger.audit().unwrap();
         outcomes
@@ -106,6 +106,17 @@ impl World {
     pub fn plan(&mut self, request: &Request) -> Command {
         let survey = Survey { ledger: &self.ledger, fleet: &self.fleet, now: self.now };
         self.planner.admit(survey, request, None, None)
+    }
+
+    /// One entry in which each request is planned on what those before it should leave.
+    pub fn plan_together(&mut self, requests: &[Request]) -> Draft {
+        let mut draft = self.draft();
+        for request in requests {
+            let survey = Survey { ledger: draft.ledger(), fleet: &self.fleet, now: self.now };
+            let command = self.planner.admit(survey, request, None, None);
+            draft.push(command);
+        }
+        draft
     }
 
     pub fn request(&mut self, request: Request) -> Outcome {
