@@ -1,6 +1,9 @@
 //! Places queued best-effort tasks. Waiting jobs take turns, so a large one cannot starve a small one.
 
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap},
+};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_ledger::{Change, HostId, Job};
@@ -10,6 +13,7 @@ use super::{
     Dispatcher,
     harm::expected_kept,
     room::{Room, Sharing},
+    spread::Spread,
 };
 use crate::{
     Survey,
@@ -22,8 +26,21 @@ const MAX_PLACEMENTS: usize = 1000;
 const MAX_LOOKS: usize = 20_000;
 /// The fewest hosts with room that are compared for a job; one for each task if that is more.
 const SAMPLE: usize = 6;
-/// The sample for a job that is known to do harm, for which few hosts may be good.
-const HARMFUL_SAMPLE: usize = 64;
+/// The sample for a service, or a job that is known to do harm, for which few hosts may be good.
+const WIDE_SAMPLE: usize = 64;
+
+/// A host with room. The greatest is the best.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    /// The job's replicas near it, when they were last counted.
+    crowd: Reverse<(u32, u32)>,
+    rank: u32,
+    host: HostId,
+    /// The thousandths of its progress that the job keeps there.
+    kept: u32,
+    /// How many of the job's tasks it has ports for.
+    ports: u32,
+}
 
 /// One call's view of the hosts, with its own placements charged.
 struct Round<'a> {
@@ -103,30 +120,37 @@ impl<'a> Round<'a> {
 
         let mut sharing = Sharing::of(&survey, job);
         let mut best = self.sample(rng, job, count - hosts.len(), sharing);
+        let mut spread =
+            (Spread::applies(job) && !best.is_empty()).then(|| Spread::of(survey.ledger, job));
         while hosts.len() < count
-            && let Some((_, host, kept, ports)) = best.pop()
+            && let Some(candidate @ Candidate { host, kept, ports, .. }) = best.pop()
         {
+            let crowd = Reverse(spread.as_ref().map_or((0, 0), |spread| spread.crowd(host)));
+            if crowd != candidate.crowd {
+                best.push(Candidate { crowd, ..candidate });
+                continue;
+            }
             if !self.room(host).takes(size, sharing) || !self.charge(host, job) {
                 continue;
             }
             hosts.push(host);
+            spread.iter_mut().for_each(|spread| spread.add(host));
             sharing = sharing.after_first();
             if ports > 1 {
-                best.push((rank(self.room(host), size, kept, rng), host, kept, ports));
+                best.push(Candidate { rank: rank(self.room(host), size, kept, rng), ..candidate });
             }
         }
         hosts
     }
 
-    /// A random sample of the hosts that have room, best first, each with the thousandths of its
-    /// progress that the job keeps there and the tasks that it has ports for.
+    /// A random sample of the hosts that have room.
     fn sample(
         &mut self,
         rng: &mut SmallRng,
         job: &'a Job,
         count: usize,
         sharing: Sharing,
-    ) -> BinaryHeap<(u32, HostId, u32, u32)> {
+    ) -> BinaryHeap<Candidate> {
         let (survey, size, require) = (self.survey, job.size(), &job.spec().require);
         let mut best = BinaryHeap::new();
         self.looks += 1;
@@ -136,7 +160,8 @@ impl<'a> Round<'a> {
         if count == 0 || hopeless {
             return best;
         }
-        let wanted = count.max(if job.harms.is_empty() { SAMPLE } else { HARMFUL_SAMPLE });
+        let plain = job.harms.is_empty() && job.spec().shape.is_batch();
+        let wanted = count.max(if plain { SAMPLE } else { WIDE_SAMPLE });
         let mut any_room = false;
         for host in eligible_hosts(survey.ledger, require, rng) {
             self.looks += 1;
@@ -150,7 +175,8 @@ impl<'a> Round<'a> {
             any_room = true;
             if let Ok(ports) = survey.port_room(host, job, None) {
                 let kept = (expected_kept(&survey, job, None, room) * 1000.0) as u32;
-                best.push((rank(room, size, kept, rng), host.id, kept, ports));
+                let rank = rank(room, size, kept, rng);
+                best.push(Candidate { crowd: Reverse((0, 0)), rank, host: host.id, kept, ports });
             }
             if best.len() >= wanted {
                 break;

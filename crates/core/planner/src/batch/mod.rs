@@ -5,6 +5,7 @@ mod harm;
 mod relocate;
 mod room;
 mod silence;
+mod spread;
 
 use std::time::Duration;
 

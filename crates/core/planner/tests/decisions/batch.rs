@@ -148,3 +148,20 @@ fn a_throttle_with_no_proven_harm_moves_nothing() {
     world.run(30);
     assert_eq!(world.tasks(held), before);
 }
+
+#[test]
+fn best_effort_replicas_spread_over_hosts_and_zones() {
+    for (replicas, spread) in [(6, ""), (2, "spread = 'zone'"), (4, "spread = 'zone'")] {
+        let mut world = World::new(6, 4.0);
+        for number in [1, 3, 5] {
+            world.register(number, 32.0, 2);
+        }
+        world.run(1);
+        world.accept(&format!("web x; replicas = {replicas}; cpu = 0.5; {spread}"));
+        world.run(2);
+        let mut hosts = world.ready("web");
+        hosts.dedup();
+        let in_a = hosts.iter().filter(|host| world.host(host).hello.labels["zone"] == "a").count();
+        assert_eq!((hosts.len(), in_a), (replicas, replicas / 2), "{hosts:?}");
+    }
+}
