@@ -57,6 +57,9 @@ pub(crate) struct Measured {
     /// The cores that the services used on average. Measured when they run alone.
     pub service_cores: f64,
     pub refusals: Refusals,
+    /// The cores that a hypervisor kept from the machine on average, if known. It is a sign of
+    /// disturbance from outside, and changes no score.
+    pub stolen_cores: Option<f64>,
 }
 
 impl Record {

@@ -60,6 +60,7 @@ impl Segment<'_> {
         self.drive(scheduler, &clients, &mut seen, times.settle..times.measure)?;
 
         let (mut totals, cpu_before) = (self.totals(), scheduler.service_cpu_time()?);
+        let stolen_before = stolen_time();
         if matches!(self.part, Part::Shared(_)) {
             scheduler.start_batch(&jobs)?;
         }
@@ -75,6 +76,8 @@ impl Segment<'_> {
         let service_cores =
             (scheduler.service_cpu_time()? - cpu_before).as_secs_f64() / seconds as f64;
 
+        let stolen = stolen_time().zip(stolen_before).map(|(after, before)| after - before);
+
         let settling = (times.measure - times.settle) as usize;
         let measured =
             |client: Client| client.finish().into_iter().skip(settling).take(seconds).collect();
@@ -83,6 +86,7 @@ impl Segment<'_> {
             work,
             service_cores,
             refusals,
+            stolen_cores: stolen.map(|time| time / seconds as f64),
         })
     }
 
@@ -156,4 +160,11 @@ impl Segment<'_> {
         }
         Ok(())
     }
+}
+
+/// Seconds since boot in which a hypervisor ran something else on this machine's CPUs.
+fn stolen_time() -> Option<f64> {
+    let stat = std::fs::read_to_string("/proc/stat").ok()?;
+    let ticks: f64 = stat.split_whitespace().nth(8)?.parse().ok()?;
+    Some(ticks / rustix::param::clock_ticks_per_second() as f64)
 }

@@ -79,6 +79,8 @@ fn add(mut sum: Run, Run { cpus, measured, .. }: Run) -> Run {
     add_series(&mut sum.measured.work, &measured.work, |sum, work| *sum += work);
     sum.measured.service_cores += measured.service_cores;
     sum.measured.refusals.extend(measured.refusals);
+    let stolen = sum.measured.stolen_cores.zip(measured.stolen_cores);
+    sum.measured.stolen_cores = stolen.map(|(worst, other)| worst.max(other));
     sum.cpus += cpus;
     sum
 }

@@ -68,12 +68,20 @@ fn details(out: &mut impl Write, verdict: &Verdict) -> io::Result<()> {
             requests.errors()
         )
     };
-    for promise in &verdict.promises {
+    for promise in verdict.promises.iter().filter(|promise| promise.shared.count > 0) {
         let state = if promise.holds() { "holds" } else { "BROKEN" };
         let (shared, alone) = (describe(&promise.shared), describe(&promise.alone));
         writeln!(out, "- {} {state}: {shared} (alone: {alone})", promise.service)?;
     }
     verdict.refusals.iter().try_for_each(|refusal| writeln!(out, "- refused {refusal}"))?;
+    for run in &verdict.runs {
+        let stolen = run.stolen_cores.map_or("unknown".to_owned(), |cores| format!("{cores:.3}"));
+        let (harvest, bad) = (mean(run.harvests.iter().copied()), 100.0 * run.bad_share);
+        writeln!(
+            out,
+            "- a run: harvest {harvest:.2}, {bad:.1}% bad at worst, cores stolen {stolen}"
+        )?;
+    }
     let harvests = verdict.jobs.iter().enumerate().map(|(job, name)| {
         format!("{name} {:.2}", mean(verdict.runs.iter().map(|run| run.harvests[job])))
     });

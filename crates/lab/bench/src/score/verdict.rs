@@ -76,6 +76,8 @@ pub(super) struct Outcome {
     pub harvests: Vec<f64>,
     /// The share of bad windows of the service with most.
     pub bad_share: f64,
+    /// On the machine that lost most.
+    pub stolen_cores: Option<f64>,
 }
 
 /// One policy in one scenario, over all seeds.
@@ -143,7 +145,7 @@ impl Verdict {
                 .for_each(|run| promise.alone.add(&windows(trial, run, service)));
         }
         let harvests = (0..self.jobs.len()).map(|job| harvest(trial, run, job)).collect();
-        self.runs.push(Outcome { harvests, bad_share });
+        self.runs.push(Outcome { harvests, bad_share, stolen_cores: run.measured.stolen_cores });
         for (&service, reason) in &run.measured.refusals {
             self.refusals.push(format!("{}: {reason}", self.promises[service].service));
         }
@@ -205,7 +207,7 @@ mod tests {
         windows[..bad].iter_mut().for_each(|second| second.merge(&window(20, 50)));
         let work = speeds.map(|speed| vec![speed; 200]).into();
         let measured =
-            Measured { windows: vec![windows], work, service_cores: 1.0, refusals: [].into() };
+            Measured { windows: vec![windows], work, service_cores: 1.0, ..Measured::default() };
         Run { part, start: 0, cpus: 4, measured }
     }
 
