@@ -8,8 +8,6 @@ use anyhow::Result;
 
 use super::{execute, scratch};
 
-const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 254);
-
 pub struct Network {
     addresses: BTreeMap<String, Ipv4Addr>,
 }
@@ -23,20 +21,21 @@ impl Network {
         )?;
         let mut addresses = BTreeMap::new();
         for (node, number) in nodes.iter().zip(1..) {
-            let (address, file) = (Ipv4Addr::new(10, 0, 0, number), Self::namespace(node));
+            let [router, address] = [1, 2].map(|end| Ipv4Addr::new(10, 0, number, end));
+            let file = Self::namespace(node);
             fs::write(&file, "")?;
             execute("unshare", [&format!("--net={file}"), "true"])?;
             for outside in [
                 format!("link add {node} up type veth peer name eth0 netns {file}"),
-                format!("address add {ROUTER} peer {address} dev {node}"),
+                format!("address add {router}/30 dev {node}"),
             ] {
                 execute("ip", outside.split(' '))?;
             }
             for inside in [
                 "link set lo up",
                 "link set eth0 up",
-                &format!("address add {address} peer {ROUTER} dev eth0"),
-                &format!("route add default via {ROUTER}"),
+                &format!("address add {address}/30 dev eth0"),
+                &format!("route add default via {router}"),
             ] {
                 execute("nsenter", format!("--net={file} ip {inside}").split(' '))?;
             }
