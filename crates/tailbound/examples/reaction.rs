@@ -84,11 +84,14 @@ async fn main() -> Result<()> {
     let _load = Client::start(Plan::steady(f64::from(rate), Vec::new()), vec![service]);
     let freezer = freezer(run(&cluster, "hog", "batch", "").await?.pid.context("no pid")?)?;
 
-    let mut reactions = Vec::new();
+    let (mut reactions, mut was_free) = (Vec::new(), false);
     while reactions.len() < trials.get() {
         sleep(Duration::from_millis(3500 + 37 * (reactions.len() as u64 % 27))).await;
         let free = !cluster.client().hosts().await?.hosts[0].throttled;
-        if free && fs::read(&freezer)?[0] == b'0' {
+        // A quiet service's trials are slow, and harm during the last step of one would convict the job.
+        let settled = std::mem::replace(&mut was_free, free) || rate >= 1000;
+        if free && settled && fs::read(&freezer)?[0] == b'0' {
+            was_free = false;
             reactions.push(trial(service, &freezer)?);
         }
     }

@@ -47,6 +47,8 @@ pub struct Decision {
 #[derive(Debug)]
 pub struct Controller {
     services: BTreeMap<TaskId, Service>,
+    /// Guaranteed tasks that have ended, and when, until their last windows have been judged.
+    departed: BTreeMap<TaskId, (Mono, Service)>,
     jobs: BTreeMap<JobId, Job>,
     grid: Grid,
     floor: Floor,
@@ -71,6 +73,7 @@ impl Controller {
         }
         Self {
             services: BTreeMap::new(),
+            departed: BTreeMap::new(),
             jobs: BTreeMap::new(),
             grid: Grid::default(),
             floor,
@@ -105,7 +108,7 @@ impl Controller {
 
     /// Forgets a task of any class.
     pub fn remove(&mut self, now: Mono, task: TaskId) {
-        self.services.remove(&task);
+        self.departed.extend(self.services.remove(&task).map(|service| (task, (now, service))));
         let job = self.jobs.values_mut().find(|job| job.tasks.contains_key(&task));
         let Some(job) = job else { return };
         job.tasks.remove(&task);
@@ -160,7 +163,9 @@ impl Controller {
             }
         }
         self.grid.align(reading.window_start);
-        for (task, service) in &mut self.services {
+        self.departed.retain(|_, (at, _)| now.since(*at) <= 2 * WINDOW);
+        let departed = self.departed.iter_mut().map(|(task, (_, service))| (task, service));
+        for (task, service) in self.services.iter_mut().chain(departed) {
             let reading = reading.services.remove(task).unwrap_or_default();
             service.observe(now, elapsed, self.grid, reading);
         }
@@ -193,7 +198,8 @@ impl Controller {
         let closed = self.closed.max(self.grid.window(now - GRACE) - 1);
         let is_new = closed > std::mem::replace(&mut self.closed, closed);
         let mut breach = None;
-        for service in self.services.values_mut() {
+        let departed = self.departed.values_mut().map(|(_, service)| service);
+        for service in self.services.values_mut().chain(departed) {
             if service.windows.judge(closed) {
                 let view = service.view(self.grid.start(closed - 1), self.grid.start(closed + 1));
                 let text = format!("over two windows in a row, {}", describe(service, &view));

@@ -50,8 +50,8 @@ pub(crate) struct Sensors {
     network: Network,
     tasks: BTreeMap<TaskId, Task>,
     jobs: BTreeMap<JobId, Job>,
-    /// Registrations that were ended or replaced, whose last spans are still to be taken.
-    retired: Vec<(JobId, Spans)>,
+    /// Tasks that have ended or been started again, whose last spans are still to be taken.
+    retired: Vec<Task>,
     relisted: Mono,
 }
 
@@ -71,7 +71,7 @@ impl Sensors {
         let service = template.promise.as_ref().map(|_| Service { port, ..Service::default() });
         let task =
             Task { group: self.isolation.task(key), started, spans, pids: Vec::new(), service };
-        self.retired.extend(self.tasks.insert(key.task, task).map(|old| (key.job, old.spans)));
+        self.retired.extend(self.tasks.insert(key.task, task));
         if !key.committed {
             self.jobs.entry(key.job).or_insert_with(|| Job {
                 group: self.isolation.batch_job(key.job),
@@ -88,7 +88,7 @@ impl Sensors {
         if !self.tasks.values().any(|other| other.group.key().job == job) {
             self.jobs.remove(&job);
         }
-        self.retired.push((job, task.spans));
+        self.retired.push(task);
     }
 
     /// Reads everything. Each piece of spans is also shown to `seen`, exactly once.
@@ -98,9 +98,6 @@ impl Sensors {
         elapsed: Duration,
         mut seen: impl FnMut(JobId, &Piece),
     ) -> Reading {
-        for (job, spans) in self.retired.drain(..) {
-            spans.take().iter().for_each(|piece| seen(job, piece));
-        }
         let newcomer = self.relist(now);
         let (census, link_wait) = self.survey(now, elapsed, newcomer);
         let mut reading = Reading::default();
@@ -117,6 +114,11 @@ impl Sensors {
             };
             let used = service.meter.take(task.group.cpu_time(), port.sent, elapsed);
             reading.services.insert(id, ServiceReading { pieces, used, waits });
+        }
+        for task in self.retired.drain(..) {
+            let (key, pieces) = (task.group.key(), task.spans.take());
+            pieces.iter().for_each(|piece| seen(key.job, piece));
+            reading.services.entry(key.task).or_default().pieces.extend(pieces);
         }
         for (&id, job) in &mut self.jobs {
             let inodes = census.as_ref().map(|_| socket_inodes(&job.pids));

@@ -93,3 +93,14 @@ fn a_restarted_or_paused_agent_holds_it_until_two_good_windows() {
         assert_eq!(world.controller.health().at(world.now), Ok(()));
     }
 }
+
+#[test]
+fn a_task_that_exits_is_still_judged_on_its_last_windows() {
+    let mut world = busy_host(1000.0);
+    world.delay = SLOW;
+    world.run(1.6);
+    world.controller.remove(world.now, SERVICE.0);
+    world.rate = 0.0;
+    world.run(1.0);
+    assert_eq!(world.controller.throttle(), Throttle::Floor);
+}
