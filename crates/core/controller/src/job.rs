@@ -107,9 +107,9 @@ impl Job {
         self.caps.values().filter(|cap| cap.binds()).map(Cap::level).fold(1.0, f64::min)
     }
 
-    /// Whether it runs in short slices, because the knobs do not hold it.
-    pub fn is_paced(&self) -> bool {
-        !self.halver.is_on() && self.slice.share() < 0.5
+    /// Whether it is a known culprit that has just got past its cap.
+    pub fn has_burst(&self) -> bool {
+        self.caps.values().any(|cap| cap.strikes > 0 && cap.is_in_debt())
     }
 
     /// Decides its limits until the next tick.

@@ -28,6 +28,8 @@ const COLD_WINDOWS: i64 = 10;
 
 /// Spans older than this on arrival, or none for this long, leave a busy task unmeasured.
 const SPAN_PATIENCE: Duration = Duration::from_millis(2500);
+/// Bytes a second.
+const DISK_BOUND: f64 = 2e4;
 /// A task that uses this much is serving someone.
 const BUSY: Use = Use { cpu: 0.05, disk: f64::INFINITY, network: 2e4 };
 
@@ -185,6 +187,11 @@ impl Service {
     pub fn rate(&self) -> f64 {
         let counts = (0..2).filter_map(|back| self.windows.get(back)).map(|w| w.spans.count());
         counts.max().unwrap_or(0) as f64
+    }
+
+    /// Whether it reads or writes enough to be waiting for the disk.
+    pub fn is_disk_bound(&self) -> bool {
+        self.used.disk >= DISK_BOUND
     }
 
     /// Whether computing, or waiting to, is enough of its usual latency to explain a slowdown.

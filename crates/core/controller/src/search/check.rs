@@ -9,7 +9,7 @@ use super::{
     Host, Phase, Search,
     lessons::SAME,
     suspects::{Clue, Suspect},
-    trial::Trial,
+    trial::{Purpose, Trial},
     verdict::Finding,
 };
 use crate::{
@@ -27,6 +27,9 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 const WRITEBACK_PATIENCE: Duration = Duration::from_secs(6);
 /// The same while the service is catching up on a backlog.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
+
+/// What a culprit's cap is multiplied by when alarms repeat under it.
+const BACK_OFF: f64 = 0.7;
 
 /// A job that stands out twice within this is guilty, even if no trial reproduces the harm.
 const SHARED_MEMORY: Duration = Duration::from_secs(120);
@@ -52,9 +55,16 @@ impl Search {
         host: &mut Host,
         victim: TaskId,
         alarm: View,
-        trial: Option<Trial>,
+        mut trial: Option<Trial>,
     ) -> Phase {
         let (now, service) = (host.now, &host.services[&victim]);
+        let upstaged = |trial: &mut Trial| {
+            let mut others = host.jobs.iter().filter(|(id, _)| **id != trial.suspect.job);
+            trial.purpose != Purpose::Return && others.any(|(_, job)| !job.held && job.has_burst())
+        };
+        if let Some(trial) = trial.take_if(upstaged) {
+            trial.undo(host);
+        }
         if let Some(trial) = &trial {
             host.hold(trial.suspect.job, true);
         } else {
@@ -169,7 +179,10 @@ impl Search {
                     suspect.job,
                     text,
                 );
-                self.waiting.push_back(suspect);
+                // A cap under which the alarms keep coming is too high, even if a trial passes it.
+                let too_high = repeated && suspect.clue == Clue::Record && suspect.goal < 1.0;
+                let goal = if too_high { suspect.goal * BACK_OFF } else { suspect.goal };
+                self.waiting.push_back(Suspect { goal, ..suspect });
             } else {
                 // Probably a hiccup. If it was not, the next alarm comes at once.
                 job.held = false;

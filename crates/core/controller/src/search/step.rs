@@ -52,12 +52,13 @@ impl Search {
             }
             let view = service.view(trial.since, seen);
             let tail = view.tail.min(service.view(seen - step, seen).tail);
-            let cautious = trial.is_delicate();
+            let exposed = trial.suspect.resource != Resource::Disk || service.is_disk_bound();
+            let cautious = trial.is_delicate() && exposed;
             let share = tail / lessons.tolerable(host.now, cautious);
             let quiet = lessons.quiet(host.now);
             let slowed = quiet.is_some_and(|quiet| view.is_slower(&quiet, SAME));
             let worse = slowed || quiet.is_none_or(|quiet| view.mean > quiet.mean * HIGHER_MEAN);
-            if (worse, share) > (worst.finding.is_some(), worst.share) {
+            if (exposed || share > 1.0) && (worse, share) > (worst.finding.is_some(), worst.share) {
                 let finding = worse.then_some(Finding { victim, view, slowed });
                 let lasting = watched >= step * STRAINED_STEPS || tail > 1.0 || cautious;
                 worst = Strain { share, finding, lasting };

@@ -9,8 +9,6 @@ use crate::{
     service::{Service, View},
 };
 
-/// A service that reads or writes this many bytes a second may be waiting for the disk.
-const DISK_BOUND: f64 = 2e4;
 /// A job that moves this many bytes a second can fill a disk's queue.
 const DISK_HEAVY: f64 = 2e7;
 /// A job's first seconds are all a surge, and are remembered as none.
@@ -51,7 +49,7 @@ impl Suspect {
         };
         let (resource, shared) = if dominates(waits.link) {
             (Resource::Network, job.peak.is_notable(Resource::Network))
-        } else if victim.used.disk >= DISK_BOUND && job.peak.is_notable(Resource::Disk) {
+        } else if victim.is_disk_bound() && job.peak.is_notable(Resource::Disk) {
             (Resource::Disk, job.peak.disk >= DISK_HEAVY || job.caps.contains_key(&Resource::Disk))
         } else if job.peak.disk >= DISK_HEAVY && job.peak.cpu < 0.5 {
             (Resource::Disk, false)

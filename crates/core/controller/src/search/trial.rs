@@ -12,7 +12,6 @@ use super::{
 };
 use crate::{
     cap::{Cap, MEAGRE},
-    job::Job,
     notices::{Topic, percent},
 };
 
@@ -44,8 +43,7 @@ pub(super) struct Trial {
     pub since: Mono,
     /// The highest level that has passed; 0 if none has.
     pub safe: f64,
-    /// Whether the job was last seen running in short slices.
-    pub paced: bool,
+
     /// The strain at that level.
     strain: Option<f64>,
     /// Whether an alarm has already been put down to chance.
@@ -54,16 +52,7 @@ pub(super) struct Trial {
 
 impl Trial {
     pub fn new(suspect: Suspect, purpose: Purpose, level: f64, safe: f64) -> Self {
-        Self {
-            suspect,
-            purpose,
-            level,
-            since: Mono(0),
-            safe,
-            paced: false,
-            strain: None,
-            forgiven: false,
-        }
+        Self { suspect, purpose, level, since: Mono(0), safe, strain: None, forgiven: false }
     }
 
     pub fn returning(suspect: Suspect) -> Self {
@@ -112,7 +101,7 @@ impl Search {
             trial.undo(host);
             return self.next(host);
         };
-        trial.paced = job.is_some_and(Job::is_paced);
+
         // A job that is frozen most of the time proves nothing by doing no harm.
         let waits = cap.is_in_debt() && host.now.since(trial.since) < DEBT_PATIENCE;
         let Some(strain) = self.judge_step(host, &trial).filter(|_| !waits) else {

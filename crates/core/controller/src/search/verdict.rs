@@ -11,7 +11,7 @@ use super::{
     trial::{Purpose, Trial},
 };
 use crate::{
-    cap::{Cap, Hurt, LONG_MEMORY, MEAGRE},
+    cap::{Cap, Hurt, LONG_MEMORY},
     notices::{Topic, amount, describe, percent},
     service::View,
 };
@@ -78,14 +78,15 @@ impl Search {
         let probing = trial.purpose == Purpose::Probe;
 
         let level = match (trial.safe > 0.0 || probing, alarmed) {
-            // A job that gets past its knob does its harm in bursts, however low the cap.
-            (_, true) if trial.paced && trial.level < MEAGRE => 0.0,
+            // Harm at the very first step comes in bursts, which a lower cap only makes rarer.
+            (false, true) if trial.suspect.resource == Resource::Disk => 0.0,
             (false, _) if corroborated => trial.level / 4.0,
             (false, _) => trial.level,
             (true, true) if !probing => {
                 trial.safe.min(trial.level / if trial.is_delicate() { 4.0 } else { 3.0 })
             }
-            (true, _) => trial.safe,
+            (true, true) => trial.safe.min(trial.level / 1.5),
+            (true, false) => trial.safe,
         };
         let sentence = Sentence {
             because: if alarmed { "when it ran faster," } else { "it was taking the slack, and" },
