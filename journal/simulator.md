@@ -43,7 +43,8 @@ Then 100,000 seeds found three more, none of which had shown in the 4,000 before
 | A harmful job made next to no progress | 1 | It was tried at nearly full speed and frozen again. We did not get to the bottom of it |
 
 The first showed only as a batch job that ended one task short. A direct check, and clients that write to one service in
-bursts, made it 1 seed in 5,000, and showed that it could stop another service's replica too.
+bursts, made it 1 seed in 5,000, and showed that it could stop another service's replica too. After the fix
+(7e87118), 20,000 seeds passed.
 
 ## Can it fail?
 
