@@ -6,7 +6,7 @@ use anyhow::Context;
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use parking_lot::Mutex;
 use prometheus_client::{
-    encoding::text::encode,
+    encoding::prometheus_text::encode,
     metrics::{
         counter::{ConstCounter, Counter},
         family::Family,
@@ -20,7 +20,7 @@ use tailbound_model::TaskId;
 use tailbound_transport::clock;
 use tailbound_wire::{Ending, Phase, TaskStatus, Throttle};
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -71,7 +71,7 @@ impl Metrics {
         let listener = tokio::net::TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot serve metrics on {address}"))?;
         let metrics = self.clone();
-        let page = async move || ([(CONTENT_TYPE, OPEN_METRICS)], metrics.render(&guard, &uplink));
+        let page = async move || ([(CONTENT_TYPE, TEXT)], metrics.render(&guard, &uplink));
         tokio::spawn(
             axum::serve(listener, Router::new().route("/metrics", get(page))).into_future(),
         );

@@ -1,0 +1,63 @@
+# A fresh reading
+
+The ledger and planner were read line by line, the receiver, isolation, log storage and metrics against their specifications,
+and the docs for caveats that hide a bad default.
+
+## The ledger and the planner
+
+No request or report was found that makes `apply` panic, and no decision depends on hash order or a clock. The faults were in
+what happens when two things overlap. Each has a test in `planner/tests/decisions`.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A command named a task by an id that its draft had only foreseen. An entry committed in between took that id, so another job's task was stopped | The simulator. The reading missed it | The draft adds an `Expect` for each such id |
+| A repeated write was confirmed although the write before it, in the same entry, had conflicted | Fixing the above | After a conflict, only reports and dispatches apply |
+| A bad version that was scaled in mid-deploy was never judged, and stayed `deploying` | Reading, and the random test | Every replica of an untried revision is judged |
+| So did a rollback or a scale whose replicas crash | Reading | They end as `failed` |
+| A host that missed a deploy kept its old version for as long as the new one was in breach | The random test, in 3 of 4 runs of 2,500 seeds | After a rollout, readiness is enough |
+| `scale` put a service that had grown from 0.4 to 2 cores back to 0.4 | Reading | It keeps its CPU per request |
+| A full batch queue refused guaranteed work | Reading | The limit binds best-effort work only |
+| A finished job ran again without a secret that had been removed | Reading | The run is refused |
+| Two jobs dispatched together got one fixed port | Reading | One such task a host in each round |
+| A promise was `holding` while one of two replicas kept crashing | Reading | It is `at_risk` |
+| Each idempotency key kept all its job's placements for a day | Reading | They are bounded in sum |
+
+For foreseen ids, comparing the id counters would have been less code, but two shifts can cancel, so the check is on what the id
+stands for. After the fixes, 5,000 simulator seeds pass. So did 10,000 seeds of the random test, before the first two.
+
+## Specifications
+
+| Against | Found |
+|---|---|
+| OTLP | Statuses, partial success and JSON match. The 20 MiB limit is ours: the specification recommends 64 MiB, a whole agent's allowance |
+| cgroups | A CPU quota above the agent was ignored, so a container could sell cores that it did not have. A job's weight assumed replicas of one size. One device that refused a disk cap left the later ones uncapped |
+| tc | A restarted keeper put every job's class back to the full rate |
+| openraft | Nothing. `save_committed` is lazy, which the contract allows when reads wait for the leader's commit, as ours do |
+| Prometheus | The text format had a bucket at 1.8e308. Agents and relays answered in OpenMetrics whatever was asked |
+
+The disk and tc fixes have no test of their own.
+
+## Caveats
+
+- **A sampler in a job's `env`** passed for full coverage unless it marked its spans, which Python's does not. The agent knows
+  the variables, so it now counts on them.
+- **`/metrics` on a server without a quorum** gave old cluster figures as current, even to a token revoked since.
+- **Retries across an agent's restart** were left alone. A retry counts twice only if the old agent sent the spans up, which takes
+  a tick at least, and still lost an answer that it writes at once. Far more often it dies holding them, and then a
+  fingerprint kept on disk would drop the only copy.
+- **With agent and keeper both dead, nothing reacts,** and that stays. Tying batch work to the keeper's life would make one
+  fault cost every task, to cover two at once. The packaged unit restarts the agent in 1 s.
+- **A restore stops the cluster that the backup came from,** if it can reach it. That is its fence, and a trap for a rehearsal.
+- A job's `blocked` reason is that of its first cause, until it is unblocked.
+
+## Tests that were changed after a failure
+
+| Test | Verdict |
+|---|---|
+| `floor.rs` | As strict. The baseline moved 0.35 s later; the deadline and the 60% did not |
+| `a_damaged_folder_is_set_aside_and_refilled` | Unchanged. The server was fixed |
+| The reboot test | As strict. It now also checks that the task ran twice |
+| `tasks_outlive_their_keeper` | Weakened: it took one run or two on any kernel. It now demands the one that applies |
+| The deploy tests | They waited out the moment in which a rollback could be lost. They no longer do |
+| Host sizes in `decisions` | As strict: the same replicas fit, under the new headroom rule |
+| Two services that hurt each other | Weakened: the newer had become `reserved`. It now runs with both classes |
