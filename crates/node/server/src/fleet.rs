@@ -5,7 +5,6 @@ use tailbound_api::{Fleet, Harvest, HostCounts, PromiseStatus};
 use tailbound_ledger::{EventKind, Job, Standing};
 use tailbound_model::{MAX_MEASUREMENT_AGE, PromiseState, Resources, Target};
 use tailbound_planner::Survey;
-use tailbound_sketch::Summary;
 use tailbound_wire::Throttle;
 
 use crate::{
@@ -81,8 +80,9 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
 fn promise(replica: &Replica, survey: &Survey, job: &Job, to: u64) -> Option<PromiseStatus> {
     let promise = job.spec().template.promise.as_ref()?;
     let assessment = survey.assess(job);
-    let seconds = replica.hub.latency(job.id, to.saturating_sub(RECENT_SECONDS), to, 1);
-    let recent: Summary = seconds.iter().map(|second| &second.sketch).collect();
+    let mut windows =
+        replica.hub.latency(job.id, to.saturating_sub(RECENT_SECONDS), to, RECENT_SECONDS);
+    let recent = windows.pop().map(|window| window.sketch).unwrap_or_default();
     let tail_ms = |target: &Target| recent.quantile(target.quantile).map(millis);
     let closeness = |target: &Target| tail_ms(target).unwrap_or(0.0) / millis(target.latency);
     let tightest = promise.targets.iter().max_by(|a, b| closeness(a).total_cmp(&closeness(b)))?;
@@ -95,7 +95,7 @@ fn promise(replica: &Replica, survey: &Survey, job: &Job, to: u64) -> Option<Pro
         quantile: tightest.quantile.share(),
         target_ms: millis(tightest.latency),
         tail_ms: tail_ms(tightest),
-        rate: recent.count() as f64 / seconds.len().max(1) as f64,
+        rate: recent.count() as f64 / RECENT_SECONDS as f64,
         promised_rate: promise.rate,
         ready: ready.count() as u32,
         wanted: job.current.replicas,
