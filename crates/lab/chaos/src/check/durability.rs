@@ -64,19 +64,18 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             }
         }
     }
-    let is_batch = |name: &&&str| facts.jobs[**name].spec["tasks"] == 1;
-    let batch = facts.jobs.keys().filter(is_batch).filter(|name| !submitted(name).is_empty());
-    let batch = batch.count();
+    let applied = facts.jobs.iter().filter(|(name, _)| !submitted(name).is_empty());
+    let batch = applied.filter_map(|(_, job)| job.spec["tasks"].as_u64()).sum();
     check_completions(facts, batch, finding);
     finding.evidence = format!(
-        "{acknowledged} jobs acknowledged ({batch} batch), {refused} refused, {unknown} unknown; \
-         {} events",
+        "{acknowledged} jobs acknowledged, {refused} refused, {unknown} unknown; \
+         {batch} batch tasks; {} events",
         log.events.len()
     );
 }
 
 /// Each batch task is counted as succeeded exactly once, by every server.
-fn check_completions(facts: &Facts, submitted: usize, finding: &mut Finding) {
+fn check_completions(facts: &Facts, submitted: u64, finding: &mut Finding) {
     for (during, exchange, cluster) in facts.answers("/v1/cluster") {
         let succeeded = &cluster["tasks"]["succeeded"];
         if during.start > facts.settled && *succeeded != submitted {

@@ -34,6 +34,14 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             finding.fail(facts.log.time_of(event), format!("a needless replacement: {event}"));
         }
     }
+    for event in facts.log.of_kind("host_lost") {
+        let at = facts.log.time_of(event);
+        let mut silences = facts.spells_of(text(&event["host"])).map(|spell| &spell.during);
+        if !silences.any(|it| it.end - it.start >= LOST_SECONDS && it.start < at) {
+            finding
+                .fail(at, format!("{} was given up, though we never silenced it", event["host"]));
+        }
+    }
     let (served, failed) = facts.load;
     if failed > 0 {
         finding.fail(facts.settled, format!("{failed} requests to the services failed"));

@@ -5,9 +5,13 @@ use std::{fmt, ops::Range, slice};
 use anyhow::Result;
 use clap::ValueEnum;
 use rand::RngExt;
+use serde_json::json;
 
 use super::{clocks, rig::Rig};
-use crate::history::Condition;
+use crate::{
+    history::{Condition, Request},
+    record::Api,
+};
 
 /// Past the 5 s in which a server must refuse, and the 3 s for which measurements are good, but
 /// short of the 15 s after which a silent host's tasks are rightly replaced.
@@ -74,6 +78,8 @@ pub enum Fault {
     AgentPause,
     /// Each host is cut off in turn.
     HostCut,
+    /// Committed work fills a host's CPU while batch tasks are starting there.
+    HostBusy,
     /// Two hosts are cut off for long enough to be given up.
     HostsLost,
     /// Two hosts' clocks step minutes ahead and then behind, and their reports come late each time.
@@ -89,7 +95,7 @@ impl fmt::Display for Fault {
 }
 
 impl Fault {
-    pub async fn inflict(self, rig: &mut Rig, leader: &str) -> Result<()> {
+    pub async fn inflict(self, rig: &mut Rig, api: &Api, leader: &str) -> Result<()> {
         let servers = rig.ranked_servers(leader);
         let (leader, followers) = servers.split_at(1);
         let (minority, majority) = servers.split_at((servers.len() - 1) / 2);
@@ -136,6 +142,7 @@ impl Fault {
             Self::AgentKill => in_turn(rig, &hosts, RESTART, kill).await,
             Self::AgentPause => in_turn(rig, &hosts, LONG, pause).await,
             Self::HostCut => in_turn(rig, &hosts, LONG, isolate).await,
+            Self::HostBusy => saturate(rig, api, &hosts[1]).await,
             Self::HostsLost => isolate(rig, &rig.unsteady_hosts(), OUTAGE).await,
             Self::HostClock => skew(rig, &rig.unsteady_hosts()).await,
             Self::ServerClock => skew(rig, &[leader, &relays[..1]].concat()).await,
@@ -243,6 +250,26 @@ async fn amnesia(rig: &mut Rig, servers: &[String], has_old_disk: bool) -> Resul
     rig.restart(victims)?;
     rig.wait(LONG).await;
     rig.heal()
+}
+
+/// An agent that waits for a starved best-effort process would fall silent, and be given up.
+async fn saturate(rig: &mut Rig, api: &Api, host: &str) -> Result<()> {
+    let name = format!("busy-{}", rig.random.random::<u32>());
+    let batch = json!({
+        "name": format!("{name}-batch"), "command": ["true"], "tasks": 300,
+        "cpu": 0.001, "memory": "16MiB", "require": { "host": host },
+    });
+    let burner = json!({
+        "name": name, "command": ["tailbound", "lab", "batch", "--threads", "4"],
+        "class": "reserved", "cpu": 0.02, "memory": "64MiB", "require": { "host": host },
+    });
+    api.settle(&Request::submit(batch)).await;
+    let is_admitted = api.settle(&Request::submit(burner)).await.success().is_some();
+    rig.wait(OUTAGE).await;
+    if is_admitted {
+        api.settle(&Request::stop(&name)).await;
+    }
+    Ok(())
 }
 
 /// A wrong clock could make old measurements look new, so reports come late under it.

@@ -89,7 +89,10 @@ async fn conduct(options: &Options, journal: Journal) -> Result<()> {
             let Ok(leader) = recorder.api.leader().await else { break };
             println!("{:6.1} s  {fault}, led by {leader}", journal.now() - began);
             journal.log(Entry::Fault { name: fault.to_string() });
-            fault.inflict(&mut rig, &leader).await.with_context(|| fault.to_string())?;
+            fault
+                .inflict(&mut rig, &recorder.api, &leader)
+                .await
+                .with_context(|| fault.to_string())?;
             if recorder.api.wait_until_whole().await.is_err() {
                 break;
             }

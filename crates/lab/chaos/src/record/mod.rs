@@ -148,7 +148,7 @@ impl Recorder {
     /// Puts the cluster's own explanations in the history, for whoever looks into the failure.
     async fn ask_after_unfinished_jobs(&self) -> Result<()> {
         let unfinished = |list: &Value| {
-            let jobs = list["jobs"].as_array()?.iter().filter(|job| job["state"] == "pending");
+            let jobs = list["jobs"].as_array()?.iter().filter(|job| job["counts"]["placed"] != 0);
             Some(jobs.map(|job| job["name"].clone()).take(3).collect::<Vec<_>>())
         };
         for job in self.api.poll("the jobs", None, "/v1/jobs", unfinished).await? {

@@ -201,6 +201,12 @@ fn a_task_is_replaced_only_after_a_long_silence() {
 }
 
 #[test]
+fn a_sound_host_must_not_be_given_up() {
+    let lost = json!({ "kind": "host_lost", "host": HOST });
+    assert_eq!(broken(|story| story.event(3, lost)), ["guaranteed tasks"]);
+}
+
+#[test]
 fn a_window_must_count_each_span_once() {
     let read = |at, count, coverage| broken(|story| story.window(at, 20, count, coverage));
     assert_eq!(read(22.0, SPANS / 2, 0.5), NONE);
