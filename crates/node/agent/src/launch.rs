@@ -8,10 +8,11 @@ use std::{
 
 use tailbound_isolation::TaskKey;
 use tailbound_jobfile::port_variable;
+use tailbound_lifecycle::Ports;
 use tailbound_model::{HostName, JobId, Secret, TaskId};
 use tailbound_wire::TaskAssignment;
 
-use crate::{container, keeper::Launch, lifecycle::Ports};
+use crate::{container, keeper::Launch};
 
 pub const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 

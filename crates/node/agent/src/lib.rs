@@ -7,7 +7,7 @@
 //!                      (pure)  +-- guard <------------- spans -----------+
 //! ```
 //!
-//! [`lifecycle`] makes every decision about a task and does no I/O. The `supervisor` carries the
+//! [`tailbound_lifecycle`] makes every decision about a task, and the `supervisor` carries the
 //! decisions out. The `keeper` is a separate process and the tasks' parent, so either of the two
 //! can be killed and replaced while the tasks run on. Both keep their state in the task `folder`.
 
@@ -16,7 +16,6 @@ mod disk;
 mod folder;
 mod keeper;
 mod launch;
-pub mod lifecycle;
 mod logs;
 mod metrics;
 mod options;

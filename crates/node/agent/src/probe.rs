@@ -2,11 +2,10 @@
 
 use std::{error::Error, io};
 
+use tailbound_lifecycle::Reply;
 use tailbound_model::{Check, Probe};
 use tailbound_transport::https;
 use tokio::net::TcpStream;
-
-use crate::lifecycle::Reply;
 
 /// Asks tasks at the address where routers will look for them.
 #[derive(Clone)]

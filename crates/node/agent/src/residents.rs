@@ -11,6 +11,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tailbound_guard::{Guard, Watched};
 use tailbound_isolation::{Isolation, Signal, TaskGroup};
+use tailbound_lifecycle::{Exit, Memo, Ports};
 use tailbound_model::{Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
 
@@ -19,7 +20,6 @@ use crate::{
     folder::{self, Folder},
     keeper::Launch,
     launch::{self, Launcher},
-    lifecycle::{Exit, Memo, Ports},
     logs::Retention,
     ports::Claim,
 };

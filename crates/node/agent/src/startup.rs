@@ -6,6 +6,7 @@ use anyhow::Context;
 use tailbound_guard::Guard;
 use tailbound_hierarchy::{LogChunk, LogRequest, Uplink};
 use tailbound_isolation::{Home, Isolation, Link};
+use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{Incarnation, Memory, Resources};
 use tailbound_transport::{Role, enrol::Node};
 use tailbound_wire::Hello;
@@ -19,7 +20,6 @@ use crate::{
     folder::{self, Folder, Setup},
     keeper,
     launch::{self, Launcher},
-    lifecycle::Lifecycle,
     logs,
     metrics::Metrics,
     ports::Claim,

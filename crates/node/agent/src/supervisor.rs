@@ -14,6 +14,7 @@ use futures::{
 };
 use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
+use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
 use tailbound_model::{Mono, TaskId, Version};
 use tailbound_transport::clock;
 use tokio::{sync::mpsc, task::JoinHandle, time::MissedTickBehavior};
@@ -22,7 +23,6 @@ use crate::{
     container, disk,
     folder::Folder,
     keeper::{Client, Launch, Request, Run, RunState, Update},
-    lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process},
     metrics::Metrics,
     probe::Prober,
     residents::Residents,
@@ -59,17 +59,20 @@ struct Supervisor {
 
 type Pulled = (TaskId, u32, anyhow::Result<Launch>);
 
-impl Conditions for Guard {
+/// The guard as the lifecycle sees it.
+struct Measured<'a>(&'a Guard);
+
+impl Conditions for Measured<'_> {
     fn objection(&self) -> Option<String> {
-        self.health().err()
+        self.0.health().err()
     }
 
     fn has_spans(&self, task: TaskId) -> bool {
-        Guard::has_spans(self, task)
+        self.0.has_spans(task)
     }
 
     fn is_throttling(&self) -> bool {
-        self.stats().throttle != tailbound_wire::Throttle::None
+        self.0.stats().throttle != tailbound_wire::Throttle::None
     }
 }
 
@@ -218,7 +221,8 @@ impl Supervisor {
     fn advance(&mut self) {
         let mut again = true;
         while std::mem::take(&mut again) {
-            for (task, action) in self.parts.lifecycle.advance(clock::now(), &self.parts.guard) {
+            let conditions = Measured(&self.parts.guard);
+            for (task, action) in self.parts.lifecycle.advance(clock::now(), &conditions) {
                 match self.perform(task, action) {
                     Ok(changed) => again |= changed,
                     Err(error) => tracing::warn!(%task, "{error:#}"),

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::RngExt;
-use tailbound_agent::lifecycle::{self, Action, Answer, Exit, Lifecycle, Ports, Reply};
 use tailbound_feed::{Attachment, Down, HOST_PATIENCE, HostEvent, HostFeed, Quality};
+use tailbound_lifecycle::{Action, Answer, Exit, Lifecycle, Ports, Reply};
 use tailbound_model::{Incarnation, Mono, TaskId, Version};
 use tailbound_wire::{Hello, Throttle};
 
@@ -73,8 +73,11 @@ impl Agent {
     fn take_charge(&mut self, now: Mono, machine: &Machine, id: TaskId) {
         let process = &machine.processes[&id];
         let started = machine.clock.mono(process.started);
-        let running =
-            lifecycle::Process { pid: 1, started, ports: Ports { main: 80, named: [].into() } };
+        let running = tailbound_lifecycle::Process {
+            pid: 1,
+            started,
+            ports: Ports { main: 80, named: [].into() },
+        };
         self.lifecycle.handle_running(now, id, process.attempt, running);
         self.guard.watch(now, id, process, started);
     }

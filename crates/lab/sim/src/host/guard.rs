@@ -5,11 +5,11 @@ use std::{
     time::Duration,
 };
 
-use tailbound_agent::lifecycle::Conditions;
 use tailbound_controller::{
     Clocks, Controller, Delta, Deltas, GRACE, Guaranteed, Intake, Reading, TICK,
 };
 use tailbound_feed::{HostFeed, JobWindow};
+use tailbound_lifecycle::Conditions;
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId, Version, WINDOW};
 use tailbound_wire::{Digest, Hello, Throttle};
 

@@ -9,8 +9,8 @@ use std::{
 };
 
 use rand::RngExt;
-use tailbound_agent::lifecycle::{Exit, Memo};
 use tailbound_controller::{Limits, TICK};
+use tailbound_lifecycle::{Exit, Memo};
 use tailbound_model::{Class, JobId, Memory, Millicores, Resources, TaskId};
 use tailbound_wire::TaskAssignment;
 

@@ -12,9 +12,8 @@ use std::{
 
 use rustix::process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
+use tailbound_lifecycle::Exit;
 use tokio::io::unix::AsyncFd;
-
-use crate::lifecycle::Exit;
 
 /// An init that has not reaped an orphan after this many polls is taken never to.
 const REAP_POLLS: u32 = 100;

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, io};
 use futures::{Sink, SinkExt, Stream, StreamExt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_isolation::TaskKey;
+use tailbound_lifecycle::Exit;
 use tailbound_model::{Mono, Secret, TaskId};
 use tokio::net::UnixStream;
 use tokio_util::{
@@ -12,10 +13,7 @@ use tokio_util::{
     codec::{FramedRead, FramedWrite, LengthDelimitedCodec},
 };
 
-use crate::{
-    folder::{decode, encode},
-    lifecycle::Exit,
-};
+use crate::folder::{decode, encode};
 
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]

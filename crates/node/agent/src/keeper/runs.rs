@@ -4,6 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, io, os::fd::OwnedFd, rc::Rc};
 
 use serde::{Deserialize, Serialize};
 use tailbound_isolation::Isolation;
+use tailbound_lifecycle::Exit;
 use tailbound_model::{Mono, Secret, TaskId};
 use tailbound_transport::clock;
 use tokio::{
@@ -21,7 +22,6 @@ use super::{
 };
 use crate::{
     folder::{self, Folder},
-    lifecycle::Exit,
     logs::Writer,
 };
 

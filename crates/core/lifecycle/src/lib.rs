@@ -1,5 +1,5 @@
-//! Decides what to do about each task on a host. Pure: it takes the time as an argument and
-//! returns [`Action`]s for the supervisor to carry out.
+//! Decides what to do about each task on a host. It takes the time as an argument and returns
+//! [`Action`]s for the agent's supervisor to carry out.
 //!
 //! Feed it with the `handle_*` methods, then call [`Lifecycle::advance`].
 
