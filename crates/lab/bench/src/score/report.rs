@@ -35,22 +35,29 @@ pub(super) fn table(out: &mut impl Write, verdicts: &[Verdict], detail: bool) ->
         )?;
     }
 
-    writeln!(
-        out,
-        "\n| Policy | Scenarios held | Mean score | Mean harvest | Mean bad windows |\n|---|--:|--:|--:|--:|"
-    )?;
-    for (policy, all) in by_policy(verdicts) {
-        writeln!(
-            out,
-            "| {policy} | {} of {} | {:.2} | {:.2} | {:.2}% |",
-            all.iter().filter(|verdict| verdict.holds()).count(),
-            all.len(),
-            mean(all.iter().map(|verdict| verdict.score())),
-            mean(all.iter().map(|verdict| verdict.harvest())),
-            100.0 * mean(all.iter().map(|verdict| verdict.bad_share(|promise| &promise.shared))),
-        )?;
-    }
+    matrix(out, verdicts)?;
     verdicts.iter().filter(|_| detail).try_for_each(|verdict| details(out, verdict))
+}
+
+/// A row for each scenario and a column for each policy.
+fn matrix(out: &mut impl Write, verdicts: &[Verdict]) -> io::Result<()> {
+    let policies = by_policy(verdicts);
+    let row = |cell: &dyn Fn(&str, &[&Verdict]) -> String| -> String {
+        policies.iter().map(|(policy, all)| format!(" {} |", cell(policy, all))).collect()
+    };
+    writeln!(out, "\nHarvest, in brackets where a promise broke:\n")?;
+    writeln!(out, "| Scenario |{}", row(&|policy, _| policy.to_owned()))?;
+    writeln!(out, "|---|{}", row(&|_, _| "--:".to_owned()))?;
+    for alike in verdicts.chunk_by(|a, b| a.scenario == b.scenario) {
+        let cell = |policy: &str, _: &[&Verdict]| match alike.iter().find(|v| v.policy == policy) {
+            Some(verdict) if verdict.holds() => format!("{:.2}", verdict.harvest()),
+            Some(verdict) => format!("({:.2})", verdict.harvest()),
+            None => String::new(),
+        };
+        writeln!(out, "| {} |{}", alike[0].scenario, row(&cell))?;
+    }
+    let score = |_: &str, all: &[&Verdict]| format!("{:.2}", mean(all.iter().map(|v| v.score())));
+    writeln!(out, "| Mean score |{}", row(&score))
 }
 
 pub(super) fn by_policy(verdicts: &[Verdict]) -> BTreeMap<&str, Vec<&Verdict>> {
