@@ -60,3 +60,14 @@ joins. The floor's thread is joined before any fork.
 
 With the agent and the keeper both dead, nothing throttles. Secrets of running tasks are on disk, readable by the agent's
 user, since a new keeper needs them for masking and cannot wait for the servers.
+
+## Who moves a task into its cgroups
+
+The promise check saw a healthy host go silent for up to 55 s, and its service replaced for nothing. Committed work
+filled the host while thousands of short batch tasks started. The agent's kernel stacks showed it in `cgroup_mkdir` and
+`cgroup_kill_write`, waiting for the one lock that covers all cgroups. Each new task had moved itself, so it took that
+lock at idle priority and lost the CPU while holding it.
+
+The keeper now moves the child, which waits on a socket meanwhile. On a one-core host with a four-thread reserved job
+and 3,000 queued tasks, the oldest measurement seen over 36 s fell from 7.7 s (one run) to 1.35 s (two runs). A side effect
+is that a child whose keeper dies first exits, where before it ran unrecorded.

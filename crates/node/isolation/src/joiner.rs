@@ -1,6 +1,11 @@
 //! Entering a task's group between `fork` and `exec`.
 
-use std::{fs::File, io, os::fd::AsFd, path::Path};
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::fd::AsFd,
+    path::Path,
+};
 
 use rustix::{
     fs::{Mode, OFlags},
@@ -40,14 +45,29 @@ impl Joiner {
         file.map_err(|cause| Error::new(format!("open {}", path.display()), cause))
     }
 
+    /// Moves another process into the cgroups, where [`Joiner::join`] would have it move itself.
+    ///
+    /// The kernel holds one lock for all cgroups while it moves a process. A best-effort process that
+    /// moves itself holds that lock at idle priority, so on a busy host every other user of cgroups
+    /// waits for seconds. The moved process must then call [`Joiner::settle`].
+    pub fn move_in(&self, process: process::Pid) -> io::Result<()> {
+        let id = process.as_raw_nonzero().to_string();
+        self.cgroups.iter().try_for_each(|mut procs| procs.write_all(id.as_bytes()))
+    }
+
     /// Starts a new session, joins the group and takes on its class's priorities.
     ///
     /// This is async-signal-safe: call it in `pre_exec`, before dropping privileges.
     pub fn join(&self) -> io::Result<()> {
-        let session = process::setsid()?;
         for procs in &self.cgroups {
             rustix::io::write(procs, b"0")?;
         }
+        self.settle()
+    }
+
+    /// Starts a new session and takes on the class's priorities, in a process that is in its cgroups.
+    pub fn settle(&self) -> io::Result<()> {
+        let session = process::setsid()?;
         if let Some(record) = &self.session_record {
             let now = time::clock_gettime(time::ClockId::Boottime);
             let mut bytes = [0; 12];

@@ -9,7 +9,7 @@ use tailbound_model::{Mono, Secret, TaskId};
 use tailbound_transport::clock;
 use tokio::{
     io::AsyncReadExt,
-    net::unix::pipe,
+    net::{UnixStream, unix::pipe},
     sync::mpsc,
     task::{JoinHandle, spawn_local},
 };
@@ -140,7 +140,8 @@ impl Runs {
         let watch = || {
             let process = Identity::of(pid)?;
             let handle = process.open().ok_or_else(io::Error::last_os_error)?;
-            let failure = pipe::Receiver::from_owned_fd(failure)?;
+            failure.set_nonblocking(true)?;
+            let failure = UnixStream::from_std(failure)?;
             if let Some(stored) = self.0.runs.borrow_mut().get_mut(&task) {
                 stored.process = Some(process);
                 folder::store(&folder.run(task), stored)?;
@@ -175,13 +176,7 @@ impl Runs {
         Ok(())
     }
 
-    async fn watch(
-        self,
-        task: TaskId,
-        attempt: u32,
-        handle: OwnedFd,
-        failure: Option<pipe::Receiver>,
-    ) {
+    async fn watch(self, task: TaskId, attempt: u32, handle: OwnedFd, failure: Option<UnixStream>) {
         let mut reason = String::new();
         if let Some(mut failure) = failure {
             let _ = failure.read_to_string(&mut reason).await;

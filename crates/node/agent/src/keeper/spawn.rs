@@ -2,14 +2,15 @@
 //!
 //! `Command::spawn` would wait for the child's `exec`, and a child that has joined a frozen or
 //! starved group may not get there for a long time. So the keeper forks, and hears of a failure
-//! later, through a pipe that a successful `exec` closes.
+//! later, through a socket that a successful `exec` closes. Over the same socket the child says when
+//! it has let go of the keeper's files, and hears when the keeper has moved it into its group.
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{self, BufRead, ErrorKind, Read, Write},
     os::{
         fd::{AsRawFd, OwnedFd, RawFd},
-        unix::process::CommandExt,
+        unix::{net::UnixStream, process::CommandExt},
     },
     path::{Path, PathBuf},
     process::Command,
@@ -25,10 +26,10 @@ use tailbound_isolation::Isolation;
 
 use super::protocol::Launch;
 
-/// Where the child keeps the pipe for its failure: the first descriptor after stderr.
+/// Where the child keeps its socket to the keeper: the first descriptor after stderr.
 const FAILURE_FD: RawFd = 3;
 
-/// Forks the task's process, with `output` as its stdout and stderr. Returns its id and a pipe that
+/// Forks the task's process, with `output` as its stdout and stderr. Returns its id and a socket that
 /// yields why it failed to start, or nothing once its command runs.
 ///
 /// # Safety
@@ -39,8 +40,8 @@ pub unsafe fn fork(
     isolation: &Isolation,
     work: &Path,
     output: &OwnedFd,
-) -> io::Result<(Pid, OwnedFd)> {
-    let (failure, report) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
+) -> io::Result<(Pid, UnixStream)> {
+    let (mut failure, report) = UnixStream::pair()?;
     // SAFETY: with one thread no lock is held, so the child may allocate and do I/O.
     match unsafe { libc::fork() } {
         -1 => Err(io::Error::last_os_error()),
@@ -54,12 +55,23 @@ pub unsafe fn fork(
                 close_from(FAILURE_FD + 1);
                 std::os::fd::FromRawFd::from_raw_fd(FAILURE_FD)
             };
-            let Err(error) = become_task(launch, isolation, work);
+            let Err(error) = become_task(launch, isolation, work, &mut report);
             let _ = write!(report, "{error:#}");
             // SAFETY: `_exit` runs none of the keeper's clean-up.
             unsafe { libc::_exit(127) }
         }
-        pid => Ok((Pid::from_raw(pid).expect("a child's id is positive"), failure)),
+        pid => {
+            let pid = Pid::from_raw(pid).expect("a child's id is positive");
+            drop(report);
+            let mut admit = || {
+                failure.read_exact(&mut [0])?;
+                anyhow::Ok(isolation.task(launch.key).joiner()?.move_in(pid)?)
+            };
+            // The child gives up, and says so, on any answer but the one that lets it go on.
+            let answer = admit().map_or_else(|error| error.to_string(), |()| String::new());
+            let _ = failure.write_all(format!("{answer}\n").as_bytes());
+            Ok((pid, failure))
+        }
     }
 }
 
@@ -81,13 +93,18 @@ fn become_task(
     launch: &Launch,
     isolation: &Isolation,
     work: &Path,
+    keeper: &mut File,
 ) -> anyhow::Result<std::convert::Infallible> {
+    keeper.write_all(&[0])?;
+    let mut answer = String::new();
+    io::BufReader::new(keeper).read_line(&mut answer)?;
+    anyhow::ensure!(answer == "\n", "cannot join its group: {}", answer.trim_end());
     let program = &launch.command[0];
     let own_program = launch
         .own_program
         .then(|| rustix::fs::open(program.as_str(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
     std::env::set_current_dir(work).context("cannot enter its working folder")?;
-    isolation.task(launch.key).joiner()?.join().context("cannot join its group")?;
+    isolation.task(launch.key).joiner()?.settle().context("cannot take on its priority")?;
     reset_signals();
     rustix::process::umask(Mode::from_raw_mode(0o022));
     if launch.container {
@@ -179,7 +196,7 @@ fn explain(launch: &Launch, error: &io::Error) -> String {
 
 fn interpreter(script: &Path) -> Option<PathBuf> {
     let mut head = [0; 256];
-    let length = io::Read::read(&mut fs::File::open(script).ok()?, &mut head).ok()?;
+    let length = fs::File::open(script).ok()?.read(&mut head).ok()?;
     let line = String::from_utf8_lossy(head[..length].strip_prefix(b"#!")?).into_owned();
     Some(line.trim_start().split([' ', '\n']).next()?.into())
 }
