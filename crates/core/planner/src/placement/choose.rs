@@ -5,9 +5,9 @@ use std::{
     collections::{BTreeMap, BinaryHeap},
 };
 
-use rand::{RngExt, rngs::SmallRng};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_ledger::{Exclusion, Host, HostId, Job, NoRoom, Obstacle};
-use tailbound_model::{Millicores, Resources};
+use tailbound_model::{Memory, Millicores, Resources};
 
 use super::{
     eligible_hosts,
@@ -21,6 +21,10 @@ const SAMPLE: usize = 16;
 const SPREAD_SAMPLE: usize = 256;
 /// Hosts whose pressure differs by less than this are picked between at random.
 const JITTER: f32 = 0.03;
+/// The hosts on which smaller sizes are tried, which bounds the cost of a refusal's advice.
+const ADVICE_SAMPLE: usize = 64;
+/// Advice rounds CPU down to this many millicores.
+const CPU_STEP: u64 = 50;
 
 /// What to find.
 #[derive(Clone, Copy)]
@@ -165,35 +169,27 @@ impl<'a> Misses<'a> {
         let Search { job, count, .. } = search;
         let mut options = Vec::new();
         let replicas = job.current.replicas;
-        if fitting > 0 && count == replicas {
+        let outgoing = survey.ledger.tasks_of(job).any(|(task, _)| !job.is_current(task));
+        let most = replicas.saturating_sub(count) + fitting;
+        if fitting > 0 && (count == replicas || !outgoing) {
             let rate = job.spec().template.promise.as_ref().map(|promise| {
-                format!(
-                    " at {} requests per second",
-                    promise.rate * u64::from(fitting) / u64::from(count)
-                )
+                let rate = promise.rate * u64::from(most) / u64::from(replicas.max(most));
+                format!(" at {} requests per second", rate.max(1))
             });
-            options.push(format!("replicas = {fitting}{}", rate.unwrap_or_default()));
+            options.push(format!("replicas = {most}{}", rate.unwrap_or_default()));
         }
-        for (_, host, miss) in self.0.values().filter(|_| fitting + 1 == count) {
-            let smaller = |size| survey.fit(host, job, size, search.urgency).is_ok();
-            match *miss {
-                Miss::Cpu { free } | Miss::Load { free } | Miss::Headroom { free, .. }
-                    if free.0 > 0 && smaller(Resources { cpu: free, ..job.size() }) =>
-                {
-                    options.push(format!("cpu = {}", free.cores()));
-                }
-                Miss::Memory { free } if free.0 > 0 => options.push(format!("memory under {free}")),
-                _ => {}
-            }
+        // A job that has replicas would change them too, which this search does not cover.
+        if count == replicas {
+            options.extend(self.smaller_size(survey, search));
         }
         if self.0.contains_key(&Obstacle::Stale) {
             options.push("again when the stale hosts report".into());
         }
-        let outgoing = survey.ledger.tasks_of(job).any(|(task, _)| !job.is_current(task));
         let add = if outgoing {
             "make room for a new replica beside the old ones, or stop the job first"
-        } else if self.0.keys().all(|obstacle| *obstacle == Obstacle::Labels) && !self.0.is_empty()
-        {
+        } else if self.0.is_empty() {
+            "add a host"
+        } else if self.0.keys().all(|obstacle| *obstacle == Obstacle::Labels) {
             "change `require`, or add a host with those labels"
         } else {
             "add hosts, or stop other committed work"
@@ -203,4 +199,55 @@ impl<'a> Misses<'a> {
             options => format!("Try {}; or {add}.", options.join(", or ")),
         }
     }
+
+    /// The largest `cpu` or `memory`, or failing that a pair, at which every replica would fit.
+    fn smaller_size(&self, survey: &Survey, search: Search) -> Option<String> {
+        let Search { job, count, urgency, avoid } = search;
+        let size = job.size();
+        let lacks_room =
+            |obstacle| matches!(obstacle, &Obstacle::Cpu | &Obstacle::Memory | &Obstacle::Load);
+        let closest = self.0.iter().filter(|(obstacle, _)| lacks_room(obstacle));
+        let mut hosts: Vec<_> = closest.map(|(_, (_, host, _))| *host).collect();
+        if hosts.is_empty() {
+            return None;
+        }
+        let mut rng = SmallRng::seed_from_u64(0);
+        hosts.extend(
+            eligible_hosts(survey.ledger, &job.spec().require, &mut rng).take(ADVICE_SAMPLE),
+        );
+        hosts.retain(|host| !avoid.contains(&host.id));
+        hosts.sort_by_key(|host| host.id);
+        hosts.dedup_by_key(|host| host.id);
+        let fits = |cpu: u64, mebibytes: u64| {
+            let size = Resources { cpu: Millicores(cpu as u32), memory: Memory(mebibytes << 20) };
+            let rooms = hosts.iter().filter_map(|host| {
+                let replicas = survey.fit(host, job, size, urgency).ok()?.replicas;
+                Some(u64::from(replicas.min(survey.port_room(host, job, None).ok()?)))
+            });
+            rooms.sum::<u64>() >= u64::from(count)
+        };
+        let (cpu, mebibytes) = (u64::from(size.cpu.0), size.memory.0.div_ceil(1 << 20));
+        let cores = |steps: u64| Millicores((steps * CPU_STEP) as u32).cores();
+        let most_cpu =
+            |mebibytes| largest(cpu / CPU_STEP, |steps| fits(steps * CPU_STEP, mebibytes));
+        if let Some(steps) = most_cpu(mebibytes) {
+            return Some(format!("cpu = {}", cores(steps)));
+        }
+        if let Some(mebibytes) = largest(mebibytes, |mebibytes| fits(cpu, mebibytes)) {
+            return Some(format!("memory = \"{mebibytes}MiB\""));
+        }
+        let steps = most_cpu(1)?;
+        let mebibytes = largest(mebibytes, |mebibytes| fits(steps * CPU_STEP, mebibytes))?;
+        Some(format!("cpu = {} with memory = \"{mebibytes}MiB\"", cores(steps)))
+    }
+}
+
+/// The largest of `1..=most` that `fits`, given that whatever is smaller than a fit also fits.
+fn largest(most: u64, fits: impl Fn(u64) -> bool) -> Option<u64> {
+    let (mut good, mut bad) = (0, most + 1);
+    while good + 1 < bad {
+        let middle = good.midpoint(bad);
+        if fits(middle) { good = middle } else { bad = middle }
+    }
+    (good > 0).then_some(good)
 }

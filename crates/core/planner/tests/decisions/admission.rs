@@ -32,11 +32,38 @@ fn a_refusal_grants_nothing_and_says_what_would_fit() {
     assert_eq!(
         refusal.to_string(),
         "2 of 4 replicas fit, at 3 cores and 512 MiB each: 2 hosts short of CPU (closest is h1: \
-         1 core free, 2 cores short). Try replicas = 2 at 50 requests per second; or add hosts, or \
-         stop other committed work."
+         1 core free, 2 cores short). Try replicas = 2 at 50 requests per second, or cpu = 1.7; or add \
+         hosts, or stop other committed work."
     );
     assert!(world.ledger.job_named("web").is_none());
     assert_eq!(world.host("h1").committed.cpu, Millicores(0));
+}
+
+#[test]
+fn the_size_that_a_refusal_suggests_is_admitted() {
+    for (asked, suggested) in [
+        ("replicas = 3; cpu = 64", "cpu = 1.7"),
+        ("replicas = 2; memory = '9TiB'", "memory = "),
+        ("cpu = 64; memory = '9TiB'", "cpu = 4 with memory = "),
+    ] {
+        let mut world = World::new(2, 4.0);
+        let advice = world.refuse(&format!("web web; promise; {asked}")).advice;
+        let fields = advice.strip_prefix("Try ").unwrap().split(';').next().unwrap();
+        assert!(fields.starts_with(suggested), "{advice}");
+        let kept = asked.split("; ").filter(|field| field.starts_with("replicas"));
+        let fields: Vec<_> = kept.chain(fields.split(" with ")).collect();
+        world.accept(&format!("web web; promise; {}", fields.join("; ")));
+    }
+}
+
+#[test]
+fn a_refused_scale_up_names_the_most_replicas_that_fit() {
+    let mut world = World::new(2, 4.0);
+    world.accept("web web; class = 'reserved'; replicas = 2");
+    world.run(2);
+    let advice = world.refuse("web web; class = 'reserved'; replicas = 20").advice;
+    assert!(advice.starts_with("Try replicas = 8"), "{advice}");
+    world.accept("web web; class = 'reserved'; replicas = 8");
 }
 
 #[test]
