@@ -67,7 +67,9 @@ pub(crate) fn choose_hosts(
     let zone_of = |host: &Host| host.hello.labels.get(job.spec().spread.as_ref()?).cloned();
     let mut zones: BTreeMap<Option<String>, Zone> = BTreeMap::new();
     let mut held: BTreeMap<HostId, u32> = BTreeMap::new();
-    for (_, host) in survey.ledger.tasks_of(job).filter(|(task, _)| job.is_current(task)) {
+    // `job` predates the grants that this decision has made so far, such as a rollout's heirs.
+    let staffed = survey.ledger.job(job.id).unwrap_or(job);
+    for (_, host) in survey.ledger.tasks_of(staffed).filter(|(task, _)| job.is_current(task)) {
         *held.entry(host.id).or_default() += 1;
         zones.entry(zone_of(host)).or_default().replicas += u32::from(host.is_open());
     }
@@ -189,7 +191,12 @@ impl<'a> Misses<'a> {
             "make room for a new replica beside the old ones, or stop the job first"
         } else if self.0.is_empty() {
             "add a host"
-        } else if self.0.keys().all(|obstacle| *obstacle == Obstacle::Labels) {
+        } else if self.0.contains_key(&Obstacle::Labels)
+            && self
+                .0
+                .keys()
+                .all(|obstacle| matches!(obstacle, Obstacle::Labels | Obstacle::Draining))
+        {
             "change `require`, or add a host with those labels"
         } else {
             "add hosts, or stop other committed work"

@@ -188,3 +188,15 @@ fn an_old_version_on_a_host_that_missed_the_deploy_is_stopped_even_if_the_new_on
         (Rollout::Complete, vec!["v2".into()])
     );
 }
+
+#[test]
+fn replicas_stay_on_separate_hosts_through_deploys() {
+    let mut world = World::new(3, 4.0);
+    world.programs.extend([("v1", HEALTHY), ("v2", HEALTHY)]);
+    for program in ["v1", "v2"].into_iter().cycle().take(12) {
+        world.accept(&format!("web {program}; promise; replicas = 3"));
+        world.run(60);
+        let counts = ["h1", "h2", "h3"].map(|host| world.host(host).tasks.len());
+        assert_eq!(counts, [1; 3]);
+    }
+}
