@@ -16,7 +16,10 @@ use tailbound_model::MAX_MEASUREMENT_AGE;
 use crate::{
     cli::Session,
     failure::{Failure, Outcome},
-    terminal::{BAD, GOOD, Text, WARN, say, say_json, words::counted},
+    terminal::{
+        BAD, GOOD, Text, WARN, say, say_json,
+        words::{counted, grouped},
+    },
 };
 
 /// The API, Raft, feed and relay ports.
@@ -194,7 +197,8 @@ async fn check_cluster(report: &mut Report, client: &Client) -> Result<(), Error
             .is_some_and(|age| u128::from(age) <= MAX_MEASUREMENT_AGE.as_millis())
     };
     let fresh = hosts.iter().filter(is_fresh).count();
-    let finding = format!("fresh measurements from {fresh} of {}", counted(hosts.len(), "host"));
+    let all = counted(hosts.len(), "host");
+    let finding = format!("fresh measurements from {} of {all}", grouped(fresh as u64));
     report.judge("hosts", fresh > 0 && fresh == hosts.len(), finding, "see `tailbound hosts`");
     let missing: BTreeSet<&String> = hosts.iter().flat_map(|host| &host.missing_controls).collect();
     for control in missing {

@@ -165,7 +165,9 @@ impl Scanner {
             let unit = match self.unit(&TIME_UNITS) {
                 Some(unit) if unit < last_unit => unit,
                 None if amount.digits == 0 && self.rest().is_empty() => 1,
-                _ => return Err(self.expected("a unit of time (us, ms, s, m or h)")),
+                _ => {
+                    return Err(self.expected("a unit of time (as in \"25ms\", \"60s\" or \"5m\")"));
+                }
             };
             (total, last_unit) = (total.saturating_add(amount.times(unit)), unit);
             let more = self.rest().trim_start_matches(|c: char| c.is_ascii_digit() || c == '.');

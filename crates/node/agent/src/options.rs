@@ -63,8 +63,8 @@ pub struct Options {
     #[arg(long, value_name = "DIR", env = "TAILBOUND_TASK_DIR")]
     pub(crate) task_dir: Option<PathBuf>,
 
-    /// How long a replica keeps serving after its endpoint is withdrawn. It must exceed your
-    /// routers' polling interval, which is 5s in Traefik
+    /// How long a replica keeps serving after its endpoint is withdrawn. It must exceed the
+    /// time that your routers take to notice: in Traefik, its pollInterval plus 2s
     #[arg(long, value_name = "DURATION", env = "TAILBOUND_DRAIN_DELAY", default_value = "6s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) drain_delay: Duration,

@@ -26,6 +26,9 @@ pub enum Command {
     Apply {
         /// A job file, or - for standard input
         file: PathBuf,
+        /// Ignored, so that kubectl's `apply -f FILE` works
+        #[arg(short = 'f', hide = true)]
+        _file_follows: bool,
         /// Only if this is the job's present version, as `plan` prints it; 0 if it must be new
         #[arg(long, value_name = "N")]
         if_version: Option<u64>,
@@ -131,7 +134,7 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Outcome {
     match command {
-        Command::Apply { file, if_version, waiting, writing } => {
+        Command::Apply { file, if_version, waiting, writing, .. } => {
             let spec = crate::files::read_job(&file)?;
             let session = writing.connect()?;
             let applied = session.client.apply(&spec, if_version).await?;

@@ -28,7 +28,7 @@ const SETTLING_SECONDS: u64 = 2;
 pub struct Status {
     /// The job to show [default: list them all]
     job: Option<JobName>,
-    /// Show every task, not only 30
+    /// Show every task, not only 30, and a service's stopped replicas too
     #[arg(long, requires = "job")]
     all: bool,
     #[command(flatten)]
@@ -54,9 +54,17 @@ impl Status {
         if !session.json {
             job.tasks.sort_by_key(|task| interest(task, job.summary.batch));
         }
-        let shown = if self.all { usize::MAX } else { TASKS_SHOWN };
+        let shown = if self.all { usize::MAX } else { tasks_worth_showing(&job) };
         session.show(job, |job| print_job(&job, recent, shown));
         Ok(())
+    }
+}
+
+/// A service that has replicas omits those that earlier deploys stopped, which sort last.
+fn tasks_worth_showing(job: &Job) -> usize {
+    match job.tasks.iter().filter(|task| task.state != TaskState::Stopped).count() {
+        others @ 1.. if !job.summary.batch => others.min(TASKS_SHOWN),
+        _ => TASKS_SHOWN,
     }
 }
 
@@ -67,7 +75,8 @@ fn interest(task: &Task, batch: bool) -> (u8, u32) {
         TaskState::Placed | TaskState::Running if !(batch || task.ready || task.outdated) => 0,
         TaskState::Placed | TaskState::Running => 1,
         TaskState::Queued | TaskState::Lost => 2,
-        TaskState::Failed | TaskState::Stopped | TaskState::Succeeded => 3,
+        TaskState::Failed | TaskState::Succeeded => 3,
+        TaskState::Stopped => 4,
     };
     (rank, task.index)
 }

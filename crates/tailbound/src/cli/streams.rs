@@ -72,16 +72,16 @@ pub fn event_line(event: &Event) -> Text {
         event.job.as_ref().map(ToString::to_string),
         event.task.map(|task| format!("task {task}")),
         event.host.as_ref().map(|host| format!("on {host}")),
-        event
-            .cpu
-            .zip(event.memory)
-            .map(|(cpu, memory)| format!("({} cpu, {})", words::cores(cpu), Memory(memory))),
+        event.cpu.zip(event.memory).map(|(cpu, memory)| match event.kind.as_str() {
+            "reserved" if cpu == 0.0 && memory == 0 => "(in an old replica's room)".to_owned(),
+            _ => format!("({} cpu, {})", words::cores(cpu), Memory(memory)),
+        }),
     ];
     let subject = subject.into_iter().flatten().collect::<Vec<_>>().join(" ");
     let reason = event.reason.as_ref().filter(|reason| !reason.is_empty());
     let reason = reason.map(|reason| format!(": {}", reason.replace('\n', "\n    ")));
     Text::styled(DIM, words::time(event.time))
-        .then(Text::styled(BOLD, format!("  {:<12} ", event.kind)))
+        .then(Text::styled(BOLD, format!("  {:<14} ", event.kind)))
         .then(subject)
         .then(words::or_blank(reason))
 }
