@@ -16,8 +16,9 @@ const NANOS_PER_SECOND: i64 = 1_000 * NANOS_PER_MILLI;
 const AGREEMENT: i64 = 100 * NANOS_PER_MILLI;
 /// Smaller changes are noise from reading two clocks, and would only blur the windows' edges.
 const SMALLEST_STEP: i64 = 2 * NANOS_PER_MILLI;
-/// A server's clock is taken from its least delayed beacon in one to two of these periods.
-const PERIOD: Duration = Duration::from_secs(2);
+/// A server's clock is taken from its least delayed beacon in one to two of these periods. A host
+/// that is short of CPU can get every beacon late for many seconds on end.
+const PERIOD: Duration = Duration::from_secs(30);
 /// A silent server keeps its vote this long, so that an outage does not hand time to a wrong clock.
 const MEMORY: Duration = Duration::from_secs(600);
 

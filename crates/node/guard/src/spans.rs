@@ -39,7 +39,8 @@ impl Spans {
         let intake = Arc::new(Mutex::new(Intake::new(targets)));
         let sink = intake.clone();
         let registration = receiver.register(&task.token, filter, move |spans: &[Span]| {
-            let (now, wall) = (clock::now(), Duration::from_nanos(clock::wall_nanos()));
+            let (now, wall) = clock::now_and_wall_nanos();
+            let wall = Duration::from_nanos(wall);
             let fleet = Duration::from_millis(uplink.clock().millis(now).0);
             for chunk in spans.chunks(CHUNK) {
                 let spans = chunk

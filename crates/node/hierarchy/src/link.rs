@@ -75,7 +75,7 @@ impl<T: Serialize> Outlet<T> {
 
 /// The time, and this machine's own wall clock as a mapping from it.
 pub fn read_clocks() -> (Mono, FleetTime) {
-    let (now, wall) = (clock::now(), clock::wall_nanos());
+    let (now, wall) = clock::now_and_wall_nanos();
     let whole_milli = Mono(now.0.saturating_sub(wall % 1_000_000));
     (now, FleetTime::at(whole_milli, UnixMillis(wall / 1_000_000)))
 }

@@ -22,6 +22,17 @@ pub fn wall_nanos() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as u64)
 }
 
+/// [`now`] and [`wall_nanos`] at the same moment. Read one after the other, they are as far apart as
+/// the thread happened to wait for a core in between.
+pub fn now_and_wall_nanos() -> (Mono, u64) {
+    loop {
+        let (before, wall) = (now(), wall_nanos());
+        if now().since(before) < Duration::from_micros(200) {
+            return (before, wall);
+        }
+    }
+}
+
 /// The CPU time that the calling thread has used. It stands still while the thread waits or is paused.
 pub fn thread_cpu() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);

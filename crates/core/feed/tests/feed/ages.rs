@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tailbound_feed::{DeskEvent, FromHost, Measured, Up};
-use tailbound_model::Millicores;
+use tailbound_feed::{Beacon, DeskEvent, FleetClock, FleetTime, FromHost, Measured, Up};
+use tailbound_model::{Incarnation, Millicores, Mono, UnixMillis};
 
 use crate::fleet::{Fleet, digest};
 
@@ -83,4 +83,26 @@ fn a_host_cannot_put_another_name_inside_its_own_envelope() {
     assert!(hello(ours, ours).speaks_only_for(&ours.host));
     assert!(!hello(ours, theirs).speaks_only_for(&ours.host));
     assert!(!hello(theirs, theirs).speaks_only_for(&ours.host));
+}
+
+#[test]
+fn twenty_seconds_of_late_beacons_do_not_move_a_window() {
+    let wall = |now: Mono| UnixMillis(1_800_000_000_000 + now.0 / 1_000_000);
+    let own = FleetTime::at(Mono(0), wall(Mono(0)));
+    let mut clock = FleetClock::new(own);
+    for pulse in 0..400 {
+        let sent = Mono(pulse * 250_000_000);
+        let delay = Duration::from_millis(if (200..280).contains(&pulse) { 240 } else { 1 });
+        let (name, replica) = ("server".parse().unwrap(), Incarnation(1));
+        let beacon = Beacon {
+            name,
+            replica,
+            sent,
+            wall: wall(sent),
+            leading: true,
+            progress: Default::default(),
+        };
+        clock.handle_beacons(sent + delay, own, &[beacon]);
+        assert_eq!(clock.time(), own, "pulse {pulse}");
+    }
 }

@@ -58,6 +58,10 @@ pub struct Args {
     /// Also run this many tasks that send spans as fast as they can, and are not audited
     #[arg(long, value_name = "TASKS")]
     flood: Option<u32>,
+    /// Spread each service over this host label. Agents that share a machine should all have its name
+    /// in one, since each takes the whole machine for its own
+    #[arg(long, value_name = "LABEL")]
+    spread: Option<String>,
     /// Where this program is on the hosts [default: where it is here]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -114,6 +118,7 @@ async fn start_services(
         ));
         kinds.push(kind);
     }
+    specs.iter_mut().for_each(|spec| spec.spread.clone_from(&args.spread));
     let placed = admit_all(writer, &specs, findings).await?;
     let service = |((spec, kind), placed)| Service { spec, kind, placed };
     Ok(specs.into_iter().zip(kinds).zip(placed).map(service).collect())
