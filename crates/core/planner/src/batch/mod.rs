@@ -42,6 +42,7 @@ impl Dispatcher {
             self.patrolled = now;
             let survey = Survey { ledger: draft.ledger(), fleet, now };
             let mut changes = self.silence.patrol(&survey);
+            changes.extend(relocate::recall_unstarted(&survey));
             changes.extend(relocate::relocate(&survey, &mut self.rng));
             changes.into_iter().for_each(|change| drop(draft.push(change)));
         }

@@ -29,6 +29,10 @@ const MAX_SWAP_AGE: Duration = Duration::from_secs(300);
 const MIN_GAIN: f32 = 0.15;
 /// Destinations compared for one task.
 const SAMPLE: usize = 64;
+/// A task that has not started in this long may be starved.
+const MAX_UNSTARTED: Duration = Duration::from_secs(5);
+/// Starved tasks queued again in one patrol.
+const MAX_RECALLS: usize = 200;
 /// Tasks considered in one patrol.
 const MAX_SEARCHES: usize = 32;
 
@@ -83,6 +87,29 @@ pub(super) fn relocate(survey: &Survey, rng: &mut SmallRng) -> Vec<Change> {
         busy.extend([task.host, best.host]);
     }
     changes
+}
+
+/// Queues again the tasks that cannot even start, because committed work has since taken all of
+/// their host's CPU. They have no progress to lose.
+pub(super) fn recall_unstarted(survey: &Survey) -> Vec<Change> {
+    let hosts = (0..survey.ledger.host_slots()).map(|id| survey.ledger.host(HostId(id)));
+    let saturated =
+        hosts.filter(|host| host.best_effort.cpu.0 > 0 && Room::is_saturated(survey, host));
+    let stuck = saturated.flat_map(|host| host.tasks.values()).filter(|task| {
+        !task.class.is_committed()
+            && task.phase.is_none()
+            && !task.is_stopping()
+            && survey.since(task.assigned) >= MAX_UNSTARTED
+    });
+    let recall = |task: &std::sync::Arc<Task>| Change::StopTask {
+        task: task.reference(),
+        afterwards: Afterwards::Requeue(None),
+        reason: format!(
+            "it has not started in {} s, and committed tasks use nearly all of its host's CPU",
+            survey.since(task.assigned).as_secs()
+        ),
+    };
+    stuck.take(MAX_RECALLS).map(recall).collect()
 }
 
 /// Doubles a wait for each move after a task's first, so that wrong guesses cannot keep it from finishing.

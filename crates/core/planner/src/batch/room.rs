@@ -14,6 +14,8 @@ const RAMP_UP: Duration = Duration::from_secs(3);
 const MIN_IDLE_SHARE: f32 = 0.25;
 /// A host whose committed tasks use more than this share of its CPU takes no work beyond its idle CPU.
 const HOT: f32 = 0.75;
+/// Past this share, idle-priority work hardly runs at all.
+const SATURATED: f64 = 0.9;
 /// A job that has waited this long may share CPU that other best-effort work already uses.
 const SHARE_AFTER: Duration = Duration::from_secs(2);
 
@@ -32,6 +34,8 @@ pub(super) struct Room<'a> {
     declared: f32,
     pub(super) memory: Memory,
     floored: bool,
+    saturated: bool,
+    lag: f32,
 }
 
 /// How readily a job shares CPU with best-effort work that is already running.
@@ -70,11 +74,12 @@ impl<'a> Room<'a> {
             declared: cores(host.best_effort.cpu),
             memory: host.spare_memory(),
             floored: false,
+            saturated: Self::is_saturated(survey, host),
+            lag: survey.lag(host),
         };
-        let Some(HostView { digest, .. }) = view else { return room };
+        let Some(HostView { digest, foreign_cores, .. }) = view else { return room };
         (room.committed, room.busy) = (cores(digest.committed_cpu), 0.0);
-        (room.foreign, room.floored) =
-            (cores(digest.other_cpu), digest.throttle == Throttle::Floor);
+        (room.foreign, room.floored) = (*foreign_cores, digest.throttle == Throttle::Floor);
         let mut any_measured = false;
         for task in host.tasks.values() {
             let covered = task.assigned_index <= digest.reflects.index
@@ -96,6 +101,12 @@ impl<'a> Room<'a> {
         self.capacity - self.committed - self.foreign - self.busy
     }
 
+    /// Whether committed tasks are measured to leave next to no CPU.
+    pub(super) fn is_saturated(survey: &Survey, host: &Host) -> bool {
+        let used = survey.fresh(host).map(|(view, _)| view.digest.committed_cpu.cores());
+        used.is_some_and(|used| used >= SATURATED * host.budget.cpu.cores())
+    }
+
     /// Whether one more task of `size` may go here.
     pub(super) fn takes(&self, size: Resources, sharing: Sharing) -> bool {
         let cpu = (size.cpu.cores() as f32).min(self.capacity);
@@ -103,7 +114,7 @@ impl<'a> Room<'a> {
         let has_idle = !self.floored && self.idle() >= MIN_IDLE_SHARE * cpu;
         let shares = self.committed <= HOT * self.capacity
             && self.declared + cpu <= sharing.0 * self.capacity;
-        size.memory <= self.memory && (has_idle || shares)
+        size.memory <= self.memory && !self.saturated && (has_idle || shares)
     }
 
     /// The share of its declared CPU that one more task of `size` would get.
@@ -115,13 +126,7 @@ impl<'a> Room<'a> {
     /// The progress that a task of `size` would make, if it keeps the share `kept` beside the host's
     /// services. Idle CPU breaks ties.
     pub(super) fn appeal(&self, size: Resources, kept: f32) -> f32 {
-        let trust = if self.view.is_none() {
-            0.2
-        } else if self.floored {
-            0.5
-        } else {
-            1.0
-        };
+        let trust = (1.0 - 0.8 * self.lag) * if self.floored { 0.5 } else { 1.0 };
         trust * kept * self.share(size) + 0.05 * (self.idle() / self.capacity).max(0.0)
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct HostView {
     usage: Vec<Usage>,
     /// Cores used by reserved tasks, which the digest does not list.
     pub(crate) reserved_cores: f32,
+    /// Cores used by anything but tasks. It rises slowly, since a burst says little of the future.
+    pub(crate) foreign_cores: f32,
     pub(crate) allowances: Vec<Allowance>,
 }
 
@@ -80,7 +82,9 @@ impl Fleet {
             Allowance { job: batch.job, share, held_since, device }
         });
         let reserved = digest.committed_cpu - digest.residents.iter().map(|task| task.cpu).sum();
+        let foreign = digest.other_cpu.cores() as f32;
         let view = HostView {
+            foreign_cores: foreign.min(smooth(before.map(|view| view.foreign_cores), foreign)),
             not_before,
             usage: usage.collect(),
             reserved_cores: smooth(before.map(|view| view.reserved_cores), reserved.cores() as f32),

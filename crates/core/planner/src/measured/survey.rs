@@ -8,6 +8,9 @@ use tailbound_wire::{Digest, Resident, Tail};
 
 use super::{Fleet, HostView, usage::Usage};
 
+/// The age that a punctual host's measurements reach just before its next digest.
+const USUAL_AGE: Duration = Duration::from_millis(1700);
+
 /// What is known at one moment.
 #[derive(Clone, Copy, Debug)]
 pub struct Survey<'a> {
@@ -82,6 +85,13 @@ impl<'a> Survey<'a> {
         let view = self.view(host)?;
         let age = self.now.since(view.not_before);
         (age <= MAX_MEASUREMENT_AGE).then_some((view, age.as_nanos().div_ceil(1_000_000) as u32))
+    }
+
+    /// From 0 to 1 as the host's measurements go from their usual age to the limit. A host whose
+    /// reports lag looks as idle as it was, and would otherwise win against those that tell the truth.
+    pub(crate) fn lag(&self, host: &Host) -> f32 {
+        let late = self.age(host).unwrap_or(MAX_MEASUREMENT_AGE).saturating_sub(USUAL_AGE);
+        late.div_duration_f32(MAX_MEASUREMENT_AGE - USUAL_AGE).min(1.0)
     }
 
     /// The job's tasks that have not been asked to end.

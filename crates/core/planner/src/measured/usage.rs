@@ -9,7 +9,7 @@ const SHARE_WITHOUT_BASELINE: f32 = 0.25;
 /// With idle use known, the estimate may reach this much further.
 const SHARE_WITH_BASELINE: f32 = 0.02;
 /// Requests get cheaper under load, as wake-ups and cache misses are shared, but rarely below this.
-const CHEAPEST_UNDER_LOAD: f32 = 0.6;
+const CHEAPEST_UNDER_LOAD: f32 = 0.8;
 
 /// One task's recent use, after its warm-up.
 #[derive(Clone, Copy, Debug, Default)]

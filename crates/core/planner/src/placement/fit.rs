@@ -190,7 +190,8 @@ impl<'a> Survey<'a> {
             by_cpu = (1..=by_cpu).rfind(fits).ok_or(Miss::Headroom { free, kept: headroom(1) })?;
         }
         let by_memory = free.memory.0.checked_div(need.memory.0).unwrap_or(u64::MAX);
-        let taken = host.budget.cpu - measured_free + view.digest.other_cpu;
+        let taken =
+            host.budget.cpu - measured_free + Millicores::from_cores(view.foreign_cores.into());
         let harmful = view.digest.batch.iter().any(|batch| {
             self.ledger.job(batch.job).is_some_and(|batch| batch.harms.contains_key(&job.id))
         });
@@ -198,6 +199,7 @@ impl<'a> Survey<'a> {
             replicas: u64::from(by_cpu).min(by_memory) as u32,
             pressure: (taken.cores() / host.budget.cpu.cores().max(0.001)) as f32
                 + 0.25 * worst_tail.min(2.0)
+                + self.lag(host)
                 + if harmful { 0.25 } else { 0.0 },
             measurement_age_ms,
         })

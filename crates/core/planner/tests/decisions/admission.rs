@@ -131,6 +131,16 @@ fn unmeasured_services_leave_headroom_until_they_are_measured() {
 }
 
 #[test]
+fn a_host_whose_reports_lag_is_picked_last_although_it_looks_emptier() {
+    let mut world = World::new(2, 4.0);
+    world.accept("cache c; class = 'reserved'; require = { host = 'h2' }");
+    world.silent.insert("h1".into());
+    world.run(3);
+    assert_eq!(world.accept("web web; promise").placements[0].host.as_str(), "h2");
+    world.accept("pinned web; promise; require = { host = 'h1' }");
+}
+
+#[test]
 fn an_identical_submission_changes_nothing() {
     let mut world = World::new(2, 4.0);
     let first = world.accept("web web; promise; replicas = 2");

@@ -54,6 +54,23 @@ fn batch_fills_measured_idle_cpu_and_a_latecomer_is_not_starved() {
 }
 
 #[test]
+fn a_task_that_a_saturated_host_never_started_goes_elsewhere() {
+    let mut world = World::new(1, 2.0);
+    world.programs.extend([
+        ("spin", Program { cores: 2.0, ..IDLE }),
+        ("stuck", Program { heard: false, ..IDLE }),
+    ]);
+    world.accept("run stuck; tasks = 1");
+    world.run(7);
+    let first = world.tasks("run")[0].id;
+    world.accept("spin spin; class = 'reserved'");
+    world.register(2, 2.0, 1);
+    world.run(4);
+    let tasks = world.tasks("run");
+    assert!(tasks[0].id != first && tasks[0].host == world.host("h2").id);
+}
+
+#[test]
 fn run_always_starts_a_run_and_a_schedule_starts_one_each_time() {
     let mut world = World::new(1, 4.0);
     world.programs.insert("ok", Program { exit: Some(true), ..IDLE });

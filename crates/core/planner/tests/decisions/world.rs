@@ -26,11 +26,20 @@ pub struct Program {
     pub tail: f32,
     pub worst: f32,
     pub starts: bool,
+    /// Whether its host ever reports it running.
+    pub heard: bool,
     pub exit: Option<bool>,
 }
 
-pub const IDLE: Program =
-    Program { cores: 0.0, requests: 0, tail: 0.0, worst: 0.0, starts: true, exit: None };
+pub const IDLE: Program = Program {
+    cores: 0.0,
+    requests: 0,
+    tail: 0.0,
+    worst: 0.0,
+    starts: true,
+    heard: true,
+    exit: None,
+};
 pub const HEALTHY: Program = Program { cores: 0.75, requests: 100, tail: 0.4, worst: 0.5, ..IDLE };
 
 pub struct World {
@@ -221,7 +230,12 @@ impl World {
             };
             TaskStatus { task: id, phase, restarts: if program.starts { 0 } else { 3 } }
         });
-        Report { tasks: statuses.collect(), ..blank_report(host) }
+        let tasks = self.ledger.assignment(host).tasks;
+        let heard = |status: &TaskStatus| {
+            let task = &tasks[&status.task];
+            task.desired == Desired::Stop || self.program(task).heard
+        };
+        Report { tasks: statuses.filter(heard).collect(), ..blank_report(host) }
     }
 
     fn digest(&self, host: &Host) -> Digest {
