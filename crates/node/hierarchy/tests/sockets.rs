@@ -1,6 +1,10 @@
 //! Uplinks, two levels of relays and hubs, over real TLS connections on loopback.
 
-use std::{collections::BTreeMap, sync::mpsc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use tailbound_feed::{Down, FromHost, Lane, Opening, Up};
 use tailbound_hierarchy::{
@@ -46,6 +50,7 @@ fn introduce(servers: &[Server]) {
 /// A relay on a thread of its own, so that it can be paused. Dropping it kills it.
 struct RelayNode {
     address: String,
+    relay: Arc<Relay>,
     runtime: Option<Runtime>,
 }
 
@@ -58,8 +63,9 @@ impl RelayNode {
         let listener =
             Listener::bind(([127, 0, 0, 1], 0).into(), &identity, Relay::CALLERS).unwrap();
         let address = listener.local_addr().to_string();
-        runtime.spawn(Relay::new(identity).serve(listener, above));
-        Self { address, runtime: Some(runtime) }
+        let relay = Relay::new(identity);
+        runtime.spawn(relay.clone().serve(listener, above));
+        Self { address, relay, runtime: Some(runtime) }
     }
 
     /// Until the result is dropped.
@@ -208,6 +214,7 @@ async fn a_host_that_speaks_for_another_is_cut_off_and_cannot_go_round_the_relay
     let mut forger = say_hello("theirs").await;
     let cut_off = async { while forger.recv::<Down>().await.is_ok() {} };
     tokio::time::timeout(Duration::from_secs(60), cut_off).await.unwrap();
+    assert!(relay.relay.metrics().contains("\ntailbound_relay_impersonations_total 1\n"));
     let _honest = say_hello("ours").await;
     assert_eq!(server.events.requests.recv().await, Some(Request::Hello(hello("ours"))));
     assert!(connect(&server.member.address, &identity, &[Role::Server]).await.is_err());

@@ -13,7 +13,7 @@ use tokio::{
 use super::{Above, Relay};
 use crate::{link::parse_address, raise_file_limit};
 
-const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// The relay's command line.
 #[derive(Debug, clap::Args)]
@@ -62,7 +62,7 @@ async fn serve(args: Args) -> Result<()> {
         let socket = TcpListener::bind(address).await;
         let socket = socket.with_context(|| format!("cannot serve metrics on {address}"))?;
         let relay = relay.clone();
-        let page = get(async move || ([(CONTENT_TYPE, OPENMETRICS)], relay.metrics()));
+        let page = get(async move || ([(CONTENT_TYPE, PROMETHEUS_TEXT)], relay.metrics()));
         tokio::spawn(axum::serve(socket, Router::new().route("/metrics", page)).into_future());
     }
     let above = match args.parent.is_empty() {

@@ -1,7 +1,7 @@
 //! A relay's `/metrics`.
 
 use prometheus_client::{
-    encoding::text::encode,
+    encoding::prometheus_text::encode,
     metrics::{counter::Counter, gauge::ConstGauge},
     registry::Registry,
 };
@@ -21,7 +21,7 @@ pub(super) struct Metrics {
 }
 
 impl Relay {
-    /// Its metrics, as OpenMetrics text.
+    /// Its metrics, in the Prometheus text format.
     pub fn metrics(&self) -> String {
         let (mut registry, metrics) = (Registry::with_prefix("tailbound_relay"), &self.metrics);
         for (name, help, counter) in [
