@@ -38,6 +38,8 @@ pub(crate) struct Cap {
     pub settled: Mono,
     /// Whether no trial has found out yet if the job can have more.
     pub untested: bool,
+    /// Whether the job has got past the knob since the level was set.
+    pub overdrawn: bool,
     /// The share of `full` that is allowed: 1 is free, 0 frozen.
     level: f64,
     /// The job's use since the level was set, and the seconds that this covers.
@@ -72,6 +74,7 @@ impl Cap {
             hurt: None,
             settled: Mono(0),
             untested: false,
+            overdrawn: false,
             level: 1.0,
             spent: (0.0, 0.0),
             idle: 0.0,
@@ -109,7 +112,7 @@ impl Cap {
     }
 
     pub fn set_level(&mut self, level: f64) {
-        (self.level, self.spent, self.idle) = (level, (0.0, 0.0), 0.0);
+        (self.level, self.spent, self.idle, self.overdrawn) = (level, (0.0, 0.0), 0.0, false);
     }
 
     /// Lifts it and forgets its history.
@@ -131,6 +134,7 @@ impl Cap {
     pub fn observe(&mut self, seconds: f64, used: Use, latest: Use) -> f64 {
         let (used, latest) = (used.of(self.resource), latest.of(self.resource));
         self.spent = (self.spent.0 + used * seconds, self.spent.1 + seconds);
+        self.overdrawn |= self.is_in_debt();
         let pressed = self.is_in_debt() || latest >= PRESSING * self.full * self.level;
         self.idle = if pressed { 0.0 } else { self.idle + seconds };
         let Some(allowed) = self.allowed() else {

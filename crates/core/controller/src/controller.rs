@@ -50,6 +50,7 @@ pub struct Controller {
     /// Guaranteed tasks that have ended, and when, until their last windows have been judged.
     departed: BTreeMap<TaskId, (Mono, Service)>,
     jobs: BTreeMap<JobId, Job>,
+    shaped: bool,
     grid: Grid,
     floor: Floor,
     /// Whether a notice has told of the floor that is in force.
@@ -75,6 +76,7 @@ impl Controller {
             services: BTreeMap::new(),
             departed: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            shaped: true,
             grid: Grid::default(),
             floor,
             floor_announced: false,
@@ -86,6 +88,12 @@ impl Controller {
             closed: i64::MIN,
             measured: None,
         }
+    }
+
+    /// Says whether [`Limits::network_rate`] works, as it is assumed to. If not, a job that harms a
+    /// service through the link is frozen.
+    pub fn set_shaped(&mut self, shaped: bool) {
+        self.shaped = shaped;
     }
 
     /// Starts protecting a task, or takes note of its restart or changed promise.
@@ -179,6 +187,7 @@ impl Controller {
         let evictions = self.search.step(&mut Host {
             now,
             floor_on,
+            shaped: self.shaped,
             new_window: measured.is_some(),
             services: &self.services,
             jobs: &mut self.jobs,

@@ -9,6 +9,8 @@ const LEAST_PLACES: f64 = 4.0;
 /// Earlier timings count for no more than this many times the latest, so a stall is soon forgotten.
 const MAX_RATIO: f64 = 4.0;
 
+/// A backlog of this much at two looks in a row is a queue, and not two passing replies.
+const STANDING_BYTES: u32 = 16 << 10;
 /// The most times that one reply is believed to wait in a link's queue.
 const MAX_PASSES: u32 = 8;
 
@@ -63,6 +65,8 @@ pub struct LinkQueue {
     last: Option<(u32, u64)>,
     /// The most bytes a second that the link has lately been seen to send.
     speed: f64,
+    /// Whether it has been seen at full speed.
+    saturated: bool,
 }
 
 impl LinkQueue {
@@ -72,10 +76,12 @@ impl LinkQueue {
             return Duration::ZERO;
         };
         let rate = sent.saturating_sub(sent_before) as f64 / elapsed.as_secs_f64().max(1e-3);
-        // Only a queue that lasts is a wait. The link is then flat out, which shows its speed.
-        let standing = backlog.min(before);
-        self.speed = rate.max(self.speed * if standing > 0 { 0.9 } else { 1.0 });
-        Duration::from_secs_f64(f64::from(standing) / self.speed.max(1e3))
+        // A link whose queue lasts is flat out, which shows its speed. Until then a backlog says nothing.
+        let standing = backlog.min(before) >= STANDING_BYTES;
+        self.speed = rate.max(self.speed * if standing { 0.9 } else { 1.0 });
+        self.saturated |= standing;
+        let counted = if self.saturated { backlog } else { 0 };
+        Duration::from_secs_f64(f64::from(counted) / self.speed.max(1e3))
     }
 }
 
@@ -100,11 +106,12 @@ mod tests {
     }
 
     #[test]
-    fn a_link_queue_counts_only_when_it_lasts() {
+    fn a_link_queue_counts_once_it_has_shown_the_speed() {
         let mut link = LinkQueue::default();
-        let waits = [(0, 0), (500_000, 1), (500_000, 5_000_001)];
+        let waits =
+            [(0, 0), (500_000, 1), (500_000, 5_000_001), (0, 5_000_002), (250_000, 5_000_003)];
         let waits = waits.map(|(backlog, sent)| link.wait(100 * MS, backlog, sent).as_millis());
-        assert_eq!(waits, [0, 0, 10]);
+        assert_eq!(waits, [0, 0, 10, 0, 5]);
         let ages = [None, Some(MS), Some(30 * MS), Some(9000 * MS)];
         assert_eq!(ages.map(|age| reply_wait(10 * MS, age).as_millis()), [0, 10, 30, 80]);
     }

@@ -210,6 +210,12 @@ impl Service {
         self.usual(mean)
     }
 
+    /// The tails of its spans in the latest `count` windows.
+    pub fn tails(&self, count: i64) -> impl Iterator<Item = f64> {
+        let windows = (0..count).filter_map(|back| self.windows.get(back));
+        windows.map(|window| evidence::tail(&window.spans, &self.spec.targets))
+    }
+
     fn usual(&self, figure: impl Fn(&Summary) -> f64) -> f64 {
         let windows = (0..RECENT_WINDOWS).filter_map(|back| self.windows.get(back));
         let mut figures: Vec<f64> = windows.map(|window| figure(&window.spans)).collect();

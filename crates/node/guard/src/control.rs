@@ -53,8 +53,10 @@ impl Control {
         published: Arc<Mutex<Published>>,
     ) -> Self {
         let now = clock::now();
+        let mut controller = Controller::new(now, adopting);
+        controller.set_shaped(isolation.knobs().network_rate);
         Self {
-            controller: Controller::new(now, adopting),
+            controller,
             sensors: Sensors::new(isolation.clone()),
             reporter: Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now),
             knobs: BTreeMap::new(),

@@ -2,8 +2,7 @@
 //!
 //! Listing every connection costs the kernel a walk over its whole hash table, so that is done about
 //! once a second, and sooner only when connections wait to be accepted or packets for a link. In
-//! between, a few sockets of
-//! each task are looked up by name.
+//! between, a few sockets of each task are looked up by name.
 
 use std::{
     cmp::Reverse,
@@ -125,8 +124,8 @@ pub(crate) struct Port {
     listeners: Vec<SocketId>,
     unaccepted: u32,
     accept: AcceptQueue,
-    /// What the last census found of replies that were still leaving.
-    reply: Option<Duration>,
+    /// Whether the last census found replies still leaving, which the few followed sockets may miss.
+    sending: bool,
 }
 
 /// What a [`Port`] shows at one tick.
@@ -163,19 +162,19 @@ impl Port {
         };
         let unread = oldest(|socket| socket.since_received < ABANDONED)
             .saturating_sub(Sockets::resolution());
-        let mut reply = seen.iter().filter(|socket| socket.sending).map(|s| s.since_received).max();
+        let reply = seen.iter().filter(|socket| socket.sending).map(|s| s.since_received).max();
 
         let mut head = Duration::ZERO;
         if let Some(census) = census {
             let listeners = at_port(&census.listeners);
             let places: u32 = listeners.iter().map(|listener| listener.unread).sum();
             self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
-            self.reply = reply;
+            self.sending = reply.is_some();
             let age = oldest(|socket| socket.inode == 0);
             self.accept.time(age, places, Sockets::resolution());
             head = age.saturating_sub(Sockets::resolution());
         }
-        reply = reply.or(self.reply.map(|_| Duration::ZERO));
+        let reply = reply.or(self.sending.then_some(Duration::ZERO));
         let unaccepted = self.accept.wait(self.unaccepted).max(head);
         PortSample {
             sent,

@@ -69,7 +69,7 @@ impl Search {
             host.hold(trial.suspect.job, true);
         } else {
             self.accept_alibis(host, victim);
-            let clues = [Clue::Surge, Clue::Shared, Clue::Present];
+            let clues = [Clue::Burst, Clue::Surge, Clue::Shared, Clue::Present];
             let frozen = host.jobs.values().any(|job| job.is_present() && job.level() == 0.0);
             if !clues.into_iter().any(|clue| self.freeze(host, victim, &alarm, clue)) && !frozen {
                 self.since = now;
@@ -161,7 +161,7 @@ impl Search {
             self.lessons(check.victim).note_incident(now, service.rate(), check.usual, &quiet);
         for suspect in std::mem::take(&mut self.waiting) {
             let Some(job) = host.jobs.get_mut(&suspect.job) else { continue };
-            let memory = if suspect.clue == Clue::Surge { SURGE_MEMORY } else { SHARED_MEMORY };
+            let memory = if suspect.clue >= Clue::Surge { SURGE_MEMORY } else { SHARED_MEMORY };
             let noted = suspect.stands_out() && !service.is_warming(now);
             let earlier = noted.then(|| job.implicated.insert(suspect.resource, now)).flatten();
             let likely =

@@ -45,6 +45,8 @@ const STRAIN_HORIZON: Duration = Duration::from_secs(3);
 pub(crate) struct Host<'a> {
     pub now: Mono,
     pub floor_on: bool,
+    /// Whether the kernel can hold a job to a network rate.
+    pub shaped: bool,
     pub new_window: bool,
     pub services: &'a BTreeMap<TaskId, Service>,
     pub jobs: &'a mut BTreeMap<JobId, Job>,
@@ -55,6 +57,12 @@ impl Host<'_> {
     /// The cap that a suspect is tried under, unless the job has been forgotten.
     fn cap(&mut self, suspect: Suspect) -> Option<&mut Cap> {
         self.jobs.get_mut(&suspect.job)?.caps.get_mut(&suspect.resource)
+    }
+
+    /// Whether a job can only have all of the resource or none. A sender that is paced by freezing
+    /// fills the link's queue at each run, in bursts that are too short to be seen.
+    fn is_all_or_nothing(&self, resource: Resource) -> bool {
+        resource == Resource::Network && !self.shaped
     }
 
     fn hold(&mut self, job: JobId, held: bool) {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tailbound_model::TaskId;
+use tailbound_model::{Mono, TaskId};
 use tailbound_wire::NoticeKind;
 
 use super::{Host, Search, verdict::report_harm};
 use crate::{
     cap::Cap,
     notices::{Topic, percent},
+    service::Service,
 };
 
 /// The servers are reminded this often of a cap that still binds, in case a move has become possible.
@@ -19,6 +20,11 @@ const EVICT_AFTER: Duration = Duration::from_secs(300);
 
 /// How long one culprit's use of the disk or link makes the host wary of every other job's.
 const WARINESS: Duration = Duration::from_secs(3600);
+
+/// A window whose tail is this close to the target may have looked bad to a client.
+const CLOSE_CALL: f64 = 0.8;
+/// Two close calls within this many windows halve a cap on bytes.
+const CLOSE_CALL_WINDOWS: u64 = 30;
 
 impl Search {
     /// Caps each job's use of a resource through which a service has been harmed, before the job has
@@ -55,6 +61,7 @@ impl Search {
                     freed.push(id);
                     continue;
                 };
+                tighten(cap, victim, now);
                 let (name, lasted) = (&victim.spec.name, now.since(cap.settled));
                 if cap.level() == 0.0 && now.since(cap.settled.max(job.changed)) >= EVICT_AFTER {
                     let reason = format!("it harms {name} through the {resource} at any speed");
@@ -77,5 +84,16 @@ impl Search {
             host.post(Topic::Restored, NoticeKind::Restored, id, text);
         }
         evictions
+    }
+}
+
+/// Harm that is too slight for an alarm can still break a window now and then.
+fn tighten(cap: &mut Cap, victim: &Service, now: Mono) {
+    let (first, level) = (Cap::first_level(cap.resource), cap.level());
+    let windows = now.since(cap.settled).as_secs().saturating_sub(1).min(CLOSE_CALL_WINDOWS);
+    let close_calls = || victim.tails(windows as i64).filter(|&tail| tail > CLOSE_CALL).count();
+    if cap.is_on_bytes() && cap.is_pressed() && level > first && close_calls() >= 2 {
+        cap.set_level(first.max(level / 2.0));
+        cap.settled = now;
     }
 }

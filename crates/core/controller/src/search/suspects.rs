@@ -27,6 +27,8 @@ pub(super) enum Clue {
     Shared,
     /// Its use jumped just before the harm.
     Surge,
+    /// It has been found guilty before, and has just got past its cap.
+    Burst,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,8 +66,10 @@ impl Suspect {
         let by_cpu = matches!(resource, Resource::Cpu | Resource::Cache);
         let resource = capped.filter(|_| by_cpu).unwrap_or(resource);
         let (new, surging) = (now.since(job.changed) < NEWCOMER, job.is_surging(resource));
+        let burst = resource == Resource::Disk && job.has_burst();
         let cap = job.cap(resource);
         let clues = [
+            (burst, Clue::Burst),
             (surging && !new, Clue::Surge),
             (shared, Clue::Shared),
             (cap.strikes > 0, Clue::Record),

@@ -67,6 +67,9 @@ impl Trial {
     /// Lets the job run at the trial's level from now; `None` if it has left.
     pub fn apply(mut self, host: &mut Host) -> Option<Self> {
         host.jobs.get(&self.suspect.job).filter(|job| job.is_present())?;
+        if host.is_all_or_nothing(self.suspect.resource) && self.level > 0.0 {
+            self.level = 1.0;
+        }
         host.cap(self.suspect)?.set_level(self.level);
         host.hold(self.suspect.job, false);
         self.since = host.now;

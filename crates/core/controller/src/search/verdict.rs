@@ -77,9 +77,12 @@ impl Search {
         }
         let probing = trial.purpose == Purpose::Probe;
 
-        let level = match (trial.safe > 0.0 || probing, alarmed) {
-            // Harm at the very first step comes in bursts, which a lower cap only makes rarer.
-            (false, true) if trial.suspect.resource == Resource::Disk => 0.0,
+        // Writes that harm at the very first step, or that get past the knob, come in bursts. A lower
+        // cap would only make those rarer.
+        let leaks = host.cap(trial.suspect).is_some_and(|cap| cap.overdrawn);
+        let bursts = trial.suspect.resource == Resource::Disk && (leaks || trial.safe == 0.0);
+        let level = match (trial.safe > 0.0 || probing, alarmed || finding.view.tail > 1.0) {
+            _ if alarmed && bursts => 0.0,
             (false, _) if corroborated => trial.level / 4.0,
             (false, _) => trial.level,
             (true, true) if !probing => {
@@ -103,7 +106,11 @@ impl Search {
     pub(super) fn convict_repeater(&mut self, host: &mut Host, suspect: Suspect, finding: Finding) {
         let first = Cap::first_level(suspect.resource);
         // A rare spike gives no chance to search, and must not come a third time.
-        let level = if suspect.clue == Clue::Surge { first / 4.0 } else { first * 2.0 };
+        let level = match suspect.clue {
+            Clue::Burst => 0.0,
+            Clue::Surge => first / 4.0,
+            _ => first * 2.0,
+        };
         let level = level.min(suspect.goal / 4.0);
         let sentence = Sentence {
             because: "for the second time it was busy just as",
@@ -123,9 +130,10 @@ impl Search {
         sentence: Sentence,
     ) {
         let (now, service) = (host.now, &host.services[&finding.victim]);
+        let too_low = sentence.level < Cap::least_level(suspect.resource)
+            || host.is_all_or_nothing(suspect.resource);
         let Some(cap) = host.cap(suspect) else { return };
         let teaches = !service.is_warming(now);
-        let too_low = sentence.level < Cap::least_level(suspect.resource);
         cap.set_level(if too_low { 0.0 } else { sentence.level });
         (cap.strikes, cap.settled, cap.untested) = (cap.strikes + u32::from(teaches), now, false);
         let confirmed = teaches && (sentence.corroborated || cap.strikes >= THIN_STRIKES);
@@ -164,8 +172,8 @@ impl Search {
 
     /// Has every job's use of the suspect's resource start low from now on.
     pub(super) fn grow_wary(&mut self, host: &mut Host, suspect: Suspect) {
-        let now = host.now;
-        if let Some(cap) = host.cap(suspect).filter(|cap| cap.is_on_bytes()) {
+        let (now, gradual) = (host.now, !host.is_all_or_nothing(suspect.resource));
+        if let Some(cap) = host.cap(suspect).filter(|cap| cap.is_on_bytes() && gradual) {
             self.wary_of.insert(cap.resource, (now, cap.full));
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailbound_controller::Use;
 use tailbound_model::{Resource, TaskId};
 
-use crate::world::{CPU, DISK, SERVICE, World};
+use crate::world::{CPU, DISK, NETWORK, SERVICE, World};
 
 #[test]
 fn the_culprit_is_capped_and_named_and_the_cap_settles() {
@@ -162,4 +162,32 @@ fn a_dependency_that_comes_and_goes_convicts_nobody_for_long() {
     let speeds = world.run(10.0);
     assert!(jobs.iter().all(|job| speeds[job] > 0.99), "{speeds:?}");
     assert_eq!(world.harms(), []);
+}
+
+#[test]
+fn a_disk_cap_that_leaves_too_little_slack_is_tightened_without_an_alarm() {
+    let mut world = World::new(1, 2000.0);
+    world.service_use.disk = 4e6;
+    let writer = world.add(DISK, 8.0);
+    world.run(30.0);
+    let (before, speed) = (world.limits[&writer].disk_rate.unwrap(), world.run(1.0)[&writer]);
+    // This puts the tail at 86% of its target.
+    world.job(writer).harm = 1.6 / speed;
+    assert_eq!(world.bad_windows_in(10.0), 0);
+    assert_eq!(world.limits[&writer].disk_rate, Some(before / 2));
+}
+
+#[test]
+fn a_sender_that_fills_an_unshaped_link_is_frozen_and_not_paced() {
+    let mut world = World::new(1, 1000.0);
+    world.controller.set_shaped(false);
+    let (hog, sender) = (world.add(CPU, 0.0), world.add(NETWORK, 0.0));
+    for _ in 0..300 {
+        let sent = world.run(0.1)[&sender];
+        world.waits.link = Duration::from_millis(if sent > 0.0 { 30 } else { 0 });
+    }
+    let speeds = world.run(5.0);
+    assert!(speeds[&hog] > 0.99 && speeds[&sender] == 0.0, "{speeds:?}");
+    let harm = world.harms().pop().unwrap();
+    assert_eq!((harm.culprit, harm.resource, harm.kept), (sender, Resource::Network, 0.0));
 }
