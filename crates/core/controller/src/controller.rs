@@ -165,6 +165,7 @@ impl Controller {
         let paused = elapsed > PAUSE;
         if paused {
             self.watching_since = now;
+            self.services.values_mut().for_each(|service| service.heard_again = None);
             self.search.disregard_until(now + WINDOW);
             if !self.services.is_empty() {
                 self.floor.hold_until_good();
@@ -275,7 +276,10 @@ impl Controller {
 
     /// Whether the task's spans arrive on time, as far as it seems to have any requests.
     pub fn is_measured(&self, task: TaskId) -> bool {
-        self.services.get(&task).is_some_and(|service| !service.is_unmeasured(self.last_tick))
+        self.services.get(&task).is_some_and(|service| {
+            !service.is_unmeasured(self.last_tick)
+                && service.has_caught_up(self.last_tick, self.watching_since)
+        })
     }
 
     /// Tells the servers that something is wrong with a task's spans.

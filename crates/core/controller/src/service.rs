@@ -28,6 +28,8 @@ const COLD_WINDOWS: i64 = 10;
 
 /// Spans older than this on arrival, or none for this long, leave a busy task unmeasured.
 const SPAN_PATIENCE: Duration = Duration::from_millis(2500);
+/// The longest that an exporter is expected to wait before it tries a lost agent again.
+const EXPORT_BACKOFF: Duration = Duration::from_secs(10);
 /// Bytes a second.
 const DISK_BOUND: f64 = 2e4;
 /// A task that uses this much is serving someone.
@@ -74,6 +76,8 @@ pub(crate) struct Service {
     median: Duration,
     last_timely: Option<Mono>,
     last_tardy: Option<Mono>,
+    /// When spans first came after the agent last started or woke.
+    pub heard_again: Option<Mono>,
     /// The recent tail, as of the latest window.
     recent: f64,
     /// What waits have lately added to its spans' tail, as a share of the tightest target.
@@ -95,6 +99,7 @@ impl Service {
             median: Duration::ZERO,
             last_timely: None,
             last_tardy: None,
+            heard_again: None,
             recent: 0.0,
             overhead: 0.0,
             served_windows: 0,
@@ -113,6 +118,7 @@ impl Service {
         for piece in reading.pieces {
             self.windows.add_spans(grid.window(piece.at), &piece.spans);
             self.fresh_miss |= missed(&piece.spans) > 0;
+            self.heard_again.get_or_insert(now);
             let timely = now.since(piece.at) <= SPAN_PATIENCE;
             *(if timely { &mut self.last_timely } else { &mut self.last_tardy }) = Some(now);
             let after = self.pieces.partition_point(|held| held.at <= piece.at + SAME_SLICE);
@@ -175,6 +181,13 @@ impl Service {
         let silent = now.since(self.last_timely.unwrap_or(self.spec.started)) > SPAN_PATIENCE;
         let busy = self.used.cpu >= BUSY.cpu || self.used.network >= BUSY.network;
         (silent && busy) || self.last_tardy.is_some_and(|at| now.since(at) <= 2 * SPAN_PATIENCE)
+    }
+
+    /// Whether its exporter can be trusted to have sent what it held while the agent was away, which
+    /// was until `returned`. An exporter backs off for seconds, and an idle task never sends.
+    pub fn has_caught_up(&self, now: Mono, returned: Mono) -> bool {
+        let sent = self.heard_again.map_or(returned + EXPORT_BACKOFF, |at| at + WINDOW);
+        self.spec.started >= returned || now >= sent
     }
 
     /// The time up to which its spans have probably all arrived.

@@ -39,7 +39,10 @@ use crate::{
 
 /// A tail this high in most windows is an alarm even though none has broken yet.
 const STRAIN: f64 = 0.92;
-const STRAIN_HORIZON: Duration = Duration::from_secs(3);
+const STRAIN_SECONDS: f64 = 3.0;
+/// The same over about this many requests together, beside a job that shares the service's disk.
+const POOLED_STRAIN: f64 = 0.8;
+const POOLED_REQUESTS: f64 = 500.0;
 
 /// The search's view of the host at one tick.
 pub(crate) struct Host<'a> {
@@ -138,14 +141,26 @@ impl Search {
 
     /// A service whose slack has all but gone, and which had more when batch work was frozen.
     fn strain(&self, host: &Host) -> Option<(TaskId, View)> {
-        if !host.new_window || host.now.since(self.since) < STRAIN_HORIZON {
-            return None;
-        }
-        host.services.iter().find_map(|(&task, service)| {
+        let writes = |job: &Job| job.level() >= 1.0 && job.used.is_notable(Resource::Disk);
+        let mut services = host.services.iter().filter(|_| host.new_window);
+        services.find_map(|(&task, service)| {
             let lessons = &self.lessons[&task];
-            let limit = STRAIN.max(lessons.tolerable(host.now, false));
-            let view = (service.usual_tail() > limit && !lessons.is_excused())
-                .then(|| service.view(host.now - STRAIN_HORIZON, host.now))?;
+            // A quiet service's windows say little one by one. Pooling them is less sure, so that
+            // is done only when there is an obvious suspect.
+            let pooled = service.is_disk_bound() && host.jobs.values().any(writes);
+            let (strain, seconds) = if pooled {
+                (
+                    POOLED_STRAIN,
+                    (POOLED_REQUESTS / service.rate().max(1.0)).clamp(STRAIN_SECONDS, 10.0),
+                )
+            } else {
+                (STRAIN, STRAIN_SECONDS)
+            };
+            let from = host.now - Duration::from_secs_f64(seconds);
+            let limit = strain.max(lessons.tolerable(host.now, false));
+            let due = from >= self.since && !lessons.is_excused();
+            let view = (due && (pooled || service.usual_tail() > limit))
+                .then(|| service.view(from, host.now))?;
             (view.tail > limit).then_some((task, view))
         })
     }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tailbound_controller::Use;
+use tailbound_controller::{Controller, Use};
 use tailbound_wire::{Tail, Throttle};
 
-use crate::world::World;
+use crate::world::{SERVICE, World};
 
 #[test]
 fn requests_that_wait_outside_the_handler_are_a_breach() {
@@ -43,4 +43,19 @@ fn a_spike_is_remembered_for_longer_than_ten_minutes() {
     );
     world.run(300.0);
     assert!(matches!(world.tail(), Tail::Measured { worst, .. } if worst < 0.5));
+}
+
+#[test]
+fn an_adopted_task_is_not_covered_until_its_exporter_has_caught_up() {
+    let mut world = World::new(1, 100.0);
+    (world.service_use, world.export_every) = (Use::default(), u64::MAX);
+    world.controller = Controller::new(world.now + Duration::from_millis(1), true);
+    world.add_service(Duration::ZERO);
+    world.run(2.0);
+    assert!(!world.controller.is_measured(SERVICE.0));
+    world.export_every = 1;
+    world.run(0.5);
+    assert!(!world.controller.is_measured(SERVICE.0));
+    world.run(1.0);
+    assert!(world.controller.is_measured(SERVICE.0));
 }

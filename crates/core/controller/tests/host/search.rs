@@ -191,3 +191,12 @@ fn a_sender_that_fills_an_unshaped_link_is_frozen_and_not_paced() {
     let harm = world.harms().pop().unwrap();
     assert_eq!((harm.culprit, harm.resource, harm.kept), (sender, Resource::Network, 0.0));
 }
+
+#[test]
+fn a_writer_that_takes_a_quiet_service_to_the_edge_is_capped() {
+    let mut world = World::new(1, 75.0);
+    world.service_use.disk = 3e5;
+    let writer = world.add(DISK, 1.9);
+    world.run(60.0);
+    assert!(world.run(10.0)[&writer] < 0.6);
+}
