@@ -28,6 +28,24 @@ pub struct Digest {
     pub batch: Vec<BatchUse>,
 }
 
+impl Digest {
+    /// The digest of a host on which nothing runs.
+    pub fn idle(host: HostName, incarnation: Incarnation, reflects: Version) -> Self {
+        Self {
+            host,
+            incarnation,
+            reflects,
+            committed_cpu: Millicores(0),
+            best_effort_cpu: Millicores(0),
+            other_cpu: Millicores(0),
+            memory_used: Memory(0),
+            throttle: Throttle::None,
+            residents: Vec::new(),
+            batch: Vec::new(),
+        }
+    }
+}
+
 /// The deepest cut in force on a host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Throttle {

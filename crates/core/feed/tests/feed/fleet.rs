@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailbound_feed::*;
 use tailbound_model::*;
 use tailbound_sketch::{Recorder, Summary};
-use tailbound_wire::{Digest, Hello, Throttle};
+use tailbound_wire::{Digest, Hello};
 
 pub const JOB: JobId = JobId(1);
 pub const TARGET: Target = Target { quantile: Quantile::P99, latency: Duration::from_millis(25) };
@@ -27,18 +27,7 @@ pub fn requests(count: u64, late: u64) -> Summary {
 }
 
 pub fn digest(hello: &Hello) -> Digest {
-    Digest {
-        host: hello.host.clone(),
-        incarnation: hello.incarnation,
-        reflects: Version::default(),
-        committed_cpu: Millicores(0),
-        best_effort_cpu: Millicores(0),
-        other_cpu: Millicores(0),
-        memory_used: Memory(0),
-        throttle: Throttle::None,
-        residents: Vec::new(),
-        batch: Vec::new(),
-    }
+    Digest::idle(hello.host.clone(), hello.incarnation, Version::default())
 }
 
 pub struct Host {

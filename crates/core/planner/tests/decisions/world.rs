@@ -240,18 +240,8 @@ impl World {
 
     fn digest(&self, host: &Host) -> Digest {
         let assignment = self.ledger.assignment(host);
-        let mut digest = Digest {
-            host: host.name().clone(),
-            incarnation: host.hello.incarnation,
-            reflects: assignment.version,
-            committed_cpu: Millicores(0),
-            best_effort_cpu: Millicores(0),
-            other_cpu: Millicores(0),
-            memory_used: Memory(0),
-            throttle: Throttle::None,
-            residents: Vec::new(),
-            batch: Vec::new(),
-        };
+        let mut digest =
+            Digest::idle(host.name().clone(), host.hello.incarnation, assignment.version);
         for (id, task) in assignment.tasks {
             let Program { cores, requests, tail, worst, .. } = self.program(&task);
             let (job, cpu) = (task.job, Millicores::from_cores(cores));

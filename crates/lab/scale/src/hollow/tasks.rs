@@ -12,7 +12,7 @@ use tailbound_model::{
 };
 use tailbound_wire::{
     Assignment, BatchUse, Desired, Digest, Ending, Phase, Resident, Tail, TaskAssignment,
-    TaskStatus, Throttle,
+    TaskStatus,
 };
 
 use super::traffic::{Catalogue, TAIL, Traffic};
@@ -141,18 +141,11 @@ impl Tasks {
             self.versions.pop_front();
         }
         let held = self.versions.front().filter(|(arrived, _)| *arrived <= start);
-        let mut digest = Digest {
-            host: self.host.clone(),
-            incarnation: self.incarnation,
-            reflects: held.map(|(_, version)| *version).unwrap_or_default(),
-            committed_cpu: Millicores(0),
-            best_effort_cpu: Millicores(0),
-            other_cpu: Millicores(0),
-            memory_used: Memory(0),
-            throttle: Throttle::None,
-            residents: Vec::new(),
-            batch: Vec::new(),
-        };
+        let mut digest = Digest::idle(
+            self.host.clone(),
+            self.incarnation,
+            held.map(|(_, version)| *version).unwrap_or_default(),
+        );
         let (mut sketches, mut batch) = (Vec::new(), BTreeMap::<JobId, Millicores>::new());
         for (&id, task) in &self.tasks {
             let Some(task) = task.as_ref().filter(|task| task.started <= start) else { continue };
