@@ -19,7 +19,6 @@ use tailbound_model::{JobName, JobSpec};
 
 pub use error::{Error, Location};
 pub use fields::schema;
-pub use promise::parse_promise;
 pub use quantity::{parse_duration, parse_memory};
 pub use render::{Change, diff, to_json};
 pub use template::port_variable;

@@ -171,12 +171,9 @@ impl Session {
     /// The part of the status that comes from the disk.
     pub fn status(&self) -> Status {
         let marks = self.log.marks();
-        let index = |log_id: Option<LogId>| log_id.map_or(0, |log_id| log_id.index);
         Status {
             term: marks.vote.map_or(0, |vote| vote.leader_id.term),
-            last_index: index(marks.last),
-            committed_index: index(marks.committed),
-            snapshot_index: index(self.snapshots.current().and_then(|(meta, _)| meta.last_log_id)),
+            last_index: marks.last.map_or(0, |last| last.index),
             snapshot_bytes: self.snapshots.size_bytes(),
             free_bytes: self.free_bytes.load(Ordering::Relaxed),
             ..Status::default()

@@ -17,13 +17,9 @@ pub struct Status {
     pub term: u64,
     /// The end of its log.
     pub last_index: u64,
-    /// The last entry that it knows to be committed.
-    pub committed_index: u64,
     /// The last entry that it has applied.
     pub applied_index: u64,
-    /// The last entry in its snapshot.
-    pub snapshot_index: u64,
-    /// The size of that snapshot.
+    /// The size of its snapshot.
     pub snapshot_bytes: u64,
     /// The room left on its disk.
     pub free_bytes: u64,
