@@ -18,7 +18,7 @@ pub enum Command {
 /// Runs one of this crate's subcommands.
 #[tokio::main]
 pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
-    tailbound_hierarchy::raise_file_limit()?;
+    tailbound_transport::daemon::raise_file_limit()?;
     match command {
         Command::Hollow(args) => hollow::run(args).await,
         Command::Scale(command) => bench::run(command).await,

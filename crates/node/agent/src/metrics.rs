@@ -2,8 +2,6 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
-use anyhow::Context;
-use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use parking_lot::Mutex;
 use prometheus_client::{
     encoding::prometheus_text::encode,
@@ -17,10 +15,8 @@ use prometheus_client::{
 use tailbound_guard::Guard;
 use tailbound_hierarchy::Uplink;
 use tailbound_model::TaskId;
-use tailbound_transport::clock;
+use tailbound_transport::{clock, daemon};
 use tailbound_wire::{Ending, Phase, TaskStatus, Throttle};
-
-const TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -68,14 +64,8 @@ impl Metrics {
         guard: Guard,
         uplink: Uplink,
     ) -> anyhow::Result<()> {
-        let listener = tokio::net::TcpListener::bind(address).await;
-        let listener = listener.with_context(|| format!("cannot serve metrics on {address}"))?;
         let metrics = self.clone();
-        let page = async move || ([(CONTENT_TYPE, TEXT)], metrics.render(&guard, &uplink));
-        tokio::spawn(
-            axum::serve(listener, Router::new().route("/metrics", get(page))).into_future(),
-        );
-        Ok(())
+        daemon::serve_metrics(address, move || metrics.render(&guard, &uplink)).await
     }
 
     fn render(&self, guard: &Guard, uplink: &Uplink) -> String {

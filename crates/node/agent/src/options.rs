@@ -34,7 +34,7 @@ pub struct Options {
 
     /// The IP address or DNS name at which tasks are reached [default: this machine's address on
     /// the way to its relays]
-    #[arg(long, value_name = "HOST", env = "TAILBOUND_ADVERTISE", value_parser = parse_address)]
+    #[arg(long, value_name = "HOST", env = "TAILBOUND_ADVERTISE", value_parser = parse_advertised)]
     pub(crate) advertise: Option<String>,
 
     /// The network interface on which best-effort traffic gives way; its qdisc is replaced
@@ -80,7 +80,7 @@ fn parse_label(text: &str) -> Result<(String, String), String> {
     }
 }
 
-fn parse_address(text: &str) -> Result<String, String> {
+fn parse_advertised(text: &str) -> Result<String, String> {
     let text = text.trim().trim_start_matches('[').trim_end_matches(']');
     let in_name = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
     match text.parse::<std::net::IpAddr>() {
@@ -102,8 +102,8 @@ mod tests {
     #[test]
     fn flags_are_tidied_or_refused() {
         assert_eq!(parse_label(" zone = a "), Ok(("zone".into(), "a".into())));
-        assert_eq!(parse_address("[::1]"), Ok("::1".into()));
+        assert_eq!(parse_advertised("[::1]"), Ok("::1".into()));
         assert!(["zone", "=a", "host=x"].iter().all(|text| parse_label(text).is_err()));
-        assert!(["0.0.0.0", "10.0.0.1:80", ""].iter().all(|text| parse_address(text).is_err()));
+        assert!(["0.0.0.0", "10.0.0.1:80", ""].iter().all(|text| parse_advertised(text).is_err()));
     }
 }

@@ -8,12 +8,9 @@ use tailbound_hierarchy::{LogChunk, LogRequest, Uplink};
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{Incarnation, Memory, Resources};
-use tailbound_transport::{Role, enrol::Node};
+use tailbound_transport::{Role, daemon, enrol::Node};
 use tailbound_wire::Hello;
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::mpsc,
-};
+use tokio::sync::mpsc;
 
 use crate::{
     Options,
@@ -34,18 +31,16 @@ const MAX_LOG_CHUNK: u64 = 1 << 20;
 
 /// Runs an agent until SIGINT or SIGTERM, which leave its tasks running.
 pub fn run(options: Options) -> anyhow::Result<()> {
-    tailbound_hierarchy::raise_file_limit()?;
+    daemon::raise_file_limit()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(4)
         .build()?;
     let outcome = runtime.block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
+        let stop = daemon::stop_signal()?;
         tokio::select! {
             outcome = serve(options) => return outcome,
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
+            () = stop => {}
         }
         tracing::info!("stopping; tasks keep running for the next agent to adopt");
         Ok(())

@@ -13,7 +13,7 @@ mod uplink;
 use std::process::ExitCode;
 
 pub use hub::{Hub, HubEvents, HubStats, LogError};
-pub use link::{parse_address, raise_file_limit};
+pub use link::parse_address;
 pub use tailbound_feed::{
     FleetTime, FloorOrder, JobWindow, LogChunk, LogQuery, Measured, Member, Request, Window, Worst,
 };

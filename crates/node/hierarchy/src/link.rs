@@ -3,7 +3,6 @@
 use std::{convert::Infallible, io, mem, time::Duration};
 
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use tailbound_feed::FleetTime;
 use tailbound_model::{Mono, UnixMillis};
@@ -85,12 +84,6 @@ pub fn every(period: Duration) -> Interval {
     let mut interval = tokio::time::interval(period);
     interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
     interval
-}
-
-/// Lifts the limit on open files to its ceiling: the usual 1,024 is too few for a fleet's sockets.
-pub fn raise_file_limit() -> io::Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
 /// Checks a `host:port` from the command line. The name is resolved at each connection.

@@ -5,11 +5,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use tailbound_consensus::{Config, Consensus, Source};
 use tailbound_hierarchy::{Hub, HubEvents};
-use tailbound_transport::{Listener, clock, enrol, https};
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    task::JoinSet,
-};
+use tailbound_transport::{Listener, clock, daemon, enrol, https};
+use tokio::task::JoinSet;
 
 use crate::{
     credentials::AuthorityCopy,
@@ -38,7 +35,7 @@ pub async fn run(options: Options) -> Result<()> {
     if options.recover {
         return folder.restore(&Source::OwnData, &options, &ports);
     }
-    tailbound_hierarchy::raise_file_limit()?;
+    daemon::raise_file_limit()?;
 
     let identity = folder.identity(&options, &ports).await?;
     let config = Config {
@@ -89,8 +86,7 @@ async fn serve(
 ) -> Result<()> {
     let api = http::listen::bind(ports.api.bind).with_context(|| busy("--api", &ports.api))?;
     let tls = ports.api_has_tls().then(|| https::server_config(&replica.identity));
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop = daemon::stop_signal()?;
 
     let mut parts = JoinSet::new();
     parts.spawn(http::listen::serve(
@@ -105,8 +101,7 @@ async fn serve(
     tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);
 
     tokio::select! {
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        () = stop => Ok(()),
         // A leader with a dead lane would hold the lead and do nothing with it.
         ended = parts.join_next() => Err(anyhow!("a part of the server stopped: {ended:?}")),
     }

@@ -9,6 +9,7 @@ mod authority;
 mod certificate;
 pub mod clock;
 mod connection;
+pub mod daemon;
 mod data_dir;
 pub mod enrol;
 mod frame;

@@ -10,15 +10,11 @@ use rustix::process::{Resource, getrlimit};
 use tailbound_hierarchy::{LogChunk, Uplink, parse_address};
 use tailbound_model::{HostName, Incarnation, Memory, Millicores, Resources};
 use tailbound_transport::{
-    Identity, clock,
+    Identity, clock, daemon,
     enrol::{NodeArgs, join_many},
 };
 use tailbound_wire::Hello;
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    task::JoinSet,
-    time::sleep,
-};
+use tokio::{task::JoinSet, time::sleep};
 
 use self::{tasks::Tasks, traffic::Catalogue};
 
@@ -57,11 +53,10 @@ pub struct Args {
 }
 
 pub(crate) async fn run(args: Args) -> Result<ExitCode> {
-    let mut terminate = signal(SignalKind::terminate())?;
+    let stop = daemon::stop_signal()?;
     tokio::select! {
         result = serve(args) => result?,
-        result = tokio::signal::ctrl_c() => result?,
-        _ = terminate.recv() => {}
+        () = stop => {}
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -3,17 +3,10 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result};
-use axum::{Router, http::header::CONTENT_TYPE, routing::get};
-use tailbound_transport::{Listener, Role, enrol::NodeArgs};
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
+use tailbound_transport::{Listener, Role, daemon, enrol::NodeArgs};
 
 use super::{Above, Relay};
-use crate::{link::parse_address, raise_file_limit};
-
-const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
+use crate::link::parse_address;
 
 /// The relay's command line.
 #[derive(Debug, clap::Args)]
@@ -42,12 +35,11 @@ pub struct Args {
 
 #[tokio::main]
 pub(crate) async fn run(args: Args) -> Result<()> {
-    raise_file_limit().context("cannot raise the limit on open files")?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    daemon::raise_file_limit()?;
+    let stop = daemon::stop_signal()?;
     tokio::select! {
         result = serve(args) => result,
-        result = tokio::signal::ctrl_c() => Ok(result?),
-        _ = terminate.recv() => Ok(()),
+        () = stop => Ok(()),
     }
 }
 
@@ -59,11 +51,8 @@ async fn serve(args: Args) -> Result<()> {
     let relay = Relay::new(node.identity.clone());
 
     if let Some(address) = args.metrics_listen {
-        let socket = TcpListener::bind(address).await;
-        let socket = socket.with_context(|| format!("cannot serve metrics on {address}"))?;
         let relay = relay.clone();
-        let page = get(async move || ([(CONTENT_TYPE, PROMETHEUS_TEXT)], relay.metrics()));
-        tokio::spawn(axum::serve(socket, Router::new().route("/metrics", page)).into_future());
+        daemon::serve_metrics(address, move || relay.metrics()).await?;
     }
     let above = match args.parent.is_empty() {
         true => Above::Servers(args.server),

@@ -21,6 +21,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use tailbound_ledger::Outcome;
+use tailbound_transport::daemon::PROMETHEUS_TEXT;
 
 use crate::{
     http::{ApiError, ApiResult, Cleared, aside},
@@ -30,7 +31,6 @@ use crate::{
 /// Only this format carries native histograms.
 const PROTOBUF: &str =
     "application/vnd.google.protobuf;proto=io.prometheus.client.MetricFamily;encoding=delimited";
-const TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 type Labels<const N: usize> = [(&'static str, &'static str); N];
 
@@ -157,5 +157,5 @@ pub async fn scrape(
         Ok(text.into())
     })
     .await?;
-    Ok(([(header::CONTENT_TYPE, if protobuf { PROTOBUF } else { TEXT })], body))
+    Ok(([(header::CONTENT_TYPE, if protobuf { PROTOBUF } else { PROMETHEUS_TEXT })], body))
 }
