@@ -9,7 +9,7 @@ use std::{
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
 use serde_json::json;
-use tailbound_client::{ADDRESS_VARIABLE, Client, Error, Target, api::Host};
+use tailbound_client::{ADDRESS_VARIABLE, Client, Error, api::Host};
 use tailbound_isolation::Isolation;
 use tailbound_model::MAX_MEASUREMENT_AGE;
 
@@ -76,7 +76,7 @@ pub async fn run(options: Options) -> Outcome {
     check_machine(&mut report);
     match Session::open(options.json) {
         Ok(session) => {
-            check_servers(&mut report, &session.target).await;
+            check_servers(&mut report, &session).await;
             if let Err(cause) = check_cluster(&mut report, &session.client).await {
                 report.add(Verdict::Failure, "cluster", cause);
             }
@@ -155,10 +155,9 @@ fn check_ports(report: &mut Report) {
     report.add(Verdict::Ok, "cluster", format!("not checked, since {ADDRESS_VARIABLE} is not set"));
 }
 
-async fn check_servers(report: &mut Report, target: &Target) {
-    for address in &target.addresses {
-        let one = Client::new(Target { addresses: vec![address.clone()], ..target.clone() });
-        match async { one?.single_attempt().health().await }.await {
+async fn check_servers(report: &mut Report, session: &Session) {
+    for address in &session.target.addresses {
+        match session.health_of(address).await {
             Ok(health) => {
                 let finding = format!("{} at {address} runs {}", health.server, health.version);
                 let same = health.version == env!("CARGO_PKG_VERSION");

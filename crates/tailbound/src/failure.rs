@@ -8,6 +8,8 @@ use crate::terminal::{self, BAD, Text};
 
 const LOCAL_FAULT: &str = "local";
 const UNAVAILABLE: &str = "unavailable";
+/// The code of a wait that reached its `--timeout`.
+pub const TIMEOUT: &str = "timeout";
 
 /// The exit codes besides 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +87,7 @@ pub fn conclude(outcome: Outcome, json: bool) -> ExitCode {
         Exit::Refused if error.code == UNAVAILABLE => UNAVAILABLE,
         Exit::Refused => "refused",
         Exit::BadInput | Exit::OutputLost => "error",
+        Exit::Unknown if error.code == TIMEOUT => "stopped waiting",
         Exit::Unknown => "outcome unknown",
         Exit::Failed => "failed",
     };

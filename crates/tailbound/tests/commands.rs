@@ -67,7 +67,7 @@ async fn a_service_is_planned_deployed_changed_and_stopped() {
     tailbound("plan -", WEB).exits(0).says("web is new").says("--if-version 0");
     tailbound("status web", "").exits(2).says("no job");
     tailbound("apply - --wait", WEB).exits(0).says(&cluster.client().server()).says("1 of 1 ready");
-    tailbound("apply -", WEB).exits(0).says("No change");
+    tailbound("apply -f -", WEB).exits(0).says("No change");
 
     let changed = format!("{WEB}env.MODE = 'new'");
     tailbound("plan -", &changed).exits(0).says("+ env.MODE = \"new\"");
@@ -81,6 +81,8 @@ async fn a_service_is_planned_deployed_changed_and_stopped() {
     tailbound("restart web --wait", "").exits(0);
     let after = common::ready_tasks(&cluster, "web", 2).await;
     assert!(after.iter().all(|task| before.iter().all(|old| old.id != task.id)));
+    assert!(!tailbound("status web", "").says("--all").out.contains("stopped"));
+    tailbound("status web --all", "").says("stopped");
 
     tailbound("host drain host-1 --wait", "").exits(0).says("host-1 is drained");
     assert_eq!(tailbound("host show host-1 --json", "").json()["tasks"], 0);
@@ -115,6 +117,18 @@ async fn exit_codes_tell_refused_bad_unknown_and_failed_apart() {
     tailbound(&format!("stop endless --key {key}"), "").exits(0);
     cluster.kill("server-1").unwrap();
     run(cluster.command(), "stop web", "").exits(1).says("nothing changed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_server_is_not_listed_as_up() {
+    let mut cluster = common::start(common::config()).await;
+    cluster.kill("server-3").unwrap();
+    let members = common::eventually("a leader", async || {
+        Some(run(cluster.command(), "cluster members", "")).filter(|ran| ran.code == 0)
+    })
+    .await;
+    let silent = members.out.lines().filter(|line| line.ends_with("does not answer this machine"));
+    assert_eq!(silent.map(|line| &line[..8]).collect::<Vec<_>>(), ["server-3"], "{members:#?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -201,8 +215,9 @@ fn the_templates_and_examples_are_valid_and_never_overwritten() {
     tailbound("init nightly --batch").exits(0);
     tailbound("init web --batch").exits(2).says("exists");
     tailbound("validate web.toml nightly.toml").exits(0).says("web, 2 replicas").says("4 tasks");
-    let examples = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
-    let examples = examples.unwrap().map(|entry| entry.unwrap().path());
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+    let examples = ["", "/shop"].map(|part| std::fs::read_dir(format!("{folder}{part}")).unwrap());
+    let examples = examples.into_iter().flatten().map(|entry| entry.unwrap().path());
     for example in examples.filter(|path| path.extension().is_some_and(|kind| kind == "toml")) {
         std::fs::copy(example, dir.path().join("example")).unwrap();
         tailbound("validate example").exits(0);

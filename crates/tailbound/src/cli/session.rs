@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use serde::Serialize;
-use tailbound_client::{ADDRESS_VARIABLE, Client, TOKEN_VARIABLE, Target};
+use tailbound_client::{ADDRESS_VARIABLE, Client, TOKEN_VARIABLE, Target, api::Health};
 use tailbound_devcluster::{Manifest, registry};
 use tailbound_model::Secret;
 
@@ -55,6 +55,12 @@ pub struct Session {
 }
 
 impl Session {
+    /// Asks the one server at `address`, once.
+    pub async fn health_of(&self, address: &str) -> Result<Health, tailbound_client::Error> {
+        let target = Target { addresses: vec![address.to_owned()], ..self.target.clone() };
+        Client::new(target)?.single_attempt().health().await
+    }
+
     pub fn open(json: bool) -> Outcome<Self> {
         let (target, dev_dir) = match Target::from_env()? {
             Some(target) => (target, None),

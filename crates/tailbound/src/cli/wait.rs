@@ -10,7 +10,7 @@ use tailbound_model::{JobName, TaskState};
 
 use super::{Reading, Session, status::progress};
 use crate::{
-    failure::{Exit, Failure, Outcome},
+    failure::{Exit, Failure, Outcome, TIMEOUT},
     terminal::{DIM, GOOD, Text, note},
 };
 
@@ -69,7 +69,7 @@ async fn within(timeout: Option<Duration>, wait: impl Future<Output = Outcome>) 
     let Some(timeout) = timeout else { return wait.await };
     tokio::time::timeout(timeout, wait).await.unwrap_or_else(|_| {
         let message = format!("it is still going on after {}", humantime::format_duration(timeout));
-        Err(Failure::new(Exit::Unknown, "timeout", message))
+        Err(Failure::new(Exit::Unknown, TIMEOUT, message))
     })
 }
 
