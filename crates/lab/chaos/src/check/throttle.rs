@@ -95,8 +95,8 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
         }
     }
     finding.evidence = format!(
-        "{} breaches and {silences} silent agents; {} met a hog at full speed, \
-         and slowed it {} after the first slow answer",
+        "{} breaches and {silences} silent agents; {} met a hog at full speed; \
+         from the first slow answer to the throttle: {}",
         facts.breaches.len(),
         reactions.len(),
         spread(reactions.clone())

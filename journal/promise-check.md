@@ -1,0 +1,78 @@
+# The promise check
+
+## Problem
+
+The tests and the simulator were written with the code, so they share its assumptions, and the simulator models Raft, the
+kernel and the agent's loop. We wanted a check that shares nothing. `lab/chaos` was written from the documents and the OpenAPI
+file, without reading any crate under `core/` or `node/`. It believes an HTTP answer only as a claim, to be compared with
+other answers, with `/proc` and with what the run itself did to the cluster.
+
+## Choices
+
+**A history file between the parts.** The recorder, the kernel witnesses and the fault injector only write records, and the
+checker only reads them. So the same recorder runs against separate machines, the checker is tested on made-up histories, and
+a failure can be judged again after the checker changes. That mattered at once: the first full run was recorded while the
+checker was still being written.
+
+**Unique job names, and no unknown outcomes.** Every submission has its own name, so any later sighting of a refused one is
+proof. A write with an unknown outcome is repeated under its key until it has one, which leaves the search no open operations.
+
+**Freshness by our own knowledge.** A stated age proves nothing. But whatever a host measured, it measured before we
+silenced it, so the stated age must be at least the silence. A second class of client asks for one millicore, because a silent
+host frees nothing and soon has no room for the contenders, whose refusals would then hide a stale grant.
+
+**Throttling by CPU time against the run's best.** Comparing with the second before a breach fails falsely on a busy machine,
+where an idle-priority hog may get nothing. Against the best two seconds, starvation can only make a breach pass unexamined,
+so the report counts the breaches that met a hog at full speed.
+
+**Power loss by shutting ext4 down.** `kill -9` keeps the page cache. Each server gets a file system on a loop device, and
+`EXT4_IOC_SHUTDOWN` without a log flush drops what was not synced.
+
+## The linearizability search
+
+| Model | On a 515 s history with 65,000 operations |
+|---|---|
+| One object per host: free CPU and the set of live jobs. Writes narrowed to when their log index can have been committed | Two of two contested hosts ran into the 60 s limit, both just after a failover |
+| One object per job, and one per host on which steps that name a log position take turns by it | Done in about a second where the history is sound |
+
+After a failover some 60 requests end within 50 ms. Most commute, so one wrong early choice makes the search try their subsets
+before it goes back. Fixing the order by the log leaves only the refusals to place. It cannot hide a violation, since an order
+that is found still respects real time and the model. It could fail a history that is linearizable in some order other than
+the log's, which would be a bug too.
+
+porcupine-rs 0.3 reported those two time-outs as `Illegal`. We looked for a false refusal by hand, and found none, before
+noticing that the check had taken exactly twice its limit. The report now says only that no order was found.
+
+## Planted bugs
+
+The patches were written by the product's side and applied unread.
+
+| Bug | First attempt | What it took |
+|---|---|---|
+| Budget checked only in the planner | Caught: a host at 116.6% | |
+| Restart gate off | Caught: over 300 violations of durability | |
+| Acknowledgement before fsync | Caught, by one lost write | Eight power losses in a row broke five checks |
+| Throttle needs the leader | Caught: 11.7 s late | |
+| Age from the host's wall clock | **Missed** | See below |
+
+We had guessed that a host whose clock runs ahead would look fresh for ever once it fell silent. With this bug it does not, for
+its last report ages normally after it arrives. The wrong clock hides only the time in transit, which its author pointed out.
+The clock faults now pause the relays with a report inside, cut the host off, and wake the relays seconds later. The bug then
+shows as "placed on data said to be 898 ms old, silent for 3178 ms".
+
+## False alarms
+
+- The lab's service timed a breach by its wall clock, so a clock step ended the breach early and the hog was rightly let go.
+  The recorder now ends each breach itself.
+- A run that got stuck skipped the last reading of the events, so its last writes looked lost. Read `recovery` first.
+- On separate machines, an old data folder was copied back without a sync, and the next power loss took the server's certificate.
+
+## What it found in the product
+
+| Finding | Outcome |
+|---|---|
+| On a host whose CPU was full, starting batch tasks stalled the whole agent: once for 55 s, so a sound host was given up and its guaranteed task replaced. It showed by accident, because the machine was busy compiling | Fixed in 0e16853: a task took the kernel's cgroup lock at idle priority. With 3,000 tasks starting beside a reserved job that fills the core, the measurement age went from 14.8 s to 1.3 s at worst. The `host-busy` fault was added |
+| Just after an agent restarts, a window can show full `coverage` while an adopted task's exporter is still backing off. The spans arrive later | Fixed: after a restart or pause, a task counts as covered only once its first export has come |
+| Once, with the leader cut off one way, 8 spans that ended 100 to 113 ms into a second were counted in the second before. The total was right | Not explained, and seen in one run. The check still fails on it |
+
+No run of the unpatched product lost an acknowledged write, double-booked a host, placed on stale data or throttled late.
