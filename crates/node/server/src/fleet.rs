@@ -8,6 +8,7 @@ use tailbound_planner::Survey;
 use tailbound_wire::Throttle;
 
 use crate::{
+    http::one_by_one,
     replica::Replica,
     views::{self, millis},
 };
@@ -56,7 +57,7 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     let now = replica.hub.now();
     let to = (now.0 / 1000).saturating_sub(ARRIVING_SECONDS);
     let services: Vec<_> = views::services(ledger).collect();
-    let promises = services.into_par_iter().filter_map(|job| promise(replica, survey, job, to));
+    let promises = one_by_one(services).filter_map(|job| promise(replica, survey, job, to));
     let mut promises: Vec<_> = promises.collect();
     let severity = |promise: &PromiseStatus| WORST_FIRST.iter().position(|it| *it == promise.state);
     let closeness = |promise: &PromiseStatus| promise.tail_ms.unwrap_or(0.0) / promise.target_ms;

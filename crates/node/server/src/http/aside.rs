@@ -9,7 +9,7 @@ use axum::{
     Json,
     response::{IntoResponse, Response},
 };
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use serde::Serialize;
 use tokio::sync::oneshot;
 
@@ -49,4 +49,9 @@ pub async fn json_aside<T: Serialize>(
     build: impl FnOnce() -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<Response> {
     aside(|| Ok(Json(build()?).into_response())).await
+}
+
+/// Shares jobs out singly. A few hold most of the tasks, so equal runs would be very unequal work.
+pub fn one_by_one<T: Send>(jobs: Vec<T>) -> impl ParallelIterator<Item = T> {
+    jobs.into_par_iter().with_max_len(1)
 }

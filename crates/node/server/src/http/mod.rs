@@ -10,7 +10,7 @@ pub mod openapi;
 pub mod paging;
 mod route;
 
-pub use aside::{aside, json_aside};
+pub use aside::{aside, json_aside, one_by_one};
 pub use error::{ApiError, ApiResult};
 pub use extract::{Input, Name, Query, parse_json, read_body};
 pub use forward::Forwarder;

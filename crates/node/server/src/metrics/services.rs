@@ -117,11 +117,10 @@ fn latencies(out: &mut Writer, services: &[Service]) -> fmt::Result {
 
 /// Each classic bucket's upper edge and its own count; the encoder accumulates them.
 fn classic(requests: &Summary) -> Vec<(f64, u64)> {
-    let edges = CLASSIC_EXPONENTS.map(|exponent| 2f64.powi(exponent)).chain([f64::MAX]);
+    let edges = CLASSIC_EXPONENTS.map(|exponent| 2f64.powi(exponent)).chain([f64::INFINITY]);
     let mut classic: Vec<_> = edges.map(|edge| (edge, 0)).collect();
     for (bucket, count) in requests.histogram().buckets() {
-        let position =
-            classic.partition_point(|(edge, _)| *edge < bucket.upper_seconds().min(f64::MAX));
+        let position = classic.partition_point(|(edge, _)| *edge < bucket.upper_seconds());
         classic[position].1 += count;
     }
     classic
@@ -174,6 +173,6 @@ mod tests {
         assert_eq!(sparse.deltas, [3, -2, 1, -1]);
         let filled: Vec<_> =
             classic(&requests).into_iter().filter(|(_, count)| *count > 0).collect();
-        assert_eq!(filled, [(1.0 / 1024.0, 4), (0.5, 3), (1.0, 3), (f64::MAX, 1)]);
+        assert_eq!(filled, [(1.0 / 1024.0, 4), (0.5, 3), (1.0, 3), (f64::INFINITY, 1)]);
     }
 }

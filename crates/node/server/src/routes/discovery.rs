@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     credentials,
-    http::{ApiResult, Cleared, Name, Query, json_aside},
+    http::{ApiResult, Cleared, Name, Query, json_aside, one_by_one},
     replica::Replica,
     views,
 };
@@ -101,7 +101,7 @@ fn chosen<'a>(ledger: &'a Ledger, jobs: Option<&'a str>) -> impl ParallelIterato
     let names: Option<BTreeSet<_>> = jobs.map(|list| list.split(',').map(str::trim).collect());
     let is_named =
         |job: &&Job| names.as_ref().is_none_or(|names| names.contains(job.name().as_str()));
-    views::services(ledger).filter(is_named).collect::<Vec<_>>().into_par_iter()
+    one_by_one(views::services(ledger).filter(is_named).collect())
 }
 
 /// One entry of Prometheus's `http_sd`.

@@ -14,7 +14,7 @@ use tailbound_model::{JobName, TaskId};
 
 use super::find_job;
 use crate::{
-    http::{ApiResult, Cleared, Name, Query, aside, json_aside, paging},
+    http::{ApiResult, Cleared, Name, Query, aside, json_aside, one_by_one, paging},
     replica::Replica,
     views,
 };
@@ -31,7 +31,7 @@ pub async fn list(
         let jobs = jobs.filter(|job| !job.stopped || query.all == Some(true));
         let (jobs, next) = paging::cut(jobs, size, |job| job.name().clone());
         let jobs = replica.measurements.survey(&ledger, |survey| {
-            jobs.into_par_iter().map(|job| views::job_summary(&survey, job)).collect()
+            one_by_one(jobs).map(|job| views::job_summary(&survey, job)).collect()
         });
         Ok(JobList { jobs, next })
     })

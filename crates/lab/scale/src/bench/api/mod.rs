@@ -4,10 +4,11 @@ mod admission;
 mod failover;
 mod routes;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::json;
+use tailbound_client::Client;
 use tokio::time::sleep;
 
 use self::admission::Admissions;
@@ -29,7 +30,7 @@ pub struct Args {
     /// Service tasks that run throughout [default: 15 for each host]
     #[arg(long)]
     service_tasks: Option<u32>,
-    /// How long the light phase and the busy phase each last
+    /// How long each phase lasts: light, busy, and busy during backups
     #[arg(long, default_value_t = 30)]
     seconds: u64,
     /// Admissions a second in the busy phase. Each job is also stopped again
@@ -70,6 +71,12 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
             tokio::join!(snapshots, admissions.send("admit_busy", args.rate, length));
         findings.figure("leader_snapshots_while_busy", snapshots?);
         findings.progress(json!({"phase": "busy", "nodes": meter.read(cluster.nodes())}));
+        let leader = cluster.client_of(&cluster.leader().await?);
+        let (backups, ()) = tokio::join!(
+            back_up(&leader, length, findings),
+            admissions.send("admit_during_backups", args.rate, length)
+        );
+        backups?;
         routes::time_all(&cluster, args.samples, findings).await?;
         tokio::select! {
             result = failover::trials(&mut cluster, args.failovers, findings) => result,
@@ -81,4 +88,14 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         () = churn(&writer, batch_rate, Duration::MAX, fleet.random(3), findings) => {}
     }
     services.check_tasks(&client, findings).await
+}
+
+/// Keeps `server` encoding and writing its whole state, as a snapshot does now and then.
+async fn back_up(server: &Client, length: Duration, findings: &Findings) -> Result<()> {
+    let began = Instant::now();
+    while began.elapsed() < length {
+        server.snapshot().await?;
+        findings.count("backups", 1);
+    }
+    Ok(())
 }
