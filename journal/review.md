@@ -61,3 +61,27 @@ The disk and tc fixes have no test of their own.
 | The deploy tests | They waited out the moment in which a rollback could be lost. They no longer do |
 | Host sizes in `decisions` | As strict: the same replicas fit, under the new headroom rule |
 | Two services that hurt each other | Weakened: the newer had become `reserved`. It now runs with both classes |
+
+## The design
+
+The code was then read for where each decision lives, and searched for repeated lines, unused items and unused dependencies.
+No behaviour or format changed.
+
+| Found | Done |
+|---|---|
+| The task lifecycle was pure, but sat in the agent's crate. The ban on clocks did not cover it, and the simulator depended on the whole agent to get it | It is `core/lifecycle` (5966b04). The simulator now depends on cores alone |
+| Four programs waited for a stop signal in their own words, and two served `/metrics`. Those two had drifted apart: one had been given the right format, and the other not | `transport::daemon` (496ab10) |
+| The cores' ban missed `elapsed`, `sleep`, the environment and listeners | Added. No core used them |
+| Three copies of an idle host's digest, four unused dependencies, and two status fields that nothing read | `Digest::idle`; removed |
+
+The search for repeated lines gave 105 pairs, 95 of which matched in shape alone. It missed the stop signals, which shared no
+lines. Three hash maps and one persistent one remain in the cores, and no result depends on their order.
+
+Left as it is:
+
+- **The simulator has its own copy of the leader's two lanes.** The real ones mix their rules with awaiting Raft, so a change
+  to one is not seen by the other. A pure lane that both drive would close this, and is the largest gap in the design.
+- **Six rules stand beside their I/O**, and [the architecture](../ARCHITECTURE.md) lists them.
+- **Each retry loop has its own pauses.** They differ in what ends them, and a shared backoff would save a line or two in each.
+- **Job files have their own parser of amounts.** The lab's flags use `humantime`, but a job file must refuse spellings that
+  other tools read differently ([why](job-reader.md)).
