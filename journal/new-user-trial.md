@@ -13,7 +13,7 @@ machines had no systemd or package registry. The package was installed with `dpk
 
 | What happened | Cause | Change |
 |---|---|---|
-| After two of the first three deploys, both replicas were on one host | The surge was placed from a copy of the job that predated the replicas which had just inherited room | They are counted. A test deploys eleven times, and failed before |
+| Two of the first four deploys placed both replicas on one host | The surge was placed from a copy of the job that predated the replicas which had just inherited room | They are counted. A test deploys eleven times, and failed before |
 | Two best-effort replicas shared one of three hosts | They were dispatched like batch tasks, by idle CPU alone | They spread over zones and hosts |
 | `cpu = 64` and `scale 200` were refused with only "add hosts" | A size was suggested only if one replica was missing and all of a host's free CPU would do | A bisection over the admission test finds the largest size, on at most 67 hosts. A test submits the advice |
 | `cluster members` showed a killed server as a plain voter | It printed the membership alone, though the manual has operators read it before they stop the next server | It asks each server |
@@ -25,8 +25,8 @@ machines had no systemd or package registry. The package was installed with `dpk
 | Eight stopped replicas filled `status`; an heir was "reserved (0 cpu, 0 B)"; `apply -f` failed; `--timeout` said "outcome unknown" of a committed write | | Fixed |
 
 The first row mattered most. Every deploy test passed, because each counted ready replicas and none asked where they
-were. The first guess was that a busy machine had made the other hosts stale. The second occurrence, on fresh
-measurements, ruled that out.
+were. The first guess was that a busy machine had made the other hosts stale. The second occurrence prompted a
+planner test, which showed it with no stale host.
 
 ## What held
 
@@ -48,8 +48,8 @@ nothing done.
 ## What it left open
 
 - Beside the disk writer, the client's p99 was 52 ms against a target of 50, while the state read `holding`. The spans'
-  p99 was 45 ms in mid-run, and the first throttle came after 17 s. At 75 requests a second on a replica, a tail just under
-  the target gave the controller no reason to act.
+  p99 was 45 ms in mid-run, and the first throttle came after 17 s. Each replica had only 75 requests a second, and its
+  tail stayed near the target. The run was not repeated.
 - Replicas that a drain has crowded onto one host are not spread again until a deploy.
 - A cache that its clients name by address cannot be drained.
 - Traefik polls one server, so it needs a load balancer in front of the API to outlive that server.
