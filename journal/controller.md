@@ -77,13 +77,13 @@ Later runs of 120 to 240 s, beside static priority with a plain floor on the sam
 | warmup | 1.00 | 1.00 |
 | dependency | 0.91 | 0.94 |
 
-With a disk spike every 40 s from each of two jobs (two runs at e305619), only the first spike of the
-twelve broke a window, and the harvest was 0.98.
+With a disk spike every 40 s from each of two jobs (two runs at e305619), the first spike broke a window
+in each run. One of the 22 later spikes did, at 10.7 ms against a target of 10. The harvest was 0.98.
 
 The fsync scenarios did not hold in the last tuning runs, at a build between e305619 and 7676d7b. Three
 runs of 240 s had 10.4% bad windows against 6.0% with no batch work, and the mix had 2.9% against 0.6%.
-The writer was at 3% of its speed or frozen within 5 s each time, and alarms came within the same
-second on three different VMs, which points at a shared disk beneath them. That is a likely cause and
+The writer was at 3% of its speed or frozen within 5 s each time, bad windows went on with it
+frozen, and alarms came within the same second on three different VMs, which points at a shared disk beneath them. That is a likely cause and
 not a proven one. The same scenario had 1.3 to 1.6% bad windows when the service alone had none.
 
 ## What is still weak
