@@ -25,7 +25,7 @@ use crate::link::{Broken, Outlet, SHARED_LINGER, every};
 const HOST_QUEUE: usize = 256;
 /// Messages that may wait for a lower relay: a few for each host of the largest cell.
 const RELAY_QUEUE: usize = 100_000;
-/// A host beyond this many is turned away, and tries its other relays. It takes about a core.
+/// A host beyond this many is turned away, and tries its other relays. So many take two cores.
 const MAX_HOSTS: usize = 10_000;
 /// How often a top relay tells each replica of the others.
 const PEER_BEACON_INTERVAL: Duration = Duration::from_millis(250);

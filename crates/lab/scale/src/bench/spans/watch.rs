@@ -24,7 +24,7 @@ use crate::bench::{
     writer::{Writer, wait_for},
 };
 
-/// A host whose data is older counts as cut off.
+/// A host whose data is older is out of touch. It counts as cut off once the cluster calls it lost.
 const SILENT_MILLIS: u64 = 8000;
 const THROTTLE_DEADLINE: Duration = Duration::from_secs(5);
 const BREACH_SECONDS: u64 = 10;
@@ -55,13 +55,13 @@ pub(super) async fn hosts(
 ) {
     loop {
         sleep(Duration::from_millis(rand::random_range(300..1300))).await;
-        let in_outage = !outage.borrow().hosts.is_empty() && !outage.borrow().healed;
-        let timing = if in_outage { "age_in_outage" } else { "age" };
-        let Some(hosts) = servers.sample_hosts(timing, findings).await else { continue };
+        let Some(hosts) = servers.sample_hosts("age", findings).await else { continue };
         let (now, mut silent) = (clock::wall().seconds(), Vec::new());
         for host in hosts {
             if let Some(age) = host.measurement_age_ms.filter(|age| *age > SILENT_MILLIS) {
-                outage.borrow_mut().hosts.entry(host.name).or_insert(now - age as f64 / 1000.0);
+                if host.state == HostState::Lost {
+                    outage.borrow_mut().hosts.entry(host.name).or_insert(now - age as f64 / 1000.0);
+                }
                 silent.push(host.state);
             }
         }
