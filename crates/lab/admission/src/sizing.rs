@@ -22,9 +22,12 @@ pub struct Options {
     /// The `cpu` that the service declares.
     #[arg(long)]
     declare: f64,
+    /// Let the committed neighbour run a thread on every CPU, far beyond what it reserved.
+    #[arg(long)]
+    greedy: bool,
 }
 
-pub async fn run(&Options { service, cpus, declare }: &Options) -> Result<bool> {
+pub async fn run(&Options { service, cpus, declare, greedy }: &Options) -> Result<bool> {
     let mut smallest = 1;
     while smallest < cpus && !service.held(service.force(smallest, 1).await?) {
         smallest += 1;
@@ -32,18 +35,25 @@ pub async fn run(&Options { service, cpus, declare }: &Options) -> Result<bool> 
 
     let cluster = one_host(cpus).await?;
     let client = cluster.client();
-    let hog =
-        format!("command = ['tailbound', 'lab', 'batch', '--kind', 'cpu', '--threads', '{cpus}']");
+    let hog = |threads: u32| {
+        format!(
+            "command = ['tailbound', 'lab', 'batch', '--kind', 'cpu', '--threads', '{threads}']"
+        )
+    };
     let address = service.start(client, "service", declare, true).await?.context("refused")?;
-    submit(client, &format!("name = 'batch'\n{hog}")).await?;
+    submit(client, &format!("name = 'batch'\n{}", hog(cpus))).await?;
     let traffic = service.drive(address, 1.0);
     sleep(LEARNING).await;
     let reserved = client.job("service").await?.tasks[0].cpu;
-    // Whatever is left of the budget goes to committed work that uses all that it can get.
+    // Whatever is left of the budget goes to committed work that never idles.
     let rest = f64::from(cpus) - reserved;
+    let threads = if greedy { cpus } else { (rest.round() as u32).max(1) };
     let filled = rest > 0.0
-        && submit(client, &format!("name = 'rest'\nclass = 'reserved'\ncpu = {rest:.3}\n{hog}"))
-            .await?;
+        && submit(
+            client,
+            &format!("name = 'rest'\nclass = 'reserved'\ncpu = {rest:.3}\n{}", hog(threads)),
+        )
+        .await?;
     drop(traffic);
 
     let seen = service.judge(&[address]).await;
