@@ -12,8 +12,9 @@ use crate::Survey;
 const LOST_AFTER: Duration = Duration::from_secs(17);
 /// A host counts towards the brake once it has been silent for this long.
 const SILENT_AFTER: Duration = Duration::from_secs(5);
-/// The time that hosts get to report after the leader itself may have been deaf.
-const GRACE: Duration = Duration::from_secs(5);
+/// The time that hosts get to report after the leader itself may have been deaf. It is the whole
+/// allowance again, since what looks like a long silence may be a short one after a long deafness.
+const GRACE: Duration = Duration::from_secs(15);
 /// A longer gap between patrols means that the leader was paused or had no quorum.
 const MAX_GAP: Duration = Duration::from_secs(3);
 /// With over a quarter of the fleet silent, one host in a hundred is given up on this often.

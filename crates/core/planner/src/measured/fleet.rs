@@ -58,10 +58,11 @@ fn busy_device(batch: &BatchUse) -> Option<Resource> {
 }
 
 impl Fleet {
-    /// Takes in a digest that cannot have been measured before `not_before`.
+    /// Takes in a digest that cannot have been measured before `not_before`. One that this server
+    /// cannot date at all, shown by `Mono(0)`, is as good as none.
     pub fn observe(&mut self, digest: Arc<Digest>, not_before: Mono) {
         let before = self.view(&digest.host);
-        if before.is_some_and(|view| view.not_before > not_before) {
+        if not_before == Mono(0) || before.is_some_and(|view| view.not_before > not_before) {
             return;
         }
         let usage = digest.residents.iter().map(|resident| {

@@ -42,7 +42,7 @@ fn hosts_get_time_to_report_after_the_relays_return() {
     world.silent.extend((1..=8).map(|number| format!("h{number}")));
     world.run(60);
     world.silent = ["h1".into()].into();
-    world.run(3);
+    world.run_checking(12, |world| assert_eq!(lost(world), 0));
     world.silent.clear();
     world.run_checking(10, |world| assert_eq!(lost(world), 0));
 }
