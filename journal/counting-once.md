@@ -46,7 +46,7 @@ and the soak's checker had to learn that understating is allowed.
 
 ## Service-wide floors
 
-The design had the leader order them. Every replica has the same merged windows, and a floor is safe to
+We first meant the leader to order them. Every replica has the same merged windows, and a floor is safe to
 repeat, so all of them do: the rule survives a lost quorum, and three senders are the resend. A half-merged
 window can look bad because its one bad host came first, so a window is judged when complete, or 2 s after its end.
 

@@ -27,8 +27,6 @@ const TOTALS_SECONDS: u64 = 600;
 /// Figures about a [`History`], for metrics.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HistoryCounts {
-    /// Bundles that overlapped what was already counted.
-    pub rejected_bundles: u64,
     /// Requests left out because their window lay in the future.
     pub misdated_requests: u64,
     /// Times that a peer's history was adopted.
@@ -86,7 +84,6 @@ impl History {
         };
         let receipts = contributors.iter().filter(|_| !self.filling).map(receipt).collect();
         if !admitted {
-            self.counts.rejected_bundles += 1;
             return receipts;
         }
 

@@ -73,6 +73,11 @@ fn server(out: &mut Writer, replica: &Replica) -> fmt::Result {
         "server_missed_sketches",
         "Hosts' sketches that were never counted here.",
         feed.progress.skipped,
+    )?;
+    out.counter(
+        "server_misdated_requests",
+        "Requests left out of the latency history because their window lay in the future.",
+        feed.history.misdated_requests,
     )
 }
 
