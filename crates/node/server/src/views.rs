@@ -6,7 +6,7 @@ use tailbound_api as api;
 use tailbound_ledger::{
     Event, Host, Job, JobState, Ledger, Listed, Placement, Rollout, Standing, Task, TaskCounts,
 };
-use tailbound_model::{JobId, TaskState};
+use tailbound_model::{JobId, Mono, TaskState};
 use tailbound_planner::Survey;
 use tailbound_wire::{Phase, Tail, Throttle};
 
@@ -160,6 +160,8 @@ pub fn endpoints<'a>(ledger: &'a Ledger, job: &'a Job) -> impl Iterator<Item = a
 
 pub fn host(survey: &Survey, host: &Host) -> api::Host {
     let digest = survey.digest(host);
+    // A digest that echoes none of this server's beacons is dated at boot, which is no age at all.
+    let age = survey.age(host).filter(|age| *age < survey.now.since(Mono(0)));
     let usage = digest.map(|digest| {
         let tails = digest.residents.iter().filter_map(|resident| match resident.tail {
             Tail::Measured { recent, .. } => Some(recent),
@@ -185,7 +187,7 @@ pub fn host(survey: &Survey, host: &Host) -> api::Host {
         budget: host.budget.into(),
         committed: host.committed.into(),
         tasks: host.tasks.len() as u32,
-        measurement_age_ms: survey.age(host).map(|age| millis(age).ceil() as u64),
+        measurement_age_ms: age.map(|age| millis(age).ceil() as u64),
         throttled: digest.is_some_and(|digest| digest.throttle != Throttle::None),
         usage,
         missing_controls: host.hello.missing_controls.clone(),

@@ -159,11 +159,13 @@ fn task_finding(survey: &Survey, task: &Task, host: &Host, in_full: bool) -> Opt
         Tail::Unmeasured => Some(format!("task {id} is busy, yet its spans are missing or late")),
         Tail::Idle => in_full.then(|| format!("task {id} gets no requests")),
         Tail::Measured { recent, worst } => (in_full || recent > 1.0).then(|| {
+            let spike = (worst > recent)
+                .then(|| format!(" ({:.0}% in its worst recent window)", worst * 100.0));
             format!(
-                "task {id} has its tail at {:.0}% of its target ({:.0}% in its worst recent window), \
+                "task {id} has its tail at {:.0}% of its target{}, \
                  at {} requests a second on {} of the {} reserved",
                 recent * 100.0,
-                worst * 100.0,
+                spike.unwrap_or_default(),
                 resident.requests,
                 resident.cpu.cores(),
                 task.size.cpu
