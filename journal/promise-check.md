@@ -45,7 +45,7 @@ noticing that the check had taken exactly twice its limit. The report now says o
 
 ## Planted bugs
 
-The patches were written by the product's side and applied unread.
+The patches were applied unread.
 
 | Bug | First attempt | What it took |
 |---|---|---|
@@ -56,7 +56,7 @@ The patches were written by the product's side and applied unread.
 | Age from the host's wall clock | **Missed** | See below |
 
 We had guessed that a host whose clock runs ahead would look fresh for ever once it fell silent. With this bug it does not, for
-its last report ages normally after it arrives. The wrong clock hides only the time in transit, which its author pointed out.
+its last report ages normally after it arrives. The wrong clock hides only the time in transit.
 The clock faults now pause the relays with a report inside, cut the host off, and wake the relays seconds later. The bug then
 shows as "placed on data said to be 898 ms old, silent for 3178 ms".
 

@@ -58,6 +58,8 @@ pub enum Fault {
     PowerLossOne,
     /// All servers lose power together.
     PowerLossAll,
+    /// All servers lose power, and an agent is paused as they come back.
+    ColdStart,
     /// No server runs for over 20 s.
     Outage,
     /// A server that alone in its new majority held recent writes comes back with an old disk.
@@ -128,6 +130,7 @@ impl Fault {
                 power_loss(rig, &servers[victim..=victim], BLINK).await
             }
             Self::PowerLossAll => power_loss(rig, &servers, BLINK).await,
+            Self::ColdStart => cold_start(rig, &servers, &hosts[..1]).await,
             Self::Outage => kill(rig, &servers, OUTAGE).await,
             Self::OldDisk | Self::EmptyDisk => amnesia(rig, &servers, self == Self::OldDisk).await,
             Self::RelayKill => in_turn(rig, &relays, RESTART, kill).await,
@@ -178,6 +181,13 @@ async fn power_loss(rig: &mut Rig, servers: &[String], seconds: Range<f64>) -> R
     rig.cut_power(servers)?;
     rig.wait(seconds).await;
     rig.restart(servers)
+}
+
+/// The servers have nothing recent of the host, and must still wait their 15 s before giving it up.
+async fn cold_start(rig: &mut Rig, servers: &[String], host: &[String]) -> Result<()> {
+    power_loss(rig, servers, BLINK).await?;
+    rig.wait(0.0..0.4).await;
+    pause(rig, host, LONG).await
 }
 
 async fn vanish(rig: &mut Rig, leader: &[String]) -> Result<()> {
