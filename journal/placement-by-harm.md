@@ -1,0 +1,43 @@
+# Moving batch work to where it does no harm
+
+## The problem
+
+A host's controller can only choose between a promise and the job that hurts it. A disk writer beside an fsync service
+keeps 0 to 6% of its speed at a safe cap. On a host whose services never touch the disk it keeps all of it.
+
+## The design
+
+Hosts report proven pairs: culprit, victim, resource, and the share that the culprit keeps. The ledger remembers them,
+so a new leader knows them too. From these the planner guesses what a job would keep on any host: the reported share
+beside a known victim, 30% beside a service that was hurt through the same resource, and 85% beside an untried one. A
+throttled task moves when that gains 15% of its progress.
+
+Profiling jobs before placing them, as Paragon does, was not built. It needs idle hosts and a library of synthetic
+neighbours, and it describes a job's first minutes, whereas jobs change phase. Learning from real harm costs one or two
+bad windows for each new pair.
+
+## Steps, with the `fleet` scenario's harvest
+
+Single runs of 120 to 240 s on four VMs. The controller changed between them too, so the steps are not isolated.
+
+| Step | Harvest |
+|---|---|
+| Move a throttled culprit, swapping with an innocent task if the target is full | 0.80 |
+| Also spread jobs that keep one disk or link busy | 0.91 |
+
+The first step sent both disk writers to the same tolerant host, where they kept 0.46 and 0.64. Neither was throttled,
+so nothing looked wrong to the planner.
+
+## What failed
+
+- **Two culprits traded places for ever.** The simulator found it in 4 of 6,000 seeds, with 125 moves in one run. Both
+  hurt a service that was on both hosts, and each swap counted the *other* task's escape from a freeze as gain. A
+  partner's gain no longer counts, a mover is valued at its safe share and not at a passing freeze, and each further move
+  of a task waits twice as long.
+- **Moving for want of CPU was left out.** A digest shows what a job uses, not what it waits for, so a sleeping task on a
+  busy host looks starved, and would be restarted for nothing. Only tasks that have not started are recalled.
+
+## Limits
+
+A move restarts the task, so long batch tasks move late or never. Harm is remembered by job, so a job that is submitted
+under a new name each time is learned anew each time.
