@@ -34,7 +34,8 @@ The first few thousand seeds found four bugs, all by the checks at the end of a 
 The last appeared minutes after the commit that caused it. The third is a wrong verdict rather than a broken rule, and
 convergence now excuses a job that a host has convicted, so the simulator would not see it again.
 
-Then 100,000 seeds found three more, none of which had shown in the 4,000 before.
+Then 100,000 seeds at eb4aa55 found three more, none of which had shown in the 4,000 before. They took 75 CPU-minutes on two
+VMs of 8 AMD EPYC cores, and simulated 106 days with 2.7 million faults, 419,000 elections and 23.6 million entries.
 
 | Bug | Seeds | Cause |
 |---|---|---|
