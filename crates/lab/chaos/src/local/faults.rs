@@ -21,6 +21,8 @@ const RESTART: Range<f64> = 4.0..5.0;
 /// Either side of an election timeout.
 const BLINK: Range<f64> = 0.1..1.5;
 const BLINKS: usize = 6;
+/// A keeper takes over after 2 s.
+const HANDOVER: Range<f64> = 2.0..3.5;
 /// Hosts report once a second.
 const ONE_REPORT: Range<f64> = 1.1..1.3;
 const LAG: Range<f64> = 2.0..4.0;
@@ -78,6 +80,8 @@ pub enum Fault {
     AgentKill,
     /// Each agent is paused in turn.
     AgentPause,
+    /// All agents pause again and again, so that they and their keepers keep changing over.
+    AgentStutter,
     /// Each host is cut off in turn.
     HostCut,
     /// Committed work fills a host's CPU while batch tasks are starting there.
@@ -144,6 +148,13 @@ impl Fault {
             Self::RelaysDown => strand(rig, &relays, &hosts).await,
             Self::AgentKill => in_turn(rig, &hosts, RESTART, kill).await,
             Self::AgentPause => in_turn(rig, &hosts, LONG, pause).await,
+            Self::AgentStutter => {
+                for _ in 0..BLINKS {
+                    pause(rig, &hosts, HANDOVER).await?;
+                    rig.wait(HANDOVER).await;
+                }
+                Ok(())
+            }
             Self::HostCut => in_turn(rig, &hosts, LONG, isolate).await,
             Self::HostBusy => saturate(rig, api, &hosts[1]).await,
             Self::HostsLost => isolate(rig, &rig.unsteady_hosts(), OUTAGE).await,
