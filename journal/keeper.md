@@ -71,3 +71,11 @@ lock at idle priority and lost the CPU while holding it.
 The keeper now moves the child, which waits on a socket meanwhile. On a one-core host with a four-thread reserved job
 and 3,000 queued tasks, the oldest measurement seen over 36 s fell from 7.7 s (one run) to 1.35 s (two runs). A side effect
 is that a child whose keeper dies first exits, where before it ran unrecorded.
+
+That left a second inversion. A move waits for every process that is in the middle of a fork, `exec` or exit, and every
+later fork waits for the move. In one of three `host-busy` fault runs no process on the machine could start a thread for
+three minutes. We did not catch the stacks, but a starved best-effort task holding that lock fits all that was seen.
+
+The keeper cannot help itself, since its only thread is the one that is stuck. So the waiting child does: after 200 ms it
+clears `cpu.idle` on the best-effort class until the move is through. The first version was once found with the class
+still not idle, so the keeper now sets it again whenever a child has started or died.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, JobName, JobSpec, Millicores, TaskId};
 use tailbound_wire::{Hello, Report};
 
-use crate::{AccessChange, Afterwards, HostId, Ledger, Refusal, RequestKey, Stamp};
+use crate::{AccessChange, Afterwards, HostId, Ledger, NoRoom, Refusal, RequestKey, Stamp};
 
 /// One log entry. Its commands succeed or fail one by one, but after a conflict only
 /// those that rest on no plan are applied. An empty entry only advances the clock.
@@ -85,6 +85,9 @@ pub enum Change {
     Access(AccessChange),
     /// Changes nothing, and conflicts unless these ids stand for what the command's author foresaw.
     Expect(Foreseen),
+    /// Refuses `job` for want of room, and conflicts if an entry from index `unseen` on has freed
+    /// room for a replica: the refusal might then be untrue at its place in the log.
+    RefuseRoom { job: JobName, no_room: Box<NoRoom>, unseen: u64 },
 }
 
 impl Change {
@@ -109,6 +112,7 @@ impl Change {
             | Self::SetDraining { .. }
             | Self::Forget(_)
             | Self::Access(_)
+            | Self::RefuseRoom { .. }
             | Self::Expect(_) => (None, [None; 2]),
         }
     }

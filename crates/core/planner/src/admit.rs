@@ -74,7 +74,12 @@ impl Planner {
             }
             _ => self.plan(&survey, request, job),
         };
-        let refuse = |refusal| vec![Change::Refuse { job: request.job().cloned(), refusal }];
+        let refuse = |refusal| match (request.job().cloned(), refusal) {
+            (Some(job), Refusal::NoRoom(no_room)) => {
+                vec![Change::RefuseRoom { job, no_room, unseen: survey.ledger.version().index }]
+            }
+            (job, refusal) => vec![Change::Refuse { job, refusal }],
+        };
         Command { key, changes: planned.unwrap_or_else(refuse) }
     }
 

@@ -83,6 +83,11 @@ pub(crate) trait Backend: Debug + Send + Sync {
     fn tasks(&self, node: Node) -> Vec<TaskKey>;
     fn create(&self, task: TaskKey, size: Resources) -> Result<()>;
     fn joiner(&self, task: TaskKey) -> Result<Joiner>;
+
+    /// The `cpu.idle` file of the best-effort class, if there is one.
+    fn idle_switch(&self) -> Option<std::path::PathBuf> {
+        None
+    }
     fn pids(&self, task: TaskKey) -> Result<Vec<u32>>;
     fn kill(&self, task: TaskKey) -> Result<()>;
     /// Removes the node and everything beneath it, which must hold no processes.

@@ -170,6 +170,11 @@ impl Isolation {
         Ok(crate::process::from_ticks(stat.lines().filter_map(idle_ticks).sum()))
     }
 
+    /// Undoes [`crate::Joiner::lend_priority`], whose caller may have died before it could.
+    pub fn take_back_priority(&self) -> Result<()> {
+        self.backend.idle_switch().map_or(Ok(()), |switch| crate::error::write(switch, 1))
+    }
+
     /// Gives best-effort work the lowest CPU weight in place of `cpu.idle`, as Kubernetes does. This
     /// protects less, and is here to be compared with.
     pub fn use_lowest_weight(&self) -> Result<()> {

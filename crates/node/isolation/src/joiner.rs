@@ -4,7 +4,7 @@ use std::{
     fs::File,
     io::{self, Write},
     os::fd::AsFd,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use rustix::{
@@ -27,6 +27,8 @@ pub struct Joiner {
     /// Set where no `cpu.idle` does the job.
     pub(crate) idle_policy: bool,
     pub(crate) best_effort: bool,
+    /// The `cpu.idle` file of the host's best-effort class, if it has one.
+    pub(crate) idle_switch: Option<PathBuf>,
 }
 
 impl Joiner {
@@ -37,6 +39,7 @@ impl Joiner {
             affinity: affinity.map(CpuSet::mask),
             idle_policy: best_effort && idle_policy,
             best_effort,
+            idle_switch: None,
         }
     }
 
@@ -53,6 +56,17 @@ impl Joiner {
     pub fn move_in(&self, process: process::Pid) -> io::Result<()> {
         let id = process.as_raw_nonzero().to_string();
         self.cgroups.iter().try_for_each(|mut procs| procs.write_all(id.as_bytes()))
+    }
+
+    /// Lends the host's best-effort work normal priority, or takes it back.
+    ///
+    /// A move waits for every process that is in the middle of a fork, an `exec` or an exit, and
+    /// every later fork on the machine waits for the move. If that process is starved at idle
+    /// priority, nothing can start a thread for minutes. This switch takes no cgroup lock.
+    pub fn lend_priority(&self, lent: bool) -> io::Result<()> {
+        self.idle_switch
+            .iter()
+            .try_for_each(|file| std::fs::write(file, if lent { "0" } else { "1" }))
     }
 
     /// Starts a new session, joins the group and takes on its class's priorities.

@@ -7,6 +7,8 @@ mod jobs;
 mod queueing;
 mod reports;
 
+use tailbound_model::{JobName, Resources};
+
 use crate::{
     AccessChange, Change, Command, Conflict, Entry, Event, EventKind, FINISHED_RETENTION, Ledger,
     Outcome, Placement, Receipt, Refusal, Stamp, outcome::Rejection,
@@ -113,12 +115,7 @@ impl Ledger {
                 receipt.unchanged = true;
             }
             Change::Refuse { job, refusal } => {
-                if let (Some(job), Refusal::NoRoom(_) | Refusal::Impossible(_)) = (job, refusal) {
-                    self.record(
-                        Event::new(EventKind::Refused).job(job).because(&*refusal.to_string()),
-                    );
-                }
-                return Err(refusal.clone().into());
+                return Err(self.refuse(job.as_ref(), refusal.clone()));
             }
             Change::StopJob(job) => {
                 receipt.unchanged = !self.stop_job(*job)?;
@@ -150,10 +147,34 @@ impl Ledger {
             Change::SetDraining { host, draining } => self.set_draining(*host, *draining)?,
             Change::Forget(host) => self.forget(*host)?,
             Change::Access(change) => self.change_access(change)?,
+            Change::RefuseRoom { no_room, unseen, .. } if self.has_freed(no_room.size, *unseen) => {
+                return Err(Conflict::Premise.into());
+            }
+            Change::RefuseRoom { job, no_room, .. } => {
+                return Err(self.refuse(Some(job), Refusal::NoRoom(no_room.clone())));
+            }
             Change::Expect(foreseen) if foreseen.holds(self) => {}
             Change::Expect(_) => return Err(Conflict::Premise.into()),
         }
         Ok(())
+    }
+
+    fn refuse(&mut self, job: Option<&JobName>, refusal: Refusal) -> Rejection {
+        if let (Some(job), Refusal::NoRoom(_) | Refusal::Impossible(_)) = (job, &refusal) {
+            self.record(Event::new(EventKind::Refused).job(job).because(&*refusal.to_string()));
+        }
+        refusal.into()
+    }
+
+    /// Whether an earlier entry, from index `first` on, freed room on a host that now fits `size`.
+    fn has_freed(&self, size: Resources, first: u64) -> bool {
+        let events = self.recent_events().take_while(|event| event.index >= first);
+        let freeing = events.filter(|event| {
+            event.index < self.version.index
+                && matches!(event.kind, EventKind::Released | EventKind::Budget)
+        });
+        let mut hosts = freeing.filter_map(|event| self.host_named(event.host.as_ref()?.as_str()));
+        hosts.any(|host| size.fits(host.free()))
     }
 
     fn change_access(&mut self, change: &AccessChange) -> Result<(), Refusal> {

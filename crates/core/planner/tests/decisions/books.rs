@@ -109,6 +109,16 @@ fn room_is_freed_only_when_the_host_reports_the_end() {
 }
 
 #[test]
+fn a_refusal_that_a_release_has_overtaken_is_planned_again() {
+    let mut world = World::new(1, 4.0);
+    world.accept("a a; promise; cpu = 4");
+    world.request(Request::Stop { job: "a".parse().unwrap() });
+    let refusal = world.plan(&submit("b b; promise"));
+    world.hear_from("h1");
+    assert_eq!(world.commit(refusal), Outcome::Conflict(Conflict::Premise));
+}
+
+#[test]
 fn a_budget_follows_a_smaller_host_down_only_as_tasks_end() {
     let mut world = World::new(1, 4.0);
     world.accept("a a; class = 'reserved'; cpu = 3");

@@ -6,7 +6,7 @@
 //! it has let go of the keeper's files, and hears when the keeper has moved it into its group.
 
 use std::{
-    fs::{self, File},
+    fs,
     io::{self, BufRead, ErrorKind, Read, Write},
     os::{
         fd::{AsRawFd, OwnedFd, RawFd},
@@ -14,6 +14,7 @@ use std::{
     },
     path::{Path, PathBuf},
     process::Command,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, anyhow};
@@ -22,12 +23,15 @@ use rustix::{
     mount::{self, MountFlags, MountPropagationFlags},
     process::{Gid, Pid, Uid},
 };
-use tailbound_isolation::Isolation;
+use tailbound_isolation::{Isolation, Joiner};
 
 use super::protocol::Launch;
 
 /// Where the child keeps its socket to the keeper: the first descriptor after stderr.
 const FAILURE_FD: RawFd = 3;
+
+/// A move takes some tens of milliseconds, unless a starved process holds it up.
+const MOVE_PATIENCE: Duration = Duration::from_millis(200);
 
 /// Forks the task's process, with `output` as its stdout and stderr. Returns its id and a socket that
 /// yields why it failed to start, or nothing once its command runs.
@@ -42,13 +46,14 @@ pub unsafe fn fork(
     output: &OwnedFd,
 ) -> io::Result<(Pid, UnixStream)> {
     let (mut failure, report) = UnixStream::pair()?;
+    let began = Instant::now();
     // SAFETY: with one thread no lock is held, so the child may allocate and do I/O.
     match unsafe { libc::fork() } {
         -1 => Err(io::Error::last_os_error()),
         0 => {
             // SAFETY: the child never returns, so the owners of the closed descriptors never run.
             // It makes `FAILURE_FD` here, and so owns it.
-            let mut report: File = unsafe {
+            let mut report: UnixStream = unsafe {
                 libc::dup2(output.as_raw_fd(), libc::STDOUT_FILENO);
                 libc::dup2(output.as_raw_fd(), libc::STDERR_FILENO);
                 libc::dup3(report.as_raw_fd(), FAILURE_FD, libc::O_CLOEXEC);
@@ -65,7 +70,14 @@ pub unsafe fn fork(
             drop(report);
             let mut admit = || {
                 failure.read_exact(&mut [0])?;
-                anyhow::Ok(isolation.task(launch.key).joiner()?.move_in(pid)?)
+                let joiner = isolation.task(launch.key).joiner()?;
+                let moved = joiner.move_in(pid);
+                // The child may have lent priority, and be frozen before it can take it back. One that
+                // is killed first is seen to by the watcher of its socket.
+                if began.elapsed() >= MOVE_PATIENCE {
+                    joiner.lend_priority(false)?;
+                }
+                anyhow::Ok(moved?)
             };
             // The child gives up, and says so, on any answer but the one that lets it go on.
             let answer = admit().map_or_else(|error| error.to_string(), |()| String::new());
@@ -89,22 +101,37 @@ pub unsafe fn close_from(first: RawFd) {
     }
 }
 
+/// Waits until the keeper has moved this process into its group. A move that is stuck holds the
+/// keeper's only thread and every fork on the machine, so it falls to this process to free it.
+fn await_move(keeper: &mut UnixStream, joiner: &Joiner) -> anyhow::Result<()> {
+    keeper.write_all(&[0])?;
+    keeper.set_read_timeout(Some(MOVE_PATIENCE))?;
+    let (mut keeper, mut answer) = (io::BufReader::new(keeper), String::new());
+    if keeper.read_line(&mut answer).is_err() {
+        keeper.get_ref().set_read_timeout(None)?;
+        joiner.lend_priority(true)?;
+        let heard = keeper.read_line(&mut answer);
+        joiner.lend_priority(false)?;
+        heard?;
+    }
+    anyhow::ensure!(answer == "\n", "{}", answer.trim_end());
+    Ok(())
+}
+
 fn become_task(
     launch: &Launch,
     isolation: &Isolation,
     work: &Path,
-    keeper: &mut File,
+    keeper: &mut UnixStream,
 ) -> anyhow::Result<std::convert::Infallible> {
-    keeper.write_all(&[0])?;
-    let mut answer = String::new();
-    io::BufReader::new(keeper).read_line(&mut answer)?;
-    anyhow::ensure!(answer == "\n", "cannot join its group: {}", answer.trim_end());
+    let joiner = isolation.task(launch.key).joiner().context("cannot join its group")?;
+    await_move(keeper, &joiner).context("cannot join its group")?;
     let program = &launch.command[0];
     let own_program = launch
         .own_program
         .then(|| rustix::fs::open(program.as_str(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
     std::env::set_current_dir(work).context("cannot enter its working folder")?;
-    isolation.task(launch.key).joiner()?.settle().context("cannot take on its priority")?;
+    joiner.settle().context("cannot take on its priority")?;
     reset_signals();
     rustix::process::umask(Mode::from_raw_mode(0o022));
     if launch.container {

@@ -184,14 +184,21 @@ impl Backend for Cgroups {
     fn joiner(&self, task: TaskKey) -> Result<Joiner> {
         let affinity = (!self.bases.contains_key(&Controller::Cpuset)).then_some(&self.cpus);
         let mut joiner = Joiner::new(!task.committed, affinity, !self.has_idle);
+        joiner.idle_switch = self.idle_switch();
         // Joining a frozen group stops the process before `exec`, and its parent waits for `exec`.
-        // The freezer therefore comes last, and the guard thaws a job while a task joins it.
+        // The freezer therefore comes last, and the guard thaws a job while a task joins it. The CPU
+        // controller comes just before, so that the process keeps its priority for as long as it can.
         let mut dirs = Vec::from_iter(self.dirs(Node::Task(task)));
-        dirs.sort_by_key(|dir| *dir == self.members(Node::Task(task)));
+        let cpu = self.file(Controller::Cpu, Node::Task(task), "", "");
+        dirs.sort_by_key(|dir| (*dir == self.members(Node::Task(task)), Some(dir) == cpu.as_ref()));
         for dir in dirs {
             joiner.cgroups.push(Joiner::open(&dir.join("cgroup.procs"))?);
         }
         Ok(joiner)
+    }
+
+    fn idle_switch(&self) -> Option<PathBuf> {
+        self.file(Controller::Cpu, Node::BATCH, "cpu.idle", "cpu.idle").filter(|_| self.has_idle)
     }
 
     fn pids(&self, task: TaskKey) -> Result<Vec<u32>> {
@@ -285,8 +292,7 @@ impl Backend for Cgroups {
     }
 
     fn use_lowest_weight(&self) -> Result<()> {
-        let idle = self.file(Controller::Cpu, Node::BATCH, "cpu.idle", "cpu.idle");
-        idle.filter(|_| self.has_idle).map_or(Ok(()), |idle| write(idle, 0))?;
+        self.idle_switch().map_or(Ok(()), |idle| write(idle, 0))?;
         self.set_weight(Node::BATCH, 0.0)
     }
 
