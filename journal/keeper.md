@@ -76,6 +76,10 @@ That left a second inversion. A move waits for every process that is in the midd
 later fork waits for the move. In one of three `host-busy` fault runs no process on the machine could start a thread for
 three minutes. We did not catch the stacks, but a starved best-effort task holding that lock fits all that was seen.
 
-The keeper cannot help itself, since its only thread is the one that is stuck. So the waiting child does: after 200 ms it
+The keeper cannot help itself, since its only thread is the one that is stuck. So the waiting child does: after 1 s it
 clears `cpu.idle` on the best-effort class until the move is through. The first version was once found with the class
 still not idle, so the keeper now sets it again whenever a child has started or died.
+
+With 200 ms of patience the class was not idle up to 30% of the time on a saturated host, and two of eight runs still
+had a stall of 5 to 7 s. With 1 s, the longest wait to start a thread was 1.01 s in four runs, against 2.7 s in four runs
+without lending; most runs of either had none. That is thin evidence, and the three-minute stall was not reproduced.

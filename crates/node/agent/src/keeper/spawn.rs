@@ -30,8 +30,8 @@ use super::protocol::Launch;
 /// Where the child keeps its socket to the keeper: the first descriptor after stderr.
 const FAILURE_FD: RawFd = 3;
 
-/// A move takes some tens of milliseconds, unless a starved process holds it up.
-const MOVE_PATIENCE: Duration = Duration::from_millis(200);
+/// A move on a busy host can take a few tenths of a second with no starved process holding it up.
+const MOVE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Forks the task's process, with `output` as its stdout and stderr. Returns its id and a socket that
 /// yields why it failed to start, or nothing once its command runs.
