@@ -190,6 +190,8 @@ impl Floor {
             for task in isolation.tasks().into_iter().filter(|task| !task.committed) {
                 let _ = isolation.batch_job(task.job).set_frozen(false);
             }
+            // Only a whole cycle thaws, so one runs even if the floor was lifted meanwhile.
+            let _ = isolation.floor_cycle();
             while !seen.load(Ordering::Relaxed) {
                 let _ = isolation.floor_cycle();
             }
