@@ -81,5 +81,5 @@ clears `cpu.idle` on the best-effort class until the move is through. The first 
 still not idle, so the keeper now sets it again whenever a child has started or died.
 
 With 200 ms of patience the class was not idle up to 30% of the time on a saturated host, and two of eight runs still
-had a stall of 5 to 7 s. With 1 s, the longest wait to start a thread was 1.01 s in four runs, against 2.7 s in four runs
+had a stall of 5 to 7 s. With 1 s, the longest wait to start a thread was 1.01 s in six runs, against 2.7 s in six runs
 without lending; most runs of either had none. That is thin evidence, and the three-minute stall was not reproduced.

@@ -11,8 +11,8 @@ use tailbound_sketch::Summary;
 use tailbound_workloads::load;
 use tokio::time::{sleep, timeout};
 
-/// The windows after a step from idle to full load that are reported apart. A kernel that has packed
-/// an idle machine's threads onto one CPU takes seconds to spread them, with or without a scheduler.
+/// The windows after a step from idle to full load that are reported apart. New connections and cold
+/// memory leave a backlog then, with or without a scheduler.
 const SETTLING_WINDOWS: usize = 5;
 
 /// A CPU-bound service with a p99 promise.
