@@ -11,7 +11,10 @@
 mod tally;
 mod throttle;
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use tailbound_gate::Ballot;
 use tailbound_ledger::{Change, Entry, Intent, Ledger, Outcome, RequestKey};
@@ -75,7 +78,7 @@ pub fn commit(io: &mut Io, index: usize, record: &Record) -> Rc<Applied> {
         if proposal.for_best_effort {
             oracle.check_undisturbed(&before);
         }
-        oracle.check_aim(proposal, &outcomes);
+        oracle.check_aim(&before, proposal, &outcomes);
         oracle.check_writes();
     }
     let applied =
@@ -155,13 +158,18 @@ impl Oracle {
     }
 
     /// Ids are handed out as an entry is applied, so one that its draft foresaw may go to other work.
-    fn check_aim(&mut self, proposal: &Proposal, outcomes: &[Outcome]) {
+    fn check_aim(&mut self, before: &Ledger, proposal: &Proposal, outcomes: &[Outcome]) {
         let applied = proposal
             .entry
             .commands
             .iter()
             .zip(outcomes)
             .filter(|(_, outcome)| matches!(outcome, Outcome::Accepted(_)));
+        // A repeat of a key is answered with the first outcome, and none of its changes is applied.
+        let mut keys = BTreeSet::new();
+        let applied = applied.filter(|(command, _)| {
+            command.key.is_none_or(|key| before.recall(key).is_none() && keys.insert(key.id))
+        });
         for change in applied.flat_map(|(command, _)| &command.changes) {
             let (Change::StopTask { task, .. } | Change::Resize { task, .. }) = change else {
                 continue;
@@ -209,12 +217,16 @@ impl Oracle {
         [before, after]: [&Ledger; 2],
         newest: &BTreeMap<HostName, Time>,
     ) {
+        let mut resized = BTreeMap::new();
         for change in entry.commands.iter().flat_map(|command| &command.changes) {
             let (host, claimed_ms) = match change {
                 Change::Grant(grant) => (grant.host, grant.measurement_age_ms),
-                Change::Resize { task, cpu, measurement_age_ms, .. }
-                    if before.task(*task).is_some_and(|task| task.size.cpu < *cpu) =>
-                {
+                Change::Resize { task, cpu, measurement_age_ms, .. } => {
+                    // Growth is judged against the task's size after this entry's earlier resizes.
+                    let held = before.task(*task).map(|task| task.size.cpu);
+                    if resized.insert(task.task, *cpu).or(held).is_none_or(|held| held >= *cpu) {
+                        continue;
+                    }
                     (task.host, *measurement_age_ms)
                 }
                 _ => continue,
