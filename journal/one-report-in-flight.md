@@ -22,6 +22,8 @@ further behind it was, the more there was to commit.
 | `baseline` | 11,605 (10,877-13,805) | 32-33 MiB | 464-497 MiB |
 | 989eb02 | 31,943 (30,377-32,938) | 10 MiB | 348-374 MiB |
 
+At cd853bd the same seeds gave 40,618 (39,526-42,471), but on another VM with no baseline beside it.
+
 The two commits differ in more than this change. Alone, in one pair of runs on a busy machine, it took 16,933 to 55,929.
 The price: after a lost report, a host's next change waits up to a second.
 
