@@ -283,7 +283,8 @@ pub(crate) fn resize(
     let survey = survey.of(transaction.ledger());
     let extra = Resources { cpu: cpu - task.size.cpu, ..Resources::default() };
     let measurement_age_ms = if extra.cpu.0 == 0 {
-        0
+        // A shrink needs no measurement, but is a growth if an earlier one in its entry is not applied.
+        survey.fresh(survey.ledger.host(task.host)).map_or(u32::MAX, |(_, age)| age)
     } else if let Ok(fit) = survey.fit(survey.ledger.host(task.host), job, extra, Urgency::Owed) {
         fit.measurement_age_ms
     } else {

@@ -217,16 +217,12 @@ impl Oracle {
         [before, after]: [&Ledger; 2],
         newest: &BTreeMap<HostName, Time>,
     ) {
-        let mut resized = BTreeMap::new();
         for change in entry.commands.iter().flat_map(|command| &command.changes) {
             let (host, claimed_ms) = match change {
                 Change::Grant(grant) => (grant.host, grant.measurement_age_ms),
-                Change::Resize { task, cpu, measurement_age_ms, .. } => {
-                    // Growth is judged against the task's size after this entry's earlier resizes.
-                    let held = before.task(*task).map(|task| task.size.cpu);
-                    if resized.insert(task.task, *cpu).or(held).is_none_or(|held| held >= *cpu) {
-                        continue;
-                    }
+                Change::Resize { task, cpu, measurement_age_ms, .. }
+                    if before.task(*task).is_some_and(|task| task.size.cpu < *cpu) =>
+                {
                     (task.host, *measurement_age_ms)
                 }
                 _ => continue,
