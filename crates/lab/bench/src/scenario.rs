@@ -26,7 +26,6 @@ const BUILT_IN: &[(&str, &str)] = &built_in![
     "fleet",
     "spike",
     "fleet-day",
-    "packing",
     "sizing"
 ];
 
@@ -39,9 +38,6 @@ pub(crate) struct Scenario {
     /// Seconds after the batch jobs arrive that are not scored.
     #[serde(default)]
     pub unscored: usize,
-    /// More services are offered than can fit, so a refusal is no fault.
-    #[serde(default)]
-    pub overbooked: bool,
     #[serde(rename = "service")]
     pub services: Vec<Service>,
     #[serde(rename = "batch")]

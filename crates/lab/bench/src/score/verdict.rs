@@ -89,12 +89,11 @@ pub(super) struct Verdict {
     pub jobs: Vec<JobName>,
     pub runs: Vec<Outcome>,
     pub refusals: Vec<String>,
-    overbooked: bool,
 }
 
 impl Verdict {
     pub fn holds(&self) -> bool {
-        (self.overbooked || self.refusals.is_empty()) && self.promises.iter().all(Promise::holds)
+        self.refusals.is_empty() && self.promises.iter().all(Promise::holds)
     }
 
     pub fn harvest(&self) -> f64 {
@@ -130,7 +129,6 @@ impl Verdict {
             jobs: trial.scenario.jobs.iter().map(|job| job.name.clone()).collect(),
             runs: Vec::new(),
             refusals: Vec::new(),
-            overbooked: trial.scenario.overbooked,
         }
     }
 
