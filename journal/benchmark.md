@@ -109,3 +109,29 @@ only. A harvest in brackets broke a promise.
 - Fixed caps are a real rival on one host: in `fsync` a disk cap does all that can be done. Nothing
   fixed holds in `fleet`, where the buffered writer escapes the cap and only starving every job
   slows it.
+
+## What the final runs taught
+
+**We set the targets on quiet machines, and ran on busy ones.** When the targets were fixed, the
+services alone had 1 bad window in 1,524. Forty minutes later the physical machines were
+overcommitted, partly by our own fifty VMs, and the cache service alone had 59% on one of them. We
+kept the targets and the runs, and began to record stolen CPU time beside each. A second attempt
+should alternate a minute with batch work and a minute without: two stretches of 90 s around a run
+of 600 s cannot follow noise that comes and goes in minutes.
+
+**Noise punishes a long memory.** Heracles's 200 s cooldown was the right setting on quiet machines.
+On busy ones each stray bad window stopped all batch work for 200 s, and it harvested 0.05 in `cpu`,
+where its 20 s cooldown had given 0.68 in the sweep. Its mean score is lower than a retuned one's
+would be.
+
+**We ran Tailbound twice**, and publish the second, of the final code. The first, at fffdeba, had
+one seed (two in `fleet`), on noisier machines. It held in `cpu` and `fleet-day` (0.99 and 0.86),
+and broke in `cache`, `crowded`, `fsync` and `fleet`. Five of those six verdicts then changed,
+in both directions, with little change in harvest, which shows how near the line they are.
+
+**A packing scenario found a real fault, and was then removed** (it is in c510ab4). Ten idle services
+that each declared 0.3 cores and needed 0.32 were all admitted to a 3-core host, and all collapsed at
+their promised rates. Admission now keeps headroom for unmeasured services, and admits seven. On
+three VMs those had 0.2%, 1.0% and 3.6% bad windows; seven under static priority had 1.0%, 0% and 16%,
+and eight had 0.4%, 5% and 11%. The scenario could not be scored, since its runs without batch work
+started all ten.
