@@ -133,8 +133,13 @@ impl Services {
             let sent: Summary =
                 (0..spec.shape.count()).map(|task| traffic.window(task, second)).collect();
             match windows.iter().find(|window| window.start == second) {
-                Some(window) if matches(window, &sent) => findings.count("windows_exact", 1),
-                Some(window) if window.coverage >= 1.0 || window.count > sent.count() => {
+                Some(window) if window.coverage == 1.0 && matches(window, &sent) => {
+                    findings.count("windows_exact", 1)
+                }
+                Some(window)
+                    if window.coverage >= 1.0
+                        || (window.count >= sent.count() && !matches(window, &sent)) =>
+                {
                     let expected = sent.count();
                     findings.wrong(
                         "window",
@@ -172,7 +177,7 @@ fn matches(window: &Window, sent: &Summary) -> bool {
         let sent = sent.quantile(quantile).unwrap_or_default().as_secs_f64() * 1000.0;
         told.is_some_and(|told| (told - sent).abs() <= sent * 1e-3)
     };
-    (window.count, window.errors, window.coverage) == (sent.count(), 0, 1.0)
+    (window.count, window.errors) == (sent.count(), 0)
         && agrees(window.p50_ms, Quantile::P50)
         && agrees(window.p999_ms, Quantile::P999)
 }
