@@ -58,7 +58,8 @@ The patches were applied unread.
 We had guessed that a host whose clock runs ahead would look fresh for ever once it fell silent. With this bug it does not, for
 its last report ages normally after it arrives. The wrong clock hides only the time in transit.
 The clock faults now pause the relays with a report inside, cut the host off, and wake the relays seconds later. The bug then
-shows as "placed on data said to be 898 ms old, silent for 3178 ms".
+shows as "placed on data said to be 898 ms old, silent for 3178 ms". It is still the weakest catch: on the final code,
+two runs of four. We did not find out why the others missed it.
 
 ## False alarms
 
@@ -73,6 +74,17 @@ shows as "placed on data said to be 898 ms old, silent for 3178 ms".
 |---|---|
 | On a host whose CPU was full, starting batch tasks stalled the whole agent: once for 55 s, so a sound host was given up and its guaranteed task replaced. It showed by accident, because the machine was busy compiling | Fixed in 0e16853: a task took the kernel's cgroup lock at idle priority. With 3,000 tasks starting beside a reserved job that fills the core, the measurement age went from 14.8 s to 1.3 s at worst. The `host-busy` fault was added |
 | Just after an agent restarts, a window can show full `coverage` while an adopted task's exporter is still backing off. The spans arrive later | Fixed: after a restart or pause, a task counts as covered only once its first export has come |
-| Once, with the leader cut off one way, 8 spans that ended 100 to 113 ms into a second were counted in the second before. The total was right | Not explained, and seen in one run. The check still fails on it |
+| After all servers restarted, a host that paused for 7 s was given up and its task replaced. Two schedules overlapped by chance on separate machines, and its age showed as the server's uptime | Fixed in cd853bd. The `cold-start` fault failed on the old code in its first run |
+| After an agent woke from a pause, all batch work on its host could stay frozen for good. It failed three full runs | Fixed in 7af1a0e. The `agent-stutter` fault failed on the old code in its first run |
+| Twice, a refusal for want of room was untrue at its place in the log. In the case that we traced, it was drafted just before a release was applied. No client saw the state in between, so a free search would have passed it | Fixed in 935792a |
+| One `host-busy` run stopped every `fork` on the machine for three minutes. Hosts fell silent, and a throttle was missed | Eased in 935792a, and not reproduced since; see [the keeper](keeper.md) |
+| An agent that was paused during a breach let its hog go from 0.65 to 1.71 of 1.81 cores for 2.1 s, until the keeper took over | **Open.** It is a stated limit, and the check still fails on it |
+| After a `split`, the majority's servers lacked one host's spans of those 10 s for good, while the minority's had them. Seen in one run | **Open.** It is a stated limit, and the check still fails on it |
+| Once, with the leader cut off one way, 8 spans that ended 100 to 113 ms into a second were counted in the second before. The total was right | **Open**, and not explained. The check still fails on it |
 
-No run of the unpatched product lost an acknowledged write, double-booked a host, placed on stale data or throttled late.
+No run of the unpatched product lost an acknowledged write, double-booked a host or placed on stale data. We had expected the
+bugs to be in consensus, and spent most of the faults there. Nearly all were on the host or in the handover between two parts,
+and two showed only because faults overlapped by accident. The next step is to overlap them on purpose.
+
+We also misread the permanent freeze at first. The first full run ended with 622 tasks stuck, which we put down to the agent's
+stall in the same run. Only a quiet machine, where nothing else could be starving them, made us look at `cgroup.freeze`.
