@@ -10,7 +10,8 @@ use tailbound_model::{Incarnation, Mono};
 use crate::{Beacon, Echo};
 
 /// Deltas wait this long for a silent replica. If it returns later, it copies a peer's history.
-const GONE_AFTER: Duration = Duration::from_secs(10);
+/// That does not mend a split in which each side missed some hosts, so short splits must fit in it.
+const GONE_AFTER: Duration = Duration::from_secs(30);
 /// Eight seconds of pulses: a digest that needs an older beacon is stale in any case.
 const BEACONS_KEPT: usize = 32;
 
