@@ -47,6 +47,16 @@ The first showed only as a batch job that ended one task short. A direct check, 
 bursts, made it 1 seed in 5,000, and showed that it could stop another service's replica too. After the fix
 (7e87118), 20,000 seeds passed.
 
+A second run of 100,000, on 7af1a0e, failed four seeds.
+
+- Three said again that a change had hit another job's task. The command was a repeat of a key, so it was answered with the
+  first outcome and never applied. The check was wrong, and now skips such commands.
+- One said that a growth had claimed an age of zero. It was a shrink after a growth in the same entry. We first called that
+  a false alarm too and changed the check, but a review of the change showed that the shrink is a real growth if the first
+  resize is not applied. The check was restored, and a shrink now records the true age.
+
+The same seeds then all passed. The job that made no progress did not show again, but its cause was never found.
+
 ## Can it fail?
 
 With each of `crates/lab/chaos/planted` applied:
