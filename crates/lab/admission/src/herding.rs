@@ -79,8 +79,6 @@ pub async fn run(options: &Options) -> Result<bool> {
         "{}",
         json!({"jobs_on": jobs_on, "on_hot_hosts": on_hot, "oldest_measurement_ms": oldest, "all_ready_s": all_ready_s, "met": met})
     );
-    // The cluster finds its nodes by their first command lines, which these no longer have.
-    HOT_HOSTS.iter().try_for_each(|host| cluster.kill(host))?;
     Ok(met)
 }
 

@@ -211,7 +211,13 @@ impl Cluster {
 
     /// Removes the cluster, as dropping it does, and says whether anything was left.
     pub fn stop(mut self) -> Result<()> {
-        self.janitor.finish()
+        self.finish()
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        // The janitor knows nodes by their first command lines, which may have been changed since.
+        let killed = process::kill(&self.nodes().iter().collect::<Vec<_>>());
+        self.janitor.finish().and(killed)
     }
 }
 
@@ -223,7 +229,7 @@ impl Drop for Cluster {
             }
         }
         // The janitor prints its own complaints.
-        let _ = self.janitor.finish();
+        let _ = self.finish();
         self.reap();
     }
 }
