@@ -59,12 +59,8 @@ impl Histogram {
         })
     }
 
-    /// About how many durations are over `latency`. Those within 1.1% of it may fall either way.
-    pub fn count_over(&self, latency: Duration) -> u64 {
-        let edge = Bucket::of(nanos(latency));
-        let first = if edge.estimate() > latency { edge.0 } else { edge.0 + 1 };
-        let over = self.buckets().filter(|(bucket, _)| bucket.0 >= first);
-        over.fold(0, |total, (_, count)| total.saturating_add(count))
+    pub(crate) fn heap_bytes(&self) -> usize {
+        self.0.len()
     }
 
     /// Adds the durations of `other`.

@@ -101,6 +101,11 @@ impl Summary {
         self.tallies.iter().any(Tally::is_breach)
     }
 
+    /// The memory that it holds beside its own size.
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.tallies) + self.histogram.heap_bytes()
+    }
+
     /// Adds the requests of `other`. To merge many, [`crate::Recorder::merge`] is faster.
     pub fn merge(&mut self, other: &Self) {
         self.merge_totals(other);

@@ -82,7 +82,6 @@ fn requests_are_judged_only_by_the_promise_they_ran_under() {
     let counts: Vec<_> = merged.tallies().iter().map(|t| (t.target, t.judged, t.over)).collect();
     assert_eq!(counts, [(p99(25), 10, 0), (p99(50), 100, 0)]);
     assert!(!merged.is_breach());
-    assert_eq!(merged.histogram().count_over(p99(30).latency), 100);
 }
 
 #[test]

@@ -31,8 +31,8 @@ pub struct HistoryCounts {
     pub misdated_requests: u64,
     /// Times that a peer's history was adopted.
     pub refills: u64,
-    /// Cells in memory, of about 500 bytes each.
-    pub cells: usize,
+    /// About how much memory the windows take.
+    pub bytes: usize,
 }
 
 /// One replica's latency history.
@@ -147,7 +147,7 @@ impl History {
 
     fn add_to_totals(&mut self, due: u64) {
         for (&second, slice) in self.state.store.slices.range(self.totalled + 1..=due) {
-            for (job, stored) in slice.iter() {
+            for (job, stored) in &slice.cells {
                 let (total, last) = self.totals.entry(*job).or_default();
                 total.merge(&stored.cell.sketch);
                 *last = second;
@@ -189,7 +189,7 @@ impl History {
 
     /// For metrics.
     pub fn counts(&self) -> HistoryCounts {
-        HistoryCounts { cells: self.state.store.cells(), ..self.counts }
+        HistoryCounts { bytes: self.state.store.bytes(), ..self.counts }
     }
 
     /// Takes note of the other replicas' progress.

@@ -3,7 +3,7 @@
 //! The copy is a cut of the peer's windows together with the names of the deltas in them, so the
 //! replica can adopt it whole and take from the hosts exactly what came after.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Mono};
@@ -67,7 +67,7 @@ pub struct HistoryPiece(Piece);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Piece {
-    Slice(u64, Slice),
+    Slice(u64, Arc<Slice>),
     Rosters(Rosters),
     Last { admission: Admission, rolled_until: u64, blind_until: u64, settled: u64 },
 }

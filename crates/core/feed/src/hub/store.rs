@@ -3,7 +3,12 @@
 //! Seconds are kept whole for as long as they fit, and then rolled up into minutes that remember
 //! their worst second.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, Quantile};
@@ -14,10 +19,13 @@ use crate::Cell;
 const MINUTE: u64 = 60;
 const SECONDS_KEPT: u64 = 2 * 3600;
 const MINUTES_KEPT: u64 = 24 * 3600;
-/// At about 500 bytes a cell, 250 MB: two hours of 69 services, or nine minutes of 900.
-const MAX_SECOND_CELLS: usize = 500_000;
-/// 170 MB: a day of 200 services, five hours of 900, or an hour of 5,000.
-const MAX_MINUTE_CELLS: usize = 300_000;
+/// Seconds and minutes share this budget, and the oldest seconds make way as minutes accumulate.
+/// So memory stops growing once the seconds have filled it: in about ten minutes, for 900 services.
+const MAX_BYTES: usize = 320 << 20;
+/// The most that minutes may take of it.
+const MAX_MINUTE_BYTES: usize = 224 << 20;
+/// A cell's share of its map, whose nodes are a little over half full.
+const CELL_BYTES: usize = size_of::<(JobId, Stored)>() * 7 / 4;
 
 /// The second of a window with the highest tail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,13 +82,33 @@ impl Stored {
     }
 }
 
-/// Every job's cell for one second or one minute. Shared, so that a copy of the store is cheap.
-pub(super) type Slice = Arc<BTreeMap<JobId, Stored>>;
+/// Every job's cell for one second or one minute.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Slice {
+    pub cells: BTreeMap<JobId, Stored>,
+    /// Worked out when first asked for after a change.
+    #[serde(skip)]
+    bytes: OnceLock<usize>,
+}
+
+impl PartialEq for Slice {
+    fn eq(&self, other: &Self) -> bool {
+        self.cells == other.cells
+    }
+}
+
+impl Slice {
+    fn bytes(&self) -> usize {
+        let bytes = |stored: &Stored| CELL_BYTES + stored.cell.sketch.heap_bytes();
+        *self.bytes.get_or_init(|| self.cells.values().map(bytes).sum())
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Store {
     /// By first second. Those before `rolled_until` are minutes, and the rest seconds.
-    pub slices: BTreeMap<u64, Slice>,
+    /// Shared, so that a copy of the store is cheap.
+    pub slices: BTreeMap<u64, Arc<Slice>>,
     /// A whole minute.
     pub rolled_until: u64,
     /// Seconds before this one lack an unknown share of their requests.
@@ -90,25 +118,27 @@ pub(super) struct Store {
 impl Store {
     pub fn entry(&mut self, second: u64, job: JobId) -> &mut Stored {
         let key = if second < self.rolled_until { second - second % MINUTE } else { second };
-        Arc::make_mut(self.slices.entry(key).or_default()).entry(job).or_default()
+        let slice = Arc::make_mut(self.slices.entry(key).or_default());
+        slice.bytes.take();
+        slice.cells.entry(job).or_default()
     }
 
     pub fn get(&self, second: u64, job: JobId) -> Option<&Stored> {
-        self.slices.get(&second)?.get(&job)
+        self.slices.get(&second)?.cells.get(&job)
     }
 
-    fn cells_in(&self, range: Range<u64>) -> usize {
-        self.slices.range(range).map(|(_, slice)| slice.len()).sum()
+    fn bytes_in(&self, range: Range<u64>) -> usize {
+        self.slices.range(range).map(|(_, slice)| slice.bytes()).sum()
     }
 
-    pub fn cells(&self) -> usize {
-        self.cells_in(0..u64::MAX)
+    pub fn bytes(&self) -> usize {
+        self.bytes_in(0..u64::MAX)
     }
 
     /// Rolls up and drops the oldest data. Call it every second: it does little at a time, so that
     /// memory is flat and no call is slow.
     pub fn trim(&mut self, settled: u64) {
-        let crowded = self.cells_in(self.rolled_until..u64::MAX) > MAX_SECOND_CELLS;
+        let crowded = self.bytes() > MAX_BYTES;
         if let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next()
             && let age = settled.saturating_sub(oldest)
             && (age > SECONDS_KEPT + MINUTE || crowded && age > MINUTE)
@@ -117,7 +147,7 @@ impl Store {
         }
         while let Some((&oldest, _)) = self.slices.range(..self.rolled_until).next()
             && (settled.saturating_sub(oldest) > MINUTES_KEPT
-                || self.cells_in(0..self.rolled_until) > MAX_MINUTE_CELLS)
+                || self.bytes_in(0..self.rolled_until) > MAX_MINUTE_BYTES)
         {
             self.slices.remove(&oldest);
         }
@@ -126,12 +156,12 @@ impl Store {
     fn roll_up(&mut self, minute: u64) {
         let mut sums: BTreeMap<JobId, Sum> = BTreeMap::new();
         for (second, slice) in self.slices.extract_if(minute..minute + MINUTE, |_, _| true) {
-            for (job, stored) in slice.iter() {
+            for (job, stored) in &slice.cells {
                 sums.entry(*job).or_default().add(stored, stored.verdicts(second), 0);
             }
         }
-        let slice = sums.into_iter().map(|(job, sum)| (job, sum.finish())).collect();
-        self.slices.insert(minute, Arc::new(slice));
+        let cells = sums.into_iter().map(|(job, sum)| (job, sum.finish())).collect();
+        self.slices.insert(minute, Arc::new(Slice { cells, bytes: OnceLock::new() }));
         self.rolled_until = minute + MINUTE;
     }
 
@@ -149,7 +179,7 @@ impl Store {
         let mut sums: Vec<(Range<u64>, Sum)> = Vec::new();
         let nothing = Stored::default();
         for (&at, slice) in self.slices.range(first..to.max(first)) {
-            let (found, expected) = (slice.get(&job), unsettled(at));
+            let (found, expected) = (slice.cells.get(&job), unsettled(at));
             let Some(stored) = found.or((expected > 0).then_some(&nothing)) else { continue };
             let start = at.max(from) - (at.max(from) - from) % step;
             let mut span = start..start.saturating_add(step).min(to);

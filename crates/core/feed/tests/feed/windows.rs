@@ -143,7 +143,7 @@ fn a_spike_outlives_the_rollup_and_memory_stops_growing() {
     fleet.close(0, requests(PER_HOST, 900));
     steady(&mut fleet, 2 * 3600 + 200);
     let history = &fleet.replicas[0].history;
-    assert!(history.counts().cells < 2 * 3600 + 70);
+    assert!(history.latency(JOB, 0..u64::MAX, 1).len() < 2 * 3600 + 70);
 
     let [before, spike] = &history.latency(JOB, EPOCH + 7..EPOCH + 100, 1)[..] else { panic!() };
     assert_eq!((before.start, before.seconds, before.bad_seconds), (EPOCH, 60, 0));

@@ -57,6 +57,7 @@ fn server(out: &mut Writer, replica: &Replica) -> fmt::Result {
         ("server_voters", "Voting servers in the cluster.", voters as f64),
         ("server_applied_index", "The last log entry applied.", status.applied_index as f64),
         ("server_snapshot_bytes", "The size of the last snapshot.", status.snapshot_bytes as f64),
+        ("server_history_bytes", "Memory held by latency windows.", feed.history.bytes as f64),
         ("server_disk_free_bytes", "Room left for the log.", status.free_bytes as f64),
         ("server_relays", "Relays attached to this server.", feed.relays as f64),
         ("server_certificate_expiry_seconds", "When its certificate ends, in Unix time.", expiry),
