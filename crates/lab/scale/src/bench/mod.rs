@@ -6,6 +6,7 @@ mod burst;
 mod faults;
 mod findings;
 mod fleet;
+mod growth;
 mod hosts;
 mod mix;
 mod services;

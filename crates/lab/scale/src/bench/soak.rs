@@ -19,6 +19,7 @@ use super::{
     faults::{self, Fault},
     findings::round,
     fleet::FleetArgs,
+    growth::Growth,
     hosts::Servers,
     mix,
     services::Services,
@@ -33,6 +34,8 @@ const STOPPED_ONE_IN: u32 = 50;
 const MAX_IN_FLIGHT: usize = 4096;
 /// Windows are checked once they are this many seconds old.
 const WINDOW_AGE: u64 = 5;
+/// Out of step with the rollups, which come each minute.
+const GROWTH_INTERVAL: Duration = Duration::from_secs(7);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(180);
 
 /// The flags of `lab scale soak`.
@@ -95,13 +98,16 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
             }
         }
     };
+    let mut growth = Growth::default();
     tokio::select! {
         (churned, (), faulted) = async { tokio::join!(churn, storms, faults) } => churned.and(faulted)?,
         () = report(&cluster, &client, Duration::from_secs(args.every), findings) => {}
+        () = watch_growth(&cluster, &client, &mut growth) => {}
         () = watch_ages(&servers, &fault, findings) => {}
         () = windows => {}
     }
 
+    growth.judge(findings);
     check_batch(&client, findings).await;
     services.check_tasks(&client, findings).await?;
     for server in servers.0.iter().cycle().take(60) {
@@ -169,6 +175,16 @@ async fn watch_ages(servers: &Servers, fault: &Cell<Option<Fault>>, findings: &F
         if fault.get().is_some() || Instant::now() >= calm_until {
             servers.sample_hosts(Fault::ages(fault.get()), findings).await;
             calm_until = Instant::now() + Duration::from_millis(rand::random_range(1000..3000));
+        }
+    }
+}
+
+async fn watch_growth(cluster: &RefCell<Cluster>, client: &Client, growth: &mut Growth) {
+    let (began, mut meter) = (Instant::now(), Meter::default());
+    loop {
+        sleep(GROWTH_INTERVAL).await;
+        if let Ok(state) = client.cluster().await {
+            growth.record(began.elapsed(), &state.leader, meter.read(cluster.borrow().nodes()));
         }
     }
 }

@@ -9,6 +9,8 @@ const MIB: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Usage {
+    #[serde(skip)]
+    pub pid: u32,
     /// Since the reading before.
     pub cores: f64,
     pub rss_mib: u64,
@@ -46,7 +48,10 @@ impl Meter {
                 before.map_or(0.0, |(then, used)| (cpu - used) / (now - then).as_secs_f64());
             let disk_mib = (node.role == Role::Server).then(|| disk_bytes(&node.data_dir) / MIB);
             let cores = (cores * 1000.0).round() / 1000.0;
-            Some((node.name.clone(), Usage { cores, rss_mib: resident / MIB, disk_mib }))
+            Some((
+                node.name.clone(),
+                Usage { pid: node.pid, cores, rss_mib: resident / MIB, disk_mib },
+            ))
         };
         nodes.iter().filter_map(usage).collect()
     }
