@@ -1,6 +1,6 @@
 //! Finished tasks: one time-ordered list for the cluster, chained by job.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BinaryHeap, sync::Arc, time::Duration};
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,9 @@ use crate::{HostId, Job, Ledger, Queued, Steady, Task};
 
 /// How long a finished task, and a job with nothing left to do, stay readable.
 pub const FINISHED_RETENTION: Duration = Duration::from_secs(10 * 60 + 5);
+/// A job has one chain for each stretch of this many task ids, so that a page of a large job reads
+/// a chain or two and not all its records.
+const IDS_PER_CHAIN: u64 = 4096;
 
 /// A task that has ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,10 +29,28 @@ pub struct Finished {
     pub reason: Option<Arc<String>>,
     /// When.
     pub at: Steady,
-    /// How far back the same job's previous record lies; 0 if there is none.
+    /// How far back the previous record of its chain lies; 0 if there is none.
     pub(crate) back: u32,
 }
 
+/// The position of the newest record in each of a job's chains, in order of their stretches.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Chains(Vec<Chain>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Chain {
+    stretch: u64,
+    head: u64,
+}
+
+impl Chains {
+    /// Where the chain that would hold `id` is, or belongs.
+    fn find(&self, id: TaskId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&(id.0 / IDS_PER_CHAIN), |chain| chain.stretch)
+    }
+}
+
+/// Positions count records from 1.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct History {
     dropped: u64,
@@ -37,12 +58,21 @@ pub(crate) struct History {
 }
 
 impl History {
-    /// Appends `record` to the chain that ends at `head`, and returns the new head.
-    pub(crate) fn push(&mut self, mut record: Finished, head: u64) -> u64 {
+    /// Appends `record`, and links it into its job's `chains`.
+    pub(crate) fn push(&mut self, mut record: Finished, chains: &mut Chains) {
         let position = self.dropped + self.kept.len() as u64 + 1;
-        record.back = if head > self.dropped { (position - head) as u32 } else { 0 };
+        match chains.find(record.id) {
+            Ok(at) => {
+                let head = std::mem::replace(&mut chains.0[at].head, position);
+                record.back = if head > self.dropped { (position - head) as u32 } else { 0 };
+            }
+            Err(at) => {
+                chains.0.reserve_exact(1);
+                chains.0.insert(at, Chain { stretch: record.id.0 / IDS_PER_CHAIN, head: position });
+                chains.0.retain(|chain| chain.head > self.dropped);
+            }
+        }
         self.kept.push_back(record);
-        position
     }
 
     pub(crate) fn expire(&mut self, now: Steady) {
@@ -52,12 +82,28 @@ impl History {
         }
     }
 
-    fn chain(&self, mut position: u64) -> impl Iterator<Item = &Finished> {
+    /// The records of `chains`, newest first.
+    fn follow(&self, chains: &[Chain]) -> impl Iterator<Item = &Finished> + use<'_> {
+        let mut next: BinaryHeap<u64> = chains.iter().map(|chain| chain.head).collect();
         std::iter::from_fn(move || {
+            let position = next.pop()?;
             let record = self.kept.get(position.checked_sub(self.dropped + 1)? as usize)?;
-            position = if record.back == 0 { 0 } else { position - u64::from(record.back) };
+            next.extend((record.back > 0).then(|| position - u64::from(record.back)));
             Some(record)
         })
+    }
+
+    /// In no order, records with ids above `after`, among which are the `limit` lowest.
+    fn lowest(&self, chains: &Chains, after: TaskId, limit: usize) -> Vec<&Finished> {
+        let (Ok(first) | Err(first)) = chains.find(after);
+        let mut found = Vec::new();
+        for &chain in &chains.0[first..] {
+            if found.len() >= limit {
+                break;
+            }
+            found.extend(self.follow(&[chain]).filter(|record| record.id > after));
+        }
+        found
     }
 }
 
@@ -86,7 +132,7 @@ impl Listed<'_> {
 impl Ledger {
     /// The job's recently finished tasks, newest first.
     pub fn finished_of(&self, job: &Job) -> impl Iterator<Item = &Finished> {
-        self.history.chain(job.last_finished)
+        self.history.follow(&job.finished.0)
     }
 
     /// Up to `limit` of the job's tasks with ids above `after`, in order of id. Ids start at 1.
@@ -94,7 +140,9 @@ impl Ledger {
         let live = job.live.range(after..).filter(|(id, _)| **id > after).take(limit);
         let mut tasks: Vec<Listed> = (job.queue.iter(after, limit).map(Listed::Queued))
             .chain(live.map(|(id, host)| Listed::Live(&self.host(*host).tasks[id])))
-            .chain(self.finished_of(job).filter(|task| task.id > after).map(Listed::Finished))
+            .chain(
+                self.history.lowest(&job.finished, after, limit).into_iter().map(Listed::Finished),
+            )
             .collect();
         if tasks.len() > limit {
             tasks.select_nth_unstable_by_key(limit, Listed::id);
@@ -102,5 +150,49 @@ impl Ledger {
         }
         tasks.sort_unstable_by_key(Listed::id);
         tasks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TASKS: u64 = 3 * IDS_PER_CHAIN + 1;
+
+    fn finish(history: &mut History, chains: &mut Chains, id: u64, at: u64) {
+        let (id, host, state, at) = (TaskId(id), HostId(0), TaskState::Succeeded, Steady(at));
+        history.push(Finished { id, index: 0, host, state, reason: None, at, back: 0 }, chains);
+    }
+
+    #[test]
+    fn a_page_reads_little_and_misses_nothing_whatever_the_order_of_ends() {
+        let (mut history, mut chains, mut others) = Default::default();
+        let order: Vec<u64> = (0..TASKS).map(|at| at * 7919 % TASKS + 1).collect();
+        for (at, &id) in (0..).zip(&order) {
+            finish(&mut history, &mut chains, id, at);
+            finish(&mut history, &mut others, TASKS + id, at);
+        }
+        history.expire(Steady(FINISHED_RETENTION.as_millis() as u64 + 100));
+        let mut kept = order[100..].to_vec();
+        assert!(history.follow(&chains.0).map(|record| &record.id.0).eq(kept.iter().rev()));
+
+        kept.sort_unstable();
+        for after in [0, 1, IDS_PER_CHAIN - 50, IDS_PER_CHAIN, TASKS - 1, TASKS, u64::MAX] {
+            let found = history.lowest(&chains, TaskId(after), 100);
+            let mut found: Vec<u64> = found.iter().map(|record| record.id.0).collect();
+            assert!(found.len() as u64 <= IDS_PER_CHAIN + 100);
+            found.sort_unstable();
+            assert!(found.iter().take(100).eq(kept.iter().filter(|id| **id > after).take(100)));
+        }
+    }
+
+    #[test]
+    fn a_long_lived_job_drops_its_expired_chains() {
+        let (mut history, mut chains) = (History::default(), Chains::default());
+        for minute in 0..100 {
+            history.expire(Steady(minute * 60_000));
+            finish(&mut history, &mut chains, minute * IDS_PER_CHAIN, minute * 60_000);
+        }
+        assert_eq!((chains.0.len(), history.follow(&chains.0).count()), (11, 11));
     }
 }

@@ -9,7 +9,7 @@ use tailbound_model::{
     UnixMillis,
 };
 
-use crate::{HostId, Queued, Steady, Task, queue::Queue};
+use crate::{HostId, Queued, Steady, Task, history::Chains, queue::Queue};
 
 /// A job that is running, or ended recently.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,8 +50,7 @@ pub struct Job {
     pub sensitive_to: Vec<Resource>,
     pub(crate) templates: BTreeMap<u32, Arc<Template>>,
     pub(crate) queue: Queue,
-    /// The head of its chain in the history of finished tasks.
-    pub(crate) last_finished: u64,
+    pub(crate) finished: Chains,
     /// When it ran out of tasks for good.
     pub(crate) ended: Option<Steady>,
 }

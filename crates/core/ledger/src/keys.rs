@@ -1,7 +1,11 @@
 //! Idempotency keys and the outcomes that they stand for.
+//!
+//! Keys outlive everything else that a write leaves behind, so they are kept encoded, end to end,
+//! in shards chosen by the key's hash. A batch job's takes about 40 bytes.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
+use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +15,11 @@ const KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// Over a quarter of an hour at 500 keyed writes a second.
 const MAX_KEYS: usize = 500_000;
 /// An outcome lists every replica of its job, so a few keys can weigh more than all the rest.
-const MAX_LISTED_TASKS: usize = 1_000_000;
+const MAX_BYTES: usize = 64 << 20;
+/// A lookup reads one shard and a change copies one: about 120 records when all keys are kept.
+const SHARDS: u128 = 4096;
+
+const REMEMBERED: &str = "a shard holds what `remember` wrote";
 
 /// Hashes of an `Idempotency-Key` and of the request that carried it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,41 +30,124 @@ pub struct RequestKey {
     pub fingerprint: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Keys {
-    outcomes: OrdMap<u128, Arc<(u64, Outcome)>>,
-    by_age: Vector<(Steady, u128)>,
-    listed_tasks: usize,
+impl RequestKey {
+    fn shard(self) -> u16 {
+        (self.id % SHARDS) as u16
+    }
 }
 
-fn tasks_in(outcome: &Outcome) -> usize {
-    match outcome {
-        Outcome::Accepted(receipt) => receipt.placements.len() + receipt.displaced.len(),
-        Outcome::Refused(_) | Outcome::Conflict(_) => 0,
+#[derive(Serialize, Deserialize)]
+struct Record<'a> {
+    #[serde(with = "postcard::fixint::le")]
+    id: u128,
+    #[serde(with = "postcard::fixint::le")]
+    fingerprint: u64,
+    at: Steady,
+    outcome: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    /// Takes the first record off `shard`.
+    fn take(shard: &mut &'a [u8]) -> Option<Self> {
+        let record;
+        (record, *shard) =
+            (!shard.is_empty()).then(|| postcard::take_from_bytes(shard).expect(REMEMBERED))?;
+        Some(record)
     }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Keys {
+    /// Each has its records oldest first.
+    shards: OrdMap<u16, Bytes>,
+    /// The shard of every key, oldest first.
+    by_age: Vector<u16>,
+    bytes: usize,
 }
 
 impl Keys {
     pub(crate) fn recall(&self, key: RequestKey) -> Option<Outcome> {
-        let (fingerprint, outcome) = &**self.outcomes.get(&key.id)?;
-        let same_request = *fingerprint == key.fingerprint;
-        Some(if same_request { outcome.clone() } else { Outcome::Refused(Refusal::KeyReused) })
+        let mut shard = &self.shards.get(&key.shard())?[..];
+        let mut records = std::iter::from_fn(|| Record::take(&mut shard));
+        let record = records.find(|record| record.id == key.id)?;
+        Some(if record.fingerprint == key.fingerprint {
+            postcard::from_bytes(record.outcome).expect(REMEMBERED)
+        } else {
+            Outcome::Refused(Refusal::KeyReused)
+        })
     }
 
-    pub(crate) fn remember(&mut self, now: Steady, key: RequestKey, outcome: Outcome) {
-        self.listed_tasks += tasks_in(&outcome);
-        self.outcomes.insert(key.id, Arc::new((key.fingerprint, outcome)));
-        self.by_age.push_back((now, key.id));
+    pub(crate) fn remember(&mut self, now: Steady, key: RequestKey, outcome: &Outcome) {
+        let outcome = &postcard::to_stdvec(outcome).expect("an outcome can be encoded");
+        let record = Record { id: key.id, fingerprint: key.fingerprint, at: now, outcome };
+        let record = postcard::to_stdvec(&record).expect("a record can be encoded");
+        let shard = self.shards.entry(key.shard()).or_default();
+        *shard = [shard, &record[..]].concat().into();
+        self.by_age.push_back(key.shard());
+        self.bytes += record.len();
     }
 
     pub(crate) fn expire(&mut self, now: Steady) {
-        while let Some(&(at, id)) = self.by_age.front()
-            && (self.by_age.len() > MAX_KEYS
-                || self.listed_tasks > MAX_LISTED_TASKS
-                || now.since(at) > KEY_RETENTION)
-        {
+        while let Some(&number) = self.by_age.front() {
+            let shard = &self.shards[&number];
+            let mut rest = &shard[..];
+            let oldest = Record::take(&mut rest).expect(REMEMBERED);
+            let crowded = self.by_age.len() > MAX_KEYS || self.bytes > MAX_BYTES;
+            if !crowded && now.since(oldest.at) <= KEY_RETENTION {
+                return;
+            }
+            self.bytes -= shard.len() - rest.len();
+            self.shards.insert(number, Bytes::copy_from_slice(rest));
             self.by_age.pop_front();
-            self.listed_tasks -= self.outcomes.remove(&id).map_or(0, |kept| tasks_in(&kept.1));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Receipt;
+
+    fn key(id: usize) -> RequestKey {
+        RequestKey { id: id as u128, fingerprint: !(id as u64) }
+    }
+
+    fn accepted(index: usize) -> Outcome {
+        Outcome::Accepted(Receipt { index: index as u64, ..Receipt::default() })
+    }
+
+    /// One key a millisecond.
+    fn keys_of(count: usize, outcome: impl Fn(usize) -> Outcome) -> Keys {
+        let mut keys = Keys::default();
+        for id in 0..count {
+            keys.remember(Steady(id as u64), key(id), &outcome(id));
+            keys.expire(Steady(id as u64));
+        }
+        keys
+    }
+
+    #[test]
+    fn a_key_is_honoured_for_a_day() {
+        let mut keys = keys_of(10_000, accepted);
+        keys.expire(Steady(KEY_RETENTION.as_millis() as u64 + 5000));
+        for id in 0..10_001 {
+            assert_eq!(keys.recall(key(id)), (5000..10_000).contains(&id).then(|| accepted(id)));
+        }
+        let reused = keys.recall(RequestKey { fingerprint: 1, ..key(5000) });
+        assert_eq!(reused, Some(Outcome::Refused(Refusal::KeyReused)));
+    }
+
+    #[test]
+    fn the_oldest_go_when_there_are_too_many() {
+        let keys = keys_of(MAX_KEYS + 10, accepted);
+        assert_eq!([9, 10].map(|id| keys.recall(key(id))), [None, Some(accepted(10))]);
+        assert!(postcard::to_stdvec(&keys).unwrap().len() < 45 * MAX_KEYS);
+    }
+
+    #[test]
+    fn keys_that_stand_for_long_answers_are_forgotten_sooner() {
+        let long = Outcome::Refused(Refusal::Invalid("x".repeat(MAX_BYTES / 100)));
+        let keys = keys_of(110, |_| long.clone());
+        assert!(keys.recall(key(10)).is_none() && keys.recall(key(11)) == Some(long));
     }
 }

@@ -1,14 +1,14 @@
 //! The ledger's contents, and the ways to read them.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobId, JobName, Version};
 
 use crate::{
-    Access, Event, Expired, Host, HostId, Job, Outcome, RequestKey, Stamp, Standing, Steady, Task,
-    TaskRef, events::Events, history::History, keys::Keys,
+    Access, Event, EventRef, Host, HostId, Job, Outcome, RequestKey, Stamp, Standing, Steady, Task,
+    TaskRef, events::EventLog, history::History, keys::Keys,
 };
 
 /// An epoch is named by the Unix millisecond of its restore, and numbers jobs and tasks from this
@@ -37,7 +37,7 @@ pub struct Ledger {
     /// Every host, under the index of its latest assignment.
     pub(crate) assignment_order: OrdSet<(u64, HostId)>,
     pub(crate) history: History,
-    pub(crate) events: Events,
+    pub(crate) events: EventLog,
     pub(crate) keys: Keys,
     pub(crate) access: Access,
 }
@@ -155,13 +155,17 @@ impl Ledger {
         })
     }
 
-    /// The events after `sequence`, oldest first.
-    pub fn events_after(&self, sequence: u64) -> Result<impl Iterator<Item = &Event>, Expired> {
-        self.events.after(sequence)
+    /// The sequence numbers of the events that are kept.
+    pub fn kept_events(&self) -> Range<u64> {
+        self.events.kept()
     }
 
-    /// The kept events, newest first.
-    pub fn recent_events(&self) -> impl Iterator<Item = &Event> {
-        self.events.kept.iter().rev().map(|event| &**event)
+    /// The kept events from sequence number `first` on that are `wanted`, oldest first.
+    pub fn events_from(
+        &self,
+        first: u64,
+        wanted: impl Fn(&EventRef) -> bool + Copy,
+    ) -> impl DoubleEndedIterator<Item = Event> {
+        self.events.read(first, wanted)
     }
 }

@@ -22,7 +22,7 @@ const ARRIVING_SECONDS: u64 = 2;
 const MAX_REFUSALS: usize = 10;
 
 /// Refusals are looked for among this many of the newest events.
-const SEARCHED_EVENTS: usize = 20_000;
+const SEARCHED_EVENTS: u64 = 20_000;
 
 /// From the state that most needs an operator to the one that least does.
 pub const WORST_FIRST: [PromiseState; 6] = [
@@ -63,8 +63,8 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     let closeness = |promise: &PromiseStatus| promise.tail_ms.unwrap_or(0.0) / promise.target_ms;
     promises
         .sort_by(|a, b| severity(a).cmp(&severity(b)).then(closeness(b).total_cmp(&closeness(a))));
-    let events = ledger.recent_events().take(SEARCHED_EVENTS);
-    let refusals = events.filter(|event| event.kind == EventKind::Refused).take(MAX_REFUSALS);
+    let searched = ledger.kept_events().end.saturating_sub(SEARCHED_EVENTS);
+    let refusals = ledger.events_from(searched, |event| event.kind == EventKind::Refused);
     Fleet {
         time: now.seconds(),
         leader: replica.leader_name().unwrap_or_default(),
@@ -74,7 +74,7 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
         committed: committed.into(),
         harvest,
         promises,
-        refusals: refusals.map(views::event).collect(),
+        refusals: refusals.rev().take(MAX_REFUSALS).map(views::event).collect(),
     }
 }
 

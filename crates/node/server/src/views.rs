@@ -19,15 +19,15 @@ pub fn services(ledger: &Ledger) -> impl Iterator<Item = &Job> {
     ledger.tended_from(JobId(0)).filter(|job| !job.spec().shape.is_batch())
 }
 
-pub fn event(event: &Event) -> api::Event {
+pub fn event(event: Event) -> api::Event {
     api::Event {
         sequence: event.sequence,
         index: event.index,
         time: event.time.seconds(),
         kind: event.kind.name().into(),
-        job: event.job.clone(),
+        job: event.job,
         task: event.task,
-        host: event.host.clone(),
+        host: event.host,
         cpu: event.amount.map(|amount| amount.cpu.cores()),
         memory: event.amount.map(|amount| amount.memory.0),
         reason: event.reason.as_deref().map(Into::into),

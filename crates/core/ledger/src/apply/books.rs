@@ -99,9 +99,8 @@ impl Ledger {
             at: self.stamp.steady,
             back: 0,
         };
-        let head = self.history.push(record, self.jobs[&task.job].last_finished);
-        let job = self.job_mut(task.job);
-        job.last_finished = head;
+        let job = Arc::make_mut(&mut self.jobs[&task.job]);
+        self.history.push(record, &mut job.finished);
         job.live.remove(&task.id);
         if task.class.is_committed() {
             self.record(

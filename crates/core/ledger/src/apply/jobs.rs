@@ -6,7 +6,8 @@ use tailbound_model::{JobId, Millicores};
 
 use crate::{
     Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Host, Intent, Job,
-    Ledger, Refusal, Release, Rollout, Task, events::bounded, outcome::Rejection, queue::Queue,
+    Ledger, Refusal, Release, Rollout, Task, events::bounded, history::Chains, outcome::Rejection,
+    queue::Queue,
 };
 
 /// Ended jobs count until they expire, so this also allows 1,500 short jobs a second.
@@ -102,7 +103,7 @@ impl Ledger {
             sensitive_to: Vec::new(),
             templates: BTreeMap::new(),
             queue: Queue::default(),
-            last_finished: 0,
+            finished: Chains::default(),
             ended: None,
         };
         self.jobs.insert(id, Arc::new(job));

@@ -72,7 +72,7 @@ impl Ledger {
         if let Some(key) = command.key
             && !matches!(outcome, Outcome::Conflict(_))
         {
-            self.keys.remember(self.stamp.steady, key, outcome.clone());
+            self.keys.remember(self.stamp.steady, key, &outcome);
         }
         outcome
     }
@@ -168,7 +168,7 @@ impl Ledger {
 
     /// Whether an earlier entry, from index `first` on, freed room on a host that now fits `size`.
     fn has_freed(&self, size: Resources, first: u64) -> bool {
-        let events = self.recent_events().take_while(|event| event.index >= first);
+        let events = self.events_from(0, |_| true).rev().take_while(|event| event.index >= first);
         let freeing = events.filter(|event| {
             event.index < self.version.index
                 && matches!(event.kind, EventKind::Released | EventKind::Budget)

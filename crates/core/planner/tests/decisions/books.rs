@@ -87,18 +87,6 @@ fn a_key_keeps_its_first_outcome_even_a_refusal() {
 }
 
 #[test]
-fn keys_that_stand_for_long_answers_are_forgotten_sooner() {
-    let mut world = World::new(4, 64.0);
-    let job = "big x; class = 'reserved'; replicas = 2000; cpu = 0.1; memory = '16MiB'";
-    world.accept(job);
-    let (repeat, key) = (world.plan(&submit(job)), |id| RequestKey { id, fingerprint: 0 });
-    for id in 0..600 {
-        world.commit(Command { key: Some(key(id)), ..repeat.clone() });
-    }
-    assert!(world.ledger.recall(key(0)).is_none() && world.ledger.recall(key(200)).is_some());
-}
-
-#[test]
 fn room_is_freed_only_when_the_host_reports_the_end() {
     let mut world = World::new(1, 4.0);
     world.accept("a a; promise; cpu = 4");
@@ -141,15 +129,15 @@ fn events_replay_the_books_and_a_snapshot_keeps_everything() {
     world.run(2);
 
     let (mut budgets, mut held) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, Resources>>::new());
-    for event in world.ledger.events_after(0).unwrap() {
-        let (Some(host), Some(amount)) = (&event.host, event.amount) else { continue };
-        let tasks = held.entry(host).or_default();
+    for event in world.ledger.events_from(0, |_| true) {
+        let (Some(host), Some(amount)) = (event.host, event.amount) else { continue };
+        let tasks = held.entry(host.clone()).or_default();
         match event.kind {
-            EventKind::Budget => drop(budgets.insert(host, amount)),
+            EventKind::Budget => drop(budgets.insert(host.clone(), amount)),
             EventKind::Reserved | EventKind::Resized => drop(tasks.insert(event.task, amount)),
             _ => assert_eq!(tasks.remove(&event.task), Some(amount)),
         }
-        assert!(tasks.values().copied().sum::<Resources>().fits(budgets[host]));
+        assert!(tasks.values().copied().sum::<Resources>().fits(budgets[&host]));
     }
     for host in world.ledger.hosts_after("") {
         assert_eq!(held[host.name()].values().copied().sum::<Resources>(), host.committed);

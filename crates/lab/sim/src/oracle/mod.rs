@@ -84,7 +84,7 @@ pub fn commit(io: &mut Io, index: usize, record: &Record) -> Rc<Applied> {
     let applied =
         Rc::new(Applied { ballot: record.ballot, ledger: oracle.ledger.clone(), outcomes });
     oracle.log.push(applied.clone());
-    for event in applied.ledger.events_after(io.oracle.last_event).into_iter().flatten() {
+    for event in applied.ledger.events_from(io.oracle.last_event + 1, |_| true) {
         io.oracle.last_event = event.sequence;
         io.trace(|| {
             let (job, host) = (

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Extension, Json, extract::State, http::StatusCode};
 use tailbound_api::{EventList, EventQuery};
-use tailbound_ledger::{Event, Expired, Ledger};
+use tailbound_ledger::{EventRef, Ledger};
 
 use super::watch::{Watch, patience};
 use crate::{
@@ -35,38 +35,31 @@ pub async fn list(
     Ok(Json(list))
 }
 
-fn is_wanted(query: &EventQuery, event: &Event) -> bool {
-    (query.job.is_none() || query.job == event.job)
-        && (query.host.is_none() || query.host == event.host)
-}
-
-fn latest_sequence(ledger: &Ledger) -> u64 {
-    ledger.recent_events().next().map_or(0, |event| event.sequence)
+fn is_wanted(query: &EventQuery, event: &EventRef) -> bool {
+    query.job.as_ref().is_none_or(|job| event.job == Some(job.as_str()))
+        && query.host.as_ref().is_none_or(|host| event.host == Some(host.as_str()))
 }
 
 fn newest(ledger: &Ledger, query: &EventQuery) -> ApiResult<EventList> {
-    let wanted = ledger.recent_events().filter(|event| is_wanted(query, event));
+    let wanted = ledger.events_from(0, |event| is_wanted(query, event)).rev();
     let mut events: Vec<_> =
         wanted.take(paging::size("last", query.last)?).map(views::event).collect();
     events.reverse();
-    Ok(EventList { events, cursor: latest_sequence(ledger), next: None })
+    Ok(EventList { events, cursor: ledger.kept_events().end - 1, next: None })
 }
 
 fn following(ledger: &Ledger, query: &EventQuery, after: Option<u64>) -> ApiResult<EventList> {
-    let latest = latest_sequence(ledger);
-    let start = match (after, ledger.events_after(0)) {
-        (Some(after), _) => after,
-        (None, Ok(_)) => 0,
-        (None, Err(Expired { oldest })) => oldest - 1,
-    };
-    let events = ledger.events_after(start).map_err(|Expired { oldest }| {
+    let kept = ledger.kept_events();
+    let (oldest, latest) = (kept.start, kept.end - 1);
+    let first = after.map_or(oldest, |after| after.saturating_add(1));
+    if first < oldest {
         let message = format!(
             "after: events before {oldest} are no longer kept; read the present state again, then \
              follow from the `cursor` of `?last=1`"
         );
-        ApiError::new(StatusCode::GONE, "cursor_expired", message).at("after")
-    })?;
-    let wanted = events.filter(|event| is_wanted(query, event)).map(views::event);
+        return Err(ApiError::new(StatusCode::GONE, "cursor_expired", message).at("after"));
+    }
+    let wanted = ledger.events_from(first, |event| is_wanted(query, event)).map(views::event);
     let size = paging::size("limit", query.limit)?;
     let (events, next) = paging::cut(wanted, size, |event| event.sequence);
     let cursor = events.last().filter(|_| next.is_some()).map_or(latest, |event| event.sequence);

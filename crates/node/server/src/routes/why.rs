@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{Extension, extract::State, response::Response};
-use tailbound_api::{Finding, Why, WhyQuery};
-use tailbound_ledger::{Event, EventKind, Host, Job, Refusal, Task};
+use tailbound_api::{Event, Finding, Why, WhyQuery};
+use tailbound_ledger::{EventKind, EventRef, Host, Job, Refusal, Task};
 use tailbound_model::{Class, HostName, JobName, MAX_MEASUREMENT_AGE};
 use tailbound_planner::Survey;
 use tailbound_wire::{Tail, Throttle};
@@ -38,10 +38,10 @@ fn why(survey: &Survey, name: JobName, only: Option<HostName>) -> ApiResult<Why>
         return Err(Refusal::UnknownHost(host.clone()).into());
     }
     let job = survey.ledger.job_named(name.as_str());
-    let wanted =
-        |host: Option<&HostName>| only.is_none() || host.is_none() || host == only.as_ref();
-    let events = decisions(survey, &name, job).filter(|event| wanted(event.host.as_ref()));
-    let mut events: Vec<_> = events.take(MAX_EVENTS).map(views::event).collect();
+    let wanted = |host: Option<&str>| {
+        host.zip(only.as_ref()).is_none_or(|(host, only)| host == only.as_str())
+    };
+    let mut events = decisions(survey, &name, job, wanted);
     events.reverse();
     let refusal = events.iter().rfind(|event| event.kind == EventKind::Refused.name());
     let summary = match (job, refusal.and_then(|event| event.reason.as_ref())) {
@@ -50,29 +50,33 @@ fn why(survey: &Survey, name: JobName, only: Option<HostName>) -> ApiResult<Why>
         (None, None) => return Err(Refusal::UnknownJob(name).into()),
     };
     let findings = job.into_iter().flat_map(|job| findings(survey, job, only.is_some()));
-    let findings = findings.filter(|finding| wanted(finding.host.as_ref())).take(MAX_FINDINGS);
+    let findings = findings
+        .filter(|finding| wanted(finding.host.as_ref().map(HostName::as_str)))
+        .take(MAX_FINDINGS);
     Ok(Why { job: name, summary, findings: findings.collect(), events })
 }
 
 /// The job's own events, newest first, and the cuts on its hosts that name no one job.
-fn decisions<'a>(
-    survey: &Survey<'a>,
-    name: &'a JobName,
-    job: Option<&'a Job>,
-) -> impl Iterator<Item = &'a Event> {
-    let best_effort = job.filter(|job| job.class() == Class::BestEffort);
+fn decisions(
+    survey: &Survey,
+    name: &JobName,
+    job: Option<&Job>,
+    wanted_host: impl Fn(Option<&str>) -> bool,
+) -> Vec<Event> {
+    let best_effort = job.is_some_and(|job| job.class() == Class::BestEffort);
     let tasks = job.into_iter().flat_map(|job| survey.ledger.tasks_of(job));
-    let hosts: BTreeSet<&HostName> = tasks.map(|(_, host)| host.name()).collect();
-    let on_its_host = move |event: &Event| event.host.as_ref().is_some_and(|it| hosts.contains(it));
-    survey.ledger.recent_events().filter(move |event| match (event.kind, &event.job) {
+    let hosts: BTreeSet<&str> = tasks.map(|(_, host)| host.name().as_str()).collect();
+    let on_its_host = |event: &EventRef| event.host.is_some_and(|host| hosts.contains(host));
+    let concerns_it = |event: &EventRef| match (event.kind, event.job) {
         (EventKind::Reserved | EventKind::Released, _) if event.reason.is_none() => false,
-        (_, Some(job)) => job == name,
-        (EventKind::Throttled | EventKind::Restored, None) => {
-            best_effort.is_some() && on_its_host(event)
-        }
+        (_, Some(job)) => job == name.as_str(),
+        (EventKind::Throttled | EventKind::Restored, None) => best_effort && on_its_host(event),
         (EventKind::NotBatch, None) => on_its_host(event),
         _ => false,
-    })
+    };
+    let events =
+        survey.ledger.events_from(0, |event| concerns_it(event) && wanted_host(event.host));
+    events.rev().take(MAX_EVENTS).map(views::event).collect()
 }
 
 fn summary(survey: &Survey, job: &Job) -> String {

@@ -1,19 +1,21 @@
 //! The record of decisions, in log order.
 
+mod log;
+
 use std::sync::Arc;
 
-use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobName, Resources, TaskId, UnixMillis};
 
-/// Enough to hold the placement of every service task in the largest cell.
-const MAX_EVENTS: usize = 500_000;
+pub(crate) use self::log::EventLog;
+pub use self::log::KEPT_EVENTS;
+
 /// Reasons quote users' programs and hosts, so their size needs a bound here.
 const MAX_REASON_BYTES: usize = 2000;
 
 /// Something that happened.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Event {
+pub struct Event<Job = JobName, Host = HostName, Text = Arc<str>> {
     /// Counts events from 1, without gaps.
     pub sequence: u64,
     /// The log entry that caused it.
@@ -23,16 +25,19 @@ pub struct Event {
     /// What happened.
     pub kind: EventKind,
     /// To which job.
-    pub job: Option<JobName>,
+    pub job: Option<Job>,
     /// To which task.
     pub task: Option<TaskId>,
     /// On which host.
-    pub host: Option<HostName>,
+    pub host: Option<Host>,
     /// See [`EventKind`].
     pub amount: Option<Resources>,
     /// Why, with the measurements behind it.
-    pub reason: Option<Arc<str>>,
+    pub reason: Option<Text>,
 }
+
+/// An [`Event`] that borrows its text, so that many can be looked through cheaply.
+pub type EventRef<'a> = Event<&'a str, &'a str, &'a str>;
 
 macro_rules! kinds {
     ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
@@ -127,6 +132,23 @@ impl Event {
         }
     }
 
+    fn borrowed(&self) -> EventRef<'_> {
+        let Self { sequence, index, time, kind, task, amount, .. } = *self;
+        let job = self.job.as_ref().map(JobName::as_str);
+        let host = self.host.as_ref().map(HostName::as_str);
+        Event {
+            sequence,
+            index,
+            time,
+            kind,
+            job,
+            task,
+            host,
+            amount,
+            reason: self.reason.as_deref(),
+        }
+    }
+
     pub(crate) fn job(self, job: &JobName) -> Self {
         Self { job: Some(job.clone()), ..self }
     }
@@ -146,34 +168,4 @@ impl Event {
 
 pub(crate) fn bounded(text: &str) -> &str {
     &text[..text.floor_char_boundary(MAX_REASON_BYTES)]
-}
-
-/// The events after a cursor are no longer all kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Expired {
-    /// The oldest sequence number that is.
-    pub oldest: u64,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Events {
-    dropped: u64,
-    pub(crate) kept: Vector<Arc<Event>>,
-}
-
-impl Events {
-    pub(crate) fn push(&mut self, mut event: Event) {
-        event.sequence = self.dropped + self.kept.len() as u64 + 1;
-        self.kept.push_back(Arc::new(event));
-        if self.kept.len() > MAX_EVENTS {
-            self.kept.pop_front();
-            self.dropped += 1;
-        }
-    }
-
-    pub(crate) fn after(&self, sequence: u64) -> Result<impl Iterator<Item = &Event>, Expired> {
-        let start =
-            sequence.checked_sub(self.dropped).ok_or(Expired { oldest: self.dropped + 1 })?;
-        Ok((start as usize..self.kept.len()).map(|position| &*self.kept[position]))
-    }
 }

@@ -1,0 +1,149 @@
+//! The newest events, most of them in compressed blocks.
+//!
+//! An event takes about 200 bytes as a value, and a twentieth of that in a block, since its
+//! neighbours repeat its names, times and reasons.
+
+use std::{io::Read, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use flate2::{
+    Compression,
+    bufread::{DeflateDecoder, DeflateEncoder},
+};
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use super::{Event, EventRef};
+
+/// At least this many are kept: enough to hold the placement of every service task in the largest cell.
+pub const KEPT_EVENTS: u64 = 500_000;
+/// Enough to compress well, and few enough that the write which seals a block is not held up.
+const BLOCK_EVENTS: u64 = 512;
+
+/// Consecutive events without their sequence numbers, encoded end to end and deflated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Block(Bytes);
+
+impl Block {
+    fn seal(events: &Vector<Arc<Event>>) -> Self {
+        let plain = events.iter().fold(Vec::new(), |plain, event| {
+            let unnumbered = EventRef { sequence: 0, ..event.borrowed() };
+            postcard::to_extend(&unnumbered, plain).expect("an event can be encoded")
+        });
+        let mut deflated = Vec::new();
+        DeflateEncoder::new(&plain[..], Compression::new(2))
+            .read_to_end(&mut deflated)
+            .expect("memory can be read");
+        Self(Bytes::copy_from_slice(&deflated))
+    }
+
+    /// Only the events that are `wanted` cost an allocation.
+    fn open(&self, first: u64, wanted: impl Fn(&EventRef) -> bool) -> Vec<Event> {
+        const SEALED: &str = "a block holds what `seal` wrote";
+        let mut plain = Vec::with_capacity(self.0.len() * 8);
+        DeflateDecoder::new(&self.0[..]).read_to_end(&mut plain).expect(SEALED);
+        let (mut rest, mut found) = (&plain[..], Vec::new());
+        for sequence in first..first + BLOCK_EVENTS {
+            let (event, after) = postcard::take_from_bytes(rest).expect(SEALED);
+            if wanted(&EventRef { sequence, ..event }) {
+                found.push(Event { sequence, ..postcard::from_bytes(rest).expect(SEALED) });
+            }
+            rest = after;
+        }
+        found
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EventLog {
+    dropped_blocks: u64,
+    blocks: Vector<Block>,
+    /// Those that do not fill a block yet.
+    newest: Vector<Arc<Event>>,
+}
+
+impl EventLog {
+    fn sealed_blocks(&self) -> u64 {
+        self.dropped_blocks + self.blocks.len() as u64
+    }
+
+    /// The sequence numbers that can be read.
+    pub(crate) fn kept(&self) -> Range<u64> {
+        let last = self.sealed_blocks() * BLOCK_EVENTS + self.newest.len() as u64;
+        self.dropped_blocks * BLOCK_EVENTS + 1..last + 1
+    }
+
+    pub(crate) fn push(&mut self, event: Event) {
+        self.newest.push_back(Arc::new(Event { sequence: self.kept().end, ..event }));
+        if self.newest.len() as u64 == BLOCK_EVENTS {
+            self.blocks.push_back(Block::seal(&std::mem::take(&mut self.newest)));
+            if self.blocks.len() as u64 > KEPT_EVENTS.div_ceil(BLOCK_EVENTS) {
+                self.blocks.pop_front();
+                self.dropped_blocks += 1;
+            }
+        }
+    }
+
+    /// The kept events from `first` on that are `wanted`, oldest first.
+    pub(crate) fn read(
+        &self,
+        first: u64,
+        wanted: impl Fn(&EventRef) -> bool + Copy,
+    ) -> impl DoubleEndedIterator<Item = Event> {
+        let wanted = move |event: &EventRef| event.sequence >= first && wanted(event);
+        let first_block = (first.saturating_sub(1) / BLOCK_EVENTS).max(self.dropped_blocks);
+        let sealed = (first_block..self.sealed_blocks()).flat_map(move |number| {
+            let block = &self.blocks[(number - self.dropped_blocks) as usize];
+            block.open(number * BLOCK_EVENTS + 1, wanted)
+        });
+        let newest = self.newest.iter().filter(move |event| wanted(&event.borrowed()));
+        sealed.chain(newest.map(|event| Event::clone(event)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailbound_model::{TaskId, UnixMillis};
+
+    use super::*;
+    use crate::EventKind;
+
+    fn event(sequence: u64) -> Event {
+        let event = Event::new(EventKind::Stopping)
+            .job(&format!("job-{}", sequence / 70).parse().unwrap())
+            .host(&format!("host-{}", sequence * 7919 % 4000).parse().unwrap())
+            .because(sequence.is_multiple_of(3).then_some("replaced by version 2"));
+        let (index, task) = (sequence / 10, Some(TaskId(sequence)));
+        Event { sequence, index, time: UnixMillis(1_800_000_000_000 + index), task, ..event }
+    }
+
+    fn log_of(events: u64) -> EventLog {
+        let mut log = EventLog::default();
+        (1..=events).for_each(|sequence| log.push(Event { sequence: 0, ..event(sequence) }));
+        log
+    }
+
+    #[test]
+    fn any_stretch_reads_back_as_written_in_both_directions() {
+        let log = log_of(2 * BLOCK_EVENTS + 9);
+        for first in [0, 1, 2, 512, 513, 514, 1024, 1025, 1026, 1033, 1034, u64::MAX] {
+            let written = || (first.max(1)..1034).map(event);
+            assert!(log.read(first, |_| true).eq(written()), "from {first}");
+            let of_one_job = log.read(first, |event| event.job == Some("job-7")).rev();
+            assert!(of_one_job.eq(written().filter(|event| event.sequence / 70 == 7).rev()));
+        }
+    }
+
+    #[test]
+    fn the_newest_are_kept_in_a_few_bytes_each() {
+        let last = KEPT_EVENTS + 5 * BLOCK_EVENTS;
+        let stored = postcard::to_stdvec(&log_of(last)).unwrap();
+        assert!((stored.len() as u64) < 12 * KEPT_EVENTS, "{} bytes", stored.len());
+
+        let log: EventLog = postcard::from_bytes(&stored).unwrap();
+        let Range { start, end } = log.kept();
+        assert_eq!(end, last + 1);
+        assert!((KEPT_EVENTS..KEPT_EVENTS + 2 * BLOCK_EVENTS).contains(&(end - start)));
+        assert_eq!(log.read(0, |_| true).next(), Some(event(start)));
+    }
+}
