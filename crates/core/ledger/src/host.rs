@@ -38,6 +38,8 @@ pub struct Host {
     pub standing: Standing,
     /// Whether it is being emptied.
     pub draining: bool,
+    /// When it last joined, returned from silence or was undrained.
+    pub opened: Steady,
     /// The most that may be committed: its capacity, or what is committed if that is more.
     pub budget: Resources,
     /// The sum of its tasks' charges.

@@ -32,6 +32,8 @@ pub struct Job {
     pub stopped: bool,
     /// Why it cannot have the room that it needs.
     pub blocked: Option<String>,
+    /// When that reason was last written.
+    pub blocked_at: Steady,
     /// When a replica was last granted so that another could leave its host.
     pub moved: Option<Steady>,
     /// The hosts of its placed tasks.

@@ -55,6 +55,7 @@ impl Ledger {
             registered: self.stamp.steady,
             standing: Standing::Present,
             draining: false,
+            opened: self.stamp.steady,
             budget: Resources::default(),
             committed: Resources::default(),
             best_effort: Resources::default(),
@@ -82,6 +83,9 @@ impl Ledger {
     fn set_standing(&mut self, id: HostId, standing: Standing) {
         let host = Arc::make_mut(&mut self.hosts[id.0 as usize]);
         host.tasks.values().for_each(|task| self.counts.tally(task.state(host), -1));
+        if host.standing != Standing::Present {
+            host.opened = self.stamp.steady;
+        }
         host.standing = standing;
         host.tasks.values().for_each(|task| self.counts.tally(task.state(host), 1));
     }
@@ -117,7 +121,9 @@ impl Ledger {
     pub(super) fn set_draining(&mut self, id: HostId, draining: bool) -> Result<(), Conflict> {
         let kind = if draining { EventKind::HostDraining } else { EventKind::HostUndrained };
         self.record(Event::new(kind).host(self.known_host(id)?.name()));
-        self.host_mut(id).draining = draining;
+        if std::mem::replace(&mut self.host_mut(id).draining, draining) {
+            self.host_mut(id).opened = self.stamp.steady;
+        }
         for task in self.tasks_on(id).iter().filter(|task| draining && !task.class.is_committed()) {
             let reason = Some("its host is being drained");
             self.stop_task(task.reference(), Afterwards::Requeue(None), reason);

@@ -93,6 +93,7 @@ impl Ledger {
             failed_version: None,
             stopped: false,
             blocked: None,
+            blocked_at: self.stamp.steady,
             moved: None,
             live: imbl::OrdMap::new(),
             queued_since: self.stamp.steady,
@@ -208,8 +209,11 @@ impl Ledger {
 
     pub(super) fn block(&mut self, id: JobId, reason: Option<&str>) -> Result<(), Conflict> {
         let name = self.active_job(id)?.name().clone();
-        self.job_mut(id).blocked = reason.map(|text| bounded(text).into());
-        if reason.is_some() {
+        let now = self.stamp.steady;
+        let job = self.job_mut(id);
+        let before = std::mem::replace(&mut job.blocked, reason.map(|text| bounded(text).into()));
+        job.blocked_at = now;
+        if reason.is_some() && before.is_none() {
             self.record(Event::new(EventKind::Blocked).job(&name).because(reason));
         }
         Ok(())
