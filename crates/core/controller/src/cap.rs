@@ -25,12 +25,26 @@ const DORMANT_AFTER: f64 = 10.0;
 const SLACK: f64 = 1.3;
 const BURST: f64 = 0.3;
 const MAX_DEBT: f64 = 30.0;
+/// A job that nothing is held against owes at most this many seconds.
+const MAX_INNOCENT_DEBT: f64 = 0.8;
+
+/// Where a cap's figure for the job's unthrottled use comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Basis {
+    /// The job was seen to use that much.
+    Own,
+    /// It is another job's, or a guess, and the resource has done harm on this host.
+    Borrowed,
+    /// It is a guess, and nothing has shown yet that the resource matters.
+    Assumed,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Cap {
     pub resource: Resource,
     /// The job's unthrottled use of the resource.
     pub full: f64,
+    pub basis: Basis,
     /// How often it has been found guilty.
     pub strikes: u32,
     pub hurt: Option<Hurt>,
@@ -70,6 +84,7 @@ impl Cap {
         Self {
             resource,
             full,
+            basis: Basis::Own,
             strikes: 0,
             hurt: None,
             settled: Mono(0),
@@ -82,10 +97,10 @@ impl Cap {
         }
     }
 
-    /// A cap on a job that has done no harm yet. `full` is what another job used.
-    pub fn precaution(resource: Resource, full: f64) -> Self {
+    /// A cap on a job that has done no harm yet.
+    pub fn precaution(resource: Resource, full: f64, basis: Basis) -> Self {
         let level = Self::first_level(resource);
-        Self { level, untested: true, idle: DORMANT_AFTER, ..Self::free(resource, full) }
+        Self { level, basis, untested: true, idle: DORMANT_AFTER, ..Self::free(resource, full) }
     }
 
     /// Where a suspect's return starts: low enough that even the worst culprit does little harm.
@@ -115,6 +130,11 @@ impl Cap {
         (self.level, self.spent, self.idle, self.overdrawn) = (level, (0.0, 0.0), 0.0, false);
     }
 
+    /// Allows at least `level`, without waking a dormant cap.
+    pub fn raise_to(&mut self, level: f64) {
+        self.level = self.level.max(level);
+    }
+
     /// Lifts it and forgets its history.
     pub fn lift(&mut self) {
         *self = Self::free(self.resource, self.full);
@@ -141,7 +161,8 @@ impl Cap {
             (self.pacer, self.full) = (Pacer::default(), self.full.max(latest));
             return 0.0;
         };
-        self.pacer.charge(used, allowed * SLACK, seconds, MAX_DEBT)
+        let max_debt = if self.basis == Basis::Assumed { MAX_INNOCENT_DEBT } else { MAX_DEBT };
+        self.pacer.charge(used, allowed * SLACK, seconds, max_debt)
     }
 
     /// Whether the job, since the level was set, has on average used what `level` would allow.

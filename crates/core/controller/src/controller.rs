@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_model::{JobId, JobName, MAX_MEASUREMENT_AGE, Mono, TaskId, WINDOW};
+use tailbound_model::{JobId, JobName, MAX_MEASUREMENT_AGE, Mono, Resource, TaskId, WINDOW};
 use tailbound_wire::{BatchUse, Notice, NoticeKind, Resident, Throttle};
 
 use crate::{
@@ -102,11 +102,20 @@ impl Controller {
         service.spec = spec;
     }
 
-    /// Adds a best-effort task, which shares its job's limits.
-    pub fn add_best_effort(&mut self, now: Mono, task: TaskId, job: JobId, name: JobName) {
+    /// Adds a best-effort task, which shares its job's limits. Returns the job's disk cap in bytes a
+    /// second, which must be in force before the task starts.
+    pub fn add_best_effort(
+        &mut self,
+        now: Mono,
+        task: TaskId,
+        job: JobId,
+        name: JobName,
+    ) -> Option<u64> {
         let job = self.jobs.entry(job).or_insert_with(|| Job::new(name, now));
         job.tasks.insert(task, false);
         job.changed = now;
+        self.search.take_precautions(job);
+        job.caps.get(&Resource::Disk)?.allowed().map(|rate| rate as u64)
     }
 
     /// Lets a best-effort task's job run, within the floor, so that the task can shut down.

@@ -7,7 +7,7 @@ use tailbound_wire::BatchUse;
 
 use crate::{
     Limits, TICK, Use,
-    cap::Cap,
+    cap::{Basis, Cap},
     floor::{self, Halver},
     pacer::Slice,
 };
@@ -97,7 +97,7 @@ impl Job {
         let full = self.peak.of(resource).max(Use::NOTABLE.of(resource));
         let cap = self.caps.entry(resource).or_insert_with(|| Cap::free(resource, full));
         if cap.is_free() && !self.held {
-            cap.full = full;
+            (cap.full, cap.basis) = (full, Basis::Own);
         }
         cap
     }

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use tailbound_model::{JobId, Mono, Resource};
 use tailbound_wire::{Notice, NoticeKind};
 
-use crate::service::{Service, View};
+use crate::{
+    cap::{Basis, Cap},
+    service::{Service, View},
+};
 
 /// The least time between two notices of one topic about one job.
 const QUIET: Duration = Duration::from_secs(20);
@@ -77,6 +80,15 @@ pub(crate) fn describe(service: &Service, view: &View) -> String {
 
 pub(crate) fn percent(share: f64) -> String {
     format!("{:.*}%", usize::from(share < 0.1), share * 100.0)
+}
+
+/// Such as "31.2 MB/s of disk (3.1% of its unthrottled use)".
+pub(crate) fn allowance(cap: &Cap) -> String {
+    let rate = amount(cap.resource, cap.level() * cap.full);
+    match cap.basis {
+        Basis::Own => format!("{rate} ({} of its unthrottled use)", percent(cap.level())),
+        Basis::Borrowed | Basis::Assumed => rate,
+    }
 }
 
 /// A rate of use of `resource`, with its unit.

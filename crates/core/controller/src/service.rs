@@ -32,6 +32,8 @@ const SPAN_PATIENCE: Duration = Duration::from_millis(2500);
 const EXPORT_BACKOFF: Duration = Duration::from_secs(10);
 /// Bytes a second.
 const DISK_BOUND: f64 = 2e4;
+/// Bytes a request. A sync writes at least a page, and a line in a log far less.
+const SYNCING: f64 = 1e3;
 /// A task that uses this much is serving someone.
 const BUSY: Use = Use { cpu: 0.05, disk: f64::INFINITY, network: 2e4 };
 
@@ -205,6 +207,11 @@ impl Service {
     /// Whether it reads or writes enough to be waiting for the disk.
     pub fn is_disk_bound(&self) -> bool {
         self.used.disk >= DISK_BOUND
+    }
+
+    /// Whether most of its requests plainly go to the disk.
+    pub fn waits_for_disk(&self) -> bool {
+        self.is_disk_bound() && self.rate() > 0.0 && self.used.disk >= SYNCING * self.rate()
     }
 
     /// Whether computing, or waiting to, is enough of its usual latency to explain a slowdown.

@@ -133,10 +133,11 @@ impl Control {
             };
             self.controller.add_guaranteed(key.task, spec);
         } else if !key.committed {
-            self.controller.add_best_effort(now, key.task, key.job, name);
+            let disk_rate = self.controller.add_best_effort(now, key.task, key.job, name);
             let fresh = || Knobs::new(self.isolation.batch_job(key.job), self.adopting);
             let knobs = self.knobs.entry(key.job).or_insert_with(fresh);
             knobs.mark_stale();
+            knobs.cap_disk(disk_rate);
             // A task might be done before the next tick, and the floor has no exceptions.
             if self.controller.throttle() == Throttle::Floor {
                 knobs.freeze();

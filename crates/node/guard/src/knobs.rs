@@ -32,6 +32,15 @@ impl Knobs {
         self.stale = true;
     }
 
+    /// Caps a newcomer's disk use ahead of the next tick, by when it could have broken a window.
+    pub fn cap_disk(&mut self, rate: Option<u64>) {
+        if rate.is_some() {
+            let result = self.group.set_disk_rate(rate);
+            self.applied.iter_mut().for_each(|applied| applied.disk_rate = rate);
+            self.note(result);
+        }
+    }
+
     /// Freezes the job ahead of the next tick.
     pub fn freeze(&mut self) {
         self.freeze_at = None;

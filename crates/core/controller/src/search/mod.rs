@@ -14,6 +14,7 @@
 
 mod check;
 mod lessons;
+mod precautions;
 mod probe;
 mod review;
 mod step;
@@ -29,7 +30,9 @@ use std::{
 use tailbound_model::{JobId, Mono, Resource, TaskId};
 use tailbound_wire::NoticeKind;
 
-use self::{check::Check, lessons::Lessons, suspects::Suspect, trial::Trial};
+use self::{
+    check::Check, lessons::Lessons, precautions::Precautions, suspects::Suspect, trial::Trial,
+};
 use crate::{
     cap::Cap,
     job::Job,
@@ -91,8 +94,7 @@ pub(crate) struct Search {
     /// Frozen jobs that wait for their turn, least suspicious first.
     waiting: VecDeque<Suspect>,
     lessons: BTreeMap<TaskId, Lessons>,
-    /// When a job last did harm through the disk or link, and its unthrottled use of it.
-    wary_of: BTreeMap<Resource, (Mono, f64)>,
+    precautions: Precautions,
     /// Evidence from before this has been acted on.
     since: Mono,
     /// No level that has broken a window is tried again before this.
@@ -126,8 +128,17 @@ impl Search {
                 None => self.probe(host).map_or(Phase::Calm, Phase::Trying),
             },
         };
-        self.take_precautions(host);
+        let waits_for_disk = host.services.values().any(Service::waits_for_disk);
+        self.precautions.update(host.now, !host.services.is_empty(), waits_for_disk);
+        host.jobs.values_mut().for_each(|job| self.take_precautions(job));
         if host.new_window { self.review_caps(host) } else { Vec::new() }
+    }
+
+    /// Caps what the job may turn to, if that could harm a service here.
+    pub fn take_precautions(&self, job: &mut Job) {
+        if !job.held {
+            self.precautions.apply(job);
+        }
     }
 
     /// The worst alarm that nothing excuses.

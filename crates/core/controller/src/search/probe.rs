@@ -11,7 +11,7 @@ use super::{
     trial::{Purpose, Trial},
 };
 use crate::{
-    cap::{Cap, Hurt, MEAGRE},
+    cap::{Basis, Cap, Hurt, MEAGRE},
     notices::{Topic, amount},
 };
 
@@ -19,6 +19,8 @@ use crate::{
 const SETTLE: Duration = Duration::from_secs(8);
 /// The same for a cap that has never been tested: long enough to see that the job still wants more.
 const UNTESTED_SETTLE: Duration = Duration::from_millis(600);
+/// How far back a job's first trial looks for the services' own latency.
+const UNDISTURBED: Duration = Duration::from_secs(5);
 const STRIDE: f64 = 1.5;
 /// A cap rises only while each service's usual tail is under this share of what it tolerates.
 const ROOM: f64 = 0.8;
@@ -28,7 +30,7 @@ const LIGHTER: f64 = 0.7;
 impl Search {
     /// Starts a trial of the cap that has waited longest, if any may rise. A cap that the job is not
     /// pressing on cannot be tested, and may be guarding against a spike.
-    pub(super) fn probe(&self, host: &mut Host) -> Option<Trial> {
+    pub(super) fn probe(&mut self, host: &mut Host) -> Option<Trial> {
         let has_room = host.new_window && self.has_room(host);
         let jobs = host.jobs.iter().filter(|(_, job)| job.is_present());
         let caps = jobs.flat_map(|(&id, job)| job.caps.values().map(move |cap| (id, cap)));
@@ -42,13 +44,29 @@ impl Search {
         });
         let (_, trial) = trials.min_by_key(|(settled, _)| *settled)?;
         let trial = trial.apply(host)?;
-        if trial.purpose == Purpose::Explore && !host.services.is_empty() {
+        if trial.purpose == Purpose::Meet {
+            self.note_undisturbed(host);
+        }
+        if trial.purpose != Purpose::Probe && !host.services.is_empty() {
             let rate = amount(trial.suspect.resource, host.cap(trial.suspect)?.allowed()?);
-            let text =
-                format!("rises step by step from {rate}, since more has harmed a service here");
+            let cause = match trial.purpose {
+                Purpose::Meet => "a service here waits for the disk",
+                _ => "more has harmed a service here",
+            };
+            let text = format!("rises step by step from {rate}, since {cause}");
             host.post(Topic::Frozen, NoticeKind::Throttled(None), trial.suspect.job, text);
         }
         Some(trial)
+    }
+
+    /// No freeze has shown how the services do by themselves, so the time before the job stands in.
+    fn note_undisturbed(&mut self, host: &Host) {
+        for (&task, service) in host.services {
+            if self.lessons[&task].quiet(host.now).is_none() {
+                let before = service.view(host.now - UNDISTURBED, host.now);
+                self.lessons(task).set_quiet(host.now, before);
+            }
+        }
     }
 
     fn has_room(&self, host: &Host) -> bool {
@@ -82,8 +100,11 @@ impl Search {
 fn explore(host: &Host, job: JobId, cap: &Cap) -> Option<Trial> {
     let measured = host.services.values().all(|service| !service.is_unmeasured(host.now));
     let level = cap.level().max(Cap::least_level(cap.resource));
-    (measured && host.now.since(cap.settled) >= UNTESTED_SETTLE)
-        .then(|| Trial::new(suspect(job, cap, 1.0), Purpose::Explore, level, 0.0))
+    let purpose = if cap.basis == Basis::Assumed { Purpose::Meet } else { Purpose::Explore };
+    // With nothing held against the job, a service that sends no spans is no reason to keep it slow.
+    let watched = measured || purpose == Purpose::Meet;
+    (watched && host.now.since(cap.settled) >= UNTESTED_SETTLE)
+        .then(|| Trial::new(suspect(job, cap, 1.0), purpose, level, 0.0))
 }
 
 fn suspect(job: JobId, cap: &Cap, goal: f64) -> Suspect {

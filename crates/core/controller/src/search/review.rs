@@ -8,7 +8,7 @@ use tailbound_wire::NoticeKind;
 use super::{Host, Search, verdict::report_harm};
 use crate::{
     cap::Cap,
-    notices::{Topic, percent},
+    notices::{Topic, allowance},
     service::Service,
 };
 
@@ -18,31 +18,12 @@ const REMINDER: Duration = Duration::from_secs(60);
 /// have somewhere to go are the planner's, and come much sooner.
 const EVICT_AFTER: Duration = Duration::from_secs(300);
 
-/// How long one culprit's use of the disk or link makes the host wary of every other job's.
-const WARINESS: Duration = Duration::from_secs(3600);
-
 /// A window whose tail is this close to the target may have looked bad to a client.
 const CLOSE_CALL: f64 = 0.8;
 /// Two close calls within this many windows halve a cap on bytes.
 const CLOSE_CALL_WINDOWS: u64 = 30;
 
 impl Search {
-    /// Caps each job's use of a resource through which a service has been harmed, before the job has
-    /// done any harm. That costs it nothing until it turns to the resource, and then one trial.
-    pub(super) fn take_precautions(&mut self, host: &mut Host) {
-        self.wary_of
-            .retain(|_, (at, _)| host.now.since(*at) < WARINESS && !host.services.is_empty());
-        for (&resource, &(learned, full)) in &self.wary_of {
-            for job in host.jobs.values_mut().filter(|job| !job.held) {
-                let cleared = |cap: &Cap| !cap.is_free() || cap.untested || cap.settled >= learned;
-                // A job that already uses the resource, and was not frozen for it, is doing no harm.
-                if !job.caps.get(&resource).is_some_and(cleared) && !job.used.is_notable(resource) {
-                    job.caps.insert(resource, Cap::precaution(resource, full));
-                }
-            }
-        }
-    }
-
     /// Once a window: lifts caps whose victim has left, repeats reports, and evicts the long frozen.
     pub(super) fn review_caps(&mut self, host: &mut Host) -> Vec<(TaskId, String)> {
         let now = host.now;
@@ -68,10 +49,8 @@ impl Search {
                     evictions.extend(job.tasks.keys().map(|&task| (task, reason.clone())));
                     job.changed = now;
                 } else if remind && hurt.confirmed && cap.binds() && lasted >= REMINDER / 2 {
-                    let (kept, seconds) = (percent(cap.level()), lasted.as_secs());
-                    let text = format!(
-                        "held to {kept} of its {resource} use for {seconds} s, to protect {name}"
-                    );
+                    let (allowed, seconds) = (allowance(cap), lasted.as_secs());
+                    let text = format!("held to {allowed} for {seconds} s, to protect {name}");
                     reminders.push((id, resource, text));
                 }
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailbound_model::Resource;
 
 use super::{
-    Host, Search,
+    Host, POOLED_STRAIN, Search,
     lessons::SAME,
     suspects::Clue,
     trial::{Purpose, Trial},
@@ -54,13 +54,16 @@ impl Search {
             let tail = view.tail.min(service.view(seen - step, seen).tail);
             let exposed = trial.suspect.resource != Resource::Disk || service.is_disk_bound();
             let cautious = trial.is_delicate() && exposed;
-            let share = tail / lessons.tolerable(host.now, cautious);
+            // A job with a clean record is held to no more than one that started at full speed.
+            let least = if trial.purpose == Purpose::Meet { POOLED_STRAIN } else { 0.0 };
+            let share = tail / lessons.tolerable(host.now, cautious).max(least);
             let quiet = lessons.quiet(host.now);
             let slowed = quiet.is_some_and(|quiet| view.is_slower(&quiet, SAME));
             let worse = slowed || quiet.is_none_or(|quiet| view.mean > quiet.mean * HIGHER_MEAN);
             if (exposed || share > 1.0) && (worse, share) > (worst.finding.is_some(), worst.share) {
                 let finding = worse.then_some(Finding { victim, view, slowed });
-                let lasting = watched >= step * STRAINED_STEPS || tail > 1.0 || cautious;
+                let patience = if trial.purpose == Purpose::Meet { 2 } else { STRAINED_STEPS };
+                let lasting = watched >= step * patience || tail > 1.0 || cautious;
                 worst = Strain { share, finding, lasting };
             }
         }

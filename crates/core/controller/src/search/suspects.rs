@@ -5,6 +5,7 @@ use std::time::Duration;
 use tailbound_model::{JobId, Mono, Resource};
 
 use crate::{
+    cap::{Basis, Cap},
     job::Job,
     service::{Service, View},
 };
@@ -52,7 +53,9 @@ impl Suspect {
         let (resource, shared) = if dominates(waits.link) {
             (Resource::Network, job.peak.is_notable(Resource::Network))
         } else if victim.is_disk_bound() && job.peak.is_notable(Resource::Disk) {
-            (Resource::Disk, job.peak.disk >= DISK_HEAVY || job.caps.contains_key(&Resource::Disk))
+            let known = |cap: &Cap| cap.basis != Basis::Assumed || cap.binds();
+            let capped = job.caps.get(&Resource::Disk).is_some_and(known);
+            (Resource::Disk, job.peak.disk >= DISK_HEAVY || capped)
         } else if job.peak.disk >= DISK_HEAVY && job.peak.cpu < 0.5 {
             (Resource::Disk, false)
         } else if dominates(waits.run_queue) {

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     cap::{Cap, MEAGRE},
-    notices::{Topic, percent},
+    notices::{Topic, allowance},
 };
 
 /// What a level is multiplied by: near the limit, usually, and when no service has noticed.
@@ -21,6 +21,8 @@ const STRIDE: f64 = 2.0;
 const LEAP: f64 = 4.0;
 /// A service whose tail is under this share of what it tolerates has not noticed.
 const UNNOTICED: f64 = 0.35;
+/// One whose tail is over this share has too little slack left for another step.
+const NEARLY_SPENT: f64 = 0.8;
 /// How long a step waits for a job that got past its knob to have made up for it.
 const DEBT_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -30,6 +32,8 @@ pub(super) enum Purpose {
     Return,
     /// Up from a cap that has never been tested.
     Explore,
+    /// The same, on a host where the resource has done no harm so far.
+    Meet,
     /// One step above a cap that has been.
     Probe,
 }
@@ -80,7 +84,7 @@ impl Trial {
     pub fn undo(&self, host: &mut Host) {
         let level = match self.purpose {
             Purpose::Return => self.suspect.goal,
-            Purpose::Explore | Purpose::Probe => self.last_good(),
+            Purpose::Explore | Purpose::Meet | Purpose::Probe => self.last_good(),
         };
         host.cap(self.suspect).into_iter().for_each(|cap| cap.set_level(level));
     }
@@ -88,7 +92,14 @@ impl Trial {
     /// Whether to stop well short of harm: the job gains too little, or harms without warning.
     pub fn is_delicate(&self) -> bool {
         self.suspect.stands_out()
+            && self.purpose != Purpose::Meet
             && (self.level < MEAGRE || self.suspect.resource == Resource::Disk)
+    }
+
+    /// Whether to do without a next step that might go too far, at this share of what is tolerated.
+    fn stops_short(&self, share: f64) -> bool {
+        let spent = self.purpose == Purpose::Meet && self.level < MEAGRE && share > NEARLY_SPENT;
+        (self.is_delicate() || spent) && self.level < self.suspect.goal
     }
 
     fn last_good(&self) -> f64 {
@@ -118,7 +129,7 @@ impl Search {
             Some(finding) if strain.share > 1.0 => {
                 return self.convict(host, &trial, finding, false);
             }
-            Some(finding) if risky && trial.is_delicate() && trial.level < trial.suspect.goal => {
+            Some(finding) if risky && trial.stops_short(strain.share) => {
                 (trial.safe, trial.level) = (trial.level, trial.level * STRIDE);
                 return self.convict(host, &trial, finding, false);
             }
@@ -130,7 +141,11 @@ impl Search {
             let steady = trial.purpose != Purpose::Probe && cap.has_used(trial.last_good());
             let level = if steady { trial.level } else { trial.last_good() };
             return self.adjourn(host, &trial, level);
-        } else if trial.level >= trial.suspect.goal {
+        }
+        if trial.purpose == Purpose::Meet {
+            self.precautions.note_harmless(trial.level);
+        }
+        if trial.level >= trial.suspect.goal {
             return self.acquit(host, &trial);
         }
         let unnoticed = strain.share < UNNOTICED && trial.suspect.resource != Resource::Disk;
@@ -154,8 +169,8 @@ impl Search {
         finding: Finding,
         doubtful: bool,
     ) -> Phase {
-        let plain =
-            trial.suspect.stands_out() || (finding.corroborates(host, trial.suspect) && !doubtful);
+        let suspected = trial.suspect.stands_out() && trial.purpose != Purpose::Meet;
+        let plain = suspected || (finding.corroborates(host, trial.suspect) && !doubtful);
         if plain || trial.forgiven || trial.purpose == Purpose::Probe {
             return self.convict(host, &trial, finding, true);
         }
@@ -184,11 +199,14 @@ impl Search {
             cap.settled = now;
             cap.untested &= !cap.is_free();
             cap.hurt.take_if(|hurt| hurt.level <= trial.level);
+            let runs = if cap.is_free() {
+                format!("has all the {resource} that it wants")
+            } else {
+                format!("runs at {}", allowance(cap))
+            };
+            let text = format!("{runs}, and every service kept its slack");
+            host.post(Topic::Restored, NoticeKind::Restored, job, text);
         }
-        let level = percent(trial.level);
-        let text =
-            format!("runs at {level} of its {resource} use, and every service kept its slack");
-        host.post(Topic::Restored, NoticeKind::Restored, job, text);
         self.next(host)
     }
 }

@@ -11,8 +11,8 @@ use super::{
     trial::{Purpose, Trial},
 };
 use crate::{
-    cap::{Cap, Hurt, LONG_MEMORY},
-    notices::{Topic, amount, describe, percent},
+    cap::{Basis, Cap, Hurt, LONG_MEMORY},
+    notices::{Topic, allowance, describe},
     service::View,
 };
 
@@ -89,6 +89,8 @@ impl Search {
                 trial.safe.min(trial.level / if trial.is_delicate() { 4.0 } else { 3.0 })
             }
             (true, true) => trial.safe.min(trial.level / 1.5),
+            // It was let come closer to the target than a culprit may stay.
+            (true, false) if trial.purpose == Purpose::Meet => trial.safe.min(trial.level / 4.0),
             (true, false) => trial.safe,
         };
         let sentence = Sentence {
@@ -153,11 +155,10 @@ impl Search {
             confirmed,
             alibis: 0,
         });
-        let held = format!(
-            "{} ({} of its unthrottled use)",
-            amount(cap.resource, cap.level() * cap.full),
-            percent(cap.level())
-        );
+        if cap.basis == Basis::Assumed {
+            cap.basis = Basis::Borrowed;
+        }
+        let held = allowance(cap);
         let (name, harm) = (&host.jobs[&suspect.job].name, describe(service, &finding.view));
         let text = format!("{name} is held to {held}: {} {harm}", sentence.because);
         if confirmed {
@@ -174,7 +175,7 @@ impl Search {
     pub(super) fn grow_wary(&mut self, host: &mut Host, suspect: Suspect) {
         let (now, gradual) = (host.now, !host.is_all_or_nothing(suspect.resource));
         if let Some(cap) = host.cap(suspect).filter(|cap| cap.is_on_bytes() && gradual) {
-            self.wary_of.insert(cap.resource, (now, cap.full));
+            self.precautions.grow_wary(now, cap.resource, cap.full);
         }
     }
 

@@ -200,3 +200,40 @@ fn a_writer_that_takes_a_quiet_service_to_the_edge_is_capped() {
     world.run(60.0);
     assert!(world.run(10.0)[&writer] < 0.6);
 }
+
+#[test]
+fn a_writer_that_arrives_beside_a_syncing_service_breaks_no_window() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 1000.0);
+        world.service_use.disk = 4e6;
+        world.run(3.0);
+        let writer = world.add(DISK, 40.0);
+        assert_eq!(world.bad_windows_in(60.0), 0, "seed {seed}");
+        assert_eq!(world.harms().pop().unwrap().culprit, writer);
+    }
+}
+
+#[test]
+fn a_writer_that_a_syncing_service_tolerates_is_soon_free_and_so_is_the_next() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 1000.0);
+        world.service_use.disk = 4e6;
+        world.run(3.0);
+        // At full speed it takes the tail to 66% of the target.
+        let first = world.add(DISK, 1.0);
+        world.run(12.0);
+        assert!(world.run(60.0)[&first] > 0.99, "seed {seed}");
+        let second = world.add(DISK, 0.0);
+        assert!(world.run(3.0)[&second] > 0.9, "seed {seed}");
+        assert_eq!(world.harms(), []);
+    }
+}
+
+#[test]
+fn a_service_that_only_writes_a_log_slows_no_writer() {
+    let mut world = World::new(1, 1000.0);
+    world.service_use.disk = 2e5;
+    world.run(3.0);
+    let writer = world.add(DISK, 0.0);
+    assert!(world.run(3.0)[&writer] > 0.99);
+}

@@ -88,7 +88,9 @@ impl World {
     pub fn add(&mut self, appetite: Use, harm: f64) -> JobId {
         let id = self.jobs.len() as u64 + 1;
         self.jobs.insert(JobId(id), Batch { appetite, harm, ..Batch::default() });
-        self.controller.add_best_effort(self.now, TaskId(id), JobId(id), "batch".parse().unwrap());
+        let name = "batch".parse().unwrap();
+        let disk_rate = self.controller.add_best_effort(self.now, TaskId(id), JobId(id), name);
+        self.limits.insert(JobId(id), Limits { disk_rate, ..Limits::default() });
         JobId(id)
     }
 
