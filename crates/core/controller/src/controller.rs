@@ -191,6 +191,7 @@ impl Controller {
             if let Some(&used) = reading.jobs.get(id).filter(|_| !paused && !elapsed.is_zero()) {
                 job.observe(elapsed, used);
             }
+            job.waiting_cpu = reading.waiting_cpu.get(id).copied().unwrap_or(job.waiting_cpu);
         }
         let measured = self.judge(now);
         let floor_on = self.floor.is_on(now);

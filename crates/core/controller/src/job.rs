@@ -25,6 +25,8 @@ pub(crate) struct Job {
     pub changed: Mono,
     /// Its use over the last second.
     pub used: Use,
+    /// The cores that it last waited for.
+    pub waiting_cpu: Millicores,
     /// Its highest recent use, fading over about 10 s: writes hurt when they are flushed.
     pub peak: Use,
     pub caps: BTreeMap<Resource, Cap>,
@@ -49,6 +51,7 @@ impl Job {
             tasks: BTreeMap::new(),
             changed: now,
             used: Use::default(),
+            waiting_cpu: Millicores(0),
             peak: Use::default(),
             caps: BTreeMap::new(),
             held: false,
@@ -146,6 +149,7 @@ impl Job {
         BatchUse {
             job,
             cpu: Millicores::from_cores(self.used.cpu),
+            waiting_cpu: self.waiting_cpu,
             disk_bytes: self.used.disk as u64,
             network_bytes: self.used.network as u64,
             allowed: self.level().min(floor) as f32,

@@ -30,6 +30,8 @@ pub struct Reading {
     pub services: BTreeMap<TaskId, ServiceReading>,
     /// Each best-effort job, over all its tasks.
     pub jobs: BTreeMap<JobId, Use>,
+    /// The CPU that best-effort jobs waited for. It need not be read at every tick.
+    pub waiting_cpu: BTreeMap<JobId, Millicores>,
 }
 
 /// One guaranteed task's part of a [`Reading`].

@@ -100,10 +100,20 @@ pub struct BatchUse {
     pub job: JobId,
     /// CPU used in the window.
     pub cpu: Millicores,
+    /// CPU that a sample of its threads was ready to use, and waited for.
+    pub waiting_cpu: Millicores,
     /// Bytes written to and read from disk in the window.
     pub disk_bytes: u64,
     /// Bytes sent in the window.
     pub network_bytes: u64,
     /// The share of its unthrottled use that it is allowed: 1 if free, 0 if frozen.
     pub allowed: f32,
+}
+
+impl BatchUse {
+    /// A free job that uses only CPU, and gets all that it wants.
+    pub fn computing(job: JobId, cpu: Millicores) -> Self {
+        let waiting_cpu = Millicores(0);
+        Self { job, cpu, waiting_cpu, disk_bytes: 0, network_bytes: 0, allowed: 1.0 }
+    }
 }

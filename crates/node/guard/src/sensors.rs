@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tailbound_controller::{Piece, Reading, ServiceReading, Waits, reply_wait, run_queue_wait};
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, socket_inodes};
-use tailbound_model::{JobId, Memory, Mono, TaskId};
+use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
 
 use crate::{
     Stats, Watched,
@@ -17,6 +17,9 @@ use crate::{
 const RELIST_EVERY: Duration = Duration::from_secs(1);
 /// A task this young is listed at every tick, so that a newcomer's first harm has a known source.
 const YOUNG: Duration = Duration::from_millis(1500);
+
+/// The threads of a job that never uses this many cores are not worth watching.
+const COMPUTING: f64 = 0.05;
 
 /// Behind a queue this long, it is worth finding every reply that waits in it.
 const NOTABLE_LINK_WAIT: Duration = Duration::from_micros(500);
@@ -42,6 +45,9 @@ struct Job {
     group: JobGroup,
     meter: UseMeter,
     connections: Connections,
+    run_queue: RunQueueCounter,
+    /// Whether it has used the CPU since its threads were last listed.
+    computes: bool,
     pids: Vec<u32>,
 }
 
@@ -77,6 +83,8 @@ impl Sensors {
                 group: self.isolation.batch_job(key.job),
                 meter: UseMeter::default(),
                 connections: Connections::default(),
+                run_queue: RunQueueCounter::default(),
+                computes: false,
                 pids: Vec::new(),
             });
         }
@@ -98,6 +106,7 @@ impl Sensors {
         elapsed: Duration,
         mut seen: impl FnMut(JobId, &Piece),
     ) -> Reading {
+        let since_listed = now.since(self.relisted);
         let newcomer = self.relist(now);
         let (census, link_wait) = self.survey(now, elapsed, newcomer);
         let mut reading = Reading::default();
@@ -124,7 +133,19 @@ impl Sensors {
             let inodes = census.as_ref().map(|_| socket_inodes(&job.pids));
             let sent =
                 job.connections.sent_by(&mut self.network, census.as_ref().zip(inodes.as_deref()));
-            reading.jobs.insert(id, job.meter.take(job.group.cpu_time(), sent, elapsed));
+            let used = job.meter.take(job.group.cpu_time(), sent, elapsed);
+            reading.jobs.insert(id, used);
+            job.computes |= used.cpu >= COMPUTING;
+            if self.relisted == now {
+                let waited = job.run_queue.take().waited.div_duration_f64(since_listed);
+                reading.waiting_cpu.insert(id, Millicores::from_cores(waited));
+                job.run_queue.follow(if std::mem::take(&mut job.computes) {
+                    &job.pids
+                } else {
+                    &[]
+                });
+                job.run_queue.take();
+            }
         }
         reading
     }

@@ -1,7 +1,9 @@
-//! The batch lane: places queued best-effort work, moves harmful work, and notices silent hosts.
+//! The batch lane: places queued best-effort work, moves harmful or starved work, and notices silent hosts.
 
+mod balance;
 mod dispatch;
 mod harm;
+mod moves;
 mod relocate;
 mod room;
 mod silence;
@@ -14,6 +16,7 @@ use tailbound_ledger::Draft;
 use tailbound_model::{JobId, Mono};
 
 use crate::{Fleet, Survey};
+use moves::Moves;
 use silence::Silence;
 
 /// The time between looks at every host.
@@ -43,7 +46,10 @@ impl Dispatcher {
             let survey = Survey { ledger: draft.ledger(), fleet, now };
             let mut changes = self.silence.patrol(&survey);
             changes.extend(relocate::recall_unstarted(&survey));
-            changes.extend(relocate::relocate(&survey, &mut self.rng));
+            let mut moves = Moves::default();
+            relocate::relocate(&survey, &mut self.rng, &mut moves);
+            balance::balance(&survey, &mut self.rng, &mut moves);
+            changes.extend(moves.changes);
             changes.into_iter().for_each(|change| drop(draft.push(change)));
         }
         let changes = self.place_waiting(&Survey { ledger: draft.ledger(), fleet, now });

@@ -11,6 +11,7 @@ use tailbound_ledger::{Afterwards, Change, HostId, Job, Task};
 
 use super::{
     harm::{expected_kept, known_harm},
+    moves::{Moves, backed_off, destinations, is_settled},
     room::Room,
 };
 use crate::{Survey, placement::eligible_hosts};
@@ -19,16 +20,12 @@ use crate::{Survey, placement::eligible_hosts};
 const MIN_HELD: Duration = Duration::from_secs(2);
 /// Or after sharing a busy device for this long.
 const MIN_SHARED: Duration = Duration::from_secs(8);
-/// Measurements must have caught up with a move before its hosts take part in another.
-const SETTLING: Duration = Duration::from_secs(3);
 /// A move restarts a batch task, so either must also have lasted for a tenth of its life.
 const LIFE_DIVISOR: u32 = 10;
 /// An innocent batch task older than this has too much progress to lose in a swap.
 const MAX_SWAP_AGE: Duration = Duration::from_secs(300);
 /// The least gain, as a share of one task's unthrottled progress, that is worth a restart.
 const MIN_GAIN: f32 = 0.15;
-/// Destinations compared for one task.
-const SAMPLE: usize = 64;
 /// A task that has not started in this long may be starved.
 const MAX_UNSTARTED: Duration = Duration::from_secs(5);
 /// Starved tasks queued again in one patrol.
@@ -44,8 +41,8 @@ struct Destination<'a> {
     swap: Option<&'a Task>,
 }
 
-/// The evictions that start this patrol's moves. Each host takes part in one move at a time.
-pub(super) fn relocate(survey: &Survey, rng: &mut SmallRng) -> Vec<Change> {
+/// Adds this patrol's moves.
+pub(super) fn relocate(survey: &Survey, rng: &mut SmallRng, moves: &mut Moves) {
     let troubled = eligible_hosts(survey.ledger, &Default::default(), rng).filter(|host| {
         survey.fresh(host).is_some_and(|(view, _)| {
             view.allowances.iter().any(|job| job.held_since.is_some() || job.device.is_some())
@@ -54,39 +51,28 @@ pub(super) fn relocate(survey: &Survey, rng: &mut SmallRng) -> Vec<Change> {
     let rooms = troubled.map(|host| Room::measure(survey, host));
     let movers =
         rooms.flat_map(|room| movers_on(survey, &room).into_iter().map(move |mover| (room, mover)));
-    let (mut changes, mut busy) = (Vec::new(), Vec::new());
     for (source, Mover { task, job, progress, evidence }) in movers.take(MAX_SEARCHES) {
-        let hosts = eligible_hosts(survey.ledger, &job.spec().require, rng).filter(|host| {
-            host.id != task.host
-                && !busy.contains(&host.id)
-                && survey.suits(host, job).and_then(|()| survey.port_room(host, job, None)).is_ok()
-        });
-        let destinations = hosts.take(SAMPLE).filter_map(|host| {
-            destination(survey, job, progress, &source, &Room::measure(survey, host))
-        });
-        let best = destinations.max_by(|a, b| a.gain.total_cmp(&b.gain));
-        let Some(best) = best.filter(|best| best.gain >= MIN_GAIN && !busy.contains(&task.host))
-        else {
-            continue;
-        };
+        let targets = destinations(survey, task, job, moves, rng);
+        let options =
+            targets.iter().filter_map(|target| destination(survey, job, progress, &source, target));
+        let best = options.max_by(|a, b| a.gain.total_cmp(&b.gain));
+        let Some(best) = best.filter(|best| best.gain >= MIN_GAIN) else { continue };
         let target = survey.ledger.host(best.host).name();
         let reason = format!(
             "{evidence}; moving to {target}, where it should keep {:.0}%",
             best.kept * 100.0
         );
-        changes.push(evict(task, best.host, reason));
-        changes.extend(best.swap.map(|other| {
+        let swap = best.swap.map(|other| {
             let reason = format!(
                 "changes places with task {} of {}, which is hindered on {}",
                 task.id,
                 job.name(),
                 source.host.name()
             );
-            evict(other, task.host, reason)
-        }));
-        busy.extend([task.host, best.host]);
+            (other, reason)
+        });
+        moves.start(task, best.host, reason, swap);
     }
-    changes
 }
 
 /// Queues again the tasks that cannot even start, because committed work has since taken all of
@@ -110,15 +96,6 @@ pub(super) fn recall_unstarted(survey: &Survey) -> Vec<Change> {
         ),
     };
     stuck.take(MAX_RECALLS).map(recall).collect()
-}
-
-/// Doubles a wait for each move after a task's first, so that wrong guesses cannot keep it from finishing.
-fn backed_off(wait: Duration, task: &Task) -> Duration {
-    wait * 2_u32.pow(task.moves.saturating_sub(1).min(9).into())
-}
-
-fn evict(task: &Task, to: HostId, reason: String) -> Change {
-    Change::StopTask { task: task.reference(), afterwards: Afterwards::Requeue(Some(to)), reason }
 }
 
 struct Mover<'a> {
@@ -172,14 +149,6 @@ fn movers_on<'a>(survey: &Survey<'a>, room: &Room<'a>) -> Vec<Mover<'a>> {
         Some(Mover { task, job, progress, evidence })
     });
     movers.collect()
-}
-
-/// Whether the host's digest describes the best-effort jobs that it has now.
-fn is_settled(survey: &Survey, room: &Room) -> bool {
-    let mut tasks = room.host.tasks.values().filter(|task| !task.class.is_committed());
-    let mut listed = room.view.iter().flat_map(|view| &view.allowances);
-    tasks.all(|task| !task.is_stopping() && survey.since(task.assigned) >= SETTLING)
-        && listed.all(|listed| room.host.tasks.values().any(|task| task.job == listed.job))
 }
 
 /// What moving one task of `job` from `source` to `target` would gain, with or without a swap.

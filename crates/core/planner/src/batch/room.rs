@@ -101,6 +101,16 @@ impl<'a> Room<'a> {
         self.capacity - self.committed - self.foreign - self.busy
     }
 
+    /// The cores that best-effort work can share.
+    pub(super) fn supply(&self) -> f32 {
+        (self.capacity - self.committed - self.foreign).max(0.01)
+    }
+
+    /// Whether it would give more best-effort work its share of [`Room::supply`].
+    pub(super) fn is_open(&self) -> bool {
+        !self.floored && self.committed <= HOT * self.capacity
+    }
+
     /// Whether committed tasks are measured to leave next to no CPU.
     pub(super) fn is_saturated(survey: &Survey, host: &Host) -> bool {
         let used = survey.fresh(host).map(|(view, _)| view.digest.committed_cpu.cores());
@@ -120,7 +130,7 @@ impl<'a> Room<'a> {
     /// The share of its declared CPU that one more task of `size` would get.
     pub(super) fn share(&self, size: Resources) -> f32 {
         let wanted = self.busy + (size.cpu.cores() as f32).min(self.capacity);
-        ((self.capacity - self.committed - self.foreign) / wanted.max(0.001)).clamp(0.01, 1.0)
+        (self.supply() / wanted.max(0.001)).clamp(0.01, 1.0)
     }
 
     /// The progress that a task of `size` would make, if it keeps the share `kept` beside the host's

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tailbound_model::{HostName, JobId, Mono, Resource, TaskId};
+use tailbound_model::{HostName, JobId, Millicores, Mono, Resource, TaskId};
 use tailbound_wire::{BatchUse, Digest, Resident};
 
 use super::usage::Usage;
@@ -13,6 +13,8 @@ const SMOOTHING: f32 = 0.3;
 const HELD_BELOW: f32 = 0.8;
 /// A job that moves this much in a window is taken to be limited by the disk or the link.
 const BUSY_DEVICE_BYTES: u64 = 40 << 20;
+/// A best-effort job that waits for this much CPU is starved.
+const STARVED: Millicores = Millicores(250);
 
 /// Every replica keeps one, so that a new leader starts warm. Cloning it is O(1).
 #[derive(Clone, Debug, Default)]
@@ -43,6 +45,10 @@ pub(crate) struct Allowance {
     pub(crate) held_since: Option<Mono>,
     /// The device that it keeps busy, and since when.
     pub(crate) device: Option<(Resource, Mono)>,
+    /// The cores that it uses or waits for.
+    pub(crate) wanted_cores: f32,
+    /// Since when it has waited for a large part of those.
+    pub(crate) starved_since: Option<Mono>,
 }
 
 fn smooth(before: Option<f32>, latest: f32) -> f32 {
@@ -80,7 +86,12 @@ impl Fleet {
                 None => before.filter(|_| batch.allowed < HELD_BELOW),
                 Some(now) => before.filter(|(was, _)| *was == now).or(Some((now, not_before))),
             };
-            Allowance { job: batch.job, share, held_since, device }
+            let wanted = (batch.cpu + batch.waiting_cpu).cores() as f32;
+            let wanted_cores = smooth(known.map(|known| known.wanted_cores), wanted);
+            let starved = held_since.is_none() && batch.waiting_cpu >= STARVED;
+            let starved_since =
+                starved.then(|| known.and_then(|known| known.starved_since).unwrap_or(not_before));
+            Allowance { job: batch.job, share, held_since, device, wanted_cores, starved_since }
         });
         let reserved = digest.committed_cpu - digest.residents.iter().map(|task| task.cpu).sum();
         let foreign = digest.other_cpu.cores() as f32;

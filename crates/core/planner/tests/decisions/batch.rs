@@ -182,3 +182,38 @@ fn best_effort_replicas_spread_over_hosts_and_zones() {
         assert_eq!((hosts.len(), in_a), (replicas, replicas / 2), "{hosts:?}");
     }
 }
+
+/// Three endless tasks that each want `cores`, all placed on h1 before h2 had room.
+fn crowded_host(cores: f64, seconds: u32) -> World {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("hog", Program { cores, ..IDLE });
+    for name in ["a", "b", "c"] {
+        world.accept(&format!("{name} hog; tasks = 1; cpu = 1"));
+    }
+    world.run(seconds);
+    world.register(2, 4.0, 1);
+    world.run(60);
+    world
+}
+
+fn hosts_of_hogs(world: &World) -> Vec<String> {
+    let mut hosts: Vec<_> = ["a", "b", "c"].iter().flat_map(|job| world.ready(job)).collect();
+    hosts.sort();
+    hosts
+}
+
+#[test]
+fn one_of_three_starved_tasks_moves_to_an_idle_host_and_stays() {
+    let mut world = crowded_host(4.0, 5);
+    assert_eq!(hosts_of_hogs(&world), ["h1", "h1", "h2"]);
+    let before = ["a", "b", "c"].map(|job| world.tasks(job));
+    world.run(100);
+    assert_eq!(["a", "b", "c"].map(|job| world.tasks(job)), before);
+}
+
+#[test]
+fn tasks_that_get_what_they_want_or_have_run_for_long_do_not_move() {
+    for world in [crowded_host(1.3, 5), crowded_host(4.0, 130)] {
+        assert_eq!(hosts_of_hogs(&world), ["h1", "h1", "h1"]);
+    }
+}

@@ -250,7 +250,7 @@ impl World {
                 let allowed = self.allowed.get(&names).copied().unwrap_or(1.0);
                 digest.throttle = if allowed < 1.0 { Throttle::Selective } else { digest.throttle };
                 digest.best_effort_cpu += cpu;
-                digest.batch.push(BatchUse { job, cpu, disk_bytes: 0, network_bytes: 0, allowed });
+                digest.batch.push(BatchUse { allowed, ..BatchUse::computing(job, cpu) });
                 continue;
             }
             digest.committed_cpu += cpu;
@@ -260,6 +260,15 @@ impl World {
             let resident =
                 Resident { task: id, job, warming: false, cpu, requests, bad_windows, tail };
             digest.residents.extend((task.template.class == Class::Guaranteed).then_some(resident));
+        }
+        let supply = host.budget.cpu - digest.committed_cpu;
+        if digest.best_effort_cpu > supply {
+            let share = supply.cores() / digest.best_effort_cpu.cores();
+            for job in &mut digest.batch {
+                let cpu = Millicores::from_cores(job.cpu.cores() * share);
+                (job.cpu, job.waiting_cpu) = (cpu, job.cpu - cpu);
+            }
+            digest.best_effort_cpu = supply;
         }
         digest
     }

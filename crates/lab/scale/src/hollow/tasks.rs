@@ -170,9 +170,7 @@ impl Tasks {
         }
         let wanted: Millicores = batch.values().copied().sum();
         digest.best_effort_cpu = wanted.min(self.capacity.cpu - digest.committed_cpu);
-        let free =
-            |(job, cpu)| BatchUse { job, cpu, disk_bytes: 0, network_bytes: 0, allowed: 1.0 };
-        digest.batch = batch.into_iter().map(free).collect();
+        digest.batch = batch.into_iter().map(|(job, cpu)| BatchUse::computing(job, cpu)).collect();
         digest.batch.sort_by_key(|job| std::cmp::Reverse(job.cpu));
         digest.batch.truncate(BATCH_JOBS_NAMED);
         (digest, sketches)
