@@ -6,10 +6,12 @@ mod common;
 use std::{
     fs,
     net::{SocketAddr, TcpListener},
+    path::Path,
     thread,
     time::{Duration, Instant},
 };
 
+use rustix::process::{Pid, Signal};
 use tailbound_devcluster::Cluster;
 use tailbound_workloads::{
     Meter, batch,
@@ -162,4 +164,103 @@ async fn the_floor_lasts_as_long_as_a_breach_that_batch_work_does_not_cause() {
     let free =
         async || (!rig.cluster.client().hosts().await.ok()?.hosts[0].throttled).then_some(());
     common::eventually("the throttle to be lifted", free).await;
+}
+
+/// A cluster in a breach that lasts, and the process of its job that is bound by CPU.
+async fn in_a_breach() -> (Rig, u32) {
+    let rig = Rig::start().await;
+    set_delay(rig.service, DELAY, None).unwrap();
+    sleep(TWO_WINDOWS + DEADLINE).await;
+    let job = rig.cluster.client().job("cpu").await.unwrap().tasks[0].pid.unwrap();
+    (rig, job)
+}
+
+fn status(pid: u32, field: &str) -> String {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let value = status.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix(':'));
+    value.unwrap().trim().into()
+}
+
+/// The values of a setting in each of the host's cgroups that holds the process.
+fn settings(pid: u32, file: &str) -> Vec<String> {
+    let mut values = Vec::new();
+    for line in fs::read_to_string(format!("/proc/{pid}/cgroup")).unwrap().lines() {
+        let (controller, path) = line.split_once(':').unwrap().1.split_once(':').unwrap();
+        let groups = Path::new(path).ancestors().map(|group| group.to_str().unwrap());
+        for group in groups.filter(|group| group.contains("/tailbound-")) {
+            let read = |root| fs::read_to_string(format!("/sys/fs/cgroup/{root}{group}/{file}"));
+            values.extend(read(controller).or_else(|_| read("unified")));
+        }
+    }
+    values
+}
+
+/// Whether the process has been told to stop. Unlike its speed, this holds on a busy machine.
+fn is_frozen(pid: u32) -> bool {
+    let pending = u64::from_str_radix(&status(pid, "ShdPnd"), 16).unwrap();
+    let mut freezers = ["cgroup.freeze", "freezer.self_freezing"].into_iter();
+    freezers.any(|file| settings(pid, file).contains(&"1\n".into()))
+        || pending >> (Signal::STOP.as_raw() - 1) & 1 == 1
+        || status(pid, "State").starts_with('T')
+}
+
+fn has_quota(pid: u32) -> bool {
+    let quotas = [settings(pid, "cpu.max"), settings(pid, "cpu.cfs_quota_us")].concat();
+    quotas.iter().any(|quota| quota.starts_with(|first: char| first.is_ascii_digit()))
+}
+
+/// The share of the coming stretch for which the process may run.
+async fn thawed_share(pid: u32) -> f64 {
+    let (began, mut samples) = (Instant::now(), Vec::new());
+    while began.elapsed() < STRETCH {
+        samples.push(f64::from(u8::from(!is_frozen(pid))));
+        sleep(Duration::from_millis(10)).await;
+    }
+    samples.iter().sum::<f64>() / samples.len() as f64
+}
+
+/// Pauses the agent at the worst moment: while it has the job thawed.
+async fn pause_agent_while_thawed(rig: &Rig, job: u32) {
+    loop {
+        while is_frozen(job) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        rig.cluster.pause("host-1").unwrap();
+        sleep(Duration::from_millis(20)).await;
+        if !is_frozen(job) {
+            return;
+        }
+        rig.cluster.resume("host-1").unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_does_not_lapse_when_the_agent_pauses_or_dies() {
+    let (mut rig, job) = in_a_breach().await;
+    pause_agent_while_thawed(&rig, job).await;
+    let paused = thawed_share(job).await;
+    rig.cluster.resume("host-1").unwrap();
+    sleep(STRETCH).await;
+    pause_agent_while_thawed(&rig, job).await;
+    rig.cluster.kill("host-1").unwrap();
+    let dead = thawed_share(job).await;
+    assert!(paused <= 0.5 && dead <= 0.5, "thawed {paused} of a pause and {dead} of a death");
+    let moving = async || rig.speeds().await.iter().all(|&speed| speed > 0.0).then_some(());
+    common::eventually("no job to be left frozen", moving).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quota_outlasts_both_agent_and_keeper_until_the_next_agent_lifts_it() {
+    let (mut rig, job) = in_a_breach().await;
+    let missing = rig.cluster.client().host("host-1").await.unwrap().missing_controls;
+    let keeper = Pid::from_raw(status(job, "PPid").parse().unwrap()).unwrap();
+    rustix::process::kill_process(keeper, Signal::STOP).unwrap();
+    rig.cluster.kill("host-1").unwrap();
+    rustix::process::kill_process(keeper, Signal::KILL).unwrap();
+    assert_eq!(has_quota(job), !missing.iter().any(|control| control.contains("CPU quotas")));
+
+    set_delay(rig.service, Duration::ZERO, None).unwrap();
+    rig.cluster.restart("host-1").unwrap();
+    let free = async || (thawed_share(job).await == 1.0 && !has_quota(job)).then_some(());
+    common::eventually("the job to be let go", free).await;
 }

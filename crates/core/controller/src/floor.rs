@@ -10,6 +10,11 @@ use crate::{Use, pacer::Pacer};
 /// with its whole number of runs, is at most half.
 pub(crate) const SHARE: f64 = 0.44;
 
+/// The share of its unthrottled CPU time at which the kernel stops a job that nobody paces.
+const BACKSTOP_SHARE: f64 = 0.48;
+/// In cores. The kernel cannot keep to a smaller quota.
+const LEAST_BACKSTOP: f64 = 0.004;
+
 /// Covers two whole seconds, however they are aligned.
 const MIN_HOLD: Duration = Duration::from_secs(3);
 
@@ -88,8 +93,7 @@ impl Halver {
             self.history.push_front(used.map(|rate| rate / ran));
         }
         let Some(mut pacers) = self.pacers else { return 0.0 };
-        let baseline = BASELINES.map(|ticks| self.mean(ticks)).into_iter();
-        let baseline = baseline.reduce(|least, mean| least.zip(mean, f64::min)).unwrap_or_default();
+        let baseline = self.baseline();
         let mut cost = pacers.0.charge(ran, SHARE, seconds, MAX_DEBT);
         for (pacer, resource) in pacers.1.iter_mut().zip(METERED) {
             if baseline.of(resource) >= LEAST_METERED.of(resource) {
@@ -104,6 +108,18 @@ impl Halver {
     pub fn is_in_debt(&self) -> bool {
         let pacers = self.pacers.iter().flat_map(|(time, metered)| metered.iter().chain([time]));
         pacers.into_iter().any(|pacer| pacer.debt() > 0.0)
+    }
+
+    /// While the floor is on, the cores that halve the job by themselves. Whatever a job is bound
+    /// by, it needs CPU time in proportion to its progress.
+    pub fn backstop(&self) -> Option<f64> {
+        let is_known = self.is_on() && self.history.len() >= KNOWN_AFTER;
+        is_known.then(|| (self.baseline().cpu * BACKSTOP_SHARE).max(LEAST_BACKSTOP))
+    }
+
+    fn baseline(&self) -> Use {
+        let means = BASELINES.map(|ticks| self.mean(ticks)).into_iter();
+        means.reduce(|least, mean| least.zip(mean, f64::min)).unwrap_or_default()
     }
 
     fn mean(&self, ticks: usize) -> Use {

@@ -134,7 +134,10 @@ impl Job {
         let least_disk = if stopping { STOPPING_DISK_RATE } else { 0.0 };
         let allowed = |resource| self.caps.get(&resource).and_then(Cap::allowed);
         let cpu = [Resource::Cpu, Resource::Cache].into_iter().filter_map(allowed).reduce(f64::min);
+        let backstop =
+            self.halver.backstop().filter(|&low| !stopping && cpu.is_none_or(|cpu| low < cpu));
         Limits {
+            backstop: backstop.map(Millicores::from_cores),
             frozen,
             run_for: (!frozen && self.running < 1.0).then(|| TICK.mul_f64(self.running)),
             cores: cpu.map(|cores| (cores.ceil() as usize).max(1)),

@@ -119,6 +119,9 @@ pub struct Limits {
     pub cores: Option<usize>,
     /// A cap on its CPU time.
     pub cpu_quota: Option<Millicores>,
+    /// A lower cap in its place, counted over so long a period that a paced job does not notice it.
+    /// It keeps the job to the floor if nobody is left to pace it.
+    pub backstop: Option<Millicores>,
     /// Bytes a second to and from disk.
     pub disk_rate: Option<u64>,
     /// Bytes a second on the link.

@@ -7,6 +7,7 @@
 //! work/TASK/                   a task's working folder, which it owns
 //! private/setup                how the host was set up
 //! private/keeper.{sock,lock,log}
+//! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
 //! private/tasks/TASK/run       written by the keeper
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
@@ -132,11 +133,19 @@ impl Folder {
         self.0.join("private/keeper.log")
     }
 
-    /// The keeper's socket, named through a descriptor because a socket's path holds only 107
-    /// bytes. The path is good while the file stays open.
     pub fn keeper_socket(&self) -> io::Result<(File, PathBuf)> {
+        self.socket("keeper")
+    }
+
+    pub fn lease_socket(&self) -> io::Result<(File, PathBuf)> {
+        self.socket("lease")
+    }
+
+    /// A socket, named through a descriptor because a socket's path holds only 107 bytes. The path
+    /// is good while the file stays open.
+    fn socket(&self, name: &str) -> io::Result<(File, PathBuf)> {
         let private = File::open(self.private())?;
-        let path = format!("/proc/self/fd/{}/keeper.sock", private.as_raw_fd());
+        let path = format!("/proc/self/fd/{}/{name}.sock", private.as_raw_fd());
         Ok((private, path.into()))
     }
 

@@ -185,6 +185,7 @@ impl Residents {
     }
 
     pub fn kill(&self, task: TaskId) -> anyhow::Result<()> {
+        self.guard.stopping(task);
         Ok(self.group(task)?.kill()?)
     }
 

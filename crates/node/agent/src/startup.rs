@@ -87,6 +87,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         uplink: uplink.clone(),
         otlp: tailbound_ingest::Config { listen, forward: options.forward.forward() },
         adopting,
+        ticked: Box::new(keeper::lease_renewal(&folder)?),
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
     let metrics = Metrics::default();

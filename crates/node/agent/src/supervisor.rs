@@ -29,8 +29,6 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(100);
-/// The keeper hears nothing while the guard has been stuck this long, and so takes over.
-const GUARD_STALL: Duration = Duration::from_secs(1);
 
 /// The parts that the loop joins.
 pub struct Parts {
@@ -131,8 +129,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
 impl Supervisor {
     fn tick(&mut self) {
         let now = clock::now();
-        let guarding = now.since(self.parts.guard.last_tick()) < GUARD_STALL;
-        if guarding && now.since(self.last_heartbeat) >= Client::HEARTBEAT {
+        if now.since(self.last_heartbeat) >= Client::HEARTBEAT {
             self.last_heartbeat = now;
             self.keeper.send(Request::Heartbeat);
         }
@@ -176,15 +173,18 @@ impl Supervisor {
                 for task in runs.into_keys().filter(|task| !known.contains(task)) {
                     self.keeper.send(Request::Forget(task));
                 }
+                // An earlier keeper may have died with best-effort work frozen.
+                self.parts.guard.take_over();
             }
             Update::Run(task, run) => self.handle_run(task, run),
-            Update::Alive { floored: true } => {
+            Update::LiftedFloor => {
+                self.parts.guard.take_over();
+                self.parts.metrics.keeper_floors.inc();
                 tracing::warn!(
                     "the keeper held best-effort work to the floor while we were silent"
                 );
-                self.parts.metrics.keeper_floors.inc();
             }
-            Update::Alive { floored: false } => {}
+            Update::Alive => {}
         }
     }
 

@@ -16,7 +16,7 @@ use tailbound_wire::Throttle;
 use tokio::sync::broadcast::{self, error::TryRecvError};
 
 use crate::{
-    Eviction, Stats, Watched,
+    Eviction, Stats, Ticked, Watched,
     handle::{Command, Published},
     knobs::Knobs,
     reporter::Reporter,
@@ -25,8 +25,6 @@ use crate::{
 
 /// Ahead of the receiver's thread, where the agent is allowed to ask for that.
 const NICE: i32 = -10;
-/// After a longer gap between ticks, the keeper may have been at the knobs.
-const KEEPER_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Control {
     isolation: Isolation,
@@ -71,15 +69,17 @@ impl Control {
     }
 
     /// Runs until every handle has been dropped.
-    pub fn run(mut self, inbox: &mpsc::Receiver<Command>) {
+    pub fn run(mut self, inbox: &mpsc::Receiver<Command>, ticked: &Ticked) {
         let _unprivileged =
             rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE);
 
-        self.undo_keeper();
         loop {
             let (now, tick) = (clock::now(), self.next_tick());
             if now >= tick {
                 self.tick();
+                if !self.adopting {
+                    ticked(self.controller.throttle());
+                }
                 continue;
             }
             let spent = |knobs: &&mut Knobs| knobs.freeze_at.is_some_and(|at| at <= now);
@@ -110,6 +110,7 @@ impl Control {
                 self.sensors.add(task, spans);
             }
             Command::AdoptedAll => self.adopting = false,
+            Command::TakeOver => self.undo_keeper(),
             Command::Stopping(task) => self.controller.stopping(task),
             Command::Forget(task) => {
                 self.controller.remove(now, task);
@@ -148,9 +149,6 @@ impl Control {
     fn tick(&mut self) {
         let now = clock::now();
         let elapsed = now.since(std::mem::replace(&mut self.last_tick, now));
-        if elapsed > KEEPER_GAP {
-            self.undo_keeper();
-        }
         loop {
             match self.floors.try_recv() {
                 Ok(order) => self.controller.order_floor(now, order.job),

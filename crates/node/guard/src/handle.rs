@@ -26,7 +26,6 @@ const MAX_COMMANDS: usize = 4096;
 const MAX_EVICTIONS: usize = 1024;
 
 /// What a guard needs.
-#[derive(Debug)]
 pub struct Config {
     /// The host's name.
     pub host: HostName,
@@ -40,7 +39,12 @@ pub struct Config {
     pub otlp: tailbound_ingest::Config,
     /// Whether an earlier agent left tasks running. The floor then holds until two good windows.
     pub adopting: bool,
+    /// Called on the control thread each time that it has set the limits of every task.
+    pub ticked: Ticked,
 }
+
+/// Takes the deepest cut in force. It must not block.
+pub type Ticked = Box<dyn Fn(Throttle) + Send>;
 
 /// A task to measure.
 #[derive(Clone)]
@@ -90,6 +94,7 @@ pub struct Stats {
 pub(crate) enum Command {
     Watch(Watched, Spans),
     AdoptedAll,
+    TakeOver,
     Stopping(TaskId),
     Forget(TaskId),
     Applied(Version),
@@ -117,7 +122,7 @@ pub struct Guard {
 impl Guard {
     /// Starts the receiver and the control thread.
     pub fn start(config: Config) -> io::Result<(Self, tokio::sync::mpsc::Receiver<Eviction>)> {
-        let Config { host, incarnation, isolation, uplink, otlp, adopting } = config;
+        let Config { host, incarnation, isolation, uplink, otlp, adopting, ticked } = config;
         let receiver = Arc::new(Receiver::start(otlp)?);
         let (commands, inbox) = mpsc::sync_channel(MAX_COMMANDS);
         let (evict, evictions) = tokio::sync::mpsc::channel(MAX_EVICTIONS);
@@ -126,7 +131,7 @@ impl Guard {
         let identity = (host.clone(), incarnation);
         let control =
             Control::new(identity, isolation, uplink.clone(), adopting, evict, published.clone());
-        thread::Builder::new().name("guard".into()).spawn(move || control.run(&inbox))?;
+        thread::Builder::new().name("guard".into()).spawn(move || control.run(&inbox, &ticked))?;
         Ok((Self { host, uplink, receiver, commands, published }, evictions))
     }
 
@@ -158,6 +163,11 @@ impl Guard {
         self.send(Command::AdoptedAll);
     }
 
+    /// Undoes what the keeper did to best-effort work, and sets the guard's own limits again.
+    pub fn take_over(&self) {
+        self.send(Command::TakeOver);
+    }
+
     /// Lets a frozen task run, within the floor, so that it can act on a signal to stop.
     pub fn stopping(&self, task: TaskId) {
         self.send(Command::Stopping(task));
@@ -183,7 +193,7 @@ impl Guard {
         self.published.lock().with_spans.contains(&task)
     }
 
-    /// When the control thread last set the knobs. If this stands still, the keeper must take over.
+    /// When the control thread last set the knobs.
     pub fn last_tick(&self) -> Mono {
         self.published.lock().last_tick
     }

@@ -65,7 +65,10 @@ impl Knobs {
         let group = &self.group;
         let results = [
             self.differs(wanted, |l| l.cores).then(|| group.set_cores(wanted.cores)),
-            self.differs(wanted, |l| l.cpu_quota).then(|| group.set_cpu_quota(wanted.cpu_quota)),
+            self.differs(wanted, |l| (l.cpu_quota, l.backstop)).then(|| match wanted.backstop {
+                Some(quota) => group.set_cpu_backstop(quota),
+                None => group.set_cpu_quota(wanted.cpu_quota),
+            }),
             self.differs(wanted, |l| l.disk_rate).then(|| group.set_disk_rate(wanted.disk_rate)),
             self.differs(wanted, |l| l.network_rate)
                 .then(|| group.set_network_rate(wanted.network_rate)),

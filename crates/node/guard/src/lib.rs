@@ -20,4 +20,4 @@ mod reporter;
 mod sensors;
 mod spans;
 
-pub use handle::{Config, Eviction, Guard, Stats, Watched};
+pub use handle::{Config, Eviction, Guard, Stats, Ticked, Watched};

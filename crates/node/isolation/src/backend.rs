@@ -123,7 +123,12 @@ pub(crate) trait Backend: Debug + Send + Sync {
         Ok(())
     }
 
-    fn set_cpu_quota(&self, _job: Option<JobId>, _quota: Option<Millicores>) -> Result<()> {
+    fn set_cpu_quota(
+        &self,
+        _job: Option<JobId>,
+        _quota: Option<Millicores>,
+        _period: Duration,
+    ) -> Result<()> {
         Ok(())
     }
 

@@ -12,6 +12,11 @@ use crate::{
     error::unless_gone,
 };
 
+/// Short, so that a capped job runs in many brief bursts, during which no queue can build up.
+pub(crate) const SMOOTH_PERIOD: Duration = Duration::from_millis(10);
+/// Spans several runs of a paced job, and fits twice into any second that the floor is judged by.
+const BACKSTOP_PERIOD: Duration = Duration::from_millis(500);
+
 /// Names one task's group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskKey {
@@ -148,7 +153,12 @@ impl JobGroup {
 
     /// Caps its CPU time.
     pub fn set_cpu_quota(&self, quota: Option<Millicores>) -> Result<()> {
-        self.host.backend.set_cpu_quota(Some(self.job), quota)
+        self.host.backend.set_cpu_quota(Some(self.job), quota, SMOOTH_PERIOD)
+    }
+
+    /// Like [`JobGroup::set_cpu_quota`], which undoes it, but the job may use its time in bursts.
+    pub fn set_cpu_backstop(&self, quota: Millicores) -> Result<()> {
+        self.host.backend.set_cpu_quota(Some(self.job), Some(quota), BACKSTOP_PERIOD)
     }
 
     /// Caps its reads, and its writes, on each disk. On cgroup v1, buffered writes escape.

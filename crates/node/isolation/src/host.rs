@@ -10,14 +10,10 @@ use crate::{
     backend::{Backend, Node},
     cgroup::Cgroups,
     error::read,
+    group::SMOOTH_PERIOD,
     link::Shaper,
     process::Processes,
 };
-
-/// The floor without measurements. It has to halve even a sender whose socket buffers keep the link
-/// busy for 100 ms after it is frozen.
-const BLIND_FLOOR_RUN: Duration = Duration::from_millis(60);
-const BLIND_FLOOR_FROZEN: Duration = Duration::from_millis(440);
 
 /// How long [`Isolation::teardown`] waits for killed processes, which may be stuck in disk writes.
 const TEARDOWN_POLLS: u32 = 1500;
@@ -183,7 +179,7 @@ impl Isolation {
 
     /// Caps the CPU time of all best-effort work together.
     pub fn set_batch_cpu_quota(&self, quota: Option<Millicores>) -> Result<()> {
-        self.backend.set_cpu_quota(None, quota)
+        self.backend.set_cpu_quota(None, quota, SMOOTH_PERIOD)
     }
 
     /// Freezes or thaws all best-effort work. A job that was frozen by itself may stay so.
@@ -191,22 +187,13 @@ impl Isolation {
         self.backend.set_frozen(None, frozen)
     }
 
-    /// Holds all best-effort work well below half speed for half a second, and returns with it
-    /// thawed. It needs no measurements, so the keeper can repeat it while the agent is silent.
-    pub fn floor_cycle(&self) -> Result<()> {
-        let frozen = self.set_batch_frozen(true);
-        thread::sleep(BLIND_FLOOR_FROZEN);
-        let thawed = self.set_batch_frozen(false);
-        thread::sleep(BLIND_FLOOR_RUN);
-        frozen.and(thawed)
-    }
-
     /// Kills every task, and removes the groups and the shaping.
     pub fn teardown(&self) -> Result<()> {
         let unshaped = self.shaper.as_ref().map_or(Ok(()), |shaper| shaper.remove());
         // A killed process lives on until its queued writes are done.
         for task in self.tasks().into_iter().filter(|task| !task.committed) {
-            let _uncapped_or_gone = self.batch_job(task.job).set_disk_rate(None);
+            let job = self.batch_job(task.job);
+            let _uncapped_or_gone = job.set_disk_rate(None).and(job.set_cpu_quota(None));
         }
         let attempt = || {
             self.set_batch_frozen(false).or_else(|e| if e.is_gone() { Ok(()) } else { Err(e) })?;

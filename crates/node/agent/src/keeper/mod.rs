@@ -1,29 +1,23 @@
 //! The keeper: one small process per host that lets tasks outlive their agent.
 //!
 //! It is the parent of every task, so it holds their exit codes, and it copies their output to the
-//! logs. It decides only one thing: when the agent falls silent, it applies the floor. It leaves once
-//! it has neither an agent nor a task.
+//! logs. It decides only one thing: when the agent dies or its guard stops, it applies the floor. It
+//! leaves once it has neither an agent nor a task.
 
 mod client;
+mod floor;
 mod output;
 mod process;
 mod protocol;
 mod runs;
 mod spawn;
 
-use std::{
-    fs,
-    os::unix::fs::MetadataExt,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    thread,
-    time::Duration,
-};
+use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
 use anyhow::Context;
 pub use client::{Client, dismiss};
+pub use floor::lease_renewal;
+use floor::{Floor, LEASE, Leases};
 use futures::{SinkExt, StreamExt, stream::LocalBoxStream};
 use process::Identity;
 pub use protocol::{Launch, Request, Run, RunState, Update};
@@ -40,9 +34,6 @@ use tokio::{
 
 use crate::folder::{self, Folder, Setup};
 
-/// Silence from the agent for this long brings the floor. A breach that begins as the agent dies
-/// takes two windows to count, so the floor is in place by then.
-const SILENCE: Duration = Duration::from_secs(2);
 /// With its agent silent this long and the data folder deleted, a host was thrown away. Its tasks
 /// have long been replaced, and nobody else would ever end them.
 const ABANDONED: Duration = Duration::from_secs(300);
@@ -71,7 +62,10 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
     tokio::task::LocalSet::new().block_on(&runtime, async {
         let runs = Runs::recover(folder.clone(), isolation.clone());
         let heard = clock::now();
-        Keeper { folder, setup, lock, isolation, runs, heard, floor: None }.serve().await
+        let lease_ends = heard + LEASE;
+        Keeper { folder, setup, lock, isolation, runs, heard, lease_ends, floor: None }
+            .serve()
+            .await
     })
 }
 
@@ -82,6 +76,7 @@ struct Keeper {
     isolation: Isolation,
     runs: Runs,
     heard: Mono,
+    lease_ends: Mono,
     floor: Option<Floor>,
 }
 
@@ -89,7 +84,12 @@ struct Keeper {
 struct Agent {
     requests: LocalBoxStream<'static, std::io::Result<Request>>,
     updates: mpsc::UnboundedSender<Update>,
-    floored: bool,
+}
+
+impl Agent {
+    fn tell(&self, update: Update) {
+        let _gone = self.updates.send(update);
+    }
 }
 
 impl Keeper {
@@ -97,6 +97,7 @@ impl Keeper {
         let (_private, path) = self.folder.keeper_socket()?;
         let _ = fs::remove_file(&path);
         let listener = UnixListener::bind(path)?;
+        let leases = Leases::bind(&self.folder)?;
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut agent: Option<Agent> = None;
@@ -105,12 +106,21 @@ impl Keeper {
             // runs that the next is shown include every launch that was ever asked for.
             let connected = agent.is_some();
             let request = async { agent.as_mut()?.requests.next().await };
+            let lease_left = self.lease_ends.since(clock::now());
             tokio::select! {
+                biased;
+                Ok(ends) = leases.next() => {
+                    self.lease_ends = ends;
+                    if ends > clock::now() && self.floor.take().is_some() {
+                        agent.iter().for_each(|agent| agent.tell(Update::LiftedFloor));
+                    }
+                }
                 accepted = listener.accept(), if !connected => agent = Some(self.greet(accepted?.0)),
-                request = request, if connected => match (request, &mut agent) {
+                request = request, if connected => match (request, &agent) {
                     (Some(Ok(request)), Some(agent)) => self.handle(request, agent),
-                    _ => agent = None,
+                    _ => (agent, self.lease_ends) = (None, clock::now()),
                 },
+                () = tokio::time::sleep(lease_left), if self.floor.is_none() => self.apply_floor(),
                 _ = ticks.tick() => if !self.keep_watch(connected)? {
                     return Ok(());
                 },
@@ -127,27 +137,39 @@ impl Keeper {
             {}
         });
         self.runs.subscribe(updates.clone());
-        Agent { requests: requests.boxed_local(), updates, floored: false }
+        Agent { requests: requests.boxed_local(), updates }
     }
 
-    fn handle(&mut self, request: Request, agent: &mut Agent) {
+    fn handle(&mut self, request: Request, agent: &Agent) {
         match request {
             Request::Heartbeat => {
                 self.heard = clock::now();
-                let floored = self.floor.take().is_some() | std::mem::take(&mut agent.floored);
-                let _ = agent.updates.send(Update::Alive { floored });
+                agent.tell(Update::Alive);
             }
             Request::Launch(launch) => {
-                agent.floored |= self.floor.take().is_some();
+                let floored = self.floor.take().is_some();
                 // SAFETY: the floor's thread, the only other one, has just been joined.
                 unsafe { self.runs.launch(&launch) };
+                if floored {
+                    self.apply_floor();
+                }
             }
             Request::Kill(task) => self.runs.kill(task),
             Request::Forget(task) => self.runs.forget(task),
         }
     }
 
-    /// Applies the floor if the agent is silent. Returns whether the keeper is still needed.
+    fn apply_floor(&mut self) {
+        match Floor::start(self.isolation.clone()) {
+            Ok(floor) => self.floor = Some(floor),
+            Err(error) => {
+                tracing::warn!(%error, "cannot apply the floor");
+                self.lease_ends = clock::now() + TICK;
+            }
+        }
+    }
+
+    /// Returns whether the keeper is still needed.
     fn keep_watch(&mut self, connected: bool) -> anyhow::Result<bool> {
         if self.lock.metadata()?.nlink() == 0 {
             tracing::warn!("the task folder was deleted, so no agent can adopt these tasks");
@@ -155,54 +177,11 @@ impl Keeper {
             return Ok(false);
         }
         let silence = clock::now().since(self.heard);
-        if silence < SILENCE {
-            return Ok(true);
-        }
         if !connected && silence > ABANDONED && !self.setup.data_dir.exists() {
             self.floor = None;
             crate::teardown::clear(&self.folder, &self.isolation)?;
             return Ok(false);
         }
-        if self.floor.is_none() {
-            tracing::warn!("the agent is silent; holding best-effort work to the floor");
-            self.floor = Floor::start(self.isolation.clone())
-                .inspect_err(|error| tracing::warn!(%error, "cannot apply the floor"))
-                .ok();
-        }
-        Ok(connected || self.runs.is_any_alive())
-    }
-}
-
-/// Holds best-effort work to the floor until it is dropped. It has its own thread, so a log write
-/// that blocks on a busy disk cannot lift it.
-struct Floor {
-    lifted: Arc<AtomicBool>,
-    thread: Option<thread::JoinHandle<()>>,
-}
-
-impl Floor {
-    fn start(isolation: Isolation) -> std::io::Result<Self> {
-        let lifted = Arc::new(AtomicBool::new(false));
-        let seen = lifted.clone();
-        let thread = thread::Builder::new().name("floor".into()).spawn(move || {
-            // The agent may have fallen silent with a job frozen, which would then never finish.
-            let _ = isolation.set_batch_frozen(true);
-            for task in isolation.tasks().into_iter().filter(|task| !task.committed) {
-                let _ = isolation.batch_job(task.job).set_frozen(false);
-            }
-            // Only a whole cycle thaws, so one runs even if the floor was lifted meanwhile.
-            let _ = isolation.floor_cycle();
-            while !seen.load(Ordering::Relaxed) {
-                let _ = isolation.floor_cycle();
-            }
-        })?;
-        Ok(Self { lifted, thread: Some(thread) })
-    }
-}
-
-impl Drop for Floor {
-    fn drop(&mut self) {
-        self.lifted.store(true, Ordering::Relaxed);
-        let _ = self.thread.take().map(thread::JoinHandle::join);
+        Ok(connected || silence < LEASE || self.runs.is_any_alive())
     }
 }

@@ -18,7 +18,7 @@ use crate::folder::{decode, encode};
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// The guard is at work. Answered with [`Update::Alive`].
+    /// Answered with [`Update::Alive`].
     Heartbeat,
     Launch(Box<Launch>),
     /// Sends SIGKILL to a launch that may not have reached its group yet.
@@ -33,10 +33,9 @@ pub enum Update {
     /// The first message: every task's latest launch. Any launch that is missing never happened.
     Runs(BTreeMap<TaskId, Run>),
     Run(TaskId, Run),
-    /// `floored` tells that the keeper had to apply the floor before this heartbeat.
-    Alive {
-        floored: bool,
-    },
+    Alive,
+    /// The keeper applied the floor, and has lifted it now that the guard is at work again.
+    LiftedFloor,
 }
 
 /// Everything needed to start one process.

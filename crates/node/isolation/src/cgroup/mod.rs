@@ -22,9 +22,7 @@ use crate::{
     group::{Signal, signal_all},
 };
 
-/// Short, so that a capped job runs in many brief bursts, during which no queue can build up.
-const QUOTA_PERIOD_US: u64 = 10_000;
-/// The kernel accepts no smaller quota. Caps below a tenth of a core get a longer period.
+/// The kernel accepts no smaller quota. A cap that would need one gets a longer period.
 const MIN_QUOTA_US: u64 = 1_000;
 /// The kernel accepts no longer period.
 const MAX_PERIOD_US: u64 = 1_000_000;
@@ -296,16 +294,26 @@ impl Backend for Cgroups {
         self.set_weight(Node::BATCH, 0.0)
     }
 
-    fn set_cpu_quota(&self, job: Option<JobId>, quota: Option<Millicores>) -> Result<()> {
+    fn set_cpu_quota(
+        &self,
+        job: Option<JobId>,
+        quota: Option<Millicores>,
+        period: Duration,
+    ) -> Result<()> {
         let base = &self.bases[&Controller::Cpu];
         let dir = job.map_or(Node::BATCH, batch_job).path(&base.dir, &self.key);
         let millicores = u64::from(quota.map_or(1000, |quota| quota.0.max(1)));
-        let period = (MIN_QUOTA_US * 1000 / millicores).clamp(QUOTA_PERIOD_US, MAX_PERIOD_US);
+        let period =
+            (MIN_QUOTA_US * 1000 / millicores).clamp(period.as_micros() as u64, MAX_PERIOD_US);
         let quota = quota.map(|_| (millicores * period / 1000).max(MIN_QUOTA_US).to_string());
         if base.v2 {
             write(dir.join("cpu.max"), format!("{} {period}", quota.as_deref().unwrap_or("max")))
         } else {
-            write(dir.join("cpu.cfs_period_us"), period)?;
+            // The old quota over the new period could exceed a parent's, which v1 refuses.
+            if read(dir.join("cpu.cfs_period_us"))?.trim() != period.to_string() {
+                write(dir.join("cpu.cfs_quota_us"), -1)?;
+                write(dir.join("cpu.cfs_period_us"), period)?;
+            }
             write(dir.join("cpu.cfs_quota_us"), quota.as_deref().unwrap_or("-1"))
         }
     }

@@ -1,0 +1,94 @@
+//! The keeper's floor, and the lease by which a working guard keeps it off.
+//!
+//! After each tick the guard says by when it will have ticked again. It does so from its own thread
+//! and over a socket of its own, so an agent that waits for the disk does not look dead.
+
+use std::{
+    io,
+    os::unix::net::UnixDatagram,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::Duration,
+};
+
+use tailbound_isolation::Isolation;
+use tailbound_model::Mono;
+use tailbound_transport::clock;
+use tailbound_wire::Throttle;
+
+use crate::folder::{self, Folder};
+
+/// A breach that begins as the guard stops takes two windows to count, so the floor is in place by
+/// then.
+pub const LEASE: Duration = Duration::from_secs(2);
+/// A guard that holds the floor may stop with a job thawed, so it may not miss even one tick.
+const LEASE_AT_THE_FLOOR: Duration = Duration::from_millis(200);
+
+/// The floor without measurements. It has to halve even a sender whose socket buffers keep the link
+/// busy for 100 ms after it is frozen.
+const FROZEN: Duration = Duration::from_millis(440);
+const THAWED: Duration = Duration::from_millis(60);
+
+/// The guard's end: what it calls after each tick. That never blocks.
+pub fn lease_renewal(folder: &Folder) -> io::Result<impl Fn(Throttle) + Send + use<>> {
+    let (socket, address) = (UnixDatagram::unbound()?, folder.lease_socket()?);
+    socket.set_nonblocking(true)?;
+    Ok(move |throttle| {
+        let (_private, path) = &address;
+        let lease = if throttle == Throttle::Floor { LEASE_AT_THE_FLOOR } else { LEASE };
+        let _no_keeper_now = socket.send_to(&folder::encode(&(clock::now() + lease)), path);
+    })
+}
+
+/// The keeper's end.
+pub struct Leases(tokio::net::UnixDatagram);
+
+impl Leases {
+    pub fn bind(folder: &Folder) -> io::Result<Self> {
+        let (_private, path) = folder.lease_socket()?;
+        let _ = std::fs::remove_file(&path);
+        tokio::net::UnixDatagram::bind(path).map(Self)
+    }
+
+    /// When the next lease ends.
+    pub async fn next(&self) -> io::Result<Mono> {
+        let mut bytes = [0; 16];
+        let length = self.0.recv(&mut bytes).await?;
+        folder::decode(&bytes[..length])
+    }
+}
+
+/// Holds best-effort work to the floor until it is dropped. It has its own thread, so a log write
+/// that blocks on a busy disk cannot lift it.
+pub struct Floor {
+    lift: mpsc::Sender<()>,
+    thread: Option<thread::JoinHandle<()>>,
+}
+
+impl Floor {
+    pub fn start(isolation: Isolation) -> io::Result<Self> {
+        let (lift, lifted) = mpsc::channel();
+        let thread = thread::Builder::new().name("floor".into()).spawn(move || {
+            let hold = |frozen, time| {
+                let _ = isolation.set_batch_frozen(frozen);
+                lifted.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
+            };
+            if hold(true, FROZEN) {
+                // The guard may have stopped with a job frozen, which would then never finish.
+                for task in isolation.tasks().into_iter().filter(|task| !task.committed) {
+                    let _ = isolation.batch_job(task.job).set_frozen(false);
+                }
+                while hold(false, THAWED) && hold(true, FROZEN) {}
+            }
+            let _ = isolation.set_batch_frozen(false);
+        })?;
+        Ok(Self { lift, thread: Some(thread) })
+    }
+}
+
+impl Drop for Floor {
+    fn drop(&mut self) {
+        let _ = self.lift.send(());
+        let _ = self.thread.take().map(thread::JoinHandle::join);
+    }
+}
