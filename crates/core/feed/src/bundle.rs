@@ -40,6 +40,11 @@ impl Cell {
         self.sketch.tallies().iter().any(breaks)
     }
 
+    /// Takes one of the tasks to be unmeasured after all.
+    pub(crate) fn doubt_one_task(&mut self) {
+        self.measured = self.measured.saturating_sub(1000);
+    }
+
     pub(crate) fn merge(&mut self, other: &Cell) {
         self.sketch.merge(&other.sketch);
         self.tasks = self.tasks.saturating_add(other.tasks);

@@ -2,12 +2,15 @@
 //!
 //! It is the median of the servers' wall clocks, so it survives any one wrong clock and does not
 //! move at a failover. It labels windows only; no age is ever computed from it.
+//!
+//! A beacon shows only that a server's clock is *at least* so far on, since it may be late. So a host
+//! follows beacons forward at once, but back only when a round trip has ruled out delay.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_model::{HostName, Mono, UnixMillis};
+use tailbound_model::{HostName, Incarnation, Mono, UnixMillis};
 
-use crate::Beacon;
+use crate::{Beacon, TimeAnswer};
 
 const NANOS_PER_MILLI: i64 = 1_000_000;
 const NANOS_PER_SECOND: i64 = 1_000 * NANOS_PER_MILLI;
@@ -21,6 +24,9 @@ const SMALLEST_STEP: i64 = 2 * NANOS_PER_MILLI;
 const PERIOD: Duration = Duration::from_secs(30);
 /// A silent server keeps its vote this long, so that an outage does not hand time to a wrong clock.
 const MEMORY: Duration = Duration::from_secs(600);
+
+/// How often a host repeats its question while it is in doubt.
+const ASK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Maps one machine's monotonic clock to fleet time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +63,16 @@ struct ServerClock {
     period_began: Mono,
     highest: i64,
     highest_before: i64,
+    /// Its start, and the mapping from that start's own monotonic clock to its wall clock.
+    replica: (Incarnation, FleetTime),
+    /// The most that the offset can be, if a round trip has shown that since the doubt arose.
+    ceiling: Option<i64>,
+}
+
+impl ServerClock {
+    fn floor(&self) -> i64 {
+        self.highest.max(self.highest_before)
+    }
 }
 
 /// Follows fleet time from beacons.
@@ -64,12 +80,37 @@ struct ServerClock {
 pub struct FleetClock {
     servers: BTreeMap<HostName, ServerClock>,
     time: FleetTime,
+    asks: bool,
+    /// When to ask next, while beacons say that `time` is ahead.
+    ask_at: Option<Mono>,
 }
 
 impl FleetClock {
-    /// Starts from the node's own wall clock, as [`FleetTime::at`] gives it.
+    /// A server's, which labels no span and so takes beacons at their word. It starts from the
+    /// node's own wall clock, as [`FleetTime::at`] gives it.
     pub fn new(own: FleetTime) -> Self {
-        Self { servers: BTreeMap::new(), time: own }
+        Self { servers: BTreeMap::new(), time: own, asks: false, ask_at: None }
+    }
+
+    /// A host's, which steps back only on the answers to [`FleetClock::poll_question`].
+    pub(crate) fn asking(own: FleetTime) -> Self {
+        Self { asks: true, ..Self::new(own) }
+    }
+
+    /// Whether to ask the servers for the time now.
+    pub(crate) fn poll_question(&mut self, now: Mono) -> bool {
+        let due = self.ask_at.is_some_and(|at| now >= at);
+        if due {
+            self.ask_at = Some(now + ASK_INTERVAL);
+        }
+        due
+    }
+
+    /// Takes an answer. It has its effect with the next beacons.
+    pub(crate) fn handle_answer(&mut self, TimeAnswer { replica, asked, answered }: TimeAnswer) {
+        for clock in self.servers.values_mut().filter(|clock| clock.replica.0 == replica) {
+            clock.ceiling = Some(FleetTime::at(asked, clock.replica.1.millis(answered)).offset);
+        }
     }
 
     /// The present mapping.
@@ -81,10 +122,17 @@ impl FleetClock {
     pub fn handle_beacons(&mut self, now: Mono, own: FleetTime, beacons: &[Beacon]) {
         for beacon in beacons {
             let offset = FleetTime::at(now, beacon.wall).offset;
-            let new = ServerClock { period_began: now, highest: offset, highest_before: offset };
+            let replica = (beacon.replica, FleetTime::at(beacon.sent, beacon.wall));
+            let new = ServerClock {
+                period_began: now,
+                highest: offset,
+                highest_before: offset,
+                replica,
+                ceiling: None,
+            };
             match self.servers.get_mut(&beacon.name) {
                 Some(clock) if now.since(clock.period_began) < PERIOD => {
-                    clock.highest = clock.highest.max(offset);
+                    (clock.highest, clock.replica) = (clock.highest.max(offset), replica);
                 }
                 Some(clock) => *clock = ServerClock { highest_before: clock.highest, ..new },
                 None => drop(self.servers.insert(beacon.name.clone(), new)),
@@ -92,18 +140,30 @@ impl FleetClock {
         }
         self.servers.retain(|_, clock| now.since(clock.period_began) < MEMORY);
 
-        let offset = self.median(own.offset);
+        let offset = self.median(own.offset, ServerClock::floor);
         let agrees = offset.abs_diff(own.offset) <= AGREEMENT as u64;
         let offset = if agrees { own.offset } else { offset };
+        if self.asks && !agrees && self.may_be_delay(offset) {
+            self.ask_at.get_or_insert(now);
+            return;
+        }
+        self.ask_at = None;
+        self.servers.values_mut().for_each(|clock| clock.ceiling = None);
         if offset.abs_diff(self.time.offset) >= SMALLEST_STEP as u64 {
             self.time = FleetTime { offset };
         }
     }
 
+    /// Whether `offset` is a step back that late beacons could explain.
+    fn may_be_delay(&self, offset: i64) -> bool {
+        let ceiling = |clock: &ServerClock| clock.ceiling.unwrap_or(i64::MAX).max(clock.floor());
+        let agreeable = self.time.offset.saturating_sub(AGREEMENT);
+        offset < agreeable && self.median(self.time.offset, ceiling) >= agreeable
+    }
+
     /// Between two middle values, the node's own clock breaks the tie.
-    fn median(&self, own: i64) -> i64 {
-        let mut offsets: Vec<i64> =
-            self.servers.values().map(|clock| clock.highest.max(clock.highest_before)).collect();
+    fn median(&self, own: i64, offset: impl Fn(&ServerClock) -> i64) -> i64 {
+        let mut offsets: Vec<i64> = self.servers.values().map(offset).collect();
         offsets.sort_unstable();
         let middle = offsets.get(offsets.len().saturating_sub(1) / 2..=offsets.len() / 2);
         middle.into_iter().flatten().copied().min_by_key(|one| one.abs_diff(own)).unwrap_or(own)

@@ -29,6 +29,6 @@ pub use hub::{
 };
 pub use message::{
     BEACON_INTERVAL, Beacon, Down, Echo, FloorOrder, FromHost, Lane, LinkId, LogChunk, LogQuery,
-    Member, Opening, Progress, ToHost, Up,
+    Member, Opening, Progress, TimeAnswer, ToHost, Up, WindowQuery,
 };
 pub use relay::{Child, MERGE_INTERVAL, Merger, Pace, Router};

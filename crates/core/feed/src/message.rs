@@ -31,6 +31,21 @@ pub enum Opening {
     Lane(Lane),
     /// A replica wants a copy of the latency history.
     History,
+    /// A replica lacks some hosts' part of these windows, and asks for a peer's.
+    Windows(WindowQuery),
+}
+
+/// A request for a job's windows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WindowQuery {
+    /// The job.
+    pub job: JobId,
+    /// The first fleet second.
+    pub from: u64,
+    /// The fleet second after the last.
+    pub to: u64,
+    /// The length of a window in seconds.
+    pub step: u64,
 }
 
 /// A message towards the servers.
@@ -96,7 +111,7 @@ impl Up {
                     FromHost::Hello(hello) => &hello.host,
                     FromHost::Report(report) => &report.host,
                     FromHost::Digest { digest, .. } => &digest.host,
-                    FromHost::Holding { .. } => host,
+                    FromHost::Holding { .. } | FromHost::AskTime(_) => host,
                 };
                 host == name && inner == name
             }
@@ -133,6 +148,8 @@ pub enum FromHost {
         /// diff that it could not apply.
         interrupted: bool,
     },
+    /// Sent, with the host's own clock, while beacons are either late or say that time has stepped back.
+    AskTime(Mono),
 }
 
 /// A message towards the hosts.
@@ -166,6 +183,8 @@ pub enum ToHost {
         /// It lacks the next one.
         through: u64,
     },
+    /// The answer to [`FromHost::AskTime`].
+    Time(TimeAnswer),
     /// Hold all best-effort work to the floor.
     Floor(FloorOrder),
     /// Asks for a task's output.
@@ -192,6 +211,8 @@ pub struct Beacon {
     pub wall: UnixMillis,
     /// Whether it believes that it leads.
     pub leading: bool,
+    /// How many servers it knows the cluster to have.
+    pub servers: usize,
     /// The state of its latency history.
     pub progress: Progress,
 }
@@ -214,6 +235,17 @@ pub struct Echo {
     pub replica: Incarnation,
     /// As in the beacon.
     pub sent: Mono,
+}
+
+/// Two clock readings, of which the host's was surely taken first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeAnswer {
+    /// Who answers.
+    pub replica: Incarnation,
+    /// The host's clock, as it gave it.
+    pub asked: Mono,
+    /// The replica's clock, as in its beacons.
+    pub answered: Mono,
 }
 
 /// One server.

@@ -41,7 +41,7 @@ pub struct UplinkStats {
     pub attachments: u64,
     /// Sketch deltas that some replica has not confirmed.
     pub backlog: usize,
-    /// Sketch deltas dropped for waiting too long.
+    /// Sketch deltas dropped before any server had them.
     pub dropped: u64,
 }
 
@@ -115,6 +115,16 @@ impl Uplink {
     /// `windows` lists every guaranteed task; close each second once, even if it is empty.
     pub fn sketches(&self, closed: Option<u64>, windows: Vec<JobWindow>) {
         self.shared.change(|state| state.feed.push_sketches(clock::now(), closed, windows));
+    }
+
+    /// See [`HostFeed::skip_silent_servers`].
+    pub fn skip_silent_servers(&self) {
+        self.shared.state.lock().feed.skip_silent_servers();
+    }
+
+    /// Whether every sketch has reached at least one server.
+    pub fn is_delivered(&self) -> bool {
+        self.shared.state.lock().feed.is_delivered()
     }
 
     /// The present mapping from this host's clock to fleet seconds.

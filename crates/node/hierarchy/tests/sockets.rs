@@ -219,3 +219,39 @@ async fn a_host_that_speaks_for_another_is_cut_off_and_cannot_go_round_the_relay
     assert_eq!(server.events.requests.recv().await, Some(Request::Hello(hello("ours"))));
     assert!(connect(&server.member.address, &identity, &[Role::Server]).await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_misses_a_host_answers_with_its_peers_count() {
+    let authority = TestAuthority::default();
+    let servers = ["a", "b"].map(|name| server(&authority, name));
+    // Neither names the other yet, so each relay keeps to its one server and no history is copied.
+    let relays = servers.each_ref().map(|server| {
+        RelayNode::start(&authority, Above::Servers(vec![server.member.address.clone()]))
+    });
+    let hosts = relays.each_ref().map(|relay| {
+        let identity = authority.identity(Role::Agent, "host");
+        Uplink::start(identity, vec![relay.address.clone()], hello("host")).0
+    });
+    let second = servers[0].hub.now().0 / 1000;
+    close(&hosts, second);
+    close(&hosts[1..], second + 1);
+    eventually("the first server to give the second up", || {
+        let settled = servers[0].hub.now().0 / 1000 > second + 5;
+        settled && servers.each_ref().map(counted) == [100, 200]
+    })
+    .await;
+    drop(relays);
+    introduce(&servers);
+
+    let fullest = async {
+        loop {
+            let windows = servers[0].hub.fullest_latency(JOB, second, second + 2, 1).await;
+            if windows.iter().map(|w| (w.sketch.count(), w.coverage)).eq([(100, 1.0); 2]) {
+                return;
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), fullest).await.expect("the peer's window");
+    assert_eq!(counted(&servers[0]), 100);
+}

@@ -73,10 +73,10 @@ impl HostFeed {
             holding_at: Mono(0),
             interrupted: false,
             leader: None,
-            clock: FleetClock::new(own),
+            clock: FleetClock::asking(own),
             replicas: Replicas::default(),
             reports: Reports::default(),
-            outbox: Outbox::new(),
+            outbox: Outbox::default(),
             digest: None,
             digest_due: false,
             digests: 0,
@@ -84,12 +84,23 @@ impl HostFeed {
         }
     }
 
+    /// Keeps deltas for a silent server for half a minute, and not for all of their retention. For
+    /// hosts that share one process by the thousand, and so are never on two sides of a split.
+    pub fn skip_silent_servers(&mut self) {
+        self.replicas.skip_silent = true;
+    }
+
+    /// Whether every request that was handed over has reached at least one replica.
+    pub fn is_delivered(&self) -> bool {
+        self.outbox.is_delivered()
+    }
+
     /// The mapping from this host's clock to fleet seconds.
     pub fn time(&self) -> FleetTime {
         self.clock.time()
     }
 
-    /// How many deltas wait for receipts, and how many were dropped for waiting too long.
+    /// How many deltas wait for receipts, and how many were dropped before any replica had them.
     pub fn backlog(&self) -> (usize, u64) {
         (self.outbox.len(), self.outbox.dropped)
     }
@@ -173,6 +184,7 @@ impl HostFeed {
             ToHost::Receipt { replica, through } => {
                 self.replicas.each.get_mut(&replica)?.through = through;
             }
+            ToHost::Time(answer) => self.clock.handle_answer(answer),
             ToHost::Floor(order) => {
                 let new = self.floors.insert(order);
                 if self.floors.len() > FLOORS_REMEMBERED {
@@ -220,6 +232,9 @@ impl HostFeed {
         }
         if self.digest_due {
             urgent.extend(self.digest.clone());
+        }
+        if self.clock.poll_question(now) {
+            urgent.push(FromHost::AskTime(now));
         }
         (self.interrupted, self.digest_due) = (false, false);
 

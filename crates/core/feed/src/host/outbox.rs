@@ -7,7 +7,7 @@ use tailbound_model::{HostName, Incarnation, Mono};
 use super::replicas::Replicas;
 use crate::{Bundle, Cell, Contributor, JobWindow, Up};
 
-/// How long a host that is cut off keeps its windows. Beyond it they are lost, and coverage says so.
+/// How long a host keeps its windows for a server that lacks them. After that, coverage says so.
 pub(crate) const RETENTION: Duration = Duration::from_secs(300);
 /// About 8 MiB: the whole retention for a host with 60 services.
 const MAX_CELLS: usize = 20_000;
@@ -26,18 +26,22 @@ struct Delta {
     sent: Option<Mono>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Outbox {
     deltas: VecDeque<Delta>,
     cells: usize,
     last_sequence: u64,
     had_tasks: bool,
+    /// The sequence up to which at least one replica has the deltas.
+    delivered: u64,
+    /// Deltas that were let go of before any replica had them.
     pub dropped: u64,
 }
 
 impl Outbox {
-    pub fn new() -> Self {
-        Self { deltas: VecDeque::new(), cells: 0, last_sequence: 0, had_tasks: false, dropped: 0 }
+    /// Whether every delta has reached at least one replica.
+    pub fn is_delivered(&self) -> bool {
+        self.delivered >= self.last_sequence
     }
 
     pub fn len(&self) -> usize {
@@ -84,17 +88,19 @@ impl Outbox {
             || self.deltas.front().is_some_and(|oldest| now.since(oldest.made) > RETENTION)
         {
             self.pop();
-            self.dropped += 1;
         }
     }
 
     fn pop(&mut self) {
-        self.cells -= self.deltas.pop_front().map_or(0, |delta| delta.bundle.cells.len());
+        let Some(delta) = self.deltas.pop_front() else { return };
+        self.cells -= delta.bundle.cells.len();
+        self.dropped += u64::from(delta.name.sequence > self.delivered);
     }
 
     /// Sends each delta once for merging, and again, alone, to each replica that lacks it.
     pub fn poll(&mut self, now: Mono, replicas: &mut Replicas, out: &mut Vec<Up>) {
-        let counted = replicas.each.values().map(|replica| replica.through).min().unwrap_or(0);
+        self.delivered = self.delivered.max(replicas.counted_by_any());
+        let counted = replicas.counted_by_all();
         while self.deltas.front().is_some_and(|delta| delta.name.sequence <= counted) {
             self.pop();
         }

@@ -1,22 +1,24 @@
 //! What a host knows of each replica: its recent beacons, and its receipts.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
-use tailbound_model::{Incarnation, Mono};
+use tailbound_model::{HostName, Incarnation, Mono};
 
 use crate::{Beacon, Echo};
 
-/// Deltas wait this long for a silent replica. If it returns later, it copies a peer's history.
-/// That does not mend a split in which each side missed some hosts, so short splits must fit in it.
+/// A start of a server is forgotten after this much silence. Its seat is still waited for.
 const GONE_AFTER: Duration = Duration::from_secs(30);
 /// Eight seconds of pulses: a digest that needs an older beacon is stale in any case.
 const BEACONS_KEPT: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Replica {
+    name: HostName,
+    /// How many servers it says there are.
+    servers: usize,
     /// When each beacon arrived here, and when it was sent.
     beacons: VecDeque<(Mono, Mono)>,
     pub heard: Mono,
@@ -29,12 +31,16 @@ pub(super) struct Replica {
 #[derive(Debug, Default)]
 pub(super) struct Replicas {
     pub each: BTreeMap<Incarnation, Replica>,
+    /// Whether servers that have been forgotten go without their deltas.
+    pub skip_silent: bool,
 }
 
 impl Replicas {
     pub fn handle_pulse(&mut self, now: Mono, beacons: &[Beacon]) {
         for beacon in beacons {
             let replica = self.each.entry(beacon.replica).or_insert_with(|| Replica {
+                name: beacon.name.clone(),
+                servers: 0,
                 beacons: VecDeque::new(),
                 heard: now,
                 filling: false,
@@ -49,9 +55,29 @@ impl Replicas {
             }
             replica.beacons.push_back((now, beacon.sent));
             replica.heard = now;
+            replica.servers = beacon.servers;
             replica.filling = beacon.progress.filling;
+            if replica.filling {
+                // The history that gave the receipt is about to be replaced.
+                replica.through = 0;
+            }
         }
         self.each.retain(|_, replica| now.since(replica.heard) < GONE_AFTER);
+    }
+
+    /// The sequence up to which every server has counted the deltas. One that is out of reach may
+    /// be counting hosts that the others miss, and then no copy of a history can make it whole.
+    pub fn counted_by_all(&self) -> u64 {
+        let heard: BTreeSet<_> = self.each.values().map(|replica| &replica.name).collect();
+        if !self.skip_silent && self.each.values().any(|replica| replica.servers > heard.len()) {
+            return 0;
+        }
+        self.each.values().map(|replica| replica.through).min().unwrap_or(0)
+    }
+
+    /// The sequence up to which at least one server has counted the deltas.
+    pub fn counted_by_any(&self) -> u64 {
+        self.each.values().map(|replica| replica.through).max().unwrap_or(0)
     }
 
     /// The last beacon of each replica that arrived before `measured`.

@@ -5,7 +5,7 @@ use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 use tailbound_model::{HostName, Incarnation, Mono, Version};
 use tailbound_wire::{Assignment, Digest, Hello, Report};
 
-use crate::{AssignmentDiff, Down, Echo, FromHost, LinkId, ToHost};
+use crate::{AssignmentDiff, Down, Echo, FromHost, LinkId, TimeAnswer, ToHost};
 
 /// An assignment sent more recently than this may still be on its way.
 const IN_FLIGHT: Duration = Duration::from_millis(500);
@@ -105,6 +105,9 @@ impl Desk {
                     host.digest = Some((incarnation, sequence, not_before));
                     DeskEvent::Measured(Measured { digest, not_before })
                 });
+            }
+            (FromHost::AskTime(asked), _) => {
+                ToHost::Time(TimeAnswer { replica: self.replica, asked, answered: now })
             }
             (FromHost::Report(report), _) => {
                 return leading.then_some(DeskEvent::Request(Request::Report(report)));

@@ -9,6 +9,7 @@ use super::{
     admission::Admission,
     breach::Breaches,
     refill::{Comparison, Snapshot},
+    rosters::Lapse,
     store::Window,
 };
 use crate::{Beacon, Bundle, Contributor, Down, FloorOrder, Progress, ToHost};
@@ -95,10 +96,13 @@ impl History {
         }
         let repeated = contributors.iter().any(|one| self.replaced.knows(one));
         let horizon = now_second + MAX_AHEAD_SECONDS;
-        for Contributor { host, closes, bad, .. } in contributors {
+        for Contributor { host, incarnation, closes, bad, .. } in contributors {
             bad.into_iter().for_each(|window| self.breaches.handle_bad(window, &host));
-            if let Some((second, jobs)) = closes.filter(|(second, _)| *second <= horizon) {
-                self.state.rosters.handle_closed(&host, second, jobs);
+            if let Some((second, jobs)) = closes.filter(|(second, _)| *second <= horizon)
+                && let Some(lapse) =
+                    self.state.rosters.handle_closed((&host, incarnation), second, jobs)
+            {
+                self.lower_coverage(lapse);
             }
         }
         for ((second, job), cell) in cells {
@@ -115,6 +119,16 @@ impl History {
             }
         }
         receipts
+    }
+
+    fn lower_coverage(&mut self, lapse: Lapse) {
+        let Snapshot { store, settled, .. } = &mut self.state;
+        match lapse {
+            Lapse::Away(last, jobs) => store.expect(last + 1..*settled + 1, &jobs),
+            Lapse::Restarted(second, jobs) => {
+                jobs.into_iter().for_each(|job| store.entry(second, job).cell.doubt_one_task());
+            }
+        }
     }
 
     /// Settles old windows, and yields the floors to order. Call it a few times a second.
@@ -169,6 +183,11 @@ impl History {
             if second > settled && began.is_some_and(|began| second >= began) { tasks } else { 0 }
         };
         self.state.store.query(job, range, step.max(1), unsettled)
+    }
+
+    /// Whether a host's part of the job's windows in `range` is overdue, so that a peer may have it.
+    pub fn lacks(&self, job: JobId, range: Range<u64>) -> bool {
+        self.state.store.lacks(job, range)
     }
 
     /// Each job's requests since this replica started, up to a few seconds ago.

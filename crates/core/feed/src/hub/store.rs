@@ -37,7 +37,7 @@ pub struct Worst {
 }
 
 /// One job's requests over some whole seconds, merged over all its tasks.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Window {
     /// The first fleet second.
     pub start: u64,
@@ -53,6 +53,22 @@ pub struct Window {
     pub bad_seconds: u32,
     /// Its worst second, if it had any requests.
     pub worst: Option<Worst>,
+}
+
+impl Window {
+    /// Takes into `ours` what another replica's answer to the same query holds more of. No replica
+    /// counts a span twice, so the higher count is the truer. Both lists are in order.
+    pub fn keep_fullest(ours: &mut Vec<Window>, theirs: Vec<Window>) {
+        for window in theirs {
+            let at = ours.partition_point(|own| own.start + own.seconds <= window.start);
+            match ours.get_mut(at).filter(|own| own.start < window.start + window.seconds) {
+                None => ours.insert(at, window),
+                Some(own) if (own.start, own.seconds) != (window.start, window.seconds) => {}
+                Some(own) if own.sketch.count() < window.sketch.count() => *own = window,
+                Some(_) => {}
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -98,6 +114,11 @@ impl PartialEq for Slice {
 }
 
 impl Slice {
+    fn entry(&mut self, job: JobId) -> &mut Stored {
+        self.bytes.take();
+        self.cells.entry(job).or_default()
+    }
+
     fn bytes(&self) -> usize {
         let bytes = |stored: &Stored| CELL_BYTES + stored.cell.sketch.heap_bytes();
         *self.bytes.get_or_init(|| self.cells.values().map(bytes).sum())
@@ -117,14 +138,38 @@ pub(super) struct Store {
 
 impl Store {
     pub fn entry(&mut self, second: u64, job: JobId) -> &mut Stored {
-        let key = if second < self.rolled_until { second - second % MINUTE } else { second };
-        let slice = Arc::make_mut(self.slices.entry(key).or_default());
-        slice.bytes.take();
-        slice.cells.entry(job).or_default()
+        let key = self.slice_of(second);
+        Arc::make_mut(self.slices.entry(key).or_default()).entry(job)
     }
 
     pub fn get(&self, second: u64, job: JobId) -> Option<&Stored> {
         self.slices.get(&second)?.cells.get(&job)
+    }
+
+    /// Expects one more task of each of `jobs` in every second of `range`.
+    pub fn expect(&mut self, range: Range<u64>, jobs: &[JobId]) {
+        let first = self.slice_of(range.start);
+        for (&at, slice) in self.slices.range_mut(first..range.end.max(first)) {
+            let end = at + if at < self.rolled_until { MINUTE } else { 1 };
+            let seconds = end.min(range.end).saturating_sub(at.max(range.start));
+            for job in jobs {
+                let stored = Arc::make_mut(slice).entry(*job);
+                stored.expected = stored.expected.max(stored.cell.tasks).saturating_add(seconds);
+            }
+        }
+    }
+
+    /// Whether any settled second of `range` lacks a task of the job.
+    pub fn lacks(&self, job: JobId, range: Range<u64>) -> bool {
+        let first = self.slice_of(range.start);
+        let slices = self.slices.range(first..range.end.max(first));
+        let mut cells = slices.filter_map(|(_, slice)| slice.cells.get(&job));
+        range.start < self.blind_until || cells.any(|stored| stored.cell.tasks < stored.expected)
+    }
+
+    /// The first second of the slice that holds `second`.
+    fn slice_of(&self, second: u64) -> u64 {
+        if second < self.rolled_until { second - second % MINUTE } else { second }
     }
 
     fn bytes_in(&self, range: Range<u64>) -> usize {
@@ -175,7 +220,7 @@ impl Store {
         unsettled: impl Fn(u64) -> u64,
     ) -> Vec<Window> {
         let Range { start: from, end: to } = range;
-        let first = if from < self.rolled_until { from - from % MINUTE } else { from };
+        let first = self.slice_of(from);
         let mut sums: Vec<(Range<u64>, Sum)> = Vec::new();
         let nothing = Stored::default();
         for (&at, slice) in self.slices.range(first..to.max(first)) {

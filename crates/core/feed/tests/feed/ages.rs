@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tailbound_feed::{Beacon, DeskEvent, FleetClock, FleetTime, FromHost, Measured, Up};
-use tailbound_model::{Incarnation, Millicores, Mono, UnixMillis};
+use tailbound_feed::{Beacon, DeskEvent, FleetClock, FleetTime, FromHost, HostFeed, Measured, Up};
+use tailbound_model::{Incarnation, Millicores, Mono};
 
-use crate::fleet::{Fleet, digest};
+use crate::fleet::{Fleet, digest, wall};
 
 fn digests(fleet: &Fleet, replica: usize) -> Vec<Measured> {
     let measured = |event: &DeskEvent| match event {
@@ -87,7 +87,7 @@ fn a_host_cannot_put_another_name_inside_its_own_envelope() {
 
 #[test]
 fn twenty_seconds_of_late_beacons_do_not_move_a_window() {
-    let wall = |now: Mono| UnixMillis(1_800_000_000_000 + now.0 / 1_000_000);
+    let wall = |now| wall(now, 0);
     let own = FleetTime::at(Mono(0), wall(Mono(0)));
     let mut clock = FleetClock::new(own);
     for pulse in 0..400 {
@@ -100,9 +100,47 @@ fn twenty_seconds_of_late_beacons_do_not_move_a_window() {
             sent,
             wall: wall(sent),
             leading: true,
+            servers: 1,
             progress: Default::default(),
         };
         clock.handle_beacons(sent + delay, own, &[beacon]);
         assert_eq!(clock.time(), own, "pulse {pulse}");
     }
+}
+
+#[test]
+fn a_host_with_a_true_clock_keeps_it_however_late_its_beacons_are_and_for_however_long() {
+    for (sound_seconds, lag) in [(0, 50), (0, 19_000), (5, 50), (5, 400), (5, 19_000)] {
+        let mut fleet = Fleet::new(1, 1);
+        fleet.run(sound_seconds * 1000);
+        fleet.hosts[0].lag = Duration::from_millis(lag);
+        for _ in 0..3000 {
+            fleet.run(50);
+            let time = fleet.hosts[0].feed.time().millis(fleet.now);
+            assert_eq!(time, wall(fleet.now, 0), "{lag} ms late after {sound_seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_host_that_starts_with_a_wrong_clock_has_fleet_time_within_a_second() {
+    for skew in [-300, -1, 1, 300] {
+        let mut fleet = Fleet::new(1, 1);
+        let host = &mut fleet.hosts[0];
+        host.skew_seconds = skew;
+        host.feed = HostFeed::new(host.hello.clone(), FleetTime::at(Mono(0), wall(Mono(0), skew)));
+        fleet.run(1000);
+        let time = fleet.hosts[0].feed.time().millis(fleet.now);
+        assert!(time.0.abs_diff(wall(fleet.now, 0).0) <= 100, "{skew}: {time:?}");
+    }
+}
+
+#[test]
+fn a_host_follows_when_the_servers_clocks_really_step_back() {
+    let mut fleet = Fleet::new(1, 1);
+    fleet.run(5000);
+    fleet.replicas.iter_mut().for_each(|replica| replica.skew_seconds = -300);
+    fleet.run(62_000);
+    let time = fleet.hosts[0].feed.time().millis(fleet.now);
+    assert!(time.0.abs_diff(wall(fleet.now, -300).0) <= 100, "{time:?}");
 }

@@ -36,6 +36,8 @@ pub struct Host {
     pub relay: usize,
     pub reachable: bool,
     pub skew_seconds: i64,
+    /// How late it reads what it is sent.
+    pub lag: Duration,
     pub events: Vec<HostEvent>,
 }
 
@@ -65,12 +67,14 @@ pub struct Fleet {
     /// The chance that a message is lost, and again that it is repeated or held up for seconds.
     pub trouble: f64,
     pub random: Xoshiro256PlusPlus,
+    /// Pairs of a relay and a replica that cannot reach each other.
+    pub cuts: Vec<(usize, usize)>,
     relays: Vec<(Router, Merger)>,
     in_flight: BTreeMap<(Mono, u64), Packet>,
     packets: u64,
 }
 
-fn wall(now: Mono, skew_seconds: i64) -> UnixMillis {
+pub fn wall(now: Mono, skew_seconds: i64) -> UnixMillis {
     UnixMillis(EPOCH.saturating_add_signed(skew_seconds) * 1000 + now.0 / 1_000_000)
 }
 
@@ -83,6 +87,7 @@ impl Fleet {
             replicas: Vec::new(),
             trouble: 0.0,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            cuts: Vec::new(),
             relays: (0..RELAYS).map(|_| Default::default()).collect(),
             in_flight: BTreeMap::new(),
             packets: 0,
@@ -112,7 +117,8 @@ impl Fleet {
         };
         let feed = HostFeed::new(hello.clone(), FleetTime::at(self.now, wall(self.now, 0)));
         let relay = index % RELAYS;
-        Host { hello, feed, relay, reachable: true, skew_seconds: 0, events: Vec::new() }
+        let (lag, events) = (Duration::ZERO, Vec::new());
+        Host { hello, feed, relay, reachable: true, skew_seconds: 0, lag, events }
     }
 
     /// The relay loses all that it held, and its hosts move to the other.
@@ -159,19 +165,24 @@ impl Fleet {
     }
 
     fn send(&mut self, packet: Packet) {
+        let lag = match packet {
+            Packet::ToHost(host, _) => self.hosts[host].lag,
+            _ => Duration::ZERO,
+        };
         let copies = [0, 2].into_iter().find(|_| self.random.random_bool(self.trouble));
         for _ in 0..copies.unwrap_or(1) {
             let held = self.random.random_bool(self.trouble);
             let delay =
                 Duration::from_millis(if held { self.random.random_range(0..4000) } else { 0 });
             self.packets += 1;
-            self.in_flight.insert((self.now + delay, self.packets), packet.clone());
+            self.in_flight.insert((self.now + lag + delay, self.packets), packet.clone());
         }
     }
 
     fn send_up(&mut self, relay: usize, up: &Up) {
         for index in 0..self.replicas.len() {
-            if up.addressee().is_none_or(|id| id == self.replicas[index].id) {
+            let is_for_it = up.addressee().is_none_or(|id| id == self.replicas[index].id);
+            if is_for_it && !self.cuts.contains(&(relay, index)) {
                 self.send(Packet::ToReplica(relay, index, up.clone()));
             }
         }
@@ -244,11 +255,12 @@ impl Fleet {
             sent: now,
             wall: wall(now, replica.skew_seconds),
             leading: replica.desk.is_leading(),
+            servers: 3,
             progress: replica.history.progress(),
         }]);
         let pulses = (0..RELAYS).map(|relay| (LinkId(relay as u64), pulse.clone()));
         for (link, down) in replica.desk.poll().into_iter().chain(pulses) {
-            if self.replicas[index].reachable {
+            if self.replicas[index].reachable && !self.cuts.contains(&(link.0 as usize, index)) {
                 self.send(Packet::ToRelay(link.0 as usize, down));
             }
         }

@@ -3,4 +3,5 @@
 mod ages;
 mod assignments;
 mod fleet;
+mod splits;
 mod windows;

@@ -6,21 +6,21 @@ use tailbound_model::Quantile;
 
 use crate::fleet::{EPOCH, Fleet, JOB, RELAYS, requests};
 
-const HOSTS: usize = 6;
-const PER_HOST: u64 = 1000;
+pub const HOSTS: usize = 6;
+pub const PER_HOST: u64 = 1000;
 
-fn steady(fleet: &mut Fleet, seconds: u64) {
+pub fn steady(fleet: &mut Fleet, seconds: u64) {
     for _ in 0..seconds {
         fleet.run(1000);
         (0..fleet.hosts.len()).for_each(|host| fleet.close(host, requests(PER_HOST, 0)));
     }
 }
 
-fn seconds(fleet: &Fleet, replica: usize, until: u64) -> Vec<Window> {
+pub fn seconds(fleet: &Fleet, replica: usize, until: u64) -> Vec<Window> {
     fleet.replicas[replica].history.latency(JOB, EPOCH..until, 1)
 }
 
-fn assert_exact(fleet: &Fleet, until: u64, context: &str) {
+pub fn assert_exact(fleet: &Fleet, until: u64, context: &str) {
     let whole: Vec<_> = (EPOCH..until).map(|at| (at, HOSTS as u64 * PER_HOST, 1.0)).collect();
     for replica in 0..fleet.replicas.len() {
         let windows = seconds(fleet, replica, until);
@@ -76,6 +76,18 @@ fn a_silent_host_lowers_coverage_until_its_windows_arrive() {
     fleet.hosts[0].reachable = true;
     steady(&mut fleet, 20);
     assert_exact(&fleet, fleet.second() - 2, "after healing");
+}
+
+#[test]
+fn a_restart_of_an_agent_shows_in_the_coverage_of_every_second_that_it_may_have_cut_short() {
+    let mut fleet = Fleet::new(1, 2);
+    steady(&mut fleet, 10);
+    fleet.run(1000);
+    fleet.close(1, requests(PER_HOST, 0));
+    fleet.hosts[0] = fleet.new_host(0);
+    steady(&mut fleet, 10);
+    let coverage: Vec<_> = seconds(&fleet, 0, EPOCH + 13).iter().map(|w| w.coverage).collect();
+    assert_eq!(coverage[8..], [1.0, 0.5, 0.5, 1.0, 1.0]);
 }
 
 #[test]

@@ -99,6 +99,7 @@ async fn host(identity: Identity, zone: &str, relays: Vec<String>, catalogue: Ar
         missing_controls: Vec::new(),
     };
     let (uplink, mut log_requests) = Uplink::start(identity, relays, hello);
+    uplink.skip_silent_servers();
     let mut assignments = uplink.assignments();
     let mut tasks = Tasks::new(host, incarnation, CAPACITY, catalogue);
     let close_after = Duration::from_millis(rand::random_range(CLOSE_AFTER_MILLIS));

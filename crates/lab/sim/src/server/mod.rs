@@ -30,6 +30,8 @@ const REFILL_WAIT: Time = millis(1000);
 /// One start of a server.
 pub struct Server {
     index: usize,
+    /// How many servers the cluster has.
+    size: usize,
     pub raft: Raft,
     lanes: Option<Lanes>,
     pub view: View,
@@ -60,6 +62,7 @@ impl Server {
         let (ledger, fleet, newest) = Default::default();
         Self {
             index,
+            size,
             raft: Raft::new(io, index, size, disk),
             lanes: None,
             view: View { clock, ledger, fleet, desk: Desk::new(id), newest },
@@ -148,6 +151,7 @@ impl Server {
             sent: now,
             wall: self.view.clock.wall(io.now),
             leading: self.view.desk.is_leading(),
+            servers: self.size,
             progress: self.history.progress(),
         }];
         self.time.handle_beacons(now, self.view.clock.own_time(io.now), &beacons);

@@ -3,6 +3,7 @@
 //! Tasks (in `tasks`): one for each lane of each relay, one for beacons, one that settles windows and
 //! orders floors, and one that copies a peer's history (`refill`). The two lanes share no lock.
 
+mod peers;
 mod refill;
 mod tasks;
 
@@ -18,7 +19,7 @@ use std::{
 use parking_lot::Mutex;
 use tailbound_feed::{
     Beacon, Desk, Down, FleetClock, History, HistoryCounts, LinkId, LogChunk, LogQuery, Measured,
-    Member, Progress, Request, ToHost, Window,
+    Member, Progress, Request, ToHost, Window, WindowQuery,
 };
 use tailbound_model::{HostName, Incarnation, JobId, UnixMillis};
 use tailbound_sketch::Summary;
@@ -196,6 +197,12 @@ impl Hub {
     /// Windows in which the job had no tasks are left out.
     pub fn latency(&self, job: JobId, from: u64, to: u64, step: u64) -> Vec<Window> {
         self.shared.history.lock().latency(job, from..to, step)
+    }
+
+    /// As [`Hub::latency`], but where this server lacks some hosts' spans it gives the fullest window
+    /// that any peer in reach has.
+    pub async fn fullest_latency(&self, job: JobId, from: u64, to: u64, step: u64) -> Vec<Window> {
+        self.shared.fullest_windows(WindowQuery { job, from, to, step }).await
     }
 
     /// Each job's requests since this server started, up to a few seconds ago.

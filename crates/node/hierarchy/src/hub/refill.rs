@@ -7,7 +7,7 @@ use tailbound_model::HostName;
 use tailbound_transport::{Receiver, Role, Sender, clock, connect};
 use tokio::time::{sleep, timeout};
 
-use super::Shared;
+use super::{Shared, peers::until_hang_up};
 use crate::link::{Broken, every};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -54,15 +54,12 @@ impl Shared {
         Ok(copy)
     }
 
-    pub(super) async fn send_history(&self, mut sender: Sender, mut receiver: Receiver) -> Broken {
+    pub(super) async fn send_history(&self, mut sender: Sender, receiver: Receiver) -> Broken {
         let snapshot = self.history.lock().snapshot();
         for piece in snapshot.into_pieces() {
             timeout(FRAME_TIMEOUT, sender.send(&piece)).await??;
             tokio::task::yield_now().await;
         }
-        // The peer hangs up when it has everything.
-        loop {
-            receiver.recv::<()>().await?;
-        }
+        until_hang_up(receiver).await
     }
 }

@@ -34,7 +34,7 @@ impl Shared {
         }
     }
 
-    async fn converse(&self, id: LinkId, connection: Connection) -> Broken {
+    async fn converse(self: &Arc<Self>, id: LinkId, connection: Connection) -> Broken {
         let Connection { peer, mut sender, mut receiver, .. } = connection;
         let outlet = Arc::new(Outlet::new(RELAY_QUEUE));
         match (peer.role, receiver.recv().await?) {
@@ -43,6 +43,9 @@ impl Shared {
             }
             (Role::Relay, Opening::Lane(Lane::Bulk)) => {}
             (Role::Server, Opening::History) => return self.send_history(sender, receiver).await,
+            (Role::Server, Opening::Windows(query)) => {
+                return self.send_windows(query, sender, receiver).await;
+            }
             (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),
         }
         tokio::select! {
@@ -97,6 +100,7 @@ impl Shared {
                 sent: now,
                 wall: own.millis(now),
                 leading: urgent.desk.is_leading(),
+                servers: urgent.members.len(),
                 progress: urgent.progress,
             }];
             self.clock.lock().handle_beacons(now, own, &beacons);

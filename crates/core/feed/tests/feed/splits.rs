@@ -1,0 +1,89 @@
+//! Splits that leave some hosts with some of the replicas, and the rest with the others.
+
+use rand::RngExt;
+
+use crate::{
+    fleet::Fleet,
+    windows::{HOSTS, PER_HOST, assert_exact, seconds, steady},
+};
+
+/// The first relay and its hosts keep replica 0, and the second keeps the other two.
+fn split(fleet: &mut Fleet) {
+    fleet.cuts = vec![(0, 1), (0, 2), (1, 0)];
+}
+
+fn heal(fleet: &mut Fleet) {
+    (fleet.cuts, fleet.trouble) = (Vec::new(), 0.0);
+    steady(fleet, 60);
+}
+
+#[test]
+fn every_replica_is_exact_within_a_minute_of_a_split_of_any_length_within_retention() {
+    for (seed, length) in (0..).zip((5..=290).step_by(15)) {
+        let mut fleet = Fleet::new(seed, HOSTS);
+        steady(&mut fleet, 10);
+        fleet.trouble = 0.02 * (seed % 3) as f64;
+        split(&mut fleet);
+        steady(&mut fleet, length);
+        heal(&mut fleet);
+        assert_exact(&fleet, fleet.second() - 2, &format!("after a split of {length} s"));
+        assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)), "{length} s");
+    }
+}
+
+#[test]
+fn hosts_and_a_replica_that_start_during_a_split_lose_nothing() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    split(&mut fleet);
+    steady(&mut fleet, 60);
+    fleet.replicas[0] = fleet.new_replica();
+    steady(&mut fleet, 60);
+    heal(&mut fleet);
+    assert_exact(&fleet, fleet.second() - 2, "no host had heard of the other side");
+}
+
+#[test]
+fn splits_that_keep_changing_shape_lose_nothing() {
+    for seed in 0..40 {
+        let mut fleet = Fleet::new(seed, HOSTS);
+        steady(&mut fleet, 10);
+        for _ in 0..6 {
+            let links = (0..2).flat_map(|relay| (0..3).map(move |replica| (relay, replica)));
+            fleet.cuts = links.filter(|_| fleet.random.random_bool(0.5)).collect();
+            let length = fleet.random.random_range(1..48);
+            steady(&mut fleet, length);
+        }
+        heal(&mut fleet);
+        assert_exact(&fleet, fleet.second() - 2, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn a_split_beyond_retention_takes_bounded_memory_and_shows_in_coverage() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    steady(&mut fleet, 10);
+    split(&mut fleet);
+    steady(&mut fleet, 2000);
+    assert!(fleet.hosts.iter().all(|host| host.feed.backlog().0 <= 301));
+    heal(&mut fleet);
+    for replica in 0..3 {
+        let windows = seconds(&fleet, replica, fleet.second() - 2);
+        for window in &windows {
+            let share = window.sketch.count() as f64 / (HOSTS as u64 * PER_HOST) as f64;
+            assert_eq!(window.coverage, share, "replica {replica} at {}", window.start);
+        }
+        assert!(windows.iter().rev().take(340).all(|window| window.coverage == 1.0));
+    }
+}
+
+#[test]
+fn a_dead_replica_costs_a_host_bounded_memory_and_no_loss() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    fleet.replicas[2].reachable = false;
+    steady(&mut fleet, 400);
+    assert!(fleet.hosts.iter().all(|host| matches!(host.feed.backlog(), (..=301, 0))));
+    fleet.replicas[2] = fleet.new_replica();
+    steady(&mut fleet, 15);
+    assert_exact(&fleet, fleet.second() - 2, "after its return");
+    assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)));
+}

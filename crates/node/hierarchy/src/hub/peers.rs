@@ -1,0 +1,75 @@
+//! Asks the other replicas for windows that this one knows to be short.
+//!
+//! Resends and copies make every history whole in the end. This covers the seconds until then.
+
+use std::{io, sync::Arc, time::Duration};
+
+use tailbound_feed::{Member, Opening, Window, WindowQuery};
+use tailbound_transport::{Receiver, Role, Sender, connect};
+use tokio::{
+    task::{JoinSet, spawn_blocking},
+    time::timeout,
+};
+
+use super::Shared;
+use crate::link::Broken;
+
+/// What a peer that is paused or cut off adds to a query for short windows.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+impl Shared {
+    pub(super) async fn fullest_windows(self: &Arc<Self>, query: WindowQuery) -> Vec<Window> {
+        let (mut windows, short) = self.own_windows(query).await;
+        if !short {
+            return windows;
+        }
+        let members = self.urgent.lock().members.clone();
+        let peers = members.into_iter().filter(|member| member.name != *self.identity.name());
+        let mut answers: JoinSet<_> =
+            peers.map(|peer| timeout(PATIENCE, self.clone().ask_peer(peer, query))).collect();
+        while let Some(answer) = answers.join_next().await {
+            if let Ok(Ok(Ok(theirs))) = answer {
+                Window::keep_fullest(&mut windows, theirs);
+            }
+        }
+        windows
+    }
+
+    /// With whether they lack any host's part. A long range takes a while, so it gets its own thread.
+    async fn own_windows(self: &Arc<Self>, query: WindowQuery) -> (Vec<Window>, bool) {
+        let (hub, WindowQuery { job, from, to, step }) = (self.clone(), query);
+        let read = spawn_blocking(move || {
+            let history = hub.history.lock();
+            (history.latency(job, from..to, step), history.lacks(job, from..to))
+        });
+        read.await.expect("reading the history does not panic")
+    }
+
+    async fn ask_peer(
+        self: Arc<Self>,
+        peer: Member,
+        query: WindowQuery,
+    ) -> io::Result<Vec<Window>> {
+        let mut connection = connect(peer.address, &self.identity, &[Role::Server]).await?;
+        connection.send(&Opening::Windows(query)).await?;
+        connection.recv().await
+    }
+
+    pub(super) async fn send_windows(
+        self: &Arc<Self>,
+        query: WindowQuery,
+        mut sender: Sender,
+        receiver: Receiver,
+    ) -> Broken {
+        let (windows, _) = self.own_windows(query).await;
+        timeout(PATIENCE, sender.send(&windows)).await??;
+        until_hang_up(receiver).await
+    }
+}
+
+/// A peer hangs up when it has all that it asked for.
+pub(super) async fn until_hang_up(mut receiver: Receiver) -> Broken {
+    loop {
+        receiver.recv::<()>().await?;
+    }
+}
