@@ -56,6 +56,10 @@ struct RelayNode {
 
 impl RelayNode {
     fn start(authority: &TestAuthority, above: Above) -> Self {
+        Self::with_room(authority, above, 100)
+    }
+
+    fn with_room(authority: &TestAuthority, above: Above, max_hosts: usize) -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let (runtime, identity) = (runtime.unwrap(), authority.identity(Role::Relay, "relay"));
@@ -63,7 +67,7 @@ impl RelayNode {
         let listener =
             Listener::bind(([127, 0, 0, 1], 0).into(), &identity, Relay::CALLERS).unwrap();
         let address = listener.local_addr().to_string();
-        let relay = Relay::new(identity);
+        let relay = Relay::new(identity, max_hosts);
         runtime.spawn(relay.clone().serve(listener, above));
         Self { address, relay, runtime: Some(runtime) }
     }
@@ -254,4 +258,27 @@ async fn a_server_that_misses_a_host_answers_with_its_peers_count() {
     };
     tokio::time::timeout(Duration::from_secs(60), fullest).await.expect("the peer's window");
     assert_eq!(counted(&servers[0]), 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_relay_turns_a_host_away_until_another_leaves() {
+    let authority = TestAuthority::default();
+    let server = server(&authority, "a");
+    let above = Above::Servers(vec![server.member.address.clone()]);
+    let relay = RelayNode::with_room(&authority, above, 2);
+    let shows = |line: &str| relay.relay.metrics().contains(&format!("\ntailbound_relay_{line}\n"));
+    let start = |name: &str| {
+        let identity = authority.identity(Role::Agent, name);
+        Uplink::start(identity, vec![relay.address.clone()], hello(name)).0
+    };
+    let [first, _second] = ["first", "second"].map(start);
+    eventually("two hosts", || shows("children 2")).await;
+
+    let late = [start("late")];
+    close(&late, server.hub.now().0 / 1000);
+    eventually("a refusal", || !shows("hosts_turned_away_total 0")).await;
+    assert!(shows("children 2") && counted(&server) == 0);
+
+    drop(first);
+    eventually("the late host's window", || counted(&server) == 100).await;
 }

@@ -1,6 +1,6 @@
 //! `tailbound relay`.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, num::NonZeroUsize};
 
 use anyhow::{Context, Result};
 use tailbound_transport::{Listener, Role, daemon, enrol::NodeArgs};
@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(value_delimiter = ',', value_parser = parse_address, conflicts_with = "server")]
     parent: Vec<String>,
 
+    /// Turn away hosts beyond this many, which then try their other relays. 10,000 take two cores
+    #[arg(long, value_name = "N", env = "TAILBOUND_MAX_HOSTS", default_value = "10000")]
+    max_hosts: NonZeroUsize,
+
     /// Serve /metrics here, over plain HTTP
     #[arg(long, alias = "metrics", value_name = "IP:PORT", env = "TAILBOUND_METRICS_LISTEN")]
     metrics_listen: Option<SocketAddr>,
@@ -48,7 +52,7 @@ async fn serve(args: Args) -> Result<()> {
     let listener = Listener::bind(args.listen, &node.identity, Relay::CALLERS)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     tracing::info!("relay {} listens on {}", node.identity.name(), listener.local_addr());
-    let relay = Relay::new(node.identity.clone());
+    let relay = Relay::new(node.identity.clone(), args.max_hosts.get());
 
     if let Some(address) = args.metrics_listen {
         let relay = relay.clone();

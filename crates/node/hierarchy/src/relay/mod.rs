@@ -25,8 +25,6 @@ use crate::link::{Broken, Outlet, SHARED_LINGER, every};
 const HOST_QUEUE: usize = 256;
 /// Messages that may wait for a lower relay: a few for each host of the largest cell.
 const RELAY_QUEUE: usize = 100_000;
-/// A host beyond this many is turned away, and tries its other relays. So many take two cores.
-const MAX_HOSTS: usize = 10_000;
 /// How often a top relay tells each replica of the others.
 const PEER_BEACON_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -48,6 +46,7 @@ struct Below {
 /// A relay's state, which [`Relay::serve`] sets in motion.
 pub struct Relay {
     identity: Identity,
+    max_hosts: usize,
     below: Mutex<Below>,
     merger: Mutex<Merger>,
     upstreams: RwLock<Vec<Arc<Upstream>>>,
@@ -58,10 +57,11 @@ impl Relay {
     /// The roles that its listener must accept.
     pub const CALLERS: &[Role] = &[Role::Agent, Role::Relay];
 
-    /// A relay with no connections yet.
-    pub fn new(identity: Identity) -> Arc<Self> {
+    /// A relay with no connections yet. A host beyond `max_hosts` is turned away, and tries its other relays.
+    pub fn new(identity: Identity, max_hosts: usize) -> Arc<Self> {
         Arc::new(Self {
             identity,
+            max_hosts,
             below: Mutex::default(),
             merger: Mutex::default(),
             upstreams: RwLock::default(),
@@ -128,9 +128,12 @@ impl Relay {
         let outlet = Arc::new(Outlet::new(limit));
         {
             let mut below = self.below.lock();
-            if pace.is_some() && below.outlets.len() >= MAX_HOSTS {
-                if self.metrics.turned_away.inc().is_multiple_of(MAX_HOSTS as u64) {
-                    tracing::warn!("turning hosts away: {MAX_HOSTS} are attached; add a relay");
+            if pace.is_some() && below.outlets.len() >= self.max_hosts {
+                if self.metrics.turned_away.inc().is_multiple_of(self.max_hosts as u64) {
+                    tracing::warn!(
+                        "turning hosts away: {} are attached; add a relay",
+                        self.max_hosts
+                    );
                 }
                 return Err(io::Error::other("the relay is full"));
             }
