@@ -7,6 +7,7 @@ mod access;
 mod failover;
 mod freshness;
 mod http;
+mod limits;
 mod membership;
 mod reading;
 mod requests;

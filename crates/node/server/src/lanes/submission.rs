@@ -105,6 +105,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_full_queue_refuses_at_once() {
+        let (admission, mut submissions) = queue();
+        for _ in 0..MAX_QUEUED {
+            submit(&admission).await;
+        }
+        let began = Instant::now();
+        assert_eq!(submit(&admission).await, StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!((began.elapsed(), submissions.len()), (Duration::ZERO, MAX_QUEUED));
+        submissions.recv().await;
+        assert_ne!(submit(&admission).await, StatusCode::TOO_MANY_REQUESTS);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_write_that_the_lane_took_is_never_refused() {
         let (admission, mut submissions) = queue();
         let stuck_lane = async { submissions.recv().await.unwrap().claim() };
