@@ -84,6 +84,14 @@ inputs! {
         pub ttl_seconds: Option<u64>,
     }
 
+    /// The body of `POST /v1/revocations`.
+    pub struct NewRevocation {
+        /// The kind of node.
+        pub role: NodeRole,
+        /// Its name.
+        pub name: String,
+    }
+
     /// The body of `PUT /v1/secrets/NAME`.
     pub struct NewSecret {
         /// The value that tasks get.

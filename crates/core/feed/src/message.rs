@@ -161,6 +161,8 @@ pub enum Down {
     Members(Vec<Member>),
     /// For one start of one host.
     Host(HostName, Incarnation, ToHost),
+    /// When each revoked node was revoked. It is for the transport, and a host hears only of relays.
+    Revoked(Vec<(String, Version)>),
 }
 
 /// What replicas tell a host.

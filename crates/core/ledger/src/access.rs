@@ -1,6 +1,6 @@
 //! Who may do what, and the secrets that jobs use.
 
-use imbl::OrdMap;
+use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Secret, Template, UnixMillis, Version};
 
@@ -41,14 +41,14 @@ pub struct Access {
     pub enrolled: OrdMap<String, String>,
     /// Secrets, by name.
     pub secrets: OrdMap<String, Secret>,
-    /// The hosts that were ever forgotten, named as in `enrolled`.
+    /// The nodes that were ever revoked, named as in `enrolled`.
     revoked: OrdMap<String, Revocation>,
 }
 
-/// What forgetting a host did to its credentials.
+/// What forgetting a host, or revoking another node, did to its credentials.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Revocation {
-    /// Join tokens from before this cannot take the host's name.
+    /// Join tokens from before this cannot take the node's name, and their certificates are void.
     pub at: Version,
     /// Whether the name is still shut out, because it has not enrolled again.
     pub barred: bool,
@@ -70,8 +70,8 @@ pub enum AccessChange {
         /// Names the node's key.
         key: String,
     },
-    /// Frees a node name.
-    Unenrol(String),
+    /// Frees a node name, and voids its certificates and the join tokens made so far.
+    RevokeNode(String),
     /// Creates or changes a secret. Tasks see a change at their next start.
     SetSecret(String, Secret),
     /// Removes a secret that no job uses.
@@ -81,7 +81,23 @@ pub enum AccessChange {
 impl Access {
     /// What is held against a host's name.
     pub fn revocation(&self, host: &HostName) -> Option<Revocation> {
-        self.revoked.get(&format!("agent/{host}")).copied()
+        self.node_revocation(&format!("agent/{host}"))
+    }
+
+    /// What is held against a node, named as in `enrolled`.
+    pub fn node_revocation(&self, node: &str) -> Option<Revocation> {
+        self.revoked.get(node).copied()
+    }
+
+    /// The nodes that were revoked since `earlier`, and when. Its cost is that of the difference.
+    pub fn revoked_since(&self, earlier: &Self) -> Vec<(String, Version)> {
+        let newer = earlier.revoked.diff(&self.revoked).filter_map(|change| match change {
+            DiffItem::Add(node, now) | DiffItem::Update { new: (node, now), .. } => {
+                Some((node.clone(), now.at))
+            }
+            DiffItem::Remove(..) => None,
+        });
+        newer.collect()
     }
 
     pub(crate) fn check_secrets(&self, template: &Template) -> Result<(), Refusal> {
@@ -95,12 +111,15 @@ impl Access {
 
     /// Frees a host's name, and shuts it out until it enrols again.
     pub(crate) fn revoke_host(&mut self, host: &HostName, at: Version) {
-        let node = format!("agent/{host}");
+        self.revoke_node(format!("agent/{host}"), at);
+    }
+
+    fn revoke_node(&mut self, node: String, at: Version) {
         self.enrolled.remove(&node);
         self.revoked.insert(node, Revocation { at, barred: true });
     }
 
-    pub(crate) fn apply(&mut self, change: &AccessChange) -> Result<(), Refusal> {
+    pub(crate) fn apply(&mut self, change: &AccessChange, at: Version) -> Result<(), Refusal> {
         let invalid = |text: String| Err(Refusal::Invalid(text));
         match change {
             AccessChange::SetAuthority(authority) => self.authority = Some(authority.clone()),
@@ -124,7 +143,7 @@ impl Access {
                     revocation.barred = false;
                 }
             }
-            AccessChange::Unenrol(node) => drop(self.enrolled.remove(node)),
+            AccessChange::RevokeNode(node) => self.revoke_node(node.clone(), at),
             AccessChange::SetSecret(name, value) => {
                 self.secrets.insert(name.clone(), value.clone());
             }

@@ -27,14 +27,24 @@ pub enum Source {
     OwnData,
 }
 
+/// What a restored cluster does about the servers of the one that it came from. Either way, one
+/// that calls a server of the new cluster stops for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldServers {
+    /// It never calls them, so it can be a rehearsal.
+    LeaveAlone,
+    /// It calls each until it has stopped it.
+    Stop,
+}
+
 /// Makes `dir` the only member of a cluster in a new epoch, and returns the restored state.
 ///
-/// No server may be running in `dir`, whose previous contents are kept in `dir/replaced`. Once the
-/// new cluster starts, each server of the old one that it reaches stops for good. This blocks.
+/// No server may be running in `dir`, whose previous contents are kept in `dir/replaced`. This blocks.
 pub fn restore<S: StateMachine>(
     dir: &Path,
     source: &Source,
     me: &Member,
+    old: OldServers,
 ) -> Result<Applied<S>, StorageError> {
     let folder = Folder::lock(dir)?;
     let Image { epoch, meta, mut state } = match source {
@@ -52,7 +62,7 @@ pub fn restore<S: StateMachine>(
     let version = Version { epoch, index: meta.last_log_id.map_or(0, |last| last.index) + 1 };
     let members = meta.last_membership.nodes().map(|(_, member)| member.clone());
     let mut predecessors: Vec<_> = members.chain(local.peers).collect();
-    predecessors.retain(|member| member.peer_address != me.peer_address);
+    predecessors.retain(|member| old == OldServers::Stop && member.peer_address != me.peer_address);
     begin(&folder, me, version, state.clone(), predecessors)?;
     Ok(Applied { version, state })
 }

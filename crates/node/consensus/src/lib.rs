@@ -27,7 +27,7 @@ mod status;
 mod upkeep;
 
 pub use handle::{Config, Consensus};
-pub use history::{Source, restore};
+pub use history::{OldServers, Source, restore};
 pub use machine::{Applied, StateMachine};
 pub use member::{Leader, Member, Seat};
 pub use outcome::{BackupError, Committed, Hold, ProposeError, Refusal, StartError, StorageError};

@@ -160,6 +160,7 @@ async fn run_session(
     tokio::select! {
         biased;
         () = superseded => Hold::Superseded,
+        _ = replica.identity.revoked() => Hold::Removed,
         end = take_part => end.unwrap_or_else(|error| Hold::Storage(error.to_string())),
     }
 }

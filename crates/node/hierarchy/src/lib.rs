@@ -8,6 +8,7 @@ mod hub;
 mod link;
 mod parent;
 pub mod relay;
+mod revoked;
 mod uplink;
 
 use std::process::ExitCode;

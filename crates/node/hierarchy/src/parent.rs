@@ -78,7 +78,7 @@ impl Parents {
             session.handle_down(Down::Pulse(first_pulse));
             let Err(error) = tokio::select! {
                 biased;
-                broken = Self::receive(&mut receiver, &attachment, session) => broken,
+                broken = self.receive(&mut receiver, &attachment, session) => broken,
                 broken = session.send(address, &mut sender) => broken,
                 better = self.wait_for_better(index, &attachment) => {
                     next = Some(better);
@@ -89,13 +89,24 @@ impl Parents {
         }
     }
 
+    /// The parent's next message. Revocations are for the node's identity, and go no further.
+    async fn next(&self, receiver: &mut Receiver) -> io::Result<Down> {
+        loop {
+            match receiver.recv().await? {
+                Down::Revoked(nodes) => self.identity.revoke(nodes),
+                down => return Ok(down),
+            }
+        }
+    }
+
     async fn receive(
+        &self,
         receiver: &mut Receiver,
         attachment: &Mutex<Attachment>,
         session: &impl Session,
     ) -> Broken {
         loop {
-            let down = receiver.recv().await?;
+            let down = self.next(receiver).await?;
             if let Down::Pulse(beacons) = &down {
                 attachment.lock().handle_pulse(clock::now(), beacons);
             }
@@ -181,7 +192,9 @@ impl Parents {
             connection.send(&Opening::Lane(Lane::Urgent)).await?;
             let hung_up = |_| io::Error::other("it hung up; it may be full, or stopping");
             let first_pulse = loop {
-                if let Down::Pulse(beacons) = connection.recv().await.map_err(hung_up)? {
+                if let Down::Pulse(beacons) =
+                    self.next(&mut connection.receiver).await.map_err(hung_up)?
+                {
                     break beacons;
                 }
             };

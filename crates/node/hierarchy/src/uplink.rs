@@ -8,7 +8,7 @@ use tailbound_feed::{
     Up,
 };
 use tailbound_model::{HostName, Incarnation, Mono};
-use tailbound_transport::{Identity, Role, Sender, clock};
+use tailbound_transport::{Identity, Role, Sender, clock, revocation};
 use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -79,7 +79,7 @@ impl Uplink {
         hello: Hello,
     ) -> (Self, mpsc::Receiver<LogRequest>) {
         let (logs, requests) = mpsc::channel(MAX_LOG_QUERIES);
-        let host = hello.host.clone();
+        let (host, incarnation) = (hello.host.clone(), hello.incarnation);
         let feed = HostFeed::new(hello, read_clocks().1);
         let shared = Arc::new(Shared {
             host,
@@ -90,9 +90,18 @@ impl Uplink {
             floors: broadcast::Sender::new(MAX_FLOOR_ORDERS),
             logs,
         });
-        let parents = Parents::new(identity, relays, Role::Relay, HOST_PATIENCE);
+        let parents = Parents::new(identity.clone(), relays, Role::Relay, HOST_PATIENCE);
         let session = shared.clone();
-        let task = tokio::spawn(async move { parents.follow(&session).await });
+        let task = tokio::spawn(async move {
+            // Its room was given away, so a forgotten host must end whatever it still runs.
+            let version = tokio::select! {
+                () = parents.follow(&session) => return,
+                at = identity.revoked() => at,
+            };
+            let nothing = Assignment { version, incarnation, tasks: Default::default() };
+            session.assignments.send_replace(Some(Arc::new(nothing)));
+            session.refuse(revocation::advice(identity.peer()));
+        });
         (Self { shared, _task: Arc::new(AbortOnDropHandle::new(task)) }, requests)
     }
 
@@ -162,6 +171,13 @@ impl Shared {
         result
     }
 
+    fn refuse(&self, reason: String) {
+        let is_new = |old: &mut Option<_>| old.replace(reason.clone()) != Some(reason.clone());
+        if self.refusal.send_if_modified(is_new) {
+            tracing::error!("the cluster refuses this host: {reason}");
+        }
+    }
+
     fn ask_for_logs(self: Arc<Self>, replica: Incarnation, number: u64, query: LogQuery) {
         let (reply, answer) = oneshot::channel();
         // If the queue is full, the reply is dropped with the request.
@@ -189,13 +205,7 @@ impl Session for Arc<Shared> {
                 self.refusal.send_if_modified(|reason| reason.take().is_some());
                 self.assignments.send_replace(Some(assignment));
             }
-            Some(HostEvent::Refused(reason)) => {
-                let is_new =
-                    |old: &mut Option<_>| old.replace(reason.clone()) != Some(reason.clone());
-                if self.refusal.send_if_modified(is_new) {
-                    tracing::error!("the cluster refuses this host: {reason}");
-                }
-            }
+            Some(HostEvent::Refused(reason)) => self.refuse(reason),
             Some(HostEvent::Floor(order)) => drop(self.floors.send(order)),
             Some(HostEvent::Logs { replica, number, query }) => {
                 self.clone().ask_for_logs(replica, number, query);

@@ -4,11 +4,11 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use tailbound_api::Health;
-use tailbound_consensus::{Consensus, Source};
+use tailbound_consensus::{Consensus, OldServers, Source};
 use tailbound_ledger::{AccessChange, Change, Command, Entry, Stamp, Token};
 use tailbound_model::Secret;
 use tailbound_transport::{
-    Authority, DataDir, Identity, Role, clock, enrol::JoinUrl, https, write_private,
+    Authority, DataDir, Identity, Peer, Role, clock, enrol::JoinUrl, https, write_private,
 };
 use tokio::time::sleep;
 
@@ -141,7 +141,7 @@ impl Folder {
         }
     }
 
-    /// Makes this server the only member of a new epoch, which fences the old cluster.
+    /// Makes this server the only member of a new epoch.
     pub fn restore(&self, source: &Source, options: &Options, ports: &Ports) -> Result<()> {
         let stored = options.node.load(&self.dir, Role::Server)?;
         let name = match &stored {
@@ -149,14 +149,17 @@ impl Folder {
             None => options.node.name_or_host_name()?,
         };
         let me = ports.member(name.as_str());
-        let restored = tailbound_consensus::restore::<Replicated>(&self.log_path(), source, &me)?;
+        let old = if options.stop_old_servers { OldServers::Stop } else { OldServers::LeaveAlone };
+        let restored =
+            tailbound_consensus::restore::<Replicated>(&self.log_path(), source, &me, old)?;
         let ledger = restored.state.0;
         let pem = ledger.access().authority.as_ref().context("the data holds no authority")?;
         self.authority.keep(pem.expose())?;
         // The folder may have belonged to another cluster, whose authority is still held in memory.
         let authority = Authority::from_pem(pem.expose())?;
+        let peer = Peer { role: Role::Server, name: name.clone() };
         authority
-            .identity(Role::Server, name.clone(), &ports.certificate_names())?
+            .identity_at(peer, restored.version, &ports.certificate_names())?
             .store(&self.dir)?;
         write_private(&self.seeds_path(), b"")?;
         println!(

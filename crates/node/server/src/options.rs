@@ -33,6 +33,11 @@ pub struct Options {
     #[arg(long)]
     pub recover: bool,
 
+    /// With --restore or --recover: once started, stop the old cluster's servers for good. Without
+    /// it, they stop only if this server has taken the address of one of them
+    #[arg(long, conflicts_with_all = ["init", "init_only", "join", "rescue_token"], requires = "start")]
+    pub stop_old_servers: bool,
+
     /// Print an admin token that lasts 15 minutes, then exit. The server may be running
     #[arg(long)]
     pub rescue_token: bool,

@@ -1,8 +1,9 @@
-//! Telling the hub who the servers are, whether this one leads, and what each host should run.
+//! Telling the hub who the servers are, whether this one leads, who is revoked, and what each host
+//! should run.
 
 use std::sync::Arc;
 
-use tailbound_ledger::Standing;
+use tailbound_ledger::{Access, Standing};
 
 use crate::replica::Replica;
 
@@ -10,6 +11,7 @@ use crate::replica::Replica;
 pub async fn run(replica: Arc<Replica>) {
     let (mut applied, mut leader) = (replica.consensus.applied(), replica.consensus.leader());
     let (mut members, mut term, mut unpublished) = (Vec::new(), None, 0);
+    let mut access = Access::default();
     loop {
         let seats = replica.consensus.members();
         if seats != members {
@@ -26,6 +28,8 @@ pub async fn run(replica: Arc<Replica>) {
             replica.hub.set_leading(term.is_some());
         }
         let ledger = replica.applied();
+        replica.identity.revoke(ledger.access().revoked_since(&access));
+        access = ledger.access().clone();
         for host in ledger.assignments_changed_from(unpublished) {
             if term.is_some() {
                 replica.hub.publish(host.name(), ledger.assignment(host));

@@ -56,6 +56,8 @@ pub async fn run(options: Options) -> Result<()> {
         return Ok(());
     }
 
+    let applied = consensus.applied().borrow().state.0.access().clone();
+    identity.revoke(applied.revoked_since(&Default::default()));
     let feed = Listener::bind(ports.feed.bind, &identity, Hub::CALLERS)
         .with_context(|| busy("--feed", &ports.feed))?;
     let (hub, events) = Hub::start(identity.clone(), feed);

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use anyhow::{Context, Result};
 use rcgen::{BasicConstraints, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData};
 use ring::{hkdf, hmac};
-use tailbound_model::UnixMillis;
+use tailbound_model::{UnixMillis, Version};
 
 use crate::{
     Identity, NodeName, Peer, Role, certificate, clock,
@@ -65,8 +65,18 @@ impl Authority {
     /// Makes a key and a certificate in one step, for a cluster's first server and for tests.
     /// `addresses` are the host names and IP addresses of a server's API.
     pub fn identity(&self, role: Role, name: NodeName, addresses: &[String]) -> Result<Identity> {
+        self.identity_at(Peer { role, name }, Version::default(), addresses)
+    }
+
+    /// Like [`Authority::identity`], but clear of the revocations up to `generation`.
+    pub fn identity_at(
+        &self,
+        peer: Peer,
+        generation: Version,
+        addresses: &[String],
+    ) -> Result<Identity> {
         let key = generate_key()?;
-        let certificate = self.certify(&Peer { role, name }, addresses, &key, clock::wall())?;
+        let certificate = self.certify(&peer, generation, addresses, &key, clock::wall())?;
         Identity::new(self.trust.clone(), crate::identity::Key::new(key)?, &certificate)
     }
 
@@ -74,11 +84,14 @@ impl Authority {
     pub(crate) fn certify(
         &self,
         peer: &Peer,
+        generation: Version,
         addresses: &[String],
         key: &impl PublicKeyData,
         now: UnixMillis,
     ) -> Result<String> {
-        Ok(certificate::node_params(peer, addresses, now)?.signed_by(key, &self.issuer)?.pem())
+        Ok(certificate::node_params(peer, generation, addresses, now)?
+            .signed_by(key, &self.issuer)?
+            .pem())
     }
 }
 

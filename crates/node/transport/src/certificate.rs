@@ -8,9 +8,9 @@ use rcgen::{
     CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, KeyUsagePurpose,
 };
 use rustls::pki_types::CertificateDer;
-use tailbound_model::UnixMillis;
+use tailbound_model::{UnixMillis, Version};
 use time::OffsetDateTime;
-use x509_parser::{certificate::X509Certificate, prelude::FromDer};
+use x509_parser::{certificate::X509Certificate, der_parser::Oid, prelude::FromDer};
 
 use crate::{Peer, Role};
 
@@ -30,10 +30,15 @@ pub(crate) const LIFETIME: Duration = DAY.saturating_mul(90);
 /// by a whole time zone, accepts them at once.
 const BACKDATING: Duration = DAY;
 
+/// X.520's `generationQualifier`, in which the subject holds `EPOCH.INDEX`.
+const GENERATION: &[u64] = &[2, 5, 4, 44];
+
 /// What a node's certificate says.
 #[derive(Clone, Debug)]
 pub(crate) struct Facts {
     pub peer: Peer,
+    /// See [`crate::revocation`].
+    pub generation: Version,
     pub expires: UnixMillis,
     /// The DER `SubjectPublicKeyInfo`.
     pub public_key: Vec<u8>,
@@ -49,7 +54,13 @@ impl Facts {
             subject.iter_organizational_unit().next().context("a certificate has no role")?;
         let name = subject.iter_common_name().next().context("a certificate has no name")?;
         let role = Role::from_str(role.as_str()?, false).map_err(|error| anyhow!(error))?;
+        let oid = Oid::from(GENERATION).expect("the identifier is valid");
+        let generation = subject.iter_by_oid(&oid).next().map(|text| {
+            let (epoch, index) = text.as_str()?.split_once('.').context("a bad generation")?;
+            anyhow::Ok(Version { epoch: epoch.parse()?, index: index.parse()? })
+        });
         Ok(Self {
+            generation: generation.transpose()?.unwrap_or_default(),
             peer: Peer { role, name: name.as_str()?.parse()? },
             expires: UnixMillis(u64::try_from(parsed.validity().not_after.timestamp())? * 1000),
             public_key: parsed.public_key().raw.to_vec(),
@@ -61,6 +72,7 @@ impl Facts {
 /// other node can pose as the API.
 pub(crate) fn node_params(
     peer: &Peer,
+    generation: Version,
     addresses: &[String],
     now: UnixMillis,
 ) -> Result<CertificateParams> {
@@ -77,6 +89,8 @@ pub(crate) fn node_params(
     params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
     params.distinguished_name.push(DnType::OrganizationalUnitName, peer.role.as_str());
     params.distinguished_name.push(DnType::CommonName, peer.name.as_str());
+    let generation = format!("{}.{}", generation.epoch, generation.index);
+    params.distinguished_name.push(DnType::CustomDnType(GENERATION.into()), generation);
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];

@@ -8,7 +8,8 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use rustix::net::sockopt;
 use rustls::{ClientConfig, ServerConfig, client::Resumption, version::TLS13};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tailbound_model::Version;
 use tokio::{
     io::{ReadHalf, WriteHalf},
     net::{TcpStream, ToSocketAddrs},
@@ -19,6 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::{
     FrameReader, FrameWriter, Identity, Peer, Role,
     certificate::{Facts, NODE_DNS_NAME},
+    revocation::{Revocable, Standing, advice},
     trust::provider,
 };
 
@@ -37,10 +39,17 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// The sending half of a [`Connection`].
-pub type Sender = FrameWriter<WriteHalf<TlsStream<TcpStream>>>;
+pub type Sender = FrameWriter<WriteHalf<Revocable<TlsStream<TcpStream>>>>;
 
 /// The receiving half of a [`Connection`].
-pub type Receiver = FrameReader<ReadHalf<TlsStream<TcpStream>>>;
+pub type Receiver = FrameReader<ReadHalf<Revocable<TlsStream<TcpStream>>>>;
+
+/// Why a listener turns a caller away.
+#[derive(Serialize, Deserialize)]
+enum Refusal {
+    Because(String),
+    RevokedAt(Version),
+}
 
 /// An encrypted connection to a node of the same cluster. It closes when both halves are dropped.
 #[derive(Debug)]
@@ -73,16 +82,22 @@ impl Connection {
         (self.sender, self.receiver)
     }
 
-    fn new(stream: TlsStream<TcpStream>) -> io::Result<Self> {
+    /// Also tells when the peer was revoked, if `identity` knows that it was.
+    fn new(
+        stream: TlsStream<TcpStream>,
+        identity: &Identity,
+    ) -> io::Result<(Self, Option<Version>)> {
         let (socket, session) = stream.get_ref();
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let certificate =
             certificate.ok_or_else(|| denied("the peer has no certificate".into()))?;
-        let peer = Facts::read(certificate).map_err(io::Error::other)?.peer;
+        let facts = Facts::read(certificate).map_err(io::Error::other)?;
+        let mut standing = Standing::new(identity, &facts);
+        let revoked = standing.revoked();
         let address = socket.peer_addr()?;
-        let (reader, writer) = tokio::io::split(stream);
+        let (reader, writer) = tokio::io::split(Revocable::new(stream, standing));
         let (sender, receiver) = (FrameWriter::new(writer), FrameReader::new(reader));
-        Ok(Self { peer, address, format: WIRE_FORMAT, sender, receiver })
+        Ok((Self { peer: facts.peer, address, format: WIRE_FORMAT, sender, receiver }, revoked))
     }
 }
 
@@ -97,10 +112,20 @@ pub async fn connect(
         let socket = tuned(TcpStream::connect(address).await?)?;
         let name = NODE_DNS_NAME.try_into().map_err(io::Error::other)?;
         let stream = connector(identity).connect(name, socket).await?;
-        let mut connection = Connection::new(stream.into())?;
+        let (mut connection, revoked) = Connection::new(stream.into(), identity)?;
+        if revoked.is_some() {
+            return Err(denied(advice(&connection.peer)));
+        }
         check_role(&connection.peer, roles).map_err(denied)?;
         connection.send(&WIRE_FORMAT).await?;
-        let answer: Result<u32, String> = connection.recv().await?;
+        let answer: Result<u32, Refusal> = connection.recv().await?;
+        let answer = answer.map_err(|refusal| match refusal {
+            Refusal::Because(reason) => reason,
+            Refusal::RevokedAt(at) => {
+                identity.revoke([(identity.peer().path(), at)]);
+                advice(identity.peer())
+            }
+        });
         connection.format = answer
             .and_then(agree_format)
             .map_err(|reason| denied(format!("{} refused: {reason}", connection.peer)))?;
@@ -113,13 +138,19 @@ pub async fn connect(
 pub(crate) async fn accept(
     socket: TcpStream,
     acceptor: TlsAcceptor,
+    identity: &Identity,
     roles: &[Role],
 ) -> io::Result<Connection> {
     timeout(SETUP_TIMEOUT, async {
-        let mut connection = Connection::new(acceptor.accept(tuned(socket)?).await?.into())?;
+        let stream = acceptor.accept(tuned(socket)?).await?;
+        let (mut connection, revoked) = Connection::new(stream.into(), identity)?;
         let offered = connection.recv().await?;
+        if let Some(at) = revoked {
+            connection.send(&Err::<u32, _>(Refusal::RevokedAt(at))).await?;
+            return Err(denied(advice(&connection.peer)));
+        }
         let answer = check_role(&connection.peer, roles).and_then(|()| agree_format(offered));
-        connection.send(&answer).await?;
+        connection.send(&answer.clone().map_err(Refusal::Because)).await?;
         connection.format = answer.map_err(denied)?;
         Ok(connection)
     })

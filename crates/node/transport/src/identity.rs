@@ -17,10 +17,12 @@ use rustls::{
     sign::{CertifiedKey, SigningKey},
 };
 use tailbound_model::UnixMillis;
+use tokio::sync::watch;
 
 use crate::{
     DataDir, NodeName, Peer, Role,
     certificate::Facts,
+    revocation::Revocations,
     trust::{Trust, generate_key, provider},
     write_private,
 };
@@ -65,12 +67,13 @@ pub(crate) struct Credentials {
     pub trust: Trust,
     pub key: Key,
     pub current: ArcSwap<Issued>,
+    pub revocations: watch::Sender<Revocations>,
 }
 
 pub(crate) struct Issued {
     pub pem: String,
     pub certified: Arc<CertifiedKey>,
-    facts: Facts,
+    pub facts: Facts,
 }
 
 impl Issued {
@@ -89,7 +92,8 @@ impl Identity {
     pub(crate) fn new(trust: Trust, key: Key, certificate_pem: &str) -> Result<Self> {
         let issued = Issued::new(&key, certificate_pem)?;
         let peer = issued.facts.peer.clone();
-        Ok(Self(Arc::new(Credentials { peer, trust, key, current: ArcSwap::from_pointee(issued) })))
+        let (current, revocations) = (ArcSwap::from_pointee(issued), watch::Sender::default());
+        Ok(Self(Arc::new(Credentials { peer, trust, key, current, revocations })))
     }
 
     /// The identity stored in `dir`, if its node has enrolled.

@@ -17,6 +17,7 @@ pub mod https;
 mod identity;
 mod listener;
 mod peer;
+pub mod revocation;
 pub mod testing;
 mod trust;
 

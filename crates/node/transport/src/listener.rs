@@ -37,13 +37,16 @@ pub struct Listener<C = Connection> {
 impl Listener {
     /// Listens at `address` for nodes of this cluster that have one of the `roles`.
     pub fn bind(address: SocketAddr, identity: &Identity, roles: &[Role]) -> io::Result<Self> {
-        let acceptor = connection::acceptor(identity);
+        let (acceptor, identity) = (connection::acceptor(identity), identity.clone());
         let roles: Arc<[Role]> = roles.into();
         Self::with_handshake(
             address,
             Box::new(move |socket| {
-                let (acceptor, roles) = (acceptor.clone(), roles.clone());
-                Box::pin(async move { connection::accept(socket, acceptor, &roles).await })
+                let (acceptor, identity, roles) =
+                    (acceptor.clone(), identity.clone(), roles.clone());
+                Box::pin(
+                    async move { connection::accept(socket, acceptor, &identity, &roles).await },
+                )
             }),
         )
     }

@@ -57,6 +57,13 @@ pub struct Peer {
     pub name: NodeName,
 }
 
+impl Peer {
+    /// Its role and name as the ledger records them, such as `agent/web-1`.
+    pub fn path(&self) -> String {
+        format!("{}/{}", self.role, self.name)
+    }
+}
+
 impl fmt::Display for Peer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} {}", self.role, self.name)

@@ -1,4 +1,4 @@
-//! `token`, `join-token` and `secret`.
+//! `token`, `join-token`, `revoke` and `secret`.
 
 use std::{
     io::{self, IsTerminal, Read},
@@ -6,7 +6,7 @@ use std::{
 };
 
 use clap::ValueEnum;
-use tailbound_client::api::{IssuedToken, NewJoinToken, NewToken, NodeRole, Role};
+use tailbound_client::api::{IssuedToken, NewJoinToken, NewRevocation, NewToken, NodeRole, Role};
 use tailbound_jobfile::{limits::MAX_ENV_BYTES, parse_duration};
 use tailbound_model::{JobName, Secret};
 
@@ -95,6 +95,16 @@ enum JoinRole {
     Agent,
 }
 
+impl From<JoinRole> for NodeRole {
+    fn from(role: JoinRole) -> Self {
+        match role {
+            JoinRole::Server => Self::Server,
+            JoinRole::Relay => Self::Relay,
+            JoinRole::Agent => Self::Agent,
+        }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct JoinToken {
     /// What the joining node becomes
@@ -111,16 +121,33 @@ pub struct JoinToken {
 
 impl JoinToken {
     pub async fn run(self) -> Outcome {
-        let role = match self.role {
-            JoinRole::Server => NodeRole::Server,
-            JoinRole::Relay => NodeRole::Relay,
-            JoinRole::Agent => NodeRole::Agent,
-        };
+        let role = self.role.into();
         let session = self.writing.connect()?;
         let holder = self.name.clone().unwrap_or_else(|| format!("new {}s", words::name(role)));
         let token = NewJoinToken { role, name: self.name, ttl_seconds: seconds(self.ttl) };
         let issued = session.client.create_join_token(&token).await?;
         hand_over(&session, issued, &format!("a join token for {holder}"));
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Revoke {
+    /// The kind of node
+    role: JoinRole,
+    /// Its name
+    name: String,
+    #[command(flatten)]
+    writing: Writing,
+}
+
+impl Revoke {
+    pub async fn run(self) -> Outcome {
+        let session = self.writing.connect()?;
+        let node = NewRevocation { role: self.role.into(), name: self.name };
+        let committed = session.client.revoke_node(&node).await?;
+        let done = format!("Revoked {} {}", words::name(node.role), node.name);
+        session.confirm(&committed, Text::styled(BOLD, done));
         Ok(())
     }
 }

@@ -127,6 +127,8 @@ pub enum Command {
     Token(access::TokenCommand),
     /// Issue a token with which a node joins the cluster
     JoinToken(access::JoinToken),
+    /// Shut a node out: void its certificates, and the join tokens made so far for its name
+    Revoke(access::Revoke),
     /// Manage the secrets that jobs name
     #[command(subcommand)]
     Secret(access::SecretCommand),
@@ -177,6 +179,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Snapshot(command) => command.run().await,
         Command::Token(command) => command.run().await,
         Command::JoinToken(command) => command.run().await,
+        Command::Revoke(command) => command.run().await,
         Command::Secret(command) => command.run().await,
     }
 }

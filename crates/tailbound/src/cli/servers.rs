@@ -79,7 +79,7 @@ pub enum SnapshotCommand {
         #[command(flatten)]
         reading: Reading,
     },
-    /// Found a cluster from a backup, in an empty data folder, and fence the old one
+    /// Found a cluster from a backup, in an empty data folder
     Restore {
         /// A file from `snapshot save`
         file: PathBuf,

@@ -10,7 +10,9 @@ mod http;
 mod limits;
 mod membership;
 mod reading;
+mod rehearsal;
 mod requests;
+mod revocation;
 mod stored;
 
 use tailbound_devcluster::{Cluster, Config};

@@ -3,11 +3,13 @@
 use std::{fs, process::Command};
 
 use tailbound_devcluster::Cluster;
+use tailbound_transport::Role;
 
 use crate::{
     common, hollow_cluster,
     http::{Api, SERVICE},
     job_names, ranked_servers,
+    revocation::enrol_again,
 };
 
 async fn wait_for_voters(api: &Api, count: usize) {
@@ -38,7 +40,7 @@ async fn a_server_is_replaced_without_losing_a_job() {
     cluster.wipe(&servers[0]).unwrap();
     api.until(200, &format!("DELETE /v1/cluster/members/{}", servers[0]), "").await;
     wait_for_voters(&api, 2).await;
-    cluster.restart(&servers[0]).unwrap();
+    enrol_again(&mut cluster, &api, Role::Server, &servers[0]).await;
     wait_for_voters(&api, 3).await;
 
     let newcomer = Api::of(&cluster, &servers[0]);

@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use tailbound_api::{
     Applied, Cluster, Committed, Endpoints, EventList, EventQuery, Fleet, Health, Host, HostList,
     IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery, Logs, NewJoinToken,
-    NewSecret, NewToken, PageQuery, Plan, Scale, SecretList, TokenList, WatchQuery, Why, WhyQuery,
-    Window,
+    NewRevocation, NewSecret, NewToken, PageQuery, Plan, Scale, SecretList, TokenList, WatchQuery,
+    Why, WhyQuery, Window,
 };
 use tailbound_model::{JobSpec, Secret};
 
@@ -218,6 +218,11 @@ impl Client {
     /// Issues a token with which a node joins.
     pub async fn create_join_token(&self, token: &NewJoinToken) -> Result<IssuedToken, Error> {
         self.write(Method::POST, &["join-tokens"], |request| request.json(token)).await
+    }
+
+    /// Revokes a node's certificates, and the join tokens made so far for its name.
+    pub async fn revoke_node(&self, node: &NewRevocation) -> Result<Committed, Error> {
+        self.write(Method::POST, &["revocations"], |request| request.json(node)).await
     }
 
     /// The secrets' names.

@@ -151,7 +151,7 @@ impl HostFeed {
             {
                 return self.handle_message(now, message);
             }
-            Down::Host(..) | Down::Members(_) => {}
+            Down::Host(..) | Down::Members(_) | Down::Revoked(_) => {}
         }
         None
     }

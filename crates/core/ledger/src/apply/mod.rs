@@ -179,7 +179,7 @@ impl Ledger {
 
     fn change_access(&mut self, change: &AccessChange) -> Result<(), Refusal> {
         let (AccessChange::SetSecret(name, _) | AccessChange::RemoveSecret(name)) = change else {
-            return self.access.apply(change);
+            return self.access.apply(change, self.version);
         };
         let users = self.jobs.values().filter(|job| job.ended.is_none()).filter(|job| {
             job.templates
@@ -193,7 +193,7 @@ impl Ledger {
                 user.name()
             )));
         }
-        self.access.apply(change)?;
+        self.access.apply(change, self.version)?;
         users.iter().flat_map(|job| job.live.values()).for_each(|host| self.reassign(*host));
         Ok(())
     }

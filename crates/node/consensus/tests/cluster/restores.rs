@@ -2,12 +2,17 @@
 
 use std::fs;
 
-use tailbound_consensus::{Hold, Source, StorageError, restore};
+use tailbound_consensus::{Hold, OldServers, Source, StorageError, restore};
 
 use crate::harness::{Cluster, Notes, name};
 
 fn restore_on(cluster: &Cluster, server: usize, source: &Source) -> Result<u64, StorageError> {
-    let restored = restore::<Notes>(&cluster.dir(server), source, &cluster.config(server).me)?;
+    let restored = restore::<Notes>(
+        &cluster.dir(server),
+        source,
+        &cluster.config(server).me,
+        OldServers::Stop,
+    )?;
     assert_eq!(restored.state.epoch, restored.version.epoch);
     Ok(restored.version.epoch)
 }

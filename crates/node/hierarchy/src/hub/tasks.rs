@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use tailbound_feed::{BEACON_INTERVAL, Beacon, DeskEvent, Down, Lane, LinkId, Opening, ToHost, Up};
 use tailbound_transport::{Connection, Listener, Receiver, Role, clock};
 use tokio::task::JoinSet;
@@ -37,21 +38,24 @@ impl Shared {
     async fn converse(self: &Arc<Self>, id: LinkId, connection: Connection) -> Broken {
         let Connection { peer, mut sender, mut receiver, .. } = connection;
         let outlet = Arc::new(Outlet::new(RELAY_QUEUE));
-        match (peer.role, receiver.recv().await?) {
+        let revocations = match (peer.role, receiver.recv().await?) {
             (Role::Relay, Opening::Lane(Lane::Urgent)) => {
+                let revocations = crate::revoked::announce(&self.identity, peer.role, &outlet);
                 self.urgent.lock().relays.insert(id, outlet.clone());
+                revocations.left_future()
             }
-            (Role::Relay, Opening::Lane(Lane::Bulk)) => {}
+            (Role::Relay, Opening::Lane(Lane::Bulk)) => std::future::pending().right_future(),
             (Role::Server, Opening::History) => return self.send_history(sender, receiver).await,
             (Role::Server, Opening::Windows(query)) => {
                 return self.send_windows(query, sender, receiver).await;
             }
             (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),
-        }
+        };
         tokio::select! {
             biased;
             broken = outlet.drain(&mut sender, SHARED_LINGER) => broken,
             broken = self.receive(id, &mut receiver, &outlet) => broken,
+            broken = revocations => broken,
         }
     }
 

@@ -126,6 +126,7 @@ impl Relay {
         };
         let pace = (child != Child::Relay).then(Pace::default);
         let outlet = Arc::new(Outlet::new(limit));
+        let revocations = crate::revoked::announce(&self.identity, peer.role, &outlet);
         {
             let mut below = self.below.lock();
             if pace.is_some() && below.outlets.len() >= self.max_hosts {
@@ -145,6 +146,7 @@ impl Relay {
         tokio::select! {
             broken = self.receive(id, &mut receiver, pace) => broken,
             broken = outlet.drain(&mut sender, linger) => broken,
+            broken = revocations => broken,
         }
     }
 

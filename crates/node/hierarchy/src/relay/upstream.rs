@@ -81,7 +81,7 @@ impl Session for (Arc<Relay>, Arc<Upstream>) {
                 }
             }
             Down::Members(members) => upstream.heard.lock().members.clone_from(members),
-            Down::Host(..) => {}
+            Down::Host(..) | Down::Revoked(_) => {}
         }
         relay.handle_down(down);
     }

@@ -11,13 +11,16 @@ use axum::{
 };
 use tailbound_api::{Cluster, Committed, Health, Member};
 use tailbound_consensus::BackupError;
-use tailbound_transport::NodeName;
+use tailbound_ledger::AccessChange;
+use tailbound_planner::Request;
+use tailbound_transport::{NodeName, Peer, Role};
 use tokio::sync::Mutex;
 use tokio_util::io::ReaderStream;
 
+use super::write::Write;
 use crate::{
     fleet,
-    http::{ApiError, ApiResult, Cleared, Name, json_aside},
+    http::{self, ApiError, ApiResult, Cleared, Name, json_aside},
     replica::Replica,
     views,
 };
@@ -65,15 +68,19 @@ pub async fn fleet(
 
 pub async fn remove_member(
     State(replica): State<Arc<Replica>>,
-    Extension(cleared): Extension<Cleared>,
+    mut write: Write,
     Name(name): Name<NodeName>,
 ) -> ApiResult<Json<Committed>> {
     if !replica.consensus.members().iter().any(|seat| seat.member.name == name.as_str()) {
         return Err(ApiError::not_found("server", name, "/v1/cluster"));
     }
     replica.consensus.remove(name.as_str()).await?;
-    tracing::info!(target: "audit", token = cleared.caller, "removed the server {name}");
-    Ok(Json(Committed { index: replica.consensus.status().applied_index }))
+    write.cleared.deadline = http::deadline(&Default::default());
+    let node = Peer { role: Role::Server, name };
+    let revoked = write.simply(Request::Access(AccessChange::RevokeNode(node.path())), ()).await;
+    revoked.map_err(|_| {
+        ApiError::unknown(format!("{node} is removed; finish with `tailbound revoke {node}`"))
+    })
 }
 
 pub async fn snapshot(

@@ -1,4 +1,4 @@
-//! Join tokens, and the certificates that nodes get for them.
+//! Join tokens, the certificates that nodes get for them, and revoking both.
 
 use std::sync::Arc;
 
@@ -8,16 +8,16 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use tailbound_api::{IssuedToken, NewJoinToken, NodeRole};
+use tailbound_api::{Committed, IssuedToken, NewJoinToken, NewRevocation, NodeRole};
 use tailbound_ledger::{AccessChange, Ledger};
 use tailbound_planner::Request;
 use tailbound_transport::{
-    NodeName, Role, clock,
+    NodeName, Peer, Role, clock,
     enrol::{Basis, Claim, JoinRequest, Names},
 };
 use tokio::task::spawn_blocking;
 
-use super::access::expiry;
+use super::{access::expiry, write::Write};
 use crate::{
     http::{self, ApiError, ApiResult, Cleared, Input},
     replica::Replica,
@@ -30,11 +30,7 @@ pub async fn create_token(
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Input(new): Input<NewJoinToken>,
 ) -> ApiResult<Json<IssuedToken>> {
-    let role = match new.role {
-        NodeRole::Server => Role::Server,
-        NodeRole::Relay => Role::Relay,
-        NodeRole::Agent => Role::Agent,
-    };
+    let role = role_of(new.role);
     let names = match new.name.as_deref().map(|name| (name, name.strip_suffix('*'))) {
         None => Ok(Names::Unused),
         Some((_, Some(start))) => start.parse().map(Names::StartingWith),
@@ -44,6 +40,40 @@ pub async fn create_token(
     let expires = expiry(new.ttl_seconds.unwrap_or(DEFAULT_TTL_SECONDS))?;
     let token = replica.folder.authority.get()?.join_token(role, names, expires, ledger.version());
     Ok(Json(IssuedToken { token: token.to_string(), expires: Some(expires.seconds()) }))
+}
+
+fn role_of(role: NodeRole) -> Role {
+    match role {
+        NodeRole::Server => Role::Server,
+        NodeRole::Relay => Role::Relay,
+        NodeRole::Agent => Role::Agent,
+    }
+}
+
+/// Servers and hosts that the cluster still counts on must leave it in their own ways.
+pub async fn revoke(
+    State(replica): State<Arc<Replica>>,
+    write: Write,
+    Input(new): Input<NewRevocation>,
+) -> ApiResult<Json<Committed>> {
+    let name = new.name.parse().map_err(|error| ApiError::invalid("name", error))?;
+    let node = Peer { role: role_of(new.role), name };
+    if is_in_use(&replica, &write.cleared.ledger, &node) {
+        let command = if node.role == Role::Server { "cluster remove" } else { "host forget" };
+        let message =
+            format!("{node} is in use; `tailbound {command} {}` revokes it too", node.name);
+        return Err(ApiError::new(StatusCode::CONFLICT, "in_use", message).at("name"));
+    }
+    write.simply(Request::Access(AccessChange::RevokeNode(node.path())), new).await
+}
+
+fn is_in_use(replica: &Replica, ledger: &Ledger, node: &Peer) -> bool {
+    let name = node.name.as_str();
+    match node.role {
+        Role::Server => replica.consensus.members().iter().any(|seat| seat.member.name == name),
+        Role::Agent => ledger.host_named(name).is_some(),
+        Role::Relay => false,
+    }
 }
 
 /// A token for the node's own name needs no quorum, unless that host was forgotten. A server that
@@ -67,7 +97,7 @@ pub async fn join(
             return Ok(leaders_answer);
         }
         for name in names_to_enrol(&ledger, &claim)? {
-            let node = unused_name(&replica, claim.role, name.as_str())?;
+            let node = unused_name(&replica, &Peer { role: claim.role, name: name.clone() })?;
             let enrol = AccessChange::Enrol { node, key: claim.key_id.clone() };
             replica.admission.submit(Request::Access(enrol), None, None, deadline).await?;
         }
@@ -80,16 +110,11 @@ pub async fn join(
 }
 
 /// The name under which the ledger records a node, unless a node that joined in another way has it.
-fn unused_name(replica: &Replica, role: Role, name: &str) -> ApiResult<String> {
-    let (ledger, node) = (replica.applied(), format!("{role}/{name}"));
-    let in_use = match role {
-        Role::Server => replica.consensus.members().iter().any(|seat| seat.member.name == name),
-        Role::Agent => ledger.host_named(name).is_some(),
-        Role::Relay => false,
-    };
-    if in_use && !ledger.access().enrolled.contains_key(&node) {
+fn unused_name(replica: &Replica, peer: &Peer) -> ApiResult<String> {
+    let (ledger, node) = (replica.applied(), peer.path());
+    if is_in_use(replica, &ledger, peer) && !ledger.access().enrolled.contains_key(&node) {
         let message = format!(
-            "the cluster already has {role} {name}; choose another --name, or use a join token \
+            "the cluster already has {peer}; choose another --name, or use a join token \
              made for that name"
         );
         return Err(ApiError::new(StatusCode::CONFLICT, "name_taken", message).at("names"));
@@ -101,24 +126,22 @@ fn unused_name(replica: &Replica, role: Role, name: &str) -> ApiResult<String> {
 /// and those of forgotten hosts, for which only a token made since then counts.
 fn names_to_enrol<'a>(ledger: &Ledger, claim: &'a Claim) -> ApiResult<Vec<&'a NodeName>> {
     let is_host = claim.role == Role::Agent;
-    if is_host && claim.token_issued > Some(ledger.version()) {
+    if is_host && claim.generation > ledger.version() {
         return Err(ApiError::no_quorum("this server has not caught up with the join token"));
     }
     let mut names = Vec::new();
     for name in &claim.names {
-        let revocation = ledger.access().revocation(name).filter(|_| is_host);
-        let revoked = revocation.is_some_and(|revocation| match claim.token_issued {
-            Some(issued) => issued < revocation.at,
-            None => revocation.barred,
-        });
-        if revoked {
+        let node = Peer { role: claim.role, name: name.clone() };
+        let revocation = ledger.access().node_revocation(&node.path());
+        if revocation.is_some_and(|revocation| claim.generation < revocation.at) {
             let message = format!(
-                "{name} was forgotten, which revoked its certificate and the join tokens made until \
-                 then; make a new one with `tailbound join-token agent`"
+                "{node} was revoked, and with it the join tokens made until then; make a new one \
+                 with `tailbound join-token {} --name {name}`",
+                node.role
             );
             return Err(ApiError::new(StatusCode::FORBIDDEN, "join_refused", message));
         }
-        if claim.basis == Basis::OpenToken || revocation.is_some_and(|it| it.barred) {
+        if claim.basis == Basis::OpenToken || revocation.is_some_and(|it| is_host && it.barred) {
             names.push(name);
         }
     }

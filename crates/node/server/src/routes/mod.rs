@@ -137,8 +137,8 @@ fn servers() -> Vec<Route> {
         Route::new("GET /v1/cluster", Read(Reader), cluster::read)
             .summary("Read the leader, the servers and the task counts")
             .answer::<api::Cluster>(),
-        Route::new("DELETE /v1/cluster/members/{name}", Read(Admin), cluster::remove_member)
-            .summary("Remove a server")
+        Route::new("DELETE /v1/cluster/members/{name}", Write(Admin), cluster::remove_member)
+            .summary("Remove a server, and revoke it")
             .answer::<api::Committed>(),
         Route::new("GET /v1/cluster/snapshot", Read(Admin), cluster::snapshot)
             .summary("Download a backup, which holds the cluster's secrets"),
@@ -176,6 +176,10 @@ fn credentials() -> Vec<Route> {
             .summary("Make a token with which nodes can join")
             .body::<api::NewJoinToken>()
             .answer::<api::IssuedToken>(),
+        Route::new("POST /v1/revocations", Write(Admin), enrolment::revoke)
+            .summary("Revoke a node's certificates, and the join tokens made so far for its name")
+            .body::<api::NewRevocation>()
+            .answer::<api::Committed>(),
         Route::new("POST /v1/join", Open, enrolment::join)
             .summary("Trade a join token or a certificate for a certificate; nodes call this"),
     ]

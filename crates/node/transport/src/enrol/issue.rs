@@ -62,8 +62,8 @@ pub struct Claim {
     pub names: Vec<NodeName>,
     /// What the ledger must still be asked before issuing.
     pub basis: Basis,
-    /// The ledger's version when the token was made; absent for a renewal.
-    pub token_issued: Option<Version>,
+    /// The ledger's version when the token was made, which a renewal keeps.
+    pub generation: Version,
     /// The SHA-256 of the node's key, in hex. The same key asking again is a retry, not a clash.
     pub key_id: String,
     addresses: Vec<String>,
@@ -78,7 +78,7 @@ pub enum Basis {
     /// A token for any unused name. The names must first be committed as this key's.
     OpenToken,
     /// The node's current certificate. It can be served without a quorum, unless the node has
-    /// been removed from the cluster.
+    /// been revoked.
     Renewal,
 }
 
@@ -112,22 +112,20 @@ impl Authority {
     pub fn check(&self, request: JoinRequest, now: UnixMillis) -> Result<Claim, JoinRefusal> {
         let key = check_form(&request).map_err(JoinRefusal::Invalid)?;
         let key_info = key.subject_public_key_info();
-        let (basis, token_issued) = match &request.credential {
+        let (basis, generation) = match &request.credential {
             Credential::Token(token) => self.check_token(token.expose(), &request, now)?,
-            Credential::Certificate(pem) => {
-                (self.check_renewal(pem, &request, &key_info, now)?, None)
-            }
+            Credential::Certificate(pem) => self.check_renewal(pem, &request, &key_info, now)?,
         };
         let key_id = hex::encode(digest::digest(&digest::SHA256, &key_info));
         let JoinRequest { role, names, addresses, .. } = request;
-        Ok(Claim { role, names, basis, token_issued, key_id, addresses, key })
+        Ok(Claim { role, names, basis, generation, key_id, addresses, key })
     }
 
     /// Signs the certificates that `claim` asks for.
     pub fn issue(&self, claim: &Claim, now: UnixMillis) -> anyhow::Result<JoinResponse> {
         let certify = |name: &NodeName| {
             let peer = Peer { role: claim.role, name: name.clone() };
-            self.certify(&peer, &claim.addresses, &claim.key, now)
+            self.certify(&peer, claim.generation, &claim.addresses, &claim.key, now)
         };
         Ok(JoinResponse {
             authority: self.certificate_pem().into(),
@@ -140,7 +138,7 @@ impl Authority {
         text: &str,
         request: &JoinRequest,
         now: UnixMillis,
-    ) -> Result<(Basis, Option<Version>), JoinRefusal> {
+    ) -> Result<(Basis, Version), JoinRefusal> {
         use JoinRefusal::{Forbidden, Unauthenticated};
         let token: JoinToken = text.parse().map_err(|error| Unauthenticated(format!("{error}")))?;
         if !token.is_signed_by(self) {
@@ -158,7 +156,7 @@ impl Authority {
         }
         let mut asked = request.names.iter();
         match terms.names {
-            Names::Unused => Ok((Basis::OpenToken, Some(terms.issued))),
+            Names::Unused => Ok((Basis::OpenToken, terms.issued)),
             Names::Exactly(only) if asked.any(|name| *name != only) => {
                 Err(Forbidden(format!("the join token is only for the name {only}")))
             }
@@ -167,9 +165,7 @@ impl Authority {
             {
                 Err(Forbidden(format!("the join token is only for names that start with {start}")))
             }
-            Names::Exactly(_) | Names::StartingWith(_) => {
-                Ok((Basis::BoundToken, Some(terms.issued)))
-            }
+            Names::Exactly(_) | Names::StartingWith(_) => Ok((Basis::BoundToken, terms.issued)),
         }
     }
 
@@ -179,21 +175,21 @@ impl Authority {
         request: &JoinRequest,
         key_info: &[u8],
         now: UnixMillis,
-    ) -> Result<Basis, JoinRefusal> {
+    ) -> Result<(Basis, Version), JoinRefusal> {
         let verify = || {
             let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
             let now = UnixTime::since_unix_epoch(Duration::from_millis(now.0));
             self.trust.callers.verify_client_cert(&certificate, &[], now)?;
             Facts::read(&certificate)
         };
-        let Facts { peer, public_key, .. } = verify().map_err(|error| {
+        let Facts { peer, generation, public_key, .. } = verify().map_err(|error| {
             JoinRefusal::Unauthenticated(format!("the certificate cannot be renewed: {error}"))
         })?;
         if public_key != key_info || peer.role != request.role || request.names != [peer.name] {
             let reason = "a renewal must keep the certificate's role, name and key";
             return Err(JoinRefusal::Forbidden(reason.into()));
         }
-        Ok(Basis::Renewal)
+        Ok((Basis::Renewal, generation))
     }
 }
 

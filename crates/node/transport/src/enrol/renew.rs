@@ -86,7 +86,8 @@ pub async fn renew_locally(
                 None => tokio::time::sleep(AUTHORITY_INTERVAL).await,
             }
         };
-        authority.certify(identity.peer(), &addresses, &*identity.0.key.pair, clock::wall())
+        let (generation, key) = (identity.0.current.load().facts.generation, &*identity.0.key.pair);
+        authority.certify(identity.peer(), generation, &addresses, key, clock::wall())
     };
     keep_current(&identity, &dir, &addresses, fetch).await;
 }

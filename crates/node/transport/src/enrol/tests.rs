@@ -87,8 +87,10 @@ impl Server {
     fn aged(&self, role: Role, days: u64) -> Identity {
         let identity = self.authority.identity(role, name("n1"), &[]).unwrap();
         let then = UnixMillis(clock::wall().0 - days * DAY_MS);
-        let old =
-            self.authority.certify(identity.peer(), &[], &*identity.0.key.pair, then).unwrap();
+        let old = self
+            .authority
+            .certify(identity.peer(), Default::default(), &[], &*identity.0.key.pair, then)
+            .unwrap();
         identity.replace_certificate(&old).unwrap();
         identity
     }

@@ -1,0 +1,111 @@
+//! Nodes that were shut out, and what their old certificates are still good for.
+
+use std::{fs, io};
+
+use serde_json::json;
+use tailbound_devcluster::{Cluster, Config};
+use tailbound_transport::{DataDir, Identity, Role, connect};
+
+use crate::{common, hollow_cluster, http::Api, ranked_servers};
+
+const JOB: &str = r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#;
+
+/// A copy of a running node's key and certificate.
+fn copy_identity(cluster: &Cluster, node: &str, role: Role) -> Identity {
+    let copy = tempfile::tempdir().unwrap();
+    let dir = DataDir::lock(copy.path(), role).unwrap();
+    fs::create_dir_all(copy.path().join("tls")).unwrap();
+    for file in ["tls/node.key", "tls/node.crt", "tls/ca.crt"] {
+        fs::copy(cluster.node(node).data_dir.join(file), copy.path().join(file)).unwrap();
+    }
+    Identity::load(&dir).unwrap().unwrap()
+}
+
+/// Calls the port that `node` was given with `flag`.
+async fn call(cluster: &Cluster, caller: &Identity, node: &str, flag: &str) -> io::Result<()> {
+    let address = cluster.node(node).argv.iter().skip_while(|word| *word != flag).nth(1).unwrap();
+    connect(address, caller, &[Role::Server, Role::Relay]).await.map(drop)
+}
+
+async fn until_refused(cluster: &Cluster, caller: &Identity, node: &str, flag: &str) {
+    common::eventually(&format!("{node} to refuse {}", caller.peer()), async || {
+        call(cluster, caller, node, flag)
+            .await
+            .err()
+            .filter(|it| it.to_string().contains("revoked"))
+    })
+    .await;
+}
+
+/// Starts a node afresh, with a new join token for its name.
+pub async fn enrol_again(cluster: &mut Cluster, api: &Api, role: Role, name: &str) {
+    cluster.wipe(name).unwrap();
+    let wanted = json!({"role": role, "name": name}).to_string();
+    let issued = api.expect(200, "POST /v1/join-tokens", &wanted).await;
+    let file = cluster.dir().join("join-tokens").join(name);
+    fs::write(file, issued["token"].as_str().unwrap()).unwrap();
+    cluster.restart(name).unwrap();
+}
+
+async fn logged(cluster: &Cluster, node: &str, text: &str) {
+    common::eventually(text, async || cluster.log(node).contains(text).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forgotten_hosts_certificate_stays_void_when_its_name_returns() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let (api, old) =
+        (Api::of(&cluster, "server-1"), copy_identity(&cluster, "host-1", Role::Agent));
+    call(&cluster, &old, "relay-1", "--listen").await.unwrap();
+    api.expect(200, "POST /v1/hosts/host-1/forget", "").await;
+    logged(&cluster, "host-1", "remove tls/ from its data folder").await;
+
+    enrol_again(&mut cluster, &api, Role::Agent, "host-1").await;
+    // A relay keeps nothing, and must be told again.
+    cluster.kill("relay-1").unwrap();
+    cluster.restart("relay-1").unwrap();
+    api.until(200, "PUT /v1/jobs/web", JOB).await;
+    common::ready_tasks(&cluster, "web", 1).await;
+    let refusal = call(&cluster, &old, "relay-1", "--listen").await.unwrap_err();
+    assert!(refusal.to_string().contains("revoked"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_relay_is_cut_off_until_it_enrols_with_a_new_token() {
+    let mut cluster = common::start(Config { relays: 2, ..common::small_config(1) }).await;
+    let (api, old) =
+        (Api::of(&cluster, "server-1"), copy_identity(&cluster, "relay-1", Role::Relay));
+    call(&cluster, &old, "server-1", "--feed").await.unwrap();
+    let revoked = cluster.command().args(["revoke", "relay", "relay-1"]).output().unwrap();
+    assert!(revoked.status.success(), "{revoked:?}");
+    logged(&cluster, "relay-1", "relay relay-1 was revoked").await;
+    until_refused(&cluster, &old, "relay-2", "--listen").await;
+    api.until(200, "PUT /v1/jobs/web", JOB).await;
+    common::ready_tasks(&cluster, "web", 1).await;
+
+    cluster.kill("relay-2").unwrap();
+    cluster.wipe("relay-1").unwrap();
+    cluster.restart("relay-1").unwrap();
+    logged(&cluster, "relay-1", "the join tokens made until then").await;
+    enrol_again(&mut cluster, &api, Role::Relay, "relay-1").await;
+    api.until(200, "PUT /v1/jobs/later", JOB).await;
+    common::ready_tasks(&cluster, "later", 1).await;
+    until_refused(&cluster, &old, "server-1", "--feed").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_leader_is_refused_on_every_port() {
+    let cluster = hollow_cluster(3, 1).await;
+    let servers = ranked_servers(&cluster).await;
+    let (api, old) =
+        (Api::of(&cluster, &servers[1]), copy_identity(&cluster, &servers[0], Role::Server));
+    let member = json!({"role": "server", "name": servers[0]}).to_string();
+    assert_eq!(api.expect(409, "POST /v1/revocations", &member).await["error"]["code"], "in_use");
+
+    api.until(200, &format!("DELETE /v1/cluster/members/{}", servers[0]), "").await;
+    for (server, flag) in servers[1..].iter().flat_map(|it| [(it, "--peer"), (it, "--feed")]) {
+        until_refused(&cluster, &old, server, flag).await;
+    }
+    logged(&cluster, &servers[0], "was removed from the cluster").await;
+    assert_eq!(Api::of(&cluster, &servers[0]).call("GET /v1/jobs", "").await.status, 503);
+}
