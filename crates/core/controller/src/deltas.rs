@@ -34,6 +34,11 @@ impl Deltas {
         self.unsent.entry((piece.second, job)).or_default().merge(&piece.spans);
     }
 
+    /// Takes every span, and closes no window.
+    pub fn take_all(&mut self) -> Vec<Delta> {
+        self.close(u64::MAX - 1, std::iter::empty())
+    }
+
     /// Takes the window `second` and any late spans of earlier ones. `tasks` has the job and the
     /// measured share of each task that ran in it.
     pub fn close(&mut self, second: u64, tasks: impl Iterator<Item = (JobId, f32)>) -> Vec<Delta> {

@@ -6,6 +6,7 @@
 //! ```text
 //! work/TASK/                   a task's working folder, which it owns
 //! private/setup                how the host was set up
+//! private/counted{,.older}     fingerprints of the latest exports of spans
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
@@ -119,6 +120,10 @@ impl Folder {
 
     pub fn setup(&self) -> PathBuf {
         self.0.join("private/setup")
+    }
+
+    pub fn counted(&self) -> PathBuf {
+        self.0.join("private/counted")
     }
 
     pub fn agent_lock(&self) -> PathBuf {

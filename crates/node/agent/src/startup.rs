@@ -1,6 +1,6 @@
 //! Puts an agent together.
 
-use std::{fs::File, net::Ipv4Addr};
+use std::{cell::OnceCell, fs::File, net::Ipv4Addr};
 
 use anyhow::Context;
 use tailbound_guard::Guard;
@@ -37,19 +37,24 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .max_blocking_threads(4)
         .build()?;
     let outcome = runtime.block_on(async {
-        let stop = daemon::stop_signal()?;
+        let (signal, started) = (daemon::stop_signal()?, OnceCell::<Guard>::new());
+        let stop = async {
+            signal.await;
+            tracing::info!("stopping; tasks keep running for the next agent to adopt");
+            if let Some(guard) = started.get() {
+                guard.hand_over().await;
+            }
+        };
         tokio::select! {
-            outcome = serve(options) => return outcome,
-            () = stop => {}
+            outcome = serve(options, &started) => outcome,
+            () = stop => Ok(()),
         }
-        tracing::info!("stopping; tasks keep running for the next agent to adopt");
-        Ok(())
     });
     runtime.shutdown_background();
     outcome
 }
 
-async fn serve(options: Options) -> anyhow::Result<()> {
+async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()> {
     let Node { identity, dir } = options.node.enrol(Role::Agent).await?;
     let host = identity.name().clone();
     let folder = Folder::locate(options.task_dir.as_deref(), &host, dir.path())?;
@@ -85,11 +90,16 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         incarnation,
         isolation: isolation.clone(),
         uplink: uplink.clone(),
-        otlp: tailbound_ingest::Config { listen, forward: options.forward.forward() },
+        otlp: tailbound_ingest::Config {
+            listen,
+            forward: options.forward.forward(),
+            counted: Some(folder.counted()),
+        },
         adopting,
         ticked: Box::new(keeper::lease_renewal(&folder)?),
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
+    started.get_or_init(|| guard.clone());
     let metrics = Metrics::default();
     if let Some(address) = options.metrics {
         metrics.serve(address, guard.clone(), uplink.clone()).await?;

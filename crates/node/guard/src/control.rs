@@ -116,6 +116,11 @@ impl Control {
                 self.controller.remove(now, task);
                 self.sensors.remove(task);
             }
+            Command::SendLastSpans(done) => {
+                self.tick();
+                self.reporter.send_last_spans();
+                let _gave_up = done.send(());
+            }
             Command::Applied(version) => self.reporter.applied(now, version),
         }
     }
@@ -170,7 +175,10 @@ impl Control {
             tracing::info!(job = ?notice.job.map(|job| job.0), "{}", notice.evidence);
             self.uplink.notice(notice);
         }
-        self.reporter.close_windows(now, fleet, &mut self.controller, &mut self.sensors);
+        // A window that left out a task still to be adopted would not show that it lacks its spans.
+        if !self.adopting {
+            self.reporter.close_windows(now, fleet, &mut self.controller, &mut self.sensors);
+        }
         if let Some(measured) = decision.measured {
             self.reporter.send_digest(now, measured, &self.controller, &self.sensors);
         }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tailbound_controller::Health;
+use tailbound_controller::{Health, TICK};
 use tailbound_hierarchy::Uplink;
 use tailbound_ingest::{Receiver, TaskEnv, task_env};
 use tailbound_isolation::{Isolation, TaskKey};
@@ -24,6 +24,9 @@ use crate::{control::Control, spans::Spans};
 const MAX_COMMANDS: usize = 4096;
 /// Evictions that may wait for the agent. One that is dropped is decided again later.
 const MAX_EVICTIONS: usize = 1024;
+/// How long an agent that is stopping waits for a server to confirm its last spans. It allows for
+/// one resend.
+const HAND_OVER: Duration = Duration::from_secs(3);
 
 /// What a guard needs.
 pub struct Config {
@@ -98,6 +101,7 @@ pub(crate) enum Command {
     Stopping(TaskId),
     Forget(TaskId),
     Applied(Version),
+    SendLastSpans(tokio::sync::oneshot::Sender<()>),
 }
 
 /// What the control thread last published.
@@ -181,6 +185,23 @@ impl Guard {
     /// Says that the host now runs this version of its assignment.
     pub fn applied(&self, version: Version) {
         self.send(Command::Applied(version));
+    }
+
+    /// Takes no more spans, and sends up those that it has. Exporters retry the rest with the next
+    /// agent. The guard goes on protecting meanwhile.
+    pub async fn hand_over(&self) {
+        self.receiver.close();
+        let (done, sent) = tokio::sync::oneshot::channel();
+        self.send(Command::SendLastSpans(done));
+        let delivered = async {
+            let _dead = sent.await;
+            while !self.uplink.is_delivered() {
+                tokio::time::sleep(TICK / 4).await;
+            }
+        };
+        if tokio::time::timeout(HAND_OVER, delivered).await.is_err() {
+            tracing::warn!("no server has confirmed this host's last spans; they may be lost");
+        }
     }
 
     /// Whether guaranteed work may start now; if not, why.

@@ -21,6 +21,8 @@ pub(crate) struct Reporter {
     deltas: Deltas,
     /// The first fleet second that has not been closed.
     open: u64,
+    /// Whether the receiver has closed, so that no further window can be complete.
+    finished: bool,
     /// The assignment that the last digest reflected, and those applied since, with their times.
     reflects: Version,
     applied: VecDeque<(Mono, Version)>,
@@ -44,6 +46,7 @@ impl Reporter {
             incarnation,
             isolation,
             open: uplink.clock().second(now),
+            finished: false,
             uplink,
             deltas: Deltas::default(),
             reflects: Version::default(),
@@ -78,7 +81,7 @@ impl Reporter {
         if self.open > open + MAX_CATCH_UP {
             self.open = open;
         }
-        if self.open >= open {
+        if self.open >= open || self.finished {
             return;
         }
         let mut coverage = Vec::new();
@@ -93,17 +96,27 @@ impl Reporter {
             let watched = f32::from(u8::from(second + 2 >= open));
             let deltas =
                 self.deltas.close(second, coverage.iter().map(|&(job, c)| (job, c * watched)));
-            let windows =
-                deltas.into_iter().map(|Delta { job, second, spans, tasks, measured }| JobWindow {
-                    job,
-                    second,
-                    sketch: spans,
-                    tasks,
-                    measured,
-                });
-            self.uplink.sketches(Some(second), windows.collect());
+            self.send(Some(second), deltas);
         }
         self.open = open;
+    }
+
+    /// Sends the spans of the windows that are still open, and leaves those windows uncovered.
+    pub fn send_last_spans(&mut self) {
+        self.finished = true;
+        let deltas = self.deltas.take_all();
+        self.send(None, deltas);
+    }
+
+    fn send(&self, closed: Option<u64>, deltas: Vec<Delta>) {
+        let window = |Delta { job, second, spans, tasks, measured }| JobWindow {
+            job,
+            second,
+            sketch: spans,
+            tasks,
+            measured,
+        };
+        self.uplink.sketches(closed, deltas.into_iter().map(window).collect());
     }
 
     /// Sends the digest of the window that ended at `measured`.

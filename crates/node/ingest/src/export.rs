@@ -12,7 +12,7 @@ use bytes::Bytes;
 use http::{Request, Version, request::Parts};
 use hyper::body::Incoming;
 use parking_lot::RwLock;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
     TOKEN_HEADER,
@@ -20,6 +20,7 @@ use crate::{
     body,
     budget::{Held, Lease},
     connections::Connection,
+    counted::Counted,
     decode,
     forward::Forwarder,
     reply::{self, Rejection, Reply},
@@ -34,6 +35,7 @@ pub(crate) struct Intake {
     pub all_registered: AtomicBool,
     pub forwarder: Option<Forwarder>,
     pub waiting_bytes: Held,
+    pub counted: Counted,
 }
 
 impl Intake {
@@ -87,7 +89,8 @@ impl Intake {
         let mut batch = Batch::default();
         let is_new = if signal == Signal::Traces {
             decode::spans(encoding, &message, |span| batch.add(&task.filter, span))?;
-            task.count(xxh3_64(&message), &batch)
+            let fingerprint = xxh3_64_with_seed(&message, xxh3_64(task.token.as_bytes()));
+            task.count(fingerprint, &batch, &self.counted)
         } else {
             decode::check(encoding, signal, &message)?;
             true

@@ -9,6 +9,7 @@ mod batch;
 mod body;
 mod budget;
 mod connections;
+mod counted;
 mod decode;
 mod env;
 mod export;

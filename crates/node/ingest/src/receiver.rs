@@ -5,6 +5,7 @@ use std::{
     convert::Infallible,
     io,
     net::SocketAddr,
+    path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
@@ -15,6 +16,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
 };
+use parking_lot::Mutex;
 use tailbound_model::SpanFilter;
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -24,6 +26,7 @@ use tokio::{
 use crate::{
     Forward, Span, Stats,
     connections::{Connection, Roster},
+    counted::Counted,
     export::Intake,
     forward::Forwarder,
     task::Task,
@@ -50,13 +53,15 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where to pass telemetry on to, if anywhere.
     pub forward: Option<Forward>,
+    /// A file in which to note the exports that were counted, for the next receiver to read.
+    pub counted: Option<PathBuf>,
 }
 
-/// A running OTLP receiver. Dropping it closes the port and waits for its thread.
+/// A running OTLP receiver. Dropping it closes it.
 pub struct Receiver {
     address: SocketAddr,
     intake: Arc<Intake>,
-    running: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+    running: Mutex<Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>>,
 }
 
 impl Receiver {
@@ -69,7 +74,8 @@ impl Receiver {
         port.set_nonblocking(true)?;
         let address = port.local_addr()?;
         let forwarder = config.forward.map(Forwarder::new).transpose().map_err(io::Error::other)?;
-        let intake = Arc::new(Intake { forwarder, ..Intake::default() });
+        let counted = config.counted.map(Counted::open).transpose()?.unwrap_or_default();
+        let intake = Arc::new(Intake { forwarder, counted, ..Intake::default() });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let port = {
             let _inside = runtime.enter();
@@ -81,7 +87,7 @@ impl Receiver {
             runtime.spawn(accept(port.expect("a new runtime takes a socket"), shared));
             let _ = runtime.block_on(stopped);
         })?;
-        Ok(Self { address, intake, running: Some((stop, thread)) })
+        Ok(Self { address, intake, running: Mutex::new(Some((stop, thread))) })
     }
 
     /// The address that was bound.
@@ -108,14 +114,19 @@ impl Receiver {
     pub fn all_registered(&self) {
         self.intake.all_registered.store(true, Relaxed);
     }
+
+    /// Closes the port and every connection. No sink is called once this has returned.
+    pub fn close(&self) {
+        if let Some((stop, thread)) = self.running.lock().take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
 }
 
 impl Drop for Receiver {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.running.take() {
-            drop(stop);
-            let _ = thread.join();
-        }
+        self.close();
     }
 }
 

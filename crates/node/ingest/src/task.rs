@@ -6,7 +6,9 @@ use parking_lot::Mutex;
 use tailbound_model::{Mono, SpanFilter};
 use tailbound_transport::clock;
 
-use crate::{Span, batch::Batch, budget::Held, connections::Roster, reply::REVERSED};
+use crate::{
+    Span, batch::Batch, budget::Held, connections::Roster, counted::Counted, reply::REVERSED,
+};
 
 /// At least this many of a task's latest batches are recognised if they come again: over 10
 /// minutes of one exporter's, and 20 s of 32 workers'. It fills a table of 4,096 slots.
@@ -116,10 +118,10 @@ impl Task {
     }
 
     /// Hands `batch` to the sink and says so, unless the same `fingerprint` came before.
-    pub fn count(&self, fingerprint: u64, batch: &Batch) -> bool {
+    pub fn count(&self, fingerprint: u64, batch: &Batch, counted: &Counted) -> bool {
         let (mut history, mut stats) = (self.history.lock(), self.stats.lock());
         let empty = batch.requests.is_empty() && batch.ignored + batch.reversed == 0;
-        if !empty && !history.is_new(fingerprint) {
+        if !empty && (counted.by_earlier_agent(fingerprint) || !history.is_new(fingerprint)) {
             stats.duplicate_exports += 1;
             return false;
         }
@@ -138,6 +140,7 @@ impl Task {
         // The sink's owner may read the stats while it holds the lock that the sink needs.
         drop((history, stats));
         if !batch.requests.is_empty() {
+            counted.add(fingerprint);
             (self.sink)(&batch.requests);
         }
         true

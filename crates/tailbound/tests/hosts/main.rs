@@ -4,5 +4,6 @@
 mod common;
 mod deploys;
 mod failures;
+mod spans;
 mod support;
 mod tasks;

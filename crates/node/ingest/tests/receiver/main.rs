@@ -17,7 +17,9 @@ const PROTOBUF: &str = "application/x-protobuf";
 const JSON: &str = "application/json";
 
 fn start(forward: Option<Forward>) -> Receiver {
-    let receiver = Receiver::start(Config { listen: ([127, 0, 0, 1], 0).into(), forward }).unwrap();
+    let receiver =
+        Receiver::start(Config { listen: ([127, 0, 0, 1], 0).into(), forward, counted: None })
+            .unwrap();
     receiver.all_registered();
     receiver
 }

@@ -1,0 +1,97 @@
+//! Lets the next agent recognise a retry of an export that this one has counted.
+//!
+//! Fingerprints are appended to a file, which outlives a crash of the agent with no sync; a crash of
+//! the machine ends the tasks too. A thread of its own writes them, so a busy disk delays no span.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    iter,
+    path::{Path, PathBuf},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+/// Two files of this size are kept. One holds a minute's exports of 100 tasks.
+const FILE_BYTES: u64 = 512 << 10;
+/// Fingerprints that may wait for the disk. Any more are not passed on.
+const MAX_WAITING: usize = 8192;
+/// Lets fingerprints share a write. Their spans take longer than this to reach a server.
+const LINGER: Duration = Duration::from_millis(20);
+
+/// The exports that earlier agents counted, and the way to add to them.
+#[derive(Default)]
+pub(crate) struct Counted {
+    /// Sorted.
+    earlier: Vec<u64>,
+    writer: Option<mpsc::SyncSender<u64>>,
+}
+
+impl Counted {
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        let mut earlier = Vec::new();
+        for file in [older(&path), path.clone()] {
+            let bytes = fs::read(file).unwrap_or_default();
+            earlier.extend(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+        }
+        earlier.sort_unstable();
+        let (writer, waiting) = mpsc::sync_channel(MAX_WAITING);
+        thread::Builder::new().name("counted".into()).spawn(move || write(&path, &waiting))?;
+        Ok(Self { earlier, writer: Some(writer) })
+    }
+
+    pub fn by_earlier_agent(&self, fingerprint: u64) -> bool {
+        self.earlier.binary_search(&fingerprint).is_ok()
+    }
+
+    pub fn add(&self, fingerprint: u64) {
+        if let Some(writer) = &self.writer {
+            let _disk_is_stuck = writer.try_send(fingerprint);
+        }
+    }
+}
+
+fn older(path: &Path) -> PathBuf {
+    path.with_extension("older")
+}
+
+fn write(path: &Path, waiting: &mpsc::Receiver<u64>) {
+    let mut failing = false;
+    while let Ok(first) = waiting.recv() {
+        let bytes = iter::once(first).chain(waiting.try_iter()).flat_map(u64::to_le_bytes);
+        let outcome = append(path, &bytes.collect::<Vec<_>>());
+        if let (Err(error), false) = (&outcome, failing) {
+            let path = path.display();
+            tracing::warn!(
+                "cannot write {path}, so a retry to the next agent may count twice: {error}"
+            );
+        }
+        failing = outcome.is_err();
+        thread::sleep(LINGER);
+    }
+}
+
+fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::options().create(true).append(true).open(path)?;
+    file.write_all(bytes)?;
+    if file.metadata()?.len() >= FILE_BYTES {
+        fs::rename(path, older(path))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_latest_fingerprints_are_passed_on_in_bounded_space() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, per_file) = (folder.path().join("counted"), FILE_BYTES / 8);
+        let all: Vec<_> = (0..per_file * 7 / 2).flat_map(u64::to_le_bytes).collect();
+        all.chunks(4096).for_each(|bytes| append(&path, bytes).unwrap());
+        let kept = Counted::open(path).unwrap().earlier;
+        assert!(kept.into_iter().eq(2 * per_file..per_file * 7 / 2));
+    }
+}

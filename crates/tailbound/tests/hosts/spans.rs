@@ -1,0 +1,95 @@
+//! Spans around a restart of their agent.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tailbound_client::api::{LatencyQuery, Window};
+use tailbound_devcluster::Cluster;
+use tailbound_transport::clock;
+
+use crate::{
+    common::{self, eventually, small_config},
+    support::Scratch,
+};
+
+const HOST: &str = "host-1";
+
+/// A service whose spans the test exports for it.
+struct Service {
+    cluster: Cluster,
+    endpoint: String,
+    header: String,
+    from: f64,
+}
+
+impl Service {
+    async fn start() -> Self {
+        let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+        let script = "printenv OTEL_EXPORTER_OTLP_ENDPOINT OTEL_EXPORTER_OTLP_HEADERS > $S/env; \
+                      exec sleep 1000";
+        scratch.submit(&cluster, "web", script, "promise = 'p99 < 1s at 10 rps'").await;
+        let read = async || <[String; 2]>::try_from(scratch.lines("env")).ok();
+        let [endpoint, header] = eventually("the task's variables", read).await;
+        Self { cluster, endpoint, header, from: clock::wall().seconds().floor() }
+    }
+
+    /// Retries until the export is accepted, as an SDK does.
+    async fn export(&self, body: &Value) {
+        let http = tailbound_transport::https::client(None).unwrap().build().unwrap();
+        let (name, token) = self.header.split_once('=').unwrap();
+        eventually("the export to be accepted", async || {
+            let post = http.post(format!("{}/v1/traces", self.endpoint)).header(name, token);
+            let post = post.header("content-type", "application/json").body(body.to_string());
+            post.send().await.ok()?.error_for_status().ok()
+        })
+        .await;
+    }
+
+    /// The windows so far, once they hold at least `count` spans.
+    async fn windows_with(&self, count: u64) -> Vec<Window> {
+        eventually("the spans to be counted", async || {
+            let query = LatencyQuery { from: Some(self.from), ..Default::default() };
+            let windows = self.cluster.client().latency("web", query).await.ok()?;
+            (total(&windows) >= count).then_some(windows)
+        })
+        .await
+    }
+}
+
+fn total(windows: &[Window]) -> u64 {
+    windows.iter().map(|window| window.count).sum()
+}
+
+/// An export of `count` requests that end now.
+fn batch(count: usize) -> Value {
+    let end = clock::wall_nanos();
+    let span = json!({"kind": 2, "startTimeUnixNano": end - 1000, "endTimeUnixNano": end});
+    json!({"resourceSpans": [{"scopeSpans": [{"spans": vec![span; count]}]}]})
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_is_retried_after_a_crash_counts_once() {
+    let mut service = Service::start().await;
+    let first = batch(1);
+    service.export(&first).await;
+    service.windows_with(1).await;
+    service.cluster.restart(HOST).unwrap();
+
+    service.export(&first).await;
+    service.export(&batch(10)).await;
+    assert_eq!(total(&service.windows_with(11).await), 11);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_that_is_stopped_sends_up_every_span_that_it_has_accepted() {
+    let mut service = Service::start().await;
+    service.export(&batch(1)).await;
+    service.windows_with(1).await;
+    service.export(&batch(10)).await;
+    service.cluster.signal(HOST, Signal::TERM).unwrap();
+    while service.cluster.reap().is_empty() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(total(&service.windows_with(11).await), 11);
+}
