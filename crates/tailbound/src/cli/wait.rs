@@ -163,7 +163,13 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
             Step::Done(format!("{name} waits for its next run{}", last.unwrap_or_default()))
         }
         (JobState::Failed | JobState::Scheduled, _) => {
-            Step::Failed(format!("{name} has finished: {progress}; see `tailbound status {name}`"))
+            let mut failed = job.tasks.iter().filter(|task| task.state == TaskState::Failed);
+            let cause = failed.find_map(|task| Some((task.index, task.reason.as_ref()?)));
+            let cause = cause.map(|(index, reason)| format!(" (task {index}: {reason})"));
+            Step::Failed(format!(
+                "{name} has finished: {progress}{}; see `tailbound status {name}`",
+                cause.unwrap_or_default()
+            ))
         }
         (JobState::Running, None | Some(RolloutState::Complete))
             if !summary.batch && summary.ready >= summary.wanted =>
