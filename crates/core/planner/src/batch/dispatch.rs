@@ -9,12 +9,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_ledger::{Change, HostId, Job};
 use tailbound_model::{JobId, Resources};
 
-use super::{
-    Dispatcher,
-    harm::expected_kept,
-    room::{Room, Sharing},
-    spread::Spread,
-};
+use super::{Dispatcher, harm::expected_kept, room::Room, sharing::Sharing, spread::Spread};
 use crate::{
     Survey,
     placement::{eligible_hosts, fixed_ports},

@@ -6,6 +6,7 @@ mod harm;
 mod moves;
 mod relocate;
 mod room;
+mod sharing;
 mod silence;
 mod spread;
 

@@ -2,22 +2,21 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Host, Job};
+use tailbound_ledger::Host;
 use tailbound_model::{JobId, Memory, Resource, Resources};
 use tailbound_wire::Throttle;
 
+use super::sharing::Sharing;
 use crate::{Survey, measured::HostView};
 
 /// A task counts at its declared CPU until it is this old and a digest covers it.
-const RAMP_UP: Duration = Duration::from_secs(3);
+pub(super) const RAMP_UP: Duration = Duration::from_secs(3);
 /// A task fits in measured idle CPU if that is at least this share of what it declared.
 const MIN_IDLE_SHARE: f32 = 0.25;
 /// A host whose committed tasks use more than this share of its CPU takes no work beyond its idle CPU.
 const HOT: f32 = 0.75;
 /// Past this share, idle-priority work hardly runs at all.
 const SATURATED: f64 = 0.9;
-/// A job that has waited this long may share CPU that other best-effort work already uses.
-const SHARE_AFTER: Duration = Duration::from_secs(2);
 
 /// A host's CPU, in cores, with charges for what no digest covers yet.
 #[derive(Clone, Copy, Debug)]
@@ -36,27 +35,6 @@ pub(super) struct Room<'a> {
     floored: bool,
     saturated: bool,
     lag: f32,
-}
-
-/// How readily a job shares CPU with best-effort work that is already running.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub(super) struct Sharing(f32);
-
-impl Sharing {
-    /// None at first; then up to the host's cores; and twice that for a job that has nothing running,
-    /// so that endless jobs cannot starve it.
-    pub(super) fn of(survey: &Survey, job: &Job) -> Self {
-        match (survey.since(job.queued_since) >= SHARE_AFTER, job.live.is_empty()) {
-            (false, _) => Self(0.0),
-            (true, false) => Self(1.0),
-            (true, true) => Self(2.0),
-        }
-    }
-
-    /// The same, once the job has a task.
-    pub(super) fn after_first(self) -> Self {
-        Self(self.0.min(1.0))
-    }
 }
 
 impl<'a> Room<'a> {
@@ -123,7 +101,7 @@ impl<'a> Room<'a> {
         // Under the floor, idle CPU is an effect of the throttle and no sign of room.
         let has_idle = !self.floored && self.idle() >= MIN_IDLE_SHARE * cpu;
         let shares = self.committed <= HOT * self.capacity
-            && self.declared + cpu <= sharing.0 * self.capacity;
+            && self.declared + cpu <= sharing.times_cores() * self.capacity;
         size.memory <= self.memory && !self.saturated && (has_idle || shares)
     }
 

@@ -217,3 +217,12 @@ fn tasks_that_get_what_they_want_or_have_run_for_long_do_not_move() {
         assert_eq!(hosts_of_hogs(&world), ["h1", "h1", "h1"]);
     }
 }
+
+#[test]
+fn tasks_that_end_before_they_are_measured_run_twice_as_many_at_once() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("brief", Program { exit: Some(true), ..IDLE });
+    world.accept("many brief; tasks = 10000");
+    world.run(5);
+    assert_eq!(world.host("h1").tasks.len(), 8);
+}
