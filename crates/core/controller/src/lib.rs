@@ -23,6 +23,7 @@ mod notices;
 mod pacer;
 mod queues;
 mod reading;
+mod recurring;
 mod search;
 mod service;
 mod spikes;

@@ -4,10 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use tailbound_model::{Millicores, Mono, Quantile, Target, TaskId, WINDOW};
 use tailbound_sketch::Summary;
-use tailbound_wire::{Resident, Tail};
+use tailbound_wire::{Recurring, Resident, Tail};
 
 use crate::{
-    Guaranteed, Piece, ServiceReading, Use, Waits, evidence,
+    Guaranteed, Piece, ServiceReading, Use, Waits, evidence, recurring,
     spikes::Spikes,
     windows::{Grid, Windows},
 };
@@ -84,6 +84,7 @@ pub(crate) struct Service {
     recent: f64,
     /// What waits have lately added to its spans' tail, as a share of the tightest target.
     overhead: f64,
+    recurring: Option<Recurring>,
     served_windows: i64,
     pub spikes: Spikes,
 }
@@ -104,6 +105,7 @@ impl Service {
             heard_again: None,
             recent: 0.0,
             overhead: 0.0,
+            recurring: None,
             served_windows: 0,
             spikes: Spikes::default(),
         }
@@ -142,6 +144,8 @@ impl Service {
         self.median = pooled.quantile(Quantile::P50).unwrap_or_default();
         self.overhead = self.typical_wait(now - WINDOW * RECENT_WINDOWS as u32, now);
         self.recent = (self.recent_spans(&pooled) + self.overhead).max(self.recent_waits(now));
+        let warm = now.since(self.spec.started + self.spec.warmup).as_secs();
+        self.recurring = recurring::find(&self.windows, &self.spec.targets, warm as i64);
         let served = self.windows.get(0).is_some_and(|window| !window.spans.is_empty());
         self.served_windows += i64::from(served);
         let cold = self.served_windows < COLD_WINDOWS + RECENT_WINDOWS
@@ -297,6 +301,7 @@ impl Service {
             requests: self.windows.get(0).map_or(0, |window| window.spans.count() as u32),
             bad_windows: self.windows.bad(),
             tail,
+            recurring: self.recurring,
         }
     }
 

@@ -45,7 +45,7 @@ impl Grid {
 #[derive(Debug, Default)]
 pub(crate) struct Window {
     pub spans: Summary,
-    queued_ticks: u8,
+    pub queued_ticks: u8,
     /// Whether it has triggered the floor, as the second of two.
     reported: bool,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_ledger::Job;
 use tailbound_model::{Promise, PromiseState};
-use tailbound_wire::Tail;
+use tailbound_wire::{Recurring, Tail};
 
 use crate::{
     Survey,
@@ -39,6 +39,14 @@ pub struct Assessment {
 
 fn requests(replica: &Replica) -> f64 {
     replica.measured.map_or(0.0, |(resident, _)| resident.requests.into())
+}
+
+fn recurring(replica: &Replica) -> Option<Recurring> {
+    replica.measured?.0.recurring
+}
+
+fn stays_over(replica: &Replica) -> bool {
+    replica.is_breaching() || recurring(replica).is_some_and(|misses| misses.sure)
 }
 
 impl<'a> Survey<'a> {
@@ -79,7 +87,7 @@ impl<'a> Survey<'a> {
                 format!("{rate:.0} requests a second arrive, and {promised} were promised");
             return (PromiseState::OverRate, reason);
         }
-        let breaching: Vec<_> = replicas.iter().filter(|replica| replica.is_breaching()).collect();
+        let breaching: Vec<_> = replicas.iter().filter(|replica| stays_over(replica)).collect();
         if let Some(example) = breaching.first() {
             let traffic: f64 = breaching.iter().map(|replica| requests(replica)).sum();
             let share = (traffic / rate.max(1.0)).max(breaching.len() as f64 / count as f64);
@@ -127,9 +135,10 @@ impl<'a> Survey<'a> {
             return (PromiseState::Unmeasured, "no requests arrive".into());
         };
         let shaky = replicas.iter().find(|replica| {
-            replica
-                .measured
-                .is_some_and(|(resident, _)| !resident.warming && bad_of_last(resident, 5) >= 2)
+            recurring(replica).is_some()
+                || replica
+                    .measured
+                    .is_some_and(|(resident, _)| !resident.warming && bad_of_last(resident, 5) >= 2)
         });
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
         match (shaky, self.hindrance(job)) {
@@ -147,8 +156,16 @@ impl<'a> Survey<'a> {
 pub(crate) fn describe(replica: &Replica) -> String {
     let place = format!("task {} on {}", replica.task.id, replica.host.name());
     let Some((resident, _)) = replica.measured else { return format!("{place} is not measured") };
+    if let Some(Recurring { late_share, seconds, .. }) = resident.recurring {
+        return format!(
+            "{place} was late with {:.2}% of its requests in the last {seconds} s, at {} requests a second on {}",
+            late_share * 100.0,
+            resident.requests,
+            resident.cpu
+        );
+    }
     let tail = replica.tail().map_or("no measured tail".into(), |tail| {
-        format!("its tail at {:.0}% of its target", tail * 100.0)
+        format!("its latest tail at {:.0}% of its target", tail * 100.0)
     });
     format!(
         "{place} has {tail} and {} of its last 10 windows over, at {} requests a second on {}",

@@ -75,6 +75,19 @@ pub struct Resident {
     pub bad_windows: u64,
     /// Its recent tail.
     pub tail: Tail,
+    /// Present while its misses keep coming, and are near or past what its promise allows.
+    pub recurring: Option<Recurring>,
+}
+
+/// A task's misses, pooled over enough windows to judge even a quiet service by.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recurring {
+    /// The share of its requests that missed a target, or of the time that they queued too long.
+    pub late_share: f32,
+    /// Over how long.
+    pub seconds: u8,
+    /// Whether that is over the target beyond chance.
+    pub sure: bool,
 }
 
 /// A task's tail as a share of its tightest target: above 1 is a breach.

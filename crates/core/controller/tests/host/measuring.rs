@@ -59,3 +59,54 @@ fn an_adopted_task_is_not_covered_until_its_exporter_has_caught_up() {
     world.run(1.0);
     assert!(world.controller.is_measured(SERVICE.0));
 }
+
+/// In how many of the next 100 s its misses are reported as recurring, and as surely over target.
+fn recurring_seconds(world: &mut World) -> (usize, usize) {
+    let seconds = (0..100).filter_map(|_| {
+        world.run(1.0);
+        world.controller.residents()[0].recurring
+    });
+    let seconds: Vec<_> = seconds.collect();
+    (seconds.len(), seconds.iter().filter(|misses| misses.sure).count())
+}
+
+#[test]
+fn misses_are_pooled_until_they_show_whether_a_target_is_met() {
+    for (seed, rate) in [(1, 40.0), (2, 40.0), (3, 200.0), (4, 4000.0)] {
+        let at = |late_share| {
+            let mut world = World::new(seed, rate);
+            world.late_share = late_share;
+            world.run(60.0);
+            recurring_seconds(&mut world)
+        };
+        assert_eq!(at(0.002), (0, 0), "{rate}");
+        assert!(at(0.014).0 >= 97, "{rate}: {:?}", at(0.014));
+        assert!(at(0.036).1 >= 97, "{rate}: {:?}", at(0.036));
+    }
+}
+
+#[test]
+fn one_incident_is_no_habit() {
+    let mut world = World::new(1, 40.0);
+    world.late_share = 0.002;
+    world.run(60.0);
+    world.delay = Duration::from_millis(30);
+    world.run(10.0);
+    world.delay = Duration::ZERO;
+    assert_eq!(recurring_seconds(&mut world), (0, 0));
+}
+
+#[test]
+fn a_queue_that_keeps_forming_for_a_moment_is_a_habit() {
+    let mut world = World::new(1, 40.0);
+    for _ in 0..15 {
+        world.run(3.8);
+        world.waits.socket = Duration::from_millis(40);
+        world.run(0.2);
+        world.waits.socket = Duration::ZERO;
+    }
+    let resident = &world.controller.residents()[0];
+    assert!(resident.bad_windows == 0 && resident.recurring.is_some_and(|misses| misses.sure));
+    world.run(20.0);
+    assert_eq!(world.controller.residents()[0].recurring, None);
+}

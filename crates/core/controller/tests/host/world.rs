@@ -43,6 +43,8 @@ pub struct World {
     pub rate: f64,
     pub median: f64,
     pub delay: Duration,
+    /// The share of its requests that take twice the target, whatever the neighbours do.
+    pub late_share: f64,
     pub service_use: Use,
     pub waits: Waits,
     /// Its spans are exported once in this many ticks.
@@ -66,6 +68,7 @@ impl World {
             rate,
             median: 1.0,
             delay: Duration::ZERO,
+            late_share: 0.0,
             service_use: Use { cpu: 1.0, ..Use::default() },
             waits: Waits::default(),
             export_every: 1,
@@ -160,6 +163,8 @@ impl World {
             let spread = (1.0 - self.random.random::<f64>().max(1e-12).ln()) / 1.7;
             let latency =
                 self.delay + Duration::from_secs_f64(self.median * slowdown * spread / 1e3);
+            let late = self.late_share > 0.0 && self.random.random_bool(self.late_share);
+            let latency = if late { TARGET.latency * 2 } else { latency };
             let end = Duration::from_nanos(self.now.0) + TICK.mul_f64(self.random.random());
             let (all, late) = self.windows.entry(end.as_secs()).or_default();
             (*all, *late) = (*all + 1, *late + u64::from(latency > TARGET.latency));

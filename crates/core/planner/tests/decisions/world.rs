@@ -257,8 +257,16 @@ impl World {
             let bad_windows = if tail > 1.0 { u64::MAX } else { 0 };
             let tail =
                 if requests == 0 { Tail::Idle } else { Tail::Measured { recent: tail, worst } };
-            let resident =
-                Resident { task: id, job, warming: false, cpu, requests, bad_windows, tail };
+            let resident = Resident {
+                task: id,
+                job,
+                warming: false,
+                cpu,
+                requests,
+                bad_windows,
+                tail,
+                recurring: None,
+            };
             digest.residents.extend((task.template.class == Class::Guaranteed).then_some(resident));
         }
         let supply = host.budget.cpu - digest.committed_cpu;

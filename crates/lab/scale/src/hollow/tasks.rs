@@ -165,6 +165,7 @@ impl Tasks {
                 requests: sketch.count() as u32,
                 bad_windows: 0,
                 tail: Tail::Measured { recent: TAIL, worst: TAIL },
+                recurring: None,
             });
             sketches.push(JobWindow { job: task.job, second, sketch, tasks: 1, measured: 1.0 });
         }

@@ -1,0 +1,85 @@
+//! Noticing misses that keep coming, though few windows in a row are bad.
+//!
+//! One second of a quiet service says little: at 40 requests a second, a p99 that is over target for
+//! minutes leaves most windows clean. So misses are pooled, and one past incident is told from a habit.
+
+use tailbound_model::{Quantile, Target};
+use tailbound_wire::Recurring;
+
+use crate::windows::{Window, Windows};
+
+/// The fewest and most windows that are pooled.
+const POOLED: (i64, i64) = (10, 60);
+/// Windows are pooled until the target allows this many misses among them.
+const ALLOWED: f64 = 24.0;
+/// This share of the allowed misses is too close to tell from a breach.
+const CLOSE: f64 = 0.75;
+/// Misses with at most this many clean windows between them are one episode.
+const SAME_EPISODE: usize = 1;
+/// The habit is over after this many times the usual gap between episodes, and this many windows.
+const CLEAN_GAPS: usize = 4;
+const CLEAN_WINDOWS: usize = 5;
+/// How often a window's queues are sampled.
+const SAMPLES: u64 = 10;
+
+/// One window's requests, or samples of its queues.
+#[derive(Clone, Copy, Default)]
+struct Count {
+    judged: u64,
+    missed: u64,
+}
+
+/// The worst habit among the latest `warm` windows, in their spans or their queues.
+pub(crate) fn find(windows: &Windows, targets: &[Target], warm: i64) -> Option<Recurring> {
+    let pool = |quantile: Quantile, count: &dyn Fn(&Window) -> Count| {
+        let (mut counts, mut judged) = (Vec::new(), 0);
+        for back in 0..warm.min(POOLED.1) {
+            if back >= POOLED.0 && allowed(quantile, judged) >= ALLOWED {
+                break;
+            }
+            counts.push(windows.get(back).map(count).unwrap_or_default());
+            judged += counts[back as usize].judged;
+        }
+        judge(&counts, quantile)
+    };
+    let spans = targets.iter().map(|&target| {
+        pool(target.quantile, &|window| {
+            let tally = window.spans.tally(target);
+            tally.map_or_else(Count::default, |t| Count { judged: t.judged, missed: t.missed })
+        })
+    });
+    // So few samples cannot show a rarer quantile.
+    let rarest = targets.iter().map(|target| target.quantile).max()?.min(Quantile::P99);
+    let queues = pool(rarest, &|w| Count { judged: SAMPLES, missed: w.queued_ticks.into() });
+    let found = spans.chain([queues]).flatten();
+    found.max_by(|a, b| a.sure.cmp(&b.sure).then(a.late_share.total_cmp(&b.late_share)))
+}
+
+fn allowed(quantile: Quantile, judged: u64) -> f64 {
+    (1.0 - quantile.share()) * judged as f64
+}
+
+/// `counts` has the latest window first.
+fn judge(counts: &[Count], quantile: Quantile) -> Option<Recurring> {
+    let missing: Vec<usize> = (0..counts.len()).filter(|&back| counts[back].missed > 0).collect();
+    let episodes = missing.chunk_by(|later, earlier| earlier - later <= SAME_EPISODE + 1);
+    let episodes: Vec<u64> =
+        episodes.map(|run| run.iter().map(|&n| counts[n].missed).sum()).collect();
+    let (latest, earliest) = (*missing.first()?, *missing.last()?);
+    let usual_gap = (earliest - latest).checked_div(episodes.len() - 1).unwrap_or(0);
+    if latest >= CLEAN_WINDOWS.max(CLEAN_GAPS * usual_gap) {
+        return None;
+    }
+    let (missed, judged) = (episodes.iter().sum::<u64>(), counts.iter().map(|c| c.judged).sum());
+    let allowed = allowed(quantile, judged).max(4.0);
+    // Misses in most windows are a habit as they stand. Otherwise the worst episode is let off.
+    let steady = missing.len() * 3 >= counts.len() * 2;
+    let worst =
+        if steady { counts.iter().map(|c| c.missed).max() } else { episodes.into_iter().max() };
+    let others = (missed - worst?) as f64;
+    (missed as f64 >= CLOSE * allowed && others >= allowed / 2.0).then(|| Recurring {
+        late_share: missed as f32 / judged as f32,
+        seconds: counts.len() as u8,
+        sure: missed >= quantile.convincing(judged) && others > allowed && latest < CLEAN_WINDOWS,
+    })
+}
