@@ -231,3 +231,23 @@ async fn the_alert_rules_pass_their_own_tests() {
         .unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promtool_accepts_the_metrics_of_every_kind_of_node() {
+    let cluster = common::start(common::small_config(1)).await;
+    common::submit(&cluster, SERVICE).await;
+    common::ready_tasks(&cluster, "web", 2).await;
+    for name in ["server-1", "relay-1", "host-1"] {
+        let request = http().get(cluster.node(name).metrics.as_ref().unwrap());
+        let page = request.bearer_auth(cluster.target().token.expose()).send().await.unwrap();
+        let text = page.text().await.unwrap();
+        assert!(text.contains("\ntailbound_"), "{name}: {text}");
+
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, text).unwrap();
+        let mut promtool = Command::new("promtool");
+        let check = promtool.args(["check", "metrics"]).stdin(file.reopen().unwrap()).output();
+        let output = check.await.unwrap();
+        assert!(output.status.success(), "{name}: {output:?}");
+    }
+}
