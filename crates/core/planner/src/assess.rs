@@ -35,6 +35,8 @@ pub struct Assessment {
     pub tail: Option<f32>,
     /// Requests in the latest window, over all measured replicas.
     pub rate: f64,
+    /// Replicas that may get traffic.
+    pub ready: u32,
 }
 
 fn requests(replica: &Replica) -> f64 {
@@ -52,15 +54,24 @@ fn stays_over(replica: &Replica) -> bool {
 impl<'a> Survey<'a> {
     /// Judges the job's promise on the hosts' digests, which include queueing that spans miss.
     pub fn assess(&self, job: &'a Job) -> Assessment {
+        self.assess_replicas(job, || self.replicas(job))
+    }
+
+    pub(crate) fn assess_replicas(
+        &self,
+        job: &'a Job,
+        replicas: impl FnOnce() -> Vec<Replica<'a>>,
+    ) -> Assessment {
         let Some(promise) = job.spec().template.promise.as_ref().filter(|_| !job.stopped) else {
             return Assessment::default();
         };
-        let mut replicas = self.replicas(job);
+        let mut replicas = replicas();
         replicas.retain(|replica| replica.is_ready() || replica.is_breaching());
         let tail = replicas.iter().filter_map(Replica::tail).reduce(f32::max);
         let rate = replicas.iter().map(requests).sum();
         let (state, reason) = self.judge(job, promise, &replicas, rate);
-        Assessment { state: Some(state), reason, tail, rate }
+        let ready = replicas.iter().filter(|replica| replica.is_ready()).count() as u32;
+        Assessment { state: Some(state), reason, tail, rate, ready }
     }
 
     fn judge(

@@ -11,6 +11,7 @@
 mod admit;
 mod assess;
 mod batch;
+mod census;
 mod measured;
 mod placement;
 mod reconcile;
@@ -19,6 +20,7 @@ mod tenure;
 pub use admit::Request;
 pub use assess::Assessment;
 pub use batch::Dispatcher;
+pub use census::Census;
 pub use measured::{Fleet, Survey};
 pub use tenure::Tenure;
 

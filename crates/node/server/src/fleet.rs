@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use tailbound_api::{Fleet, Harvest, HostCounts, PromiseStatus};
 use tailbound_ledger::{EventKind, Job, Standing};
 use tailbound_model::{MAX_MEASUREMENT_AGE, PromiseState, Resources, Target};
-use tailbound_planner::Survey;
+use tailbound_planner::{Assessment, Survey};
 use tailbound_wire::Throttle;
 
 use crate::{
@@ -38,7 +38,8 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     let ledger = survey.ledger;
     let (mut hosts, mut harvest) = (HostCounts::default(), Harvest::default());
     let (mut budget, mut committed) = (Resources::default(), Resources::default());
-    for host in ledger.hosts_after("") {
+    let all_hosts: Vec<_> = ledger.hosts_after("").collect();
+    for host in &all_hosts {
         budget += host.budget;
         committed += host.committed;
         hosts.total += 1;
@@ -57,7 +58,10 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     let now = replica.hub.now();
     let to = (now.0 / 1000).saturating_sub(ARRIVING_SECONDS);
     let services: Vec<_> = views::services(ledger).collect();
-    let promises = one_by_one(services).filter_map(|job| promise(replica, survey, job, to));
+    let share = all_hosts.len().div_ceil(rayon::current_num_threads()).max(1);
+    let censuses: Vec<_> = all_hosts.par_chunks(share).map(|hosts| survey.census(hosts)).collect();
+    let promises = one_by_one(services)
+        .filter_map(|job| promise(replica, job, survey.assess_from(&censuses, job), to));
     let mut promises: Vec<_> = promises.collect();
     let severity = |promise: &PromiseStatus| WORST_FIRST.iter().position(|it| *it == promise.state);
     let closeness = |promise: &PromiseStatus| promise.tail_ms.unwrap_or(0.0) / promise.target_ms;
@@ -78,16 +82,14 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     }
 }
 
-fn promise(replica: &Replica, survey: &Survey, job: &Job, to: u64) -> Option<PromiseStatus> {
+fn promise(replica: &Replica, job: &Job, assessment: Assessment, to: u64) -> Option<PromiseStatus> {
     let promise = job.spec().template.promise.as_ref()?;
-    let assessment = survey.assess(job);
     let mut windows =
         replica.hub.latency(job.id, to.saturating_sub(RECENT_SECONDS), to, RECENT_SECONDS);
     let recent = windows.pop().map(|window| window.sketch).unwrap_or_default();
     let tail_ms = |target: &Target| recent.quantile(target.quantile).map(millis);
     let closeness = |target: &Target| tail_ms(target).unwrap_or(0.0) / millis(target.latency);
     let tightest = promise.targets.iter().max_by(|a, b| closeness(a).total_cmp(&closeness(b)))?;
-    let ready = survey.ledger.tasks_of(job).filter(|(task, host)| task.is_ready(host));
     Some(PromiseStatus {
         job: job.name().clone(),
         promise: promise.to_string(),
@@ -98,7 +100,7 @@ fn promise(replica: &Replica, survey: &Survey, job: &Job, to: u64) -> Option<Pro
         tail_ms: tail_ms(tightest),
         rate: recent.count() as f64 / RECENT_SECONDS as f64,
         promised_rate: promise.rate,
-        ready: ready.count() as u32,
+        ready: assessment.ready,
         wanted: job.current.replicas,
     })
 }

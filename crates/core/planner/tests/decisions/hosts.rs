@@ -96,3 +96,22 @@ fn a_promise_is_at_risk_while_one_of_its_replicas_keeps_crashing() {
     world.run(2);
     assert_eq!(state(&world), PromiseState::AtRisk);
 }
+
+#[test]
+fn promises_are_judged_alike_job_by_job_and_host_by_host() {
+    let mut world = World::new(5, 8.0);
+    world.accept("web web; promise; replicas = 7");
+    world.accept("api api; promise; replicas = 4");
+    world.run(10);
+    world.programs.insert("api", Program { tail: 3.0, ..HEALTHY });
+    world.crashing.insert("h2".into());
+    world.silent.insert("h4".into());
+    for _ in 0..20 {
+        world.run(1);
+        let (survey, hosts) = (world.survey(), Vec::from_iter(world.ledger.hosts_after("")));
+        let censuses: Vec<_> = hosts.rchunks(2).map(|hosts| survey.census(hosts)).collect();
+        for job in ["web", "api"].map(|name| world.job(name)) {
+            assert_eq!(survey.assess_from(&censuses, job), survey.assess(job));
+        }
+    }
+}
