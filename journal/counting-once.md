@@ -32,6 +32,46 @@ across 3 s: copy from a peer that *had* counted more 3 s ago than we have now, o
 holes and is no smaller than we were. Deltas in flight never trigger it. The rolling-restart test asserts
 exactly one copy per replica.
 
+## Splits that no copy can mend
+
+**How we knew.** A fault run split the servers, each side with a relay. Afterwards three servers lacked one host's spans for
+good. Hosts let go of a delta once every server *that they could hear* had it, trusting the others to copy a peer. But after
+such a split each history lacks something, and a copy replaces; it cannot merge. Waiting 30 s in place of 10 only moved the edge.
+
+| Option | Outcome |
+|---|---|
+| Merge two histories | Sound only where no host reached both sides. A stored window does not say which hosts are in it, and adding that costs 60,000 names a second |
+| Servers keep the bundles that a silent peer missed | A bundle with one host that reached both sides is refused whole, and nobody has its parts any more |
+| Hosts keep deltas only while the servers in reach say that they miss hosts | Saves memory when a server is simply dead, but a server that restarts during the split does not know what it misses |
+| **Hosts keep deltas until as many servers have them as the beacons say there are** | One comparison. While any server is down, each host holds up to 5 minutes: 4,500 sketches for 15 services |
+
+Only the last was built. It counts seats, and does not remember names, because an agent that starts during a split has never
+heard the other side. Hollow hosts opt out: 4,000 of them would hold 18 million sketches in one process while a server is down, and they
+cannot be on two sides.
+
+Four new tests failed before the change: splits of 5 to 290 s, nodes that start during one, 40 seeds of links cut at random, and a
+split of 2,000 s. The last showed a second fault that we had not looked for. A host that had been silent for 5 minutes was no longer
+expected, so from then on the halved counts had **coverage 1**. The write-off is still needed for hosts that are really gone, but it
+is now taken back if the same agent returns.
+
+Until resends or a copy have caught up, a server still holds short windows that a peer has whole. Making queries wait for the copy
+would stall them for as long as one link is down, so the server asks its peers and takes the highest count of each window. That is
+safe because no history ever counts a span twice.
+
+## Restarts of an agent
+
+There were three holes. A test on real processes showed the first two (12 spans counted of 11; 10 of 11 never counted):
+
+- *A retry to the next agent counted twice.* Each export's fingerprint now goes to a file, from a thread of its own.
+- *An orderly stop lost as much as a crash,* and every upgrade is one. The agent now closes its port, sends its open windows and waits for a receipt.
+- *A late span travels with the next second's delta,* so a crash could shorten a window that had already claimed full coverage. When a new
+  agent first reports, the servers now take its host out of the coverage of the old one's last second.
+
+A crash still loses the open window. Saving it means writing each export to disk before answering it, on a disk that the agent's own
+batch jobs can stall for seconds, so measurement would stop exactly when it is needed. Writing in the background would shrink the loss to
+some milliseconds, but the window could still not claim to be whole. We built neither. Answering an export only once a server has it would
+hold every exporter for over a second.
+
 ## Coverage
 
 Expected tasks could come from the ledger or from the feed. The ledger lags the host by a commit, so
