@@ -6,6 +6,12 @@ use tailbound_model::{HostName, Secret, Template, UnixMillis, Version};
 
 use crate::Refusal;
 
+/// Far more than people and their tools need, so only a script in a loop gets here.
+const MAX_TOKENS: usize = 10_000;
+const MAX_SECRETS: usize = 10_000;
+/// Twice the host names that a cluster can know. One join token may enrol any number of nodes.
+const MAX_NODES: usize = 200_000;
+
 /// What an API token allows. Each role includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Role {
@@ -130,10 +136,12 @@ impl Access {
                         token.name
                     ));
                 }
+                check_room(&self.tokens, hash, MAX_TOKENS, "tokens")?;
                 self.tokens.insert(*hash, token.clone());
             }
             AccessChange::RevokeToken(name) => self.revoke(name)?,
             AccessChange::Enrol { node, key } => {
+                check_room(&self.enrolled, node, MAX_NODES, "enrolled nodes")?;
                 if self.enrolled.entry(node.clone()).or_insert_with(|| key.clone()) != key {
                     return invalid(format!(
                         "{node} is already enrolled; use a join token made for that name"
@@ -145,6 +153,7 @@ impl Access {
             }
             AccessChange::RevokeNode(node) => self.revoke_node(node.clone(), at),
             AccessChange::SetSecret(name, value) => {
+                check_room(&self.secrets, name, MAX_SECRETS, "secrets")?;
                 self.secrets.insert(name.clone(), value.clone());
             }
             AccessChange::RemoveSecret(name) => {
@@ -169,5 +178,35 @@ impl Access {
         }
         self.tokens.remove(&hash);
         Ok(())
+    }
+}
+
+fn check_room<K: Ord, V>(
+    table: &OrdMap<K, V>,
+    key: &K,
+    limit: usize,
+    what: &str,
+) -> Result<(), Refusal> {
+    if table.len() >= limit && !table.contains_key(key) {
+        return Err(Refusal::Limit(format!("a cluster keeps at most {limit} {what}; remove some")));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_table_takes_changes_but_no_new_names() {
+        let secret = |n: usize| AccessChange::SetSecret(n.to_string(), Secret::new("value"));
+        let node = |n: usize| AccessChange::Enrol { node: n.to_string(), key: "key".into() };
+        for (limit, change) in [(MAX_SECRETS, secret as fn(usize) -> _), (MAX_NODES, node)] {
+            let mut access = Access::default();
+            let mut apply = |n| access.apply(&change(n), Version::default());
+            assert_eq!((0..limit).try_for_each(&mut apply), Ok(()));
+            assert!(matches!(apply(limit), Err(Refusal::Limit(_))));
+            assert_eq!(apply(0), Ok(()));
+        }
     }
 }
