@@ -103,6 +103,11 @@ pub(crate) trait Backend: Debug + Send + Sync {
         self.pids(task)
     }
 
+    /// Removes what is left once both classes have been removed.
+    fn close(&self) -> Result<()> {
+        Ok(())
+    }
+
     fn resize(&self, _task: TaskKey, _cpu: Millicores) -> Result<()> {
         Ok(())
     }

@@ -198,7 +198,8 @@ impl Isolation {
         let attempt = || {
             self.set_batch_frozen(false).or_else(|e| if e.is_gone() { Ok(()) } else { Err(e) })?;
             self.tasks().into_iter().try_for_each(|task| self.task(task).kill())?;
-            self.backend.remove(Node::BATCH).and(self.backend.remove(Node::COMMITTED))
+            self.backend.remove(Node::BATCH).and(self.backend.remove(Node::COMMITTED))?;
+            self.backend.close()
         };
         for _ in 0..TEARDOWN_POLLS {
             if attempt().is_ok() {

@@ -67,7 +67,7 @@ impl Processes {
     pub fn open(key: &str, cpus: &CpuSet) -> Result<Self> {
         let user = rustix::process::geteuid().as_raw();
         let boot = read("/proc/sys/kernel/random/boot_id")?;
-        let base = std::env::temp_dir().join(format!("tailbound-{user}-{}", &boot[..8]));
+        let base = std::env::temp_dir().join(format!("tailbound-{user}-{}-{key}", &boot[..8]));
         let failed = |cause| Error::new(format!("create {}", base.display()), cause);
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&base).map_err(failed)?;
         if fs::symlink_metadata(&base).map_err(failed)?.uid() != user {
@@ -163,6 +163,11 @@ impl Backend for Processes {
         }
         let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
         unless_gone(removed.map_err(|cause| Error::new(action, cause)))
+    }
+
+    fn close(&self) -> Result<()> {
+        let failed = |cause| Error::new(format!("remove {}", self.base.display()), cause);
+        unless_gone(fs::remove_dir(&self.base).map_err(failed))
     }
 
     fn cpu_time(&self, node: Node) -> Result<Duration> {

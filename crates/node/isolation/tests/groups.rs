@@ -123,3 +123,17 @@ fn a_task_over_its_memory_is_killed_or_the_gap_is_reported() {
     let hog = host.start(SERVICE, "head -c 200000000 /dev/zero | tail");
     eventually("the kernel kills it", || hog.oom_kills() > 0);
 }
+
+#[test]
+fn a_teardown_leaves_nothing_in_the_temporary_folder() {
+    let mut host = Host::open(Isolation::open_without_cgroups, "tidy");
+    host.start(BATCH, "true");
+    let key = host.config.key.clone();
+    let has_folder = || {
+        let mut entries = fs::read_dir(std::env::temp_dir()).unwrap().flatten();
+        entries.any(|entry| entry.file_name().to_string_lossy().ends_with(&key))
+    };
+    assert!(has_folder());
+    drop(host);
+    assert!(!has_folder());
+}
