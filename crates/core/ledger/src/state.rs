@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, JobId, JobName, Version};
+use tailbound_model::{HostName, JobId, JobName, Secret, Version};
 
 use crate::{
     Access, Event, EventRef, Host, HostId, Job, Outcome, RequestKey, Stamp, Standing, Steady, Task,
@@ -71,6 +71,12 @@ impl Ledger {
         let first = epoch.saturating_mul(IDS_PER_EPOCH_MILLISECOND);
         self.last_job = self.last_job.max(first);
         self.last_task = self.last_task.max(first);
+    }
+
+    /// Gives a restored backup another certificate authority, under which every name is free again.
+    pub fn replace_authority(&mut self, authority: Secret) {
+        self.access.authority = Some(authority);
+        self.access.enrolled.clear();
     }
 
     /// Tasks by state.

@@ -3,7 +3,9 @@
 use std::{
     collections::BTreeMap,
     fs,
+    net::{TcpStream, ToSocketAddrs},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use openraft::{RaftLogReader, storage::RaftStateMachine};
@@ -31,13 +33,15 @@ pub enum Source {
 /// that calls a server of the new cluster stops for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OldServers {
-    /// It never calls them, so it can be a rehearsal.
+    /// It never calls them, so it can be a rehearsal. It takes the address of one only if the
+    /// others are down.
     LeaveAlone,
     /// It calls each until it has stopped it.
     Stop,
 }
 
-/// Makes `dir` the only member of a cluster in a new epoch, and returns the restored state.
+/// Makes `dir` the only member of a cluster in a new epoch, and returns the restored state, as
+/// `amend` left it.
 ///
 /// No server may be running in `dir`, whose previous contents are kept in `dir/replaced`. This blocks.
 pub fn restore<S: StateMachine>(
@@ -45,6 +49,7 @@ pub fn restore<S: StateMachine>(
     source: &Source,
     me: &Member,
     old: OldServers,
+    amend: impl FnOnce(&mut S),
 ) -> Result<Applied<S>, StorageError> {
     let folder = Folder::lock(dir)?;
     let Image { epoch, meta, mut state } = match source {
@@ -58,13 +63,26 @@ pub fn restore<S: StateMachine>(
     let known = epoch.max(local.cluster.map_or(0, |cluster| cluster.epoch));
     let epoch = (known + 1).max(clock::wall().0);
     state.begin_epoch(epoch);
+    amend(&mut state);
 
     let version = Version { epoch, index: meta.last_log_id.map_or(0, |last| last.index) + 1 };
     let members = meta.last_membership.nodes().map(|(_, member)| member.clone());
     let mut predecessors: Vec<_> = members.chain(local.peers).collect();
-    predecessors.retain(|member| old == OldServers::Stop && member.peer_address != me.peer_address);
+    let is_me = |member: &Member| member.peer_address == me.peer_address;
+    let takes_an_address = predecessors.iter().any(is_me);
+    predecessors.retain(|member| !is_me(member));
+    if old == OldServers::LeaveAlone {
+        // They would call this address, and stop.
+        let running = predecessors.drain(..).find(|member| takes_an_address && listens(member));
+        running.map_or(Ok(()), |member| Err(StorageError::OldServerRuns(member.name)))?;
+    }
     begin(&folder, me, version, state.clone(), predecessors)?;
     Ok(Applied { version, state })
+}
+
+fn listens(server: &Member) -> bool {
+    let mut addresses = server.peer_address.to_socket_addrs().into_iter().flatten();
+    addresses.any(|address| TcpStream::connect_timeout(&address, Duration::from_secs(1)).is_ok())
 }
 
 /// Makes `folder` the only member of a new cluster.

@@ -134,6 +134,12 @@ pub enum StorageError {
     /// Another process has the folder open.
     #[error("{} is in use by a running server; stop that first", .0.display())]
     Locked(PathBuf),
+    /// A restore would take over from a cluster that may be alive.
+    #[error(
+        "{0} is still running, and would stop for good once this server starts; stop the old \
+         servers first, or give --stop-old-servers. To rehearse, use another address"
+    )]
+    OldServerRuns(String),
     /// The folder holds another server's votes and log.
     #[error("{} belongs to the server named {owner}", path.display())]
     WrongOwner {

@@ -150,8 +150,13 @@ impl Folder {
         };
         let me = ports.member(name.as_str());
         let old = if options.stop_old_servers { OldServers::Stop } else { OldServers::LeaveAlone };
-        let restored =
-            tailbound_consensus::restore::<Replicated>(&self.log_path(), source, &me, old)?;
+        let authority = options.new_authority.then(Authority::generate).transpose()?;
+        let amend = |state: &mut Replicated| {
+            if let Some(new) = authority {
+                state.0.replace_authority(Secret::new(new.to_pem()));
+            }
+        };
+        let restored = tailbound_consensus::restore(&self.log_path(), source, &me, old, amend)?;
         let ledger = restored.state.0;
         let pem = ledger.access().authority.as_ref().context("the data holds no authority")?;
         self.authority.keep(pem.expose())?;

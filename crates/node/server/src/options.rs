@@ -12,6 +12,7 @@ use tailbound_transport::enrol::NodeArgs;
 /// Runs one replica of the scheduler, with the HTTP API
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("start").args(["init", "init_only", "join", "restore", "recover", "rescue_token"]))]
+#[command(group = clap::ArgGroup::new("new_epoch").args(["restore", "recover"]))]
 pub struct Options {
     #[command(flatten)]
     pub node: NodeArgs,
@@ -35,8 +36,13 @@ pub struct Options {
 
     /// With --restore or --recover: once started, stop the old cluster's servers for good. Without
     /// it, they stop only if this server has taken the address of one of them
-    #[arg(long, conflicts_with_all = ["init", "init_only", "join", "rescue_token"], requires = "start")]
+    #[arg(long, requires = "new_epoch")]
     pub stop_old_servers: bool,
+
+    /// With --restore or --recover: replace the certificate authority, after its key was stolen.
+    /// Every other node must then enrol again, and hosts restart their tasks
+    #[arg(long, requires = "new_epoch", conflicts_with = "stop_old_servers")]
+    pub new_authority: bool,
 
     /// Print an admin token that lasts 15 minutes, then exit. The server may be running
     #[arg(long)]

@@ -19,6 +19,30 @@ fn serve(identity: &Identity, roles: &[Role]) -> (SocketAddr, mpsc::Receiver<Str
 }
 
 #[tokio::test]
+async fn a_revocation_cuts_open_connections_and_refuses_new_ones_both_ways() {
+    let cluster = TestAuthority::default();
+    let (host, relay) = (cluster.identity(Role::Agent, "h1"), cluster.identity(Role::Relay, "r1"));
+    let (mut up, mut down) = pair(&host, &relay).await;
+    let at = tailbound_model::Version { epoch: 0, index: 7 };
+    relay.revoke([("agent/h2".into(), at)]);
+    up.send(&1u8).await.unwrap();
+    assert_eq!(down.recv::<u8>().await.unwrap(), 1);
+
+    relay.revoke([(host.peer().path(), at)]);
+    up.send(&2u8).await.unwrap();
+    assert_eq!(down.recv::<u8>().await.unwrap_err().kind(), ErrorKind::PermissionDenied);
+    assert_eq!(down.send(&3u8).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
+    let (address, _admitted) = serve(&relay, &[Role::Agent]);
+    connect(address, &host, &[Role::Relay]).await.unwrap_err();
+    assert_eq!(host.revoked().await, at);
+
+    let other = cluster.identity(Role::Agent, "h3");
+    other.revoke([(relay.peer().path(), at)]);
+    let refusal = connect(address, &other, &[Role::Relay]).await.unwrap_err();
+    assert!(refusal.to_string().contains("relay r1 was revoked"), "{refusal}");
+}
+
+#[tokio::test]
 async fn both_ends_learn_who_the_other_is_and_exchange_large_messages() {
     let cluster = TestAuthority::default();
     let host = cluster.identity(Role::Agent, "Web_1.eu");

@@ -103,7 +103,10 @@ async fn a_lone_survivor_is_recovered_and_fences_the_old_servers() {
     let [api, old] = ["server-1", "server-2"].map(|server| Api::of(&cluster, server));
     api.expect(200, "PUT /v1/jobs/web", SERVICE).await;
     assert_eq!(job_names(&api).await, ["web"]);
-    ["server-1", "server-2", "server-3"].iter().for_each(|server| cluster.kill(server).unwrap());
+    cluster.kill("server-1").unwrap();
+    let refused = run_offline(&cluster, "server-1", &["--recover"]);
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("is still running"), "{refused:?}");
+    ["server-2", "server-3"].iter().for_each(|server| cluster.kill(server).unwrap());
 
     let recovered = run_offline(&cluster, "server-1", &["--recover"]);
     assert!(recovered.status.success(), "{recovered:?}");

@@ -2,12 +2,12 @@
 
 use std::{
     fs,
-    net::TcpListener,
-    process::{Child, Command, Stdio},
+    process::{Child, Command},
     time::Duration,
 };
 
 use tailbound_devcluster::Cluster;
+use tokio::net::TcpSocket;
 
 use crate::{
     common, hollow_cluster,
@@ -23,11 +23,20 @@ impl Drop for Restored {
     }
 }
 
+/// A socket that does not listen, so a server can bind its port too but nobody is given it by chance.
+fn hold_a_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
+}
+
 /// Restores `backup` in a folder and on ports of its own, and waits until it serves the job `web`.
 async fn restore(cluster: &Cluster, name: &str, flags: &[&str]) -> Restored {
-    let free = ["--api", "--peer", "--feed"].map(|flag| (flag, TcpListener::bind("127.0.0.1:0")));
-    let ports =
-        free.map(|(flag, port)| [flag.into(), port.unwrap().local_addr().unwrap().to_string()]);
+    let held = ["--api", "--peer", "--feed"].map(|flag| (flag, hold_a_port()));
+    let ports = held
+        .each_ref()
+        .map(|(flag, port)| [flag.to_string(), port.local_addr().unwrap().to_string()]);
     let server = || {
         let mut command = Command::new(&cluster.node("server-1").argv[0]);
         command.args(["server", "--name", name, "--data-dir"]).arg(cluster.dir().join(name));
@@ -36,7 +45,7 @@ async fn restore(cluster: &Cluster, name: &str, flags: &[&str]) -> Restored {
     };
     let restored = server().arg("--restore").arg(cluster.dir().join("backup")).args(flags).output();
     assert!(restored.as_ref().unwrap().status.success(), "{restored:?}");
-    let running = Restored(server().stderr(Stdio::null()).spawn().unwrap());
+    let running = Restored(server().spawn().unwrap());
     assert_eq!(job_names(&Api::at(cluster, format!("http://{}", ports[0][1]))).await, ["web"]);
     running
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_transport::{DataDir, Identity, Role, connect};
 
-use crate::{common, hollow_cluster, http::Api, ranked_servers};
+use crate::{common, hollow_cluster, http::Api, membership::run_offline, ranked_servers};
 
 const JOB: &str = r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#;
 
@@ -41,7 +41,7 @@ async fn until_refused(cluster: &Cluster, caller: &Identity, node: &str, flag: &
 pub async fn enrol_again(cluster: &mut Cluster, api: &Api, role: Role, name: &str) {
     cluster.wipe(name).unwrap();
     let wanted = json!({"role": role, "name": name}).to_string();
-    let issued = api.expect(200, "POST /v1/join-tokens", &wanted).await;
+    let issued = api.until(200, "POST /v1/join-tokens", &wanted).await;
     let file = cluster.dir().join("join-tokens").join(name);
     fs::write(file, issued["token"].as_str().unwrap()).unwrap();
     cluster.restart(name).unwrap();
@@ -108,4 +108,31 @@ async fn a_removed_leader_is_refused_on_every_port() {
     }
     logged(&cluster, &servers[0], "was removed from the cluster").await;
     assert_eq!(Api::of(&cluster, &servers[0]).call("GET /v1/jobs", "").await.status, 503);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_authority_voids_every_certificate_and_keeps_the_jobs() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let (api, old) =
+        (Api::of(&cluster, "server-1"), copy_identity(&cluster, "server-1", Role::Server));
+    api.until(200, "PUT /v1/jobs/web", JOB).await;
+    let before = common::ready_tasks(&cluster, "web", 1).await.remove(0);
+    let mut rescue = cluster.command();
+    rescue.args(["server", "--rescue-token", "--data-dir"]).arg(&cluster.node("server-1").data_dir);
+    let old_admin = api.token(String::from_utf8(rescue.output().unwrap().stdout).unwrap().trim());
+    old_admin.get("/v1/jobs").await;
+
+    cluster.kill("server-1").unwrap();
+    let recovered = run_offline(&cluster, "server-1", &["--recover", "--new-authority"]);
+    assert!(recovered.status.success(), "{recovered:?}");
+    fs::remove_file(cluster.dir().join("join-tokens/server-1")).unwrap();
+    cluster.restart("server-1").unwrap();
+    enrol_again(&mut cluster, &api, Role::Relay, "relay-1").await;
+    enrol_again(&mut cluster, &api, Role::Agent, "host-1").await;
+    common::eventually("the job to run again", async || {
+        (common::ready_tasks(&cluster, "web", 1).await[0].pid != before.pid).then_some(())
+    })
+    .await;
+    call(&cluster, &old, "server-1", "--peer").await.unwrap_err();
+    old_admin.expect(401, "GET /v1/jobs", "").await;
 }

@@ -12,6 +12,7 @@ fn restore_on(cluster: &Cluster, server: usize, source: &Source) -> Result<u64, 
         source,
         &cluster.config(server).me,
         OldServers::Stop,
+        |_| {},
     )?;
     assert_eq!(restored.state.epoch, restored.version.epoch);
     Ok(restored.version.epoch)
