@@ -1,9 +1,10 @@
 //! A seeded simulator of the decision cores.
 //!
 //! One seed makes a small cluster, its clients and a schedule of faults, all in simulated time on
-//! one thread, so a seed replays exactly. The ledger, planner, feed, controller, task lifecycle and
-//! restart gate are the real ones. What surrounds them is modelled: `server::raft` stands in for
-//! openraft, `host::machine` for the kernel and the keeper, and the rest for the daemons' loops.
+//! one thread, so a seed replays exactly. The ledger, planner, lanes, feed, controller, task
+//! lifecycle and restart gate are the real ones. What surrounds them is modelled: `server::raft`
+//! stands in for openraft, `host::machine` for the kernel and the keeper, and the rest for the
+//! daemons' loops.
 //!
 //! The `oracle` sees what no node can, and checks the five promises as things happen. When the
 //! faults end, `convergence` demands that the cluster settles into what it was asked for.

@@ -28,7 +28,7 @@ pub struct Agent {
     attachment: Attachment,
     attached: Mono,
     settled: Option<Version>,
-    /// The servers have refused this start, since its host was forgotten.
+    /// The servers have refused or dismissed this start, since its host was forgotten.
     pub fenced: bool,
 }
 
@@ -93,6 +93,11 @@ impl Agent {
         }
         match self.feed.handle_down(now, machine.clock.own_time(io.now), down) {
             Some(HostEvent::Assignment(assignment)) => {
+                // A dismissal may overtake the refusal that it was sent with.
+                let (ledger, name) = (&io.oracle.ledger, host_name(machine.index));
+                let revoked = ledger.access().revocation(&name);
+                self.fenced = ledger.host_named(name.as_str()).is_none()
+                    && revoked.is_some_and(|revoked| revoked.at < assignment.version);
                 self.lifecycle.handle_assignment(Arc::unwrap_or_clone(assignment));
                 self.supervise(io, machine);
             }

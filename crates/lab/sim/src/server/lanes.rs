@@ -1,12 +1,14 @@
-//! The leader's two planning lanes. Each has one entry in flight, so the two can conflict.
+//! Drives the leader's two lanes. Each has one entry in flight, so the two can conflict.
 
-use std::time::Duration;
+use std::{collections::VecDeque, iter::from_fn, time::Duration};
 
 use rand::RngExt;
 use tailbound_feed::{Request, ToHost};
 use tailbound_gate::Ballot;
-use tailbound_ledger::{Change, Draft, Outcome};
-use tailbound_planner::{Dispatcher, Planner, Survey, Tenure};
+use tailbound_lanes::{AdmissionLane, Answer, Asker, BatchLane, Outlook, Scout, Turn, Write};
+use tailbound_ledger::{Draft, Ledger, Outcome};
+use tailbound_model::{JobId, Mono, UnixMillis};
+use tailbound_planner::{Fleet, Tenure};
 
 use super::{
     View,
@@ -19,57 +21,79 @@ use crate::{
 
 /// A write that has not been planned by then is refused.
 const QUORUM_DEADLINE: Duration = millis(4000);
-/// An idle leader still commits this often, to advance the ledger's clock.
-const HEARTBEAT: Duration = millis(1000);
+
+/// A write's arrival, and its attempt.
+type Client = (Time, Attempt);
 
 pub struct Lanes {
     pub ballot: Ballot,
-    pub from_hosts: Vec<Request>,
-    tenure: Tenure,
-    planner: Planner,
-    dispatcher: Dispatcher,
-    /// Writes that are in no log, with their arrival.
-    unplanned: Vec<(Time, Attempt)>,
+    pub from_hosts: VecDeque<Request>,
+    admission: AdmissionLane<Client>,
+    batch: BatchLane,
+    scout: Scout,
+    from_clients: VecDeque<Client>,
+    needy: VecDeque<JobId>,
     /// Each lane's entry in flight, and who waits for its first outcomes.
-    admitting: Option<(usize, Vec<(Time, Attempt)>)>,
-    dispatching: Option<(usize, Vec<Request>)>,
+    admitting: Option<(usize, Vec<Write<Client>>)>,
+    dispatching: Option<(usize, Vec<Asker>)>,
     tended: Time,
-    committed: Time,
+}
+
+/// A server's view at one instant.
+struct Instant<'a>(&'a View, Time);
+
+impl Outlook for Instant<'_> {
+    fn ledger(&self) -> Ledger {
+        self.0.ledger.clone()
+    }
+
+    fn fleet(&self) -> Fleet {
+        self.0.fleet.clone()
+    }
+
+    fn now(&self) -> Mono {
+        self.0.clock.mono(self.1)
+    }
+
+    fn wall(&self) -> UnixMillis {
+        self.0.clock.wall(self.1)
+    }
 }
 
 impl Lanes {
     pub fn begin(io: &mut Io, ballot: Ballot, view: &View) -> Self {
         let now = view.clock.mono(io.now);
+        let tenure = Tenure::begin(&view.ledger, now);
         Self {
             ballot,
-            from_hosts: Vec::new(),
-            tenure: Tenure::begin(&view.ledger, now),
-            planner: Planner::new(io.random.random()),
-            dispatcher: Dispatcher::new(io.random.random(), now),
-            unplanned: Vec::new(),
+            from_hosts: VecDeque::new(),
+            admission: AdmissionLane::begin(tenure, io.random.random()),
+            batch: BatchLane::begin(tenure, io.random.random(), now),
+            scout: Scout::begin(tenure, io.random.random()),
+            from_clients: VecDeque::new(),
+            needy: VecDeque::new(),
             admitting: None,
             dispatching: None,
             tended: io.now,
-            committed: io.now,
         }
     }
 
     pub fn submit(&mut self, now: Time, attempt: Attempt) {
-        self.unplanned.push((now, attempt));
+        self.from_clients.push_back((now, attempt));
     }
 
-    /// Refuses what was never proposed. The outcome of the rest stays unknown.
-    pub fn abandon(self, io: &mut Io) {
-        self.unplanned.iter().for_each(|(_, attempt)| io.oracle.reply(attempt, Reply::Unavailable));
+    /// Refuses the writes that arrived before `limit` and are in no log, or met a conflict there.
+    pub fn refuse_unplanned(&mut self, io: &mut Io, limit: Time) {
+        let is_late = |(arrived, _): &Client| *arrived < limit;
+        let queued = from_fn(|| self.from_clients.pop_front_if(|client| is_late(client)));
+        for (_, attempt) in self.admission.withdraw(is_late).into_iter().chain(queued) {
+            io.oracle.reply(&attempt, Reply::Unavailable);
+        }
     }
 
     pub fn turn(&mut self, io: &mut Io, raft: &mut Raft, view: &mut View) {
-        let now = io.now;
-        for (_, attempt) in
-            self.unplanned.extract_if(.., |(arrived, _)| now > *arrived + QUORUM_DEADLINE)
-        {
-            io.oracle.reply(&attempt, Reply::Unavailable);
-        }
+        self.refuse_unplanned(io, io.now.saturating_sub(QUORUM_DEADLINE));
+        self.needy.extend(self.scout.search(&Instant(view, io.now)));
         let admission_first: bool = io.random.random();
         for admission in [admission_first, !admission_first] {
             match raft.confirmed() {
@@ -77,12 +101,10 @@ impl Lanes {
                     if admission && self.admitting.is_none() && confirmed >= self.tended =>
                 {
                     // A lane that gives up on a slow commit plans its next entry from the same ledger.
-                    if self.unplanned.len() > 1 && io.random.random_bool(0.3) {
-                        let rest = self.unplanned.split_off(1);
-                        self.admit(io, raft, view, confirmed);
-                        self.unplanned.extend(rest);
+                    if self.from_clients.len() > 1 && io.random.random_bool(0.3) {
+                        self.admit(io, raft, view, (confirmed, 1));
                     }
-                    self.admit(io, raft, view, confirmed);
+                    self.admit(io, raft, view, (confirmed, usize::MAX));
                 }
                 _ if !admission && self.dispatching.is_none() => self.dispatch(io, raft, view),
                 _ => {}
@@ -90,94 +112,89 @@ impl Lanes {
         }
     }
 
-    fn draft(&self, io: &Io, view: &View) -> Draft {
-        self.tenure.draft(view.ledger.clone(), view.clock.mono(io.now), view.clock.wall(io.now))
-    }
-
-    fn admit(&mut self, io: &mut Io, raft: &mut Raft, view: &View, confirmed: Time) {
-        let (now, mut draft, mut planned) =
-            (view.clock.mono(io.now), self.draft(io, view), Vec::new());
-        for (arrived, attempt) in
-            self.unplanned.extract_if(.., |(arrived, _)| *arrived <= confirmed)
-        {
-            if let Some(outcome) = view.ledger.recall(attempt.key) {
-                io.oracle.reply(&attempt, Reply::Settled(outcome));
-                continue;
-            }
-            let survey = Survey { ledger: draft.ledger(), fleet: &view.fleet, now };
-            draft.push(self.planner.admit(survey, &attempt.request, None, Some(attempt.key)));
-            planned.push((arrived, attempt));
-        }
-        // Best-effort writes travel alone where they can, so that the oracle can see their effects.
-        let for_best_effort =
-            !planned.is_empty() && planned.iter().all(|(_, write)| write.best_effort);
-        if !for_best_effort {
-            self.planner.reconcile(&mut draft, &view.fleet, now);
-        }
-        self.tended = io.now;
-        if draft.is_empty() {
-            return;
-        }
-        match Self::propose(io, raft, view, draft, for_best_effort) {
-            Some(index) => self.admitting = Some((index, planned)),
-            None => {
-                planned.iter().for_each(|(_, attempt)| io.oracle.reply(attempt, Reply::Unavailable))
-            }
-        }
-    }
-
-    fn dispatch(&mut self, io: &mut Io, raft: &mut Raft, view: &View) {
-        let (mut draft, askers) = (self.draft(io, view), std::mem::take(&mut self.from_hosts));
-        for request in &askers {
-            draft.push(match request.clone() {
-                Request::Hello(hello) => Change::Register(hello),
-                Request::Report(report) => Change::Report(report),
-            });
-        }
-        self.dispatcher.dispatch(&mut draft, &view.fleet, view.clock.mono(io.now));
-        if !draft.is_empty() || io.now >= self.committed + HEARTBEAT {
-            self.committed = io.now;
-            self.dispatching =
-                Self::propose(io, raft, view, draft, true).map(|index| (index, askers));
-        }
-    }
-
-    fn propose(
+    /// Takes at most `most` of the writes that arrived before the quorum was `confirmed`.
+    fn admit(
+        &mut self,
         io: &mut Io,
         raft: &mut Raft,
         view: &View,
-        draft: Draft,
-        for_best_effort: bool,
-    ) -> Option<usize> {
-        let expected = draft.ledger().clone();
-        let entry = draft.finish();
-        io.oracle.check_ages(io.now, &entry, [&view.ledger, &expected], &view.newest);
-        raft.propose(io, Some(Proposal { entry, expected, for_best_effort }))
+        (confirmed, most): (Time, usize),
+    ) {
+        let cleared = from_fn(|| self.from_clients.pop_front_if(|client| client.0 <= confirmed));
+        let arrived: Vec<_> = cleared.take(most).map(write).collect();
+        // Best-effort writes travel alone where they can, so that the oracle can see their effects.
+        let for_best_effort = !self.admission.has_backlog()
+            && !arrived.is_empty()
+            && arrived.iter().all(|write| write.client.1.best_effort);
+        let needy = from_fn(|| self.needy.pop_front_if(|_| !for_best_effort));
+        let Turn { draft, waiting, replies } =
+            self.admission.plan(&Instant(view, io.now), arrived.into_iter(), needy);
+        self.tended = io.now;
+        answer(io, replies);
+        let Some(draft) = draft else { return };
+        match propose(io, raft, view, draft, for_best_effort) {
+            Some(index) => self.admitting = Some((index, waiting)),
+            None => waiting
+                .iter()
+                .for_each(|write| io.oracle.reply(&write.client.1, Reply::Unavailable)),
+        }
+    }
+
+    fn dispatch(&mut self, io: &mut Io, raft: &mut Raft, view: &mut View) {
+        let Turn { draft, waiting, replies } =
+            self.batch.plan(&Instant(view, io.now), from_fn(|| self.from_hosts.pop_front()));
+        tell(io, view, replies);
+        let index = draft.and_then(|draft| propose(io, raft, view, draft, true));
+        self.dispatching = index.map(|index| (index, waiting));
     }
 
     /// Takes the outcomes of the entry at `index`.
     pub fn settle(&mut self, io: &mut Io, view: &mut View, index: usize, outcomes: &[Outcome]) {
-        let writes = self.admitting.take_if(|(awaited, _)| *awaited == index);
-        for (write, outcome) in writes.into_iter().flat_map(|(_, writes)| writes).zip(outcomes) {
-            match outcome {
-                Outcome::Conflict(_) => self.unplanned.push(write),
-                settled => io.oracle.reply(&write.1, Reply::Settled(settled.clone())),
+        if let Some((_, waiting)) = self.admitting.take_if(|(awaited, _)| *awaited == index) {
+            answer(io, self.admission.settle(waiting, outcomes.iter().cloned()));
+        }
+        if let Some((_, waiting)) = self.dispatching.take_if(|(awaited, _)| *awaited == index) {
+            let replies = BatchLane::settle(waiting, outcomes, &view.ledger);
+            tell(io, view, replies);
+        }
+    }
+}
+
+fn write(client: Client) -> Write<Client> {
+    Write { request: client.1.request.clone(), if_version: None, key: Some(client.1.key), client }
+}
+
+fn propose(
+    io: &mut Io,
+    raft: &mut Raft,
+    view: &View,
+    draft: Draft,
+    for_best_effort: bool,
+) -> Option<usize> {
+    let expected = draft.ledger().clone();
+    let entry = draft.finish();
+    io.oracle.check_ages(io.now, &entry, [&view.ledger, &expected], &view.newest);
+    raft.propose(io, Some(Proposal { entry, expected, for_best_effort }))
+}
+
+fn answer(io: &mut Io, answers: Vec<Answer<Client>>) {
+    for ((_, attempt), outcome) in answers {
+        let outcome = outcome.map_or_else(Outcome::Refused, Outcome::Accepted);
+        io.oracle.reply(&attempt, Reply::Settled(outcome));
+    }
+}
+
+fn tell(io: &Io, view: &mut View, replies: Vec<tailbound_lanes::Reply>) {
+    use tailbound_lanes::Reply::{Confirm, Dismiss, Refuse};
+    for reply in replies {
+        let (host, start, message) = match reply {
+            Confirm(host, start, sequence) => (host, start, ToHost::Confirmed(sequence)),
+            Refuse(host, start, reason) => (host, start, ToHost::Refused(reason)),
+            Dismiss(host, nothing) => {
+                view.desk.publish(view.clock.mono(io.now), &host, nothing);
+                continue;
             }
-        }
-        let askers = self.dispatching.take_if(|(awaited, _)| *awaited == index);
-        for (request, outcome) in askers.into_iter().flat_map(|(_, askers)| askers).zip(outcomes) {
-            let (host, start) = match &request {
-                Request::Hello(hello) => (&hello.host, hello.incarnation),
-                Request::Report(report) => (&report.host, report.incarnation),
-            };
-            let answer = match (outcome, &request) {
-                (Outcome::Refused(refusal), _) => ToHost::Refused(refusal.to_string()),
-                (Outcome::Accepted(_), Request::Report(report)) => {
-                    ToHost::Confirmed(report.sequence)
-                }
-                _ => continue,
-            };
-            view.desk.send(host, Some(start), answer);
-        }
+        };
+        view.desk.send(&host, Some(start), message);
     }
 }

@@ -116,7 +116,7 @@ impl Server {
                     Some(DeskEvent::Request(request)) => {
                         self.lanes
                             .iter_mut()
-                            .for_each(|lanes| lanes.from_hosts.push(request.clone()));
+                            .for_each(|lanes| lanes.from_hosts.push_back(request.clone()));
                     }
                     None => {}
                 }
@@ -186,7 +186,10 @@ impl Server {
         let now = self.view.clock.mono(io.now);
         let leading = self.raft.leading();
         if self.lanes.as_ref().is_some_and(|lanes| Some(lanes.ballot) != leading) {
-            self.lanes.take().into_iter().for_each(|lanes| lanes.abandon(io));
+            self.lanes
+                .take()
+                .into_iter()
+                .for_each(|mut lanes| lanes.refuse_unplanned(io, Time::MAX));
             self.view.desk.set_leading(now, false);
         }
         while self.applied < self.raft.commit {

@@ -1,60 +1,54 @@
-//! The lane that grants committed room: clients' writes, and the planner's tending of services.
+//! Drives the admission lane: waits for work, confirms the quorum, commits and answers.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    iter::from_fn,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{iter::from_fn, sync::Arc, time::Duration};
 
-use tailbound_ledger::{Draft, Outcome};
+use tailbound_lanes::{AdmissionLane, Answer, Turn, Write};
 use tailbound_model::JobId;
-use tailbound_planner::Planner;
-use tailbound_transport::clock;
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{sync::mpsc, time::timeout};
 
-use super::{Lead, Submissions, submission::Submission};
+use super::{
+    Lead, Submissions,
+    submission::{Client, Submission},
+};
 use crate::{http::ApiError, metrics::LaneMeter, replica::Replica};
 
 /// How often an idle lane checks that it still leads.
 const IDLE_CHECK: Duration = Duration::from_millis(100);
 
-/// An entry is closed after this much planning, so that its first write is not kept waiting.
-const PLANNING_SLICE: Duration = Duration::from_millis(5);
+/// What the lane works on.
+struct Queues {
+    submissions: Submissions,
+    /// The jobs that the scout has found.
+    needy: mpsc::Receiver<JobId>,
+}
 
-/// How long the writes in an entry wait for services to be tended.
-const TENDING_SLICE: Duration = Duration::from_micros(500);
-
-struct Lane<'a> {
-    lead: Lead<'a>,
-    planner: Planner,
-    meter: LaneMeter,
-    /// Claimed writes that are in no log: new ones, and those that met a conflict.
-    unplanned: VecDeque<Submission>,
+/// What ended an idle lane's wait.
+#[derive(Default)]
+struct First {
+    write: Option<Write<Client>>,
+    needy: Option<JobId>,
 }
 
 /// Serves each term in which this replica leads.
-pub async fn run(
-    replica: Arc<Replica>,
-    mut submissions: Submissions,
-    mut needy: mpsc::Receiver<JobId>,
-) {
+pub async fn run(replica: Arc<Replica>, submissions: Submissions, needy: mpsc::Receiver<JobId>) {
+    let (meter, mut queues) = (replica.metrics.lane("admission"), Queues { submissions, needy });
     loop {
         let lead = tokio::select! {
             lead = Lead::begin(&replica) => lead,
-            () = turn_away(&replica, &mut submissions) => return,
+            () = turn_away(&replica, &mut queues.submissions) => return,
         };
-        let planner = Planner::new(rand::random());
-        let mut lane = Lane {
-            lead,
-            planner,
-            meter: replica.metrics.lane("admission"),
-            unplanned: VecDeque::new(),
-        };
-        while lane.lead.is_current() {
-            lane.turn(&mut submissions, &mut needy).await;
+        let mut lane = AdmissionLane::begin(lead.tenure, rand::random());
+        while lead.is_current() {
+            let first = if lane.has_backlog() {
+                Some(First::default())
+            } else {
+                queues.wait(&replica).await
+            };
+            if let Some(first) = first {
+                take_turn(&replica, &mut lane, first, &mut queues, &meter).await;
+            }
         }
-        lane.unplanned.into_iter().for_each(not_leading);
+        lane.withdraw(|_| true).into_iter().for_each(not_leading);
     }
 }
 
@@ -65,91 +59,60 @@ async fn turn_away(replica: &Replica, submissions: &mut Submissions) {
         tokio::select! {
             biased;
             _ = leaders.changed() => {}
-            Some(submission) = submissions.recv() => not_leading(submission),
+            Some(submission) = submissions.recv() => {
+                submission.claim().into_iter().for_each(|write| not_leading(write.client));
+            }
         }
     }
 }
 
-fn not_leading(submission: Submission) {
-    submission.answer(Err(ApiError::no_quorum("this server no longer leads")));
+fn not_leading(client: Client) {
+    client.answer(Err(ApiError::no_quorum("this server no longer leads")));
 }
 
-impl Lane<'_> {
-    async fn turn(&mut self, submissions: &mut Submissions, needy: &mut mpsc::Receiver<JobId>) {
-        let mut first_needy = None;
-        if self.unplanned.is_empty() {
-            tokio::select! {
-                biased;
-                Some(first) = submissions.recv() => self.unplanned.extend(first.claim()),
-                Some(job) = needy.recv() => first_needy = Some(job),
-                () = sleep(IDLE_CHECK) => return,
-            }
-        }
-        // Ages are taken after the quorum is confirmed. A client's gate has just done that, so
-        // tending needs a confirmation of its own only when it travels alone.
-        if self.unplanned.is_empty() && self.lead.replica.confirmed().await.is_err() {
-            return;
-        }
-        let mut draft = self.lead.draft();
-        let planned = self.plan(&mut draft, submissions);
-        self.tend(&mut draft, first_needy.into_iter().chain(from_fn(|| needy.try_recv().ok())));
-        if draft.is_empty() {
-            return;
-        }
-        match self.lead.commit(draft, &self.meter).await {
-            Ok(outcomes) => {
-                planned
-                    .into_iter()
-                    .zip(outcomes)
-                    .for_each(|(write, outcome)| self.settle(write, outcome));
-            }
-            Err(error) => {
-                let error = ApiError::from(error);
-                planned.into_iter().for_each(|write| write.answer(Err(error.clone())));
-            }
-        }
+impl Queues {
+    /// Waits for work, and for a confirmed quorum, after which ages may be taken. A client's gate
+    /// has just confirmed it, so tending needs a confirmation of its own only when it travels alone.
+    async fn wait(&mut self, replica: &Replica) -> Option<First> {
+        let mut needy = None;
+        let tending_alone = async {
+            needy = timeout(IDLE_CHECK, self.needy.recv()).await.ok().flatten();
+            needy.is_some() && replica.confirmed().await.is_ok()
+        };
+        let write = tokio::select! {
+            biased;
+            Some(submission) = self.submissions.recv() => Some(submission.claim()?),
+            confirmed = tending_alone => if confirmed { None } else { return None },
+        };
+        Some(First { write, needy })
     }
+}
 
-    fn tend(&mut self, draft: &mut Draft, mut needy: impl Iterator<Item = JobId>) {
-        let (began, mut visited) = (Instant::now(), BTreeSet::new());
-        while began.elapsed() < TENDING_SLICE
-            && let Some(job) = needy.next()
-        {
-            if visited.insert(job) {
-                let fleet = self.lead.replica.measurements.fleet();
-                self.planner.visit(draft, &fleet, clock::now(), job);
-            }
+async fn take_turn(
+    replica: &Replica,
+    lane: &mut AdmissionLane<Client>,
+    first: First,
+    queues: &mut Queues,
+    meter: &LaneMeter,
+) {
+    let queued = from_fn(|| queues.submissions.try_recv().ok()).filter_map(Submission::claim);
+    let needy = first.needy.into_iter().chain(from_fn(|| queues.needy.try_recv().ok()));
+    let Turn { draft, waiting, replies } =
+        lane.plan(replica, first.write.into_iter().chain(queued), needy);
+    replies.into_iter().for_each(answer);
+    let Some(draft) = draft else { return };
+    match replica.commit(draft, meter).await {
+        Ok(outcomes) => lane.settle(waiting, outcomes).into_iter().for_each(answer),
+        Err(error) => {
+            let error = ApiError::from(error);
+            waiting.into_iter().for_each(|write| write.client.answer(Err(error.clone())));
         }
     }
+    for _ in lane.withdraw(Client::is_gone) {
+        tracing::warn!("a write met conflicts until its client gave up");
+    }
+}
 
-    /// Drafts one command for each write, and returns the writes in the same order.
-    fn plan(&mut self, draft: &mut Draft, submissions: &mut Submissions) -> Vec<Submission> {
-        let (began, committed, mut planned) = (Instant::now(), draft.ledger().clone(), Vec::new());
-        let mut queued = from_fn(|| submissions.try_recv().ok()).filter_map(Submission::claim);
-        while began.elapsed() < PLANNING_SLICE
-            && let Some(write) = self.unplanned.pop_front().or_else(|| queued.next())
-        {
-            if let Some(first_outcome) = write.key.and_then(|key| committed.recall(key)) {
-                self.settle(write, first_outcome);
-                continue;
-            }
-            let command = self.lead.replica.measurements.survey(draft.ledger(), |survey| {
-                self.planner.admit(survey, &write.request, write.if_version, write.key)
-            });
-            draft.push(command);
-            planned.push(write);
-        }
-        planned
-    }
-
-    fn settle(&mut self, write: Submission, outcome: Outcome) {
-        match outcome {
-            Outcome::Accepted(receipt) => write.answer(Ok(receipt)),
-            Outcome::Refused(refusal) => write.answer(Err(refusal.into())),
-            Outcome::Conflict(conflict) if write.is_abandoned() => {
-                tracing::warn!(%conflict, "a write met conflicts until its client gave up");
-            }
-            Outcome::Conflict(_) => self.unplanned.push_back(write),
-        }
-    }
+fn answer((client, outcome): Answer<Client>) {
+    client.answer(outcome.map_err(ApiError::from));
 }

@@ -1,8 +1,4 @@
-//! The leader's two planning loops.
-//!
-//! Each takes the applied ledger, drafts commands on a clone of it, proposes them as one entry and
-//! waits for the outcomes. What arrives meanwhile shares the next entry. The two entries in flight
-//! may clash; the ledger then answers with a conflict, and that command is planned again.
+//! The threads that drive the leader's lanes. What they decide is in `tailbound-lanes`.
 
 mod admission;
 mod batch;
@@ -17,8 +13,10 @@ use std::{
 pub use submission::{Admission, Submissions, queue};
 use tailbound_consensus::ProposeError;
 use tailbound_hierarchy::Request;
-use tailbound_ledger::{Draft, Outcome};
-use tailbound_planner::Tenure;
+use tailbound_lanes::Outlook;
+use tailbound_ledger::{Draft, Ledger, Outcome};
+use tailbound_model::{Mono, UnixMillis};
+use tailbound_planner::{Fleet, Tenure};
 use tailbound_transport::clock;
 use tokio::{runtime::Handle, sync::mpsc, task::JoinSet};
 
@@ -70,16 +68,32 @@ impl<'a> Lead<'a> {
     fn is_current(&self) -> bool {
         self.replica.leading_term() == Some(self.term)
     }
+}
 
-    fn draft(&self) -> Draft {
-        self.tenure.draft(self.replica.applied(), clock::now(), clock::wall())
+impl Outlook for Replica {
+    fn ledger(&self) -> Ledger {
+        self.applied()
     }
 
+    fn fleet(&self) -> Fleet {
+        self.measurements.fleet()
+    }
+
+    fn now(&self) -> Mono {
+        clock::now()
+    }
+
+    fn wall(&self) -> UnixMillis {
+        clock::wall()
+    }
+}
+
+impl Replica {
     /// Returns once the next draft would see this one's effects.
     async fn commit(&self, draft: Draft, meter: &LaneMeter) -> Result<Vec<Outcome>, ProposeError> {
         let began = Instant::now();
-        let committed = self.replica.consensus.propose(&draft.finish()).await?;
-        let mut applied = self.replica.consensus.applied();
+        let committed = self.consensus.propose(&draft.finish()).await?;
+        let mut applied = self.consensus.applied();
         applied.wait_for(|applied| applied.version.index >= committed.index).await.ok();
         meter.record(&committed.output, began.elapsed());
         Ok(committed.output)

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use tailbound_lanes::Write;
 use tailbound_ledger::{Receipt, RequestKey};
 use tailbound_planner::Request;
 use tokio::{
@@ -31,13 +32,13 @@ pub type Submissions = mpsc::Receiver<Submission>;
 
 /// A client's write, on its way to the log.
 pub struct Submission {
-    pub request: Request,
-    pub if_version: Option<u32>,
-    pub key: Option<RequestKey>,
+    write: Write<Client>,
     /// Set by whichever comes first: the lane that plans it, or the route that gives up on it.
     taken: Arc<AtomicBool>,
-    reply: oneshot::Sender<ApiResult<Receipt>>,
 }
+
+/// The route that waits for a write's outcome.
+pub struct Client(oneshot::Sender<ApiResult<Receipt>>);
 
 /// Makes both ends.
 pub fn queue() -> (Admission, Submissions) {
@@ -55,8 +56,9 @@ impl Admission {
         deadline: Instant,
     ) -> ApiResult<Receipt> {
         let (taken, (reply, mut outcome)) = (Arc::<AtomicBool>::default(), oneshot::channel());
+        let write = Write { request, if_version, key, client: Client(reply) };
         self.0
-            .try_send(Submission { request, if_version, key, taken: taken.clone(), reply })
+            .try_send(Submission { write, taken: taken.clone() })
             .map_err(|_| ApiError::overloaded("writes waiting", MAX_QUEUED))?;
         let outcome = match timeout_at(deadline, &mut outcome).await {
             Ok(outcome) => outcome.ok(),
@@ -71,17 +73,18 @@ impl Admission {
 
 impl Submission {
     /// Takes it for planning, unless its client has been told that it will never be applied.
-    pub fn claim(self) -> Option<Self> {
-        (!self.taken.swap(true, Ordering::SeqCst)).then_some(self)
+    pub fn claim(self) -> Option<Write<Client>> {
+        (!self.taken.swap(true, Ordering::SeqCst)).then_some(self.write)
     }
+}
 
-    /// Whether its client has gone away.
-    pub fn is_abandoned(&self) -> bool {
-        self.reply.is_closed()
+impl Client {
+    pub fn is_gone(&self) -> bool {
+        self.0.is_closed()
     }
 
     pub fn answer(self, outcome: ApiResult<Receipt>) {
-        self.reply.send(outcome).ok();
+        self.0.send(outcome).ok();
     }
 }
 

@@ -1,0 +1,124 @@
+//! The lane that grants committed room: clients' writes, and the planner's tending of services.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use tailbound_ledger::{Draft, Outcome, Receipt, Refusal, RequestKey};
+use tailbound_model::JobId;
+use tailbound_planner::{Planner, Request, Survey, Tenure};
+
+use crate::{Outlook, Turn, begin_draft};
+
+/// An entry is closed after this much planning, so that its first write is not kept waiting.
+const PLANNING_SLICE: Duration = Duration::from_millis(5);
+
+/// How long the writes in an entry wait for services to be tended.
+const TENDING_SLICE: Duration = Duration::from_micros(500);
+
+/// A client's write.
+pub struct Write<Client> {
+    /// What it asks for.
+    pub request: Request,
+    /// The version that the job must be at.
+    pub if_version: Option<u32>,
+    /// Makes a repeat get the first outcome.
+    pub key: Option<RequestKey>,
+    /// Who gets the answer.
+    pub client: Client,
+}
+
+/// A committed outcome, and whom to tell.
+pub type Answer<Client> = (Client, Result<Receipt, Refusal>);
+
+/// The admission lane during one term.
+pub struct AdmissionLane<Client> {
+    tenure: Tenure,
+    planner: Planner,
+    /// Writes that met a conflict. They changed nothing, and go before new ones.
+    unplanned: VecDeque<Write<Client>>,
+}
+
+impl<Client> AdmissionLane<Client> {
+    /// The same seed and inputs give the same decisions.
+    pub fn begin(tenure: Tenure, seed: u64) -> Self {
+        Self { tenure, planner: Planner::new(seed), unplanned: VecDeque::new() }
+    }
+
+    /// Whether it has work even if nothing arrives.
+    pub fn has_backlog(&self) -> bool {
+        !self.unplanned.is_empty()
+    }
+
+    /// Drafts one command for each write, then tends the jobs that the scout found `needy`. It takes
+    /// no more from either than it has time for. The quorum must have been confirmed since each
+    /// write arrived, or just now if there is none.
+    pub fn plan(
+        &mut self,
+        outlook: &impl Outlook,
+        mut arrived: impl Iterator<Item = Write<Client>>,
+        needy: impl Iterator<Item = JobId>,
+    ) -> Turn<Write<Client>, Answer<Client>> {
+        let (began, mut draft) = (outlook.now(), begin_draft(self.tenure, outlook));
+        let (committed, mut waiting, mut replies) = (draft.ledger().clone(), vec![], vec![]);
+        while let Some(write) = self.unplanned.pop_front().or_else(|| arrived.next()) {
+            if let Some(first_outcome) = write.key.and_then(|key| committed.recall(key)) {
+                replies.extend(self.settle_one(write, first_outcome));
+            } else {
+                let (fleet, now) = (&outlook.fleet(), outlook.now());
+                let survey = Survey { ledger: draft.ledger(), fleet, now };
+                draft.push(self.planner.admit(survey, &write.request, write.if_version, write.key));
+                waiting.push(write);
+            }
+            if outlook.now().since(began) >= PLANNING_SLICE {
+                break;
+            }
+        }
+        self.tend(outlook, &mut draft, needy);
+        Turn { draft: (!draft.is_empty()).then_some(draft), waiting, replies }
+    }
+
+    fn tend(
+        &mut self,
+        outlook: &impl Outlook,
+        draft: &mut Draft,
+        needy: impl Iterator<Item = JobId>,
+    ) {
+        let (began, mut visited) = (outlook.now(), BTreeSet::new());
+        for job in needy.filter(|&job| visited.insert(job)) {
+            self.planner.visit(draft, &outlook.fleet(), outlook.now(), job);
+            if outlook.now().since(began) >= TENDING_SLICE {
+                break;
+            }
+        }
+    }
+
+    /// Takes the outcomes of a turn's entry. A write that met a conflict gets no answer yet.
+    pub fn settle(
+        &mut self,
+        waiting: Vec<Write<Client>>,
+        outcomes: impl IntoIterator<Item = Outcome>,
+    ) -> Vec<Answer<Client>> {
+        let settled = waiting.into_iter().zip(outcomes);
+        settled.filter_map(|(write, outcome)| self.settle_one(write, outcome)).collect()
+    }
+
+    fn settle_one(&mut self, write: Write<Client>, outcome: Outcome) -> Option<Answer<Client>> {
+        match outcome {
+            Outcome::Accepted(receipt) => Some((write.client, Ok(receipt))),
+            Outcome::Refused(refusal) => Some((write.client, Err(refusal))),
+            Outcome::Conflict(_) => {
+                self.unplanned.push_back(write);
+                None
+            }
+        }
+    }
+
+    /// Gives back the clients in the backlog that are `unwanted`. Their writes will never be applied.
+    pub fn withdraw(&mut self, unwanted: impl Fn(&Client) -> bool) -> Vec<Client> {
+        let (withdrawn, kept) = self.unplanned.drain(..).partition(|write| unwanted(&write.client));
+        self.unplanned = kept;
+        VecDeque::into_iter(withdrawn).map(|write| write.client).collect()
+    }
+}
