@@ -21,6 +21,7 @@ pub(super) struct Admissions<'a> {
     clients: Vec<Client>,
     random: RefCell<Xoshiro256PlusPlus>,
     sent: Cell<u64>,
+    timing: Cell<&'static str>,
     findings: &'a Findings,
 }
 
@@ -55,11 +56,17 @@ impl<'a> Admissions<'a> {
             Client::new(target)
         };
         let clients = (0..clients).map(client).collect::<Result<_, _>>()?;
-        Ok(Self { clients, random: random.into(), sent: Cell::new(0), findings })
+        Ok(Self { clients, random: random.into(), sent: Cell::new(0), timing: "".into(), findings })
+    }
+
+    /// Names the timing of the jobs that are sent from now on.
+    pub fn time_as(&self, timing: &'static str) {
+        self.timing.set(timing);
     }
 
     /// Sends jobs at Poisson times, whatever the answers, and times each under `timing`.
     pub async fn send(&self, timing: &'static str, rate: f64, length: Duration) {
+        self.time_as(timing);
         let (began, mut due) = (Instant::now(), Duration::ZERO);
         let schedule = std::iter::from_fn(|| {
             let mut random = self.random.borrow_mut();
@@ -75,7 +82,7 @@ impl<'a> Admissions<'a> {
         timely
             .for_each_concurrent(None, async |(due, client, spec)| {
                 self.findings.time("sender_lag", due.elapsed());
-                self.admit(timing, client, &spec).await;
+                self.admit(self.timing.get(), client, &spec).await;
             })
             .await;
     }

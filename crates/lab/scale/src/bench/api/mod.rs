@@ -2,13 +2,15 @@
 
 mod admission;
 mod failover;
+mod operations;
 mod routes;
+mod snapshots;
 
-use std::time::{Duration, Instant};
+use std::{future::pending, time::Duration};
 
 use anyhow::Result;
+use futures::FutureExt;
 use serde_json::json;
-use tailbound_client::Client;
 use tokio::time::sleep;
 
 use self::admission::Admissions;
@@ -30,7 +32,7 @@ pub struct Args {
     /// Service tasks that run throughout [default: 15 for each host]
     #[arg(long)]
     service_tasks: Option<u32>,
-    /// How long each phase lasts: light, busy, and busy during backups
+    /// How long the light phase lasts, and then the busy one
     #[arg(long, default_value_t = 30)]
     seconds: u64,
     /// Admissions a second in the busy phase. Each job is also stopped again
@@ -42,12 +44,18 @@ pub struct Args {
     /// Batch tasks a second from the busy phase on [default: one for every two hosts]
     #[arg(long)]
     batch_rate: Option<f64>,
+    /// How many of Raft's snapshots to bring on, under the busy phase's load
+    #[arg(long, default_value_t = 3)]
+    snapshots: usize,
     /// How often each route and command is timed
     #[arg(long, default_value_t = 10)]
     samples: usize,
     /// How many leaders to kill, and as many to pause, under the busy phase's load
     #[arg(long, default_value_t = 0)]
     failovers: usize,
+    /// End by timing a rollback, a drain, and the removal of a host and two servers
+    #[arg(long)]
+    operations: bool,
 }
 
 pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
@@ -66,36 +74,25 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
 
     let batch_rate = args.batch_rate.unwrap_or(fleet.hosts as f64 / 2.0);
     let phases = async {
-        let snapshots = routes::count_snapshots(&cluster, length);
-        let (snapshots, ()) =
-            tokio::join!(snapshots, admissions.send("admit_busy", args.rate, length));
-        findings.figure("leader_snapshots_while_busy", snapshots?);
+        let busy = admissions.send("admit_busy", args.rate, length);
+        tokio::join!(routes::scrape_leader(&cluster, length), busy).0?;
         findings.progress(json!({"phase": "busy", "nodes": meter.read(cluster.nodes())}));
-        let leader = cluster.client_of(&cluster.leader().await?);
-        let (backups, ()) = tokio::join!(
-            back_up(&leader, length, findings),
-            admissions.send("admit_during_backups", args.rate, length)
-        );
-        backups?;
+        tokio::select! {
+            result = snapshots::bring_on(&cluster, args.snapshots, &admissions, findings) => result?,
+            () = admissions.send("admit_between_snapshots", args.rate, Duration::MAX) => {}
+        }
         routes::time_all(&cluster, args.samples, findings).await?;
         tokio::select! {
-            result = failover::trials(&mut cluster, args.failovers, findings) => result,
-            () = admissions.send("admit_failing_over", args.rate, Duration::MAX) => Ok(()),
+            result = failover::trials(&mut cluster, args.failovers, findings) => result?,
+            () = admissions.send("admit_failing_over", args.rate, Duration::MAX) => {}
         }
+        services.check_tasks(&client, findings).await?;
+        if args.operations { operations::time_all(&cluster, findings).await } else { Ok(()) }
     };
+    // With a rate of zero the churn ends at once.
+    let churn = churn(&writer, batch_rate, Duration::MAX, fleet.random(3), findings);
     tokio::select! {
-        result = phases => result?,
-        () = churn(&writer, batch_rate, Duration::MAX, fleet.random(3), findings) => {}
+        result = phases => result,
+        never = churn.then(|()| pending()) => never,
     }
-    services.check_tasks(&client, findings).await
-}
-
-/// Keeps `server` encoding and writing its whole state, as a snapshot does now and then.
-async fn back_up(server: &Client, length: Duration, findings: &Findings) -> Result<()> {
-    let began = Instant::now();
-    while began.elapsed() < length {
-        server.snapshot().await?;
-        findings.count("backups", 1);
-    }
-    Ok(())
 }

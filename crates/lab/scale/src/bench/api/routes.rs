@@ -1,7 +1,6 @@
 //! Times every route and every client command, on the largest service.
 
 use std::{
-    collections::BTreeSet,
     process::Stdio,
     time::{Duration, Instant},
 };
@@ -129,22 +128,13 @@ pub(super) async fn time_all(cluster: &Cluster, samples: usize, findings: &Findi
     Ok(())
 }
 
-/// Scrapes the leader for `length`, and counts how often its snapshot was seen to change.
-pub(super) async fn count_snapshots(cluster: &Cluster, length: Duration) -> Result<usize> {
+/// Scrapes the leader for `length`, as a Prometheus would.
+pub(super) async fn scrape_leader(cluster: &Cluster, length: Duration) -> Result<()> {
     let (server, began) = (Server::new(cluster, &cluster.leader().await?)?, Instant::now());
-    let mut sizes = BTreeSet::new();
-    loop {
-        let (status, page) = server.call("GET /metrics", "").await?;
+    while began.elapsed() < length {
+        let (status, _) = server.call("GET /metrics", "").await?;
         ensure!(status == 200, "a scrape got status {status}");
-        let page = String::from_utf8(page)?;
-        sizes.insert(
-            page.lines()
-                .find(|line| line.starts_with("tailbound_server_snapshot_bytes"))
-                .map(str::to_owned),
-        );
-        if began.elapsed() >= length {
-            return Ok(sizes.len() - 1);
-        }
         tokio::time::sleep(SCRAPE_INTERVAL).await;
     }
+    Ok(())
 }

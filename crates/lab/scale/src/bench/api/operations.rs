@@ -1,0 +1,69 @@
+//! Times the operations that leave the cluster changed: each to its answer, and to its end.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tailbound_client::{
+    Client, Error,
+    api::{HostState, JobState, RolloutState},
+};
+use tailbound_devcluster::Cluster;
+
+use crate::bench::{Findings, writer::wait_for};
+
+const LARGEST_SERVICE: &str = "service-0";
+const PATIENCE: Duration = Duration::from_secs(180);
+
+/// Asks a follower, as for the other routes. It leaves one server, so nothing can follow it.
+pub(super) async fn time_all(cluster: &Cluster, findings: &Findings) -> Result<()> {
+    let leader = cluster.leader().await?;
+    let members = cluster.client().cluster().await?.members;
+    let followers: Vec<_> = members.iter().filter(|member| member.name != leader).collect();
+    let [asked, other] = followers[..] else { anyhow::bail!("there are not three servers") };
+    let client = &cluster.client_of(&asked.name);
+
+    let rolled_out = async || {
+        let rollout = client.job_head(LARGEST_SERVICE, 1).await.ok()?.rollout?;
+        (rollout.state == RolloutState::Complete).then_some(())
+    };
+    time(findings, ["restart", "restart_done"], client.restart(LARGEST_SERVICE), rolled_out)
+        .await?;
+    time(findings, ["rollback", "rollback_done"], client.rollback(LARGEST_SERVICE), rolled_out)
+        .await?;
+
+    let drained =
+        async || (client.host("hollow-1").await.ok()?.state == HostState::Drained).then_some(());
+    time(findings, ["drain", "drain_done"], client.drain("hollow-1"), drained).await?;
+    client.undrain("hollow-1").await?;
+    let replaced = async || are_services_whole(client).await?.then_some(());
+    time(findings, ["forget", "forget_done"], client.forget("hollow-2"), replaced).await?;
+
+    for (timing, name) in [("remove_follower", &other.name), ("remove_leader", &leader)] {
+        let began = Instant::now();
+        client.remove_member(name).await.context(timing)?;
+        findings.time(timing, began.elapsed());
+    }
+    let members = client.cluster().await?.members;
+    ensure!(members.len() == 1, "a removed server is still among {members:?}");
+    Ok(())
+}
+
+async fn time<T>(
+    findings: &Findings,
+    [answered, done]: [&'static str; 2],
+    request: impl Future<Output = Result<T, Error>>,
+    is_done: impl AsyncFnMut() -> Option<()>,
+) -> Result<()> {
+    let began = Instant::now();
+    request.await.context(answered)?;
+    findings.time(answered, began.elapsed());
+    wait_for(PATIENCE, is_done).await.with_context(|| format!("the {answered} never ends"))?;
+    findings.time(done, began.elapsed());
+    Ok(())
+}
+
+async fn are_services_whole(client: &Client) -> Option<bool> {
+    let jobs = client.jobs().await.ok()?;
+    let mut services = jobs.iter().filter(|job| job.name.as_str().starts_with("service-"));
+    Some(services.all(|job| job.state == JobState::Running && job.ready >= job.wanted))
+}
