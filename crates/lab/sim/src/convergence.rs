@@ -95,8 +95,9 @@ impl World {
                 ensure(accounted == u64::from(tasks), || {
                     format!("{name} accounts for {accounted} of {tasks} tasks")
                 })?;
-                // A job that a host has found guilty of harm may be held back indefinitely.
-                ensure(live == 0 || !job.harms.is_empty(), || {
+                // A task may be held back indefinitely only where it really would break a promise.
+                let may_be_held = |task| self.machines.iter().any(|host| host.does_harm(task));
+                ensure(job.live.keys().all(may_be_held), || {
                     format!("{name} has not finished on {:?}", job.live)
                 })?;
                 let memory = job.spec().template.memory;

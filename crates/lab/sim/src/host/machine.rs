@@ -126,6 +126,15 @@ impl Machine {
         self.processes.iter().filter(|(_, process)| process.exit.is_none())
     }
 
+    /// Whether `task` runs here, and would hurt a guaranteed neighbour if it were let run.
+    pub fn does_harm(&self, task: &TaskId) -> bool {
+        let is_victim = |process: &Process| {
+            process.class() == Class::Guaranteed && process.program() == "fragile"
+        };
+        self.living().any(|(id, process)| id == task && process.program() == "hog")
+            && self.living().any(|(_, process)| is_victim(process))
+    }
+
     /// The cores that each task of a best-effort job gets, of the one that it wants.
     fn share(&self, now: Time, job: JobId) -> f64 {
         let limits = self.limits.get(&job).copied().unwrap_or_default();
