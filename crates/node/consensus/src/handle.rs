@@ -115,6 +115,19 @@ impl<S: StateMachine> Consensus<S> {
             let state = applied.wait_for(|applied| applied.version.index >= index).await;
             Ok(state.map_err(|_| Hold::Stopped)?.clone())
         };
+        self.in_time(read).await
+    }
+
+    /// Confirms that a leader has a quorum now, as [`Self::read`] does, without waiting for this
+    /// replica to catch up with it.
+    pub async fn confirm_quorum(&self) -> Result<(), Refusal> {
+        self.in_time(self.0.reads.confirmed_index()).await.map(drop)
+    }
+
+    async fn in_time<T>(
+        &self,
+        read: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
         let refusal = || self.0.replica.hold().map_or(Refusal::NoQuorum, Refusal::Held);
         timeout(READ_TIMEOUT, read).await.unwrap_or_else(|_| Err(refusal()))
     }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use openraft::ReadPolicy;
+use tailbound_gate::ServerId;
 use tokio::{
     sync::{mpsc, oneshot},
     time::sleep,
@@ -11,7 +12,7 @@ use tokio::{
 use crate::{
     Hold, Refusal,
     peers::{Link, Request, Response},
-    raft_types::Raft,
+    raft_types::{Raft, Vote},
     replica::Replica,
 };
 
@@ -78,7 +79,7 @@ impl ReadQueue {
 
 /// Asks the leader, over `link` if that is still open to it.
 async fn confirm(replica: &Replica, link: &mut Option<Link>) -> Option<u64> {
-    let (_, raft) = replica.running().ok()?;
+    let (session, raft) = replica.running().ok()?;
     let leader = replica.leader.borrow().clone()?;
     if leader.is_me {
         return confirm_as_leader(&raft).await;
@@ -88,11 +89,31 @@ async fn confirm(replica: &Replica, link: &mut Option<Link>) -> Option<u64> {
         Some(open) => open,
         None => Link::to_member(replica, id).await.ok()?,
     };
-    let response = open.call(replica, &Request::ReadIndex).await.ok()?;
+    let response = open.call(replica, &Request::ReadIndex(session.log.marks().vote)).await.ok()?;
     *link = Some(open);
     match response {
         Response::ReadIndex(index) => index,
         _ => None,
+    }
+}
+
+/// As [`confirm_as_leader`], for a follower that has just held `vote`. If that is this leader's,
+/// it says as much as the answer to a heartbeat would, and two of three servers need no third.
+pub(crate) async fn confirm_for(raft: &Raft, caller: ServerId, vote: Option<Vote>) -> Option<u64> {
+    let pair = [*raft.node_id(), caller];
+    let agreed = raft.with_raft_state(move |state| {
+        let ours = state.vote_ref();
+        let mut configs = state.membership_state.effective().get_joint_config().iter();
+        let is_quorum = configs
+            .all(|voters| 2 * voters.iter().filter(|id| pair.contains(id)).count() > voters.len());
+        // Until an entry of its own term has committed, a leader's commit index may be behind.
+        let committed = state.local_committed().filter(|last| last.leader_id == ours.leader_id)?;
+        (state.server_state.is_leader() && vote == Some(*ours) && is_quorum)
+            .then_some(committed.index)
+    });
+    match agreed.await.ok()? {
+        Some(index) => Some(index),
+        None => confirm_as_leader(raft).await,
     }
 }
 

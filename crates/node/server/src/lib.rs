@@ -29,6 +29,8 @@ mod views;
 
 use std::process::ExitCode;
 
+use tokio::runtime;
+
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -38,9 +40,12 @@ pub enum Command {
 
 /// Runs one of this crate's subcommands.
 pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
-    let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(startup::run(options));
+    let start = |name| runtime::Builder::new_multi_thread().thread_name(name).enable_all().build();
+    // The feed works for milliseconds at a stretch, which no request should have to wait out.
+    let (api, feed) = (start("api")?, start("feed")?);
+    let result = api.block_on(startup::run(options, feed.handle()));
     // The lanes' threads never end, and hold nothing that is not in the log.
-    runtime.shutdown_background();
+    api.shutdown_background();
+    feed.shutdown_background();
     result.map(|()| ExitCode::SUCCESS)
 }

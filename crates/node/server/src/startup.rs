@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use tailbound_consensus::{Config, Consensus, Source};
 use tailbound_hierarchy::{Hub, HubEvents};
 use tailbound_transport::{Listener, clock, daemon, enrol, https};
-use tokio::task::JoinSet;
+use tokio::{runtime::Handle, task::JoinSet};
 
 use crate::{
     credentials::AuthorityCopy,
@@ -19,8 +19,8 @@ use crate::{
     rescue, routes,
 };
 
-/// Does what the command line asks.
-pub async fn run(options: Options) -> Result<()> {
+/// Does what the command line asks. The hosts' traffic is handled on `feed`.
+pub async fn run(options: Options, feed: &Handle) -> Result<()> {
     if options.rescue_token {
         let copy = AuthorityCopy::open(&options.node.data_dir)?;
         let authority = copy.get().ok().context("--data-dir is not the folder of a server")?;
@@ -58,9 +58,12 @@ pub async fn run(options: Options) -> Result<()> {
 
     let applied = consensus.applied().borrow().state.0.access().clone();
     identity.revoke(applied.revoked_since(&Default::default()));
-    let feed = Listener::bind(ports.feed.bind, &identity, Hub::CALLERS)
-        .with_context(|| busy("--feed", &ports.feed))?;
-    let (hub, events) = Hub::start(identity.clone(), feed);
+    let (hub, events) = {
+        let _on_feed = feed.enter();
+        let listener = Listener::bind(ports.feed.bind, &identity, Hub::CALLERS)
+            .with_context(|| busy("--feed", &ports.feed))?;
+        Hub::start(identity.clone(), listener)
+    };
     let (admission, submissions) = lanes::queue();
     let replica = Arc::new(Replica {
         me,
@@ -75,7 +78,7 @@ pub async fn run(options: Options) -> Result<()> {
         established_term: Default::default(),
         request_slots: tokio::sync::Semaphore::new(MAX_REQUESTS),
     });
-    let result = serve(&replica, &ports, events, submissions).await;
+    let result = serve(&replica, &ports, feed, events, submissions).await;
     replica.consensus.shutdown().await;
     result
 }
@@ -83,6 +86,7 @@ pub async fn run(options: Options) -> Result<()> {
 async fn serve(
     replica: &Arc<Replica>,
     ports: &Ports,
+    feed: &Handle,
     events: HubEvents,
     submissions: lanes::Submissions,
 ) -> Result<()> {
@@ -96,8 +100,8 @@ async fn serve(
         tls,
         http::router(routes::table(), replica).merge(crate::dashboard::router()),
     ));
-    parts.spawn(measurements::follow(replica.clone(), events.digests));
-    parts.spawn(publisher::run(replica.clone()));
+    parts.spawn_on(measurements::follow(replica.clone(), events.digests), feed);
+    parts.spawn_on(publisher::run(replica.clone()), feed);
     parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
     lanes::spawn(&mut parts, replica, submissions, events.requests);
     tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);

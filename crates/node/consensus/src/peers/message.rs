@@ -32,7 +32,8 @@ pub(crate) enum Request {
     SnapshotPiece(Bytes),
     /// Installs the pieces sent so far.
     InstallSnapshot(Vote),
-    ReadIndex,
+    /// Carries the caller's vote, as read after its readers arrived.
+    ReadIndex(Option<Vote>),
     Seat {
         may_add: bool,
     },

@@ -22,7 +22,7 @@ use crate::{
     member::ClusterId,
     membership,
     raft_types::{Raft, Types, Vote, position},
-    reads::confirm_as_leader,
+    reads::confirm_for,
     replica::Replica,
     session::Session,
 };
@@ -132,7 +132,7 @@ async fn respond(
         Request::InstallSnapshot(vote) => {
             install(raft, vote, std::mem::take(snapshot).into()).await?
         }
-        Request::ReadIndex => Response::ReadIndex(confirm_as_leader(raft).await),
+        Request::ReadIndex(vote) => Response::ReadIndex(confirm_for(raft, caller.id(), vote).await),
         Request::Seat { may_add } => Response::Standing(
             membership::seat(replica, session, raft, caller.clone(), may_add).await,
         ),

@@ -84,12 +84,12 @@ impl Gate {
         arrived: Instant,
     ) -> ApiResult<Response> {
         let Some(role) = self.access.role() else { return Ok(next.run(request).await) };
-        let cleared = self.clear(request.headers(), role, deadline(request.headers())).await?;
         if let Access::Local(_) | Access::Read(_) = self.access {
+            let cleared = self.clear(request.headers(), role, deadline(request.headers())).await?;
             request.extensions_mut().insert(cleared);
             return Ok(next.run(request).await);
         }
-        let response = self.answer_at_leader(request, next, cleared, role).await.into_response();
+        let response = self.answer_at_leader(request, next, role).await.into_response();
         if response.status() == StatusCode::SERVICE_UNAVAILABLE
             && arrived.elapsed() > LATEST_REFUSAL
         {
@@ -127,22 +127,46 @@ impl Gate {
         Ok(Cleared { ledger: Arc::new(ledger), confirmed, caller, deadline })
     }
 
+    /// As [`Self::clear`], but returns `None` on a follower that knows the token already. The leader
+    /// checks the token again, so the follower need not wait until it has applied every entry.
+    async fn clear_write(
+        &self,
+        headers: &HeaderMap,
+        role: Role,
+        deadline: Instant,
+    ) -> ApiResult<Option<Cleared>> {
+        let replica = &self.replica;
+        if replica.leading_term().is_some()
+            || credentials::authorize(&replica.applied(), bearer(headers)?, role).is_err()
+        {
+            return self.clear(headers, role, deadline).await.map(Some);
+        }
+        let confirmed = timeout_at(deadline, replica.consensus.confirm_quorum()).await;
+        confirmed.unwrap_or(Err(Refusal::NoQuorum)).map_err(ApiError::no_quorum)?;
+        Ok(None)
+    }
+
     /// Runs the handler here or forwards the request, and tries again for as long as each attempt
     /// is known to have been turned away.
     async fn answer_at_leader(
         &self,
         request: Request,
         next: Next,
-        mut cleared: Cleared,
         role: Role,
     ) -> ApiResult<Response> {
         let (parts, body) = request.into_parts();
+        let (forwarded, deadline) =
+            (parts.headers.contains_key(FORWARDED), deadline(&parts.headers));
+        let mut cleared = self.clear_write(&parts.headers, role, deadline).await?;
         let body = read_body(body).await?;
-        let (forwarded, deadline) = (parts.headers.contains_key(FORWARDED), cleared.deadline);
         loop {
             let response = match self.replica.forward(&parts, &body).await {
                 Some(leaders_answer) => leaders_answer,
                 None => {
+                    let cleared = match cleared {
+                        Some(cleared) => cleared,
+                        None => self.clear(&parts.headers, role, deadline).await?,
+                    };
                     let mut request = Request::from_parts(parts.clone(), Body::from(body.clone()));
                     request.extensions_mut().insert(cleared);
                     next.clone().run(request).await
@@ -155,7 +179,7 @@ impl Gate {
                 return Ok(response);
             }
             sleep(RETRY_PAUSE).await;
-            cleared = self.clear(&parts.headers, role, deadline).await?;
+            cleared = self.clear_write(&parts.headers, role, deadline).await?;
         }
     }
 }
