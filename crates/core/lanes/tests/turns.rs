@@ -1,0 +1,115 @@
+//! What the simulator cannot see, since its clock stands still during a turn, and repeats.
+
+use std::{cell::Cell, iter::empty, time::Duration};
+
+use tailbound_feed::Request as FromHost;
+use tailbound_lanes::{AdmissionLane, BatchLane, Outlook, Reply, Write};
+use tailbound_ledger::{AccessChange, Conflict, Draft, Ledger, Outcome, RequestKey};
+use tailbound_model::{Incarnation, Memory, Millicores, Mono, Resources, Secret, UnixMillis};
+use tailbound_planner::{Fleet, Request, Tenure};
+use tailbound_wire::{Hello, Report};
+
+/// A leader whose clock moves on by `step` whenever it is read.
+#[derive(Default)]
+struct Leader {
+    ledger: Ledger,
+    now: Cell<Mono>,
+    step: Duration,
+}
+
+impl Outlook for Leader {
+    fn ledger(&self) -> Ledger {
+        self.ledger.clone()
+    }
+
+    fn fleet(&self) -> Fleet {
+        Fleet::default()
+    }
+
+    fn now(&self) -> Mono {
+        self.now.replace(self.now.get() + self.step)
+    }
+
+    fn wall(&self) -> UnixMillis {
+        UnixMillis(0)
+    }
+}
+
+impl Leader {
+    fn tenure(&self) -> Tenure {
+        Tenure::begin(&self.ledger, self.now())
+    }
+
+    fn commit(&mut self, draft: Option<Draft>) -> Vec<Outcome> {
+        self.ledger.apply(self.ledger.version().index + 1, &draft.unwrap().finish())
+    }
+}
+
+fn write(client: u128) -> Write<u128> {
+    let request = Request::Access(AccessChange::SetSecret("name".into(), Secret::new("value")));
+    Write {
+        request,
+        if_version: None,
+        key: Some(RequestKey { id: client, fingerprint: 0 }),
+        client,
+    }
+}
+
+fn clients(writes: &[Write<u128>]) -> Vec<u128> {
+    writes.iter().map(|write| write.client).collect()
+}
+
+#[test]
+fn a_slow_turn_plans_one_write_and_leaves_the_rest_unclaimed() {
+    let leader = Leader { step: Duration::from_millis(10), ..Leader::default() };
+    let (mut lane, mut queue) = (AdmissionLane::begin(leader.tenure(), 1), (1..=3).map(write));
+    assert_eq!(clients(&lane.plan(&leader, queue.by_ref(), empty()).waiting), [1]);
+    assert_eq!(queue.count(), 2);
+}
+
+#[test]
+fn a_write_that_met_a_conflict_goes_first_unless_it_is_withdrawn() {
+    let leader = Leader::default();
+    let mut lane = AdmissionLane::begin(leader.tenure(), 1);
+    let turn = lane.plan(&leader, (1..=2).map(write), empty());
+    assert!(lane.settle(turn.waiting, vec![Outcome::Conflict(Conflict::Premise); 2]).is_empty());
+    assert_eq!(lane.withdraw(|&client| client == 1), [1]);
+    assert_eq!(clients(&lane.plan(&leader, [write(3)].into_iter(), empty()).waiting), [2, 3]);
+}
+
+#[test]
+fn a_repeated_write_gets_its_first_answer_without_an_entry() {
+    let mut leader = Leader::default();
+    let mut lane = AdmissionLane::begin(leader.tenure(), 1);
+    let first = lane.plan(&leader, [write(1)].into_iter(), empty());
+    let answers = lane.settle(first.waiting, leader.commit(first.draft));
+    let repeat = lane.plan(&leader, [write(1)].into_iter(), empty());
+    assert!(repeat.draft.is_none() && answers[0].1.is_ok());
+    assert_eq!(repeat.replies, answers);
+}
+
+#[test]
+fn a_report_is_confirmed_once_it_is_committed_and_again_without_an_entry() {
+    let (mut leader, incarnation) = (Leader::default(), Incarnation(7));
+    let mut lane = BatchLane::begin(leader.tenure(), 1, leader.now());
+    let host = || "h1".parse().unwrap();
+    let hello = FromHost::Hello(Hello {
+        host: host(),
+        incarnation,
+        address: "127.0.0.1".into(),
+        capacity: Resources { cpu: Millicores(1000), memory: Memory::mib(1024) },
+        labels: Default::default(),
+        missing_controls: vec![],
+    });
+    let report = Report { host: host(), incarnation, sequence: 1, tasks: vec![], notices: vec![] };
+    let (report, confirmed) = (FromHost::Report(report), [Reply::Confirm(host(), incarnation, 1)]);
+    for (request, expected) in [(hello, &[][..]), (report.clone(), &confirmed)] {
+        let turn = lane.plan(&leader, [request].into_iter());
+        assert_eq!(turn.replies, []);
+        let outcomes = leader.commit(turn.draft);
+        assert_eq!(BatchLane::settle(turn.waiting, &outcomes, &leader.ledger), expected);
+    }
+    let repeat = lane.plan(&leader, [report].into_iter());
+    assert!(repeat.draft.is_none());
+    assert_eq!(repeat.replies, confirmed);
+}
