@@ -13,7 +13,7 @@ These were weighed on paper; only the last was built.
 | One shared key | Any host could speak for any other, or pose as a server |
 | The operator's own certificates | Nothing works until they exist, so `dev` would need a mode without TLS, and that mode would be used |
 | Random join tokens stored in the ledger | They can be revoked, but a replica that is behind does not know a new one, and the node has no way to check the server |
-| **An authority in the ledger, and signed tokens that carry its public key** | Any server checks a token alone, and the node checks the server first. Tokens cannot be revoked, so they expire |
+| **An authority in the ledger, and signed tokens that carry its public key** | Any server checks a token alone, and the node checks the server first. No list of tokens exists, so they expire |
 
 A token for *any* name must not take a name in use, which only a quorum can say. A token for *one* name needs no such
 check, and that is what lets an emptied node return. A node stores its key before it asks, so asking again after a lost
@@ -44,8 +44,36 @@ Idle memory seemed to have a fault too: 55 KiB a connection after one large mess
 benchmark's. rustls gives its buffer back on the next read, which a real connection is always waiting in; with that
 read the figure does not grow.
 
-## Left open
+## Revocation
 
-Nothing revokes a certificate. A list of banned names in the ledger would shut out hosts, but relays keep no state and
-would have to be sent it to shut out each other. Changing the key at each renewal was passed over, since a thief with
-the old key could renew too.
+At first only `host forget` revoked anything, and only a name. A test that copies a host's key, forgets the host and enrols
+the name again found the copy welcome at the relay. Relays and servers could not be revoked at all.
+
+| Option | Why not |
+|---|---|
+| List the revoked keys | A token for one name is served without a quorum, so the ledger never learns which keys it certified |
+| Refuse certificates dated before the revocation | Wall clocks may be minutes apart, and a renewal gives a thief a new date |
+| Short certificates | A host that is cut off from the servers for an hour would then lose its relays too |
+| **Put the join token's ledger version in the certificate** | Chosen, and the only one built. Renewals keep it, and a revocation voids the name's earlier versions |
+
+Revocations only grow, so nodes can merge them in any order. A relay is sent them ahead of its first pulse, before which it
+passes nothing up, so it still keeps no state. The check sits in each read and write of the stream, where it costs one atomic
+load: a check at the handshake alone would leave an open connection working for good.
+
+Refusing a forgotten host at the handshake broke the way in which it was told to end its tasks. The refusal now carries the
+revocation's version, and the host takes it as an empty assignment.
+
+A removed server still has the authority's key on its disk, so against a thief its revocation is worth little. A rolling
+change of authority needs two roots on every node, and a way to tell honest nodes from the thief's when both hold valid
+certificates. We built the offline change: one flag on a recovery, after which every node enrols again.
+
+## A rehearsal must be harmless
+
+A restored server used to call the servers in its backup, to stop any that had survived. In a test, a backup restored on
+spare ports stopped the live cluster within 2 s. The manual warned of it, which is no fix.
+
+We looked for a sign that tells a rehearsal from a real restore, and each can mislead. Old servers that do not answer may only be
+out of reach for now. `--advertise` may be pasted from the real command. A relay that attaches may be part of the rehearsal.
+One sign cannot: an old server calling, which shows that the new one really has its peer's address. That already stopped
+the caller, and the documented restore keeps an address, so the calls outward became an option. Taking an address while other
+members run is now refused.

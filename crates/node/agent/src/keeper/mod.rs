@@ -130,6 +130,7 @@ impl Keeper {
 
     fn greet(&self, stream: UnixStream) -> Agent {
         let (mut outgoing, requests) = protocol::split(stream);
+        // It holds two updates for each task at most, and one for each heartbeat and each lifted floor.
         let (updates, mut queue) = mpsc::unbounded_channel();
         tokio::task::spawn_local(async move {
             while let Some(update) = queue.recv().await
