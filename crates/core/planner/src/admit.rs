@@ -263,11 +263,7 @@ fn resize_kept(survey: &Survey, transaction: &mut Transaction, job: &Job) -> Vec
     });
     let kept = kept.map(|(task, _)| task).filter(|task| task.size.cpu != job.current.cpu);
     kept.filter(|task| !resize(survey, transaction, job, task, job.current.cpu, &reason))
-        .map(|task| Opening {
-            index: task.index,
-            replaces: Some(task.reference()),
-            reason: Some(format!("{reason}, more than its host can give")),
-        })
+        .map(|task| Opening::moving(task, format!("{reason}, more than its host can give")))
         .collect()
 }
 

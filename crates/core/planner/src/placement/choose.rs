@@ -57,6 +57,11 @@ struct Zone {
     best: BinaryHeap<Reverse<(u32, u32, usize)>>,
 }
 
+/// The host's value of the label that the job spreads over.
+pub(crate) fn zone_of(job: &Job, host: &Host) -> Option<String> {
+    host.hello.labels.get(job.spec().spread.as_ref()?).cloned()
+}
+
 /// A host and the age of its measurements for as many replicas as fit, and why the rest do not.
 pub(crate) fn choose_hosts(
     survey: &Survey,
@@ -64,7 +69,7 @@ pub(crate) fn choose_hosts(
     search: Search,
 ) -> (Vec<(HostId, u32)>, Option<NoRoom>) {
     let Search { job, count, .. } = search;
-    let zone_of = |host: &Host| host.hello.labels.get(job.spec().spread.as_ref()?).cloned();
+    let zone_of = |host: &Host| zone_of(job, host);
     let mut zones: BTreeMap<Option<String>, Zone> = BTreeMap::new();
     let mut held: BTreeMap<HostId, u32> = BTreeMap::new();
     // `job` predates the grants that this decision has made so far, such as a rollout's heirs.
@@ -121,7 +126,11 @@ pub(crate) fn choose_hosts(
     (chosen, Some(no_room))
 }
 
-fn fit_replicas<'a>(survey: &Survey<'a>, host: &Host, search: Search<'a>) -> Result<Fit, Miss<'a>> {
+pub(super) fn fit_replicas<'a>(
+    survey: &Survey<'a>,
+    host: &Host,
+    search: Search<'a>,
+) -> Result<Fit, Miss<'a>> {
     if search.avoid.contains(&host.id) {
         return Err(Miss::Leaving);
     }

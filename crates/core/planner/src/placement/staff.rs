@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 
 use rand::rngs::SmallRng;
 use tailbound_ledger::{
-    Afterwards, Change, Grant, HostId, Job, Ledger, NoRoom, Task, TaskRef, Transaction,
+    Afterwards, Change, Grant, Host, HostId, Job, Ledger, NoRoom, Task, TaskRef, Transaction,
 };
 use tailbound_model::{JobId, Resources};
 
-use super::{Search, Urgency, choose_hosts};
+use super::{Search, Urgency, choose::fit_replicas, choose_hosts};
 use crate::Survey;
 
 /// A new version starts one replica in this many beside the old ones.
@@ -24,6 +24,11 @@ pub(crate) struct Opening {
 }
 
 impl Opening {
+    /// The place of a replica that is to leave its host.
+    pub(crate) fn moving(task: &Task, reason: String) -> Self {
+        Self { index: task.index, replaces: Some(task.reference()), reason: Some(reason) }
+    }
+
     fn grant(&self, job: JobId, (host, measurement_age_ms): (HostId, u32)) -> Grant {
         let Self { index, replaces, reason } = self.clone();
         Grant { job, index, host, measurement_age_ms, inherits: None, replaces, reason }
@@ -50,6 +55,21 @@ pub(crate) fn grant_openings(
         debug_assert_eq!(granted, Ok(()), "the ledger refused room that the planner measured");
     }
     no_room.map_or(Ok(()), Err)
+}
+
+/// Grants the opening on `host`, if a new promise could go there.
+pub(crate) fn grant_on(
+    survey: &Survey,
+    transaction: &mut Transaction,
+    job: &Job,
+    opening: &Opening,
+    host: &Host,
+) -> bool {
+    let search = Search { job, count: 1, urgency: Urgency::New, avoid: &[] };
+    fit_replicas(survey, host, search).is_ok_and(|fit| {
+        let grant = opening.grant(job.id, (host.id, fit.measurement_age_ms));
+        transaction.push(Change::Grant(grant)).is_ok()
+    })
 }
 
 /// Grants every replica that a version declared in `transaction` lacks.

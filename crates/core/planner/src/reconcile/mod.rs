@@ -1,9 +1,10 @@
-//! Tends running services: replaces, rolls out, trims, sizes and separates their replicas.
+//! Tends running services: replaces, rolls out, trims, sizes, separates and spreads their replicas.
 //!
 //! Each step compares what a job has with what it should have, so a step that is lost to a failover
 //! or a conflict is simply drafted again.
 
 mod replace;
+mod respread;
 mod rollout;
 mod roster;
 mod schedule;
@@ -20,6 +21,8 @@ use roster::Roster;
 
 /// The shortest time between two visits to one job.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
+/// The shortest time between two rewrites of why a job is blocked, whose figures change every second.
+const REASON_INTERVAL: Duration = Duration::from_secs(10);
 /// Tasks looked at in one call: about a millisecond.
 const TASKS_PER_CALL: usize = 2000;
 /// A visit to a job, or a drafted change, costs about as much as this many tasks.
@@ -94,8 +97,12 @@ impl Planner {
             if transaction.is_empty() {
                 self.separate(survey, transaction, &roster);
             }
+            if transaction.is_empty() {
+                self.respread(survey, transaction, &roster);
+            }
         }
-        if blocked.is_some() != job.blocked.is_some() {
+        let outdated = blocked != job.blocked && survey.since(job.blocked_at) >= REASON_INTERVAL;
+        if outdated || blocked.is_some() != job.blocked.is_some() {
             step(transaction, tailbound_ledger::Change::Block { job: job.id, reason: blocked });
         }
     }

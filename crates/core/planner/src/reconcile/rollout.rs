@@ -73,11 +73,7 @@ impl Planner {
         {
             return Some(evidence);
         }
-        let opening = Opening {
-            index: replica.task.index,
-            replaces: Some(replica.task.reference()),
-            reason: Some(evidence.clone()),
-        };
+        let opening = Opening::moving(replica.task, evidence.clone());
         let moved =
             grant_openings(survey, &mut self.rng, transaction, (job, Urgency::Owed), &[opening]);
         moved.err().map(|_| evidence)

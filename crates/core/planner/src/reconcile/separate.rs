@@ -46,8 +46,7 @@ impl Planner {
                 survey.job_name(victim.task.job),
                 describe(&victim)
             );
-            let replaces = Some(replica.task.reference());
-            let opening = Opening { index: replica.task.index, replaces, reason: Some(reason) };
+            let opening = Opening::moving(replica.task, reason);
             // With no better host it stays, and its promise shows as broken.
             let _ =
                 grant_openings(survey, &mut self.rng, transaction, (job, Urgency::New), &[opening]);

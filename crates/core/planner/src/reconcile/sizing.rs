@@ -72,11 +72,7 @@ impl Planner {
             roster.filled().all(|replica| survey.since(replica.task.assigned) >= CHANGE_INTERVAL);
         if let Some(Wish { replica, cpu, reason }) = unmet.into_iter().max_by_key(|wish| wish.cpu) {
             let reason = format!("{reason}; {} cannot give {cpu}", replica.host.name());
-            let moved = Opening {
-                index: replica.task.index,
-                replaces: Some(replica.task.reference()),
-                reason: Some(reason.clone()),
-            };
+            let moved = Opening::moving(replica.task, reason.clone());
             let met = quiet
                 && (self.grow(survey, transaction, job, (cpu, job.current.replicas), moved)
                     || self.add_replica(survey, transaction, job, &reason));

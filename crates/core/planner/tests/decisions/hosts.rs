@@ -115,3 +115,56 @@ fn promises_are_judged_alike_job_by_job_and_host_by_host() {
         }
     }
 }
+
+#[test]
+fn replicas_that_a_drain_or_a_silence_crowded_spread_again_when_the_host_is_back() {
+    let h1 = || "h1".parse().unwrap();
+    for drained in [true, false] {
+        let mut world = World::new(2, 8.0);
+        world.accept("web web; promise; replicas = 4");
+        world.run(3);
+        if drained {
+            world.request(Request::Drain { host: h1() });
+        } else {
+            world.silent.insert("h1".into());
+        }
+        world.run(25);
+        world.request(Request::Undrain { host: h1() });
+        world.silent.clear();
+        world.run(25);
+        assert_eq!(world.ready("web"), ["h2"; 4]);
+        world.run_checking(35, |world| assert!(world.ready("web").len() >= 4));
+        assert_eq!(world.ready("web"), ["h1", "h1", "h2", "h2"]);
+        let tasks = world.tasks("web");
+        world.run(60);
+        assert_eq!(world.tasks("web"), tasks);
+    }
+}
+
+#[test]
+fn a_new_zone_gets_its_share_of_the_replicas_and_an_even_spread_is_left_alone() {
+    let mut world = World::new(1, 4.0);
+    world.register(3, 4.0, 1);
+    world.run(1);
+    world.accept("zoned web; promise; replicas = 2; spread = 'zone'");
+    world.accept("plain web; promise; replicas = 2");
+    world.run(3);
+    world.register(2, 4.0, 1);
+    world.run(60);
+    assert!(world.ready("zoned").len() == 2 && world.ready("zoned").contains(&"h2".into()));
+    assert_eq!(world.ready("plain"), ["h1", "h3"]);
+}
+
+#[test]
+fn the_reason_why_a_job_is_blocked_follows_the_obstacle() {
+    let mut world = World::new(2, 4.0);
+    world.accept("cache c; class = 'reserved'; cpu = 4; require = { host = 'h2' }");
+    world.accept("web web; promise");
+    world.request(Request::Drain { host: "h1".parse().unwrap() });
+    world.run(2);
+    let reason = |world: &World| world.job("web").blocked.clone().unwrap();
+    assert!(reason(&world).contains("short of CPU"), "{}", reason(&world));
+    world.silent.insert("h2".into());
+    world.run(12);
+    assert!(reason(&world).contains("the limit is 3 s"), "{}", reason(&world));
+}
