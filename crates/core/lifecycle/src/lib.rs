@@ -7,6 +7,7 @@ mod health;
 mod task;
 #[cfg(test)]
 mod tests;
+mod weight;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,6 +17,7 @@ use tailbound_wire::{Assignment, Desired, Ending, TaskAssignment, TaskStatus};
 
 pub use health::{Answer, Purpose, Reply};
 use task::Task;
+pub use weight::Overrun;
 
 /// Launches in flight, for committed and for best-effort work each. A launch takes a few
 /// milliseconds, so this paces a burst at the speed of the host, and frozen best-effort launches

@@ -11,8 +11,8 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tailbound_guard::{Guard, Watched};
 use tailbound_isolation::{Isolation, Signal, TaskGroup};
-use tailbound_lifecycle::{Exit, Memo, Ports};
-use tailbound_model::{Mono, Resources, Secret, TaskId};
+use tailbound_lifecycle::{Exit, Memo, Overrun, Ports};
+use tailbound_model::{Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
 
 use crate::{
@@ -39,6 +39,9 @@ struct Resident {
     group: TaskGroup,
     claims: Vec<Claim>,
     watched: bool,
+    overrun: Overrun,
+    /// The CPU weight that its group is known to have.
+    weight: Option<Millicores>,
 }
 
 /// Every task that has been launched on this host and not yet forgotten.
@@ -65,7 +68,7 @@ impl Residents {
             let ports = record.ports.iter().flat_map(|p| p.named.values().chain([&p.main]));
             let claims = ports.filter_map(|port| Claim::exactly(*port).ok()).collect();
             let group = isolation.task(launch::key(task, &record.memo.assignment));
-            residents.insert(task, Resident { record, group, claims, watched: false });
+            residents.insert(task, Resident::new(record, group, claims));
         }
         let known = |key| residents.values().any(|resident| resident.group.key() == key);
         let strays = isolation.tasks().into_iter().filter(|key| !known(*key));
@@ -109,17 +112,28 @@ impl Residents {
             let token = Secret::new(tailbound_ingest::new_token());
             let group = self.isolation.task(launch::key(task, &memo.assignment));
             let record = Record { memo: memo.clone(), ports: None, token };
-            Resident { record, group, claims: Vec::new(), watched: false }
+            Resident::new(record, group, Vec::new())
         });
-        let resized = resident.record.memo.assignment.cpu != memo.assignment.cpu;
         resident.record.memo = memo;
         if resident.record.ports.is_some() {
             folder::store(&self.folder.record(task), &resident.record)?;
         }
-        if resized && resident.watched {
-            resident.group.resize(resident.record.memo.assignment.cpu)?;
-        }
         Ok(())
+    }
+
+    /// Makes each committed task's CPU weight follow its reservation and its use.
+    pub fn weigh(&mut self, now: Mono) {
+        let running = self.residents.values_mut().filter(|resident| resident.watched);
+        for Resident { record, group, overrun, weight, .. } in running {
+            let Some(Ok(used)) = group.key().committed.then(|| group.cpu_time()) else { continue };
+            let assignment = &record.memo.assignment;
+            let wanted = overrun.weigh(now, used, assignment.template.class, assignment.cpu);
+            if weight.replace(wanted) != Some(wanted)
+                && let Err(error) = group.resize(wanted)
+            {
+                tracing::warn!(task = %group.key().task, %error, "cannot set a CPU weight");
+            }
+        }
     }
 
     /// Readies everything that the task's next process needs, but for the image that is returned.
@@ -153,6 +167,7 @@ impl Residents {
             .and_then(|()| std::os::unix::fs::chown(&work, user, user))
             .context("the host cannot make the task's working folder")?;
         resident.group.create(Resources { cpu: assignment.cpu, memory: template.memory })?;
+        resident.weight = None;
         let tracing = resident.watch(&self.guard, clock::now());
         let launch = self.launcher.launch((task, attempt), &assignment, &ports, &work, tracing);
         ensure!(template.image.is_some() || !launch.command.is_empty(), "the job has no command");
@@ -230,6 +245,10 @@ impl Residents {
 }
 
 impl Resident {
+    fn new(record: Record, group: TaskGroup, claims: Vec<Claim>) -> Self {
+        Self { record, group, claims, watched: false, overrun: Overrun::default(), weight: None }
+    }
+
     fn claim_ports(&mut self) -> anyhow::Result<Ports> {
         let mut claims = vec![Claim::any()?];
         let mut ports = Ports { main: claims[0].port, named: BTreeMap::new() };

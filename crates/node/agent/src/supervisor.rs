@@ -29,6 +29,8 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(100);
+/// How often committed tasks' use is compared with their reservations.
+const WEIGH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The parts that the loop joins.
 pub struct Parts {
@@ -92,11 +94,14 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut disk_ticks = tokio::time::interval(disk::INTERVAL);
     disk_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut weigh_ticks = tokio::time::interval(WEIGH_INTERVAL);
+    weigh_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         // While a stray lives, no task is started or reported gone: it could be that very task.
         let clear = this.parts.residents.clear_strays();
         tokio::select! {
             _ = ticks.tick() => this.tick(),
+            _ = weigh_ticks.tick() => this.parts.residents.weigh(clock::now()),
             _ = disk_ticks.tick(), if this.survey.is_empty() => this.check_disk(),
             Some(found) = this.survey.next() => if let Ok(Some((task, reason))) = found {
                 this.parts.lifecycle.handle_overflow(clock::now(), task, reason);

@@ -7,3 +7,4 @@ mod failures;
 mod spans;
 mod support;
 mod tasks;
+mod weights;

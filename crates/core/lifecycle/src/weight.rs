@@ -1,0 +1,79 @@
+//! Gives a committed task its CPU weight: that of its reservation, or far less while it overruns.
+//!
+//! Weights in proportion to reservations give each task its share on average, but a neighbour that
+//! always wants more then leaves a service nothing for its bursts. So use beyond a reservation
+//! comes last. Nothing is capped: an overrunning task still gets whatever the others leave, and
+//! has its whole weight back as soon as it has had less than it reserved.
+
+use std::time::Duration;
+
+use tailbound_model::{Class, Millicores, Mono};
+
+/// The most that a task can owe, in seconds of its reservation. Its neighbours' bursts can hold it
+/// below that reservation until this much is repaid.
+const MAX_DEBT: f64 = 2.0;
+
+/// How far one committed task has run ahead of its reservation.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrun {
+    /// The last reading: its time, and the CPU time used until then.
+    read: Option<(Mono, Duration)>,
+    /// In seconds of its reservation.
+    debt: f64,
+    yielding: bool,
+}
+
+impl Overrun {
+    /// Takes a reading of the task's CPU time, and returns the cores that it should weigh as.
+    pub fn weigh(
+        &mut self,
+        now: Mono,
+        used: Duration,
+        class: Class,
+        reserved: Millicores,
+    ) -> Millicores {
+        // A service that has outgrown its size yields later, and still comes before reserved work.
+        let (grace, divisor) = if class == Class::Guaranteed { (1.0, 8) } else { (0.1, 64) };
+        if let Some((then, before)) = self.read.replace((now, used)) {
+            let spent = used.saturating_sub(before).as_secs_f64() / reserved.cores().max(0.001);
+            self.debt = (self.debt + spent - now.since(then).as_secs_f64()).clamp(0.0, MAX_DEBT);
+        }
+        self.yielding = self.debt > if self.yielding { 0.0 } else { grace };
+        if self.yielding { Millicores(reserved.0 / divisor) } else { reserved }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The weights of a task that reserves 1.6 cores, and uses these cores in successive seconds.
+    fn weights(class: Class, cores: &[f64]) -> Vec<u32> {
+        let (mut overrun, mut now, mut used) = (Overrun::default(), Mono(0), Duration::ZERO);
+        overrun.weigh(now, used, class, Millicores(1600));
+        let second = |cores: &f64| {
+            (now, used) = (now + Duration::from_secs(1), used + Duration::from_secs_f64(*cores));
+            overrun.weigh(now, used, class, Millicores(1600)).0
+        };
+        cores.iter().map(second).collect()
+    }
+
+    #[test]
+    fn a_task_within_its_reservation_keeps_its_weight() {
+        assert_eq!(weights(Class::Reserved, &[1.6, 1.7, 1.5, 0.0, 1.6]), [1600; 5]);
+        assert_eq!(weights(Class::Guaranteed, &[1.2, 3.0, 0.8, 1.2, 1.2]), [1600; 5]);
+    }
+
+    #[test]
+    fn an_overrun_yields_until_it_is_repaid_however_long_it_lasted() {
+        let mut cores = vec![4.0; 100];
+        cores.extend([1.6, 0.4, 0.4, 0.4]);
+        assert_eq!(weights(Class::Reserved, &cores)[99..], [25, 25, 25, 25, 1600]);
+        assert_eq!(weights(Class::Guaranteed, &cores)[99..], [200, 200, 200, 200, 1600]);
+    }
+
+    #[test]
+    fn idle_time_earns_no_right_to_overrun_later() {
+        assert_eq!(weights(Class::Reserved, &[0.0, 0.0, 0.0, 2.0]), [1600, 1600, 1600, 25]);
+    }
+}
