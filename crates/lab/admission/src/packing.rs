@@ -1,12 +1,19 @@
 //! Does admission mean something? Fills a host with quiet services, then drives them all.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use anyhow::Result;
+use serde::Serialize;
 use serde_json::json;
+use tailbound_client::Client;
 use tokio::time::sleep;
 
-use crate::service::{Service, one_host};
+use crate::service::{Seen, Service, one_host};
+
+/// The share of its promised rate that a trickle has.
+const TRICKLE: f64 = 0.05;
+/// The traffic of a new service does not start the moment that it is ready.
+const QUIET_START: Duration = Duration::from_secs(3);
 
 /// The flags of `lab packing`.
 #[derive(Debug, clap::Args)]
@@ -16,55 +23,120 @@ pub struct Options {
     /// The host's CPUs.
     #[arg(long, default_value_t = 4)]
     cpus: u32,
-    /// The `cpu` that each service declares.
-    #[arg(long)]
-    declare: f64,
-    /// The share of its promised rate that a service gets while others are being submitted.
-    #[arg(long, default_value_t = 0.0)]
-    trickle: f64,
-    /// Seconds between submissions.
-    #[arg(long, default_value_t = 0)]
-    pause: u64,
-    /// Seconds after a refusal before the one retry.
-    #[arg(long, default_value_t = 0)]
-    retry_after: u64,
+    /// The `cpu` that each service declares. Each of several, comma-separated, gets its own run.
+    #[arg(long, required = true, value_delimiter = ',')]
+    declare: Vec<f64>,
+    /// The traffic before the services are driven. Each of several gets its own runs.
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "none")]
+    traffic: Vec<Traffic>,
+    /// Seconds for which the first service has that traffic, before the second is submitted.
+    #[arg(long, default_value_t = 50)]
+    lead: u64,
+}
+
+/// What there is to measure while the services are submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+enum Traffic {
+    /// Nothing.
+    None,
+    /// Each service gets a twentieth of its promised rate.
+    Trickle,
+    /// The first service gets its promised rate for a while, and the others nothing.
+    Pilot,
+}
+
+/// What came of one way of submitting.
+#[derive(Debug, Serialize)]
+struct Run {
+    declared: f64,
+    traffic: Traffic,
+    admitted: u32,
+    /// What the last service reserved before it was driven.
+    reserved: f64,
+    seen: Seen,
+    held: bool,
+    /// How many promises the cluster showed in each state, at the end of the drive.
+    shown: BTreeMap<String, u32>,
 }
 
 pub async fn run(options: &Options) -> Result<bool> {
-    let Options { service, cpus, declare, trickle, .. } = *options;
-    let cluster = one_host(cpus).await?;
-    let (mut addresses, mut trickles, mut refused) = (Vec::new(), Vec::new(), false);
-    loop {
-        let name = format!("service-{}", addresses.len());
-        match service.start(cluster.client(), &name, declare, true).await? {
-            Some(address) => {
-                // The traffic of a new service does not start the moment that it is ready.
-                sleep(Duration::from_secs(options.pause.min(3))).await;
-                trickles.extend((trickle > 0.0).then(|| service.drive(address, trickle)));
-                addresses.push(address);
-                refused = false;
-                sleep(Duration::from_secs(options.pause.saturating_sub(3))).await;
-            }
-            None if std::mem::replace(&mut refused, true) => break,
-            None => sleep(Duration::from_secs(options.retry_after)).await,
+    let mut runs = Vec::new();
+    for &traffic in &options.traffic {
+        for &declared in &options.declare {
+            let run = options.admit_and_drive(declared, traffic).await?;
+            eprintln!("{}", json!(run));
+            runs.push(run);
         }
     }
-    drop(trickles);
-    let (admitted, seen) = (addresses.len() as u32, service.judge(&addresses).await);
-    let held = service.held(seen);
-    println!("{}", json!({"admitted": admitted, "seen": seen, "held": held}));
-    cluster.stop()?;
+    let held = runs.iter().filter(|run| run.held).map(|run| run.admitted);
+    let best = options.best_packing(held.max().unwrap_or(0)).await?;
+    let met = |run: &Run| run.held && 5 * run.admitted >= 4 * best;
+    runs.iter().for_each(|run| println!("{}", json!({"run": run, "best": best, "met": met(run)})));
+    Ok(runs.iter().all(met))
+}
 
-    let mut best = if held { admitted } else { cpus - 1 };
-    loop {
-        let seen = service.force(cpus, best + 1).await?;
-        println!("{}", json!({"forced": best + 1, "seen": seen}));
-        if !service.held(seen) {
-            break;
+impl Options {
+    async fn admit_and_drive(&self, declared: f64, traffic: Traffic) -> Result<Run> {
+        let cluster = one_host(self.cpus).await?;
+        let addresses = self.fill(cluster.client(), declared, traffic).await?;
+        let last = cluster.client().job(&name(addresses.len().saturating_sub(1))).await?;
+        let seen = self.service.judge(&addresses).await;
+        let mut shown = BTreeMap::new();
+        for number in 0..addresses.len() {
+            let state = cluster.client().job(&name(number)).await?.summary.promise_state;
+            *shown.entry(state.map(|state| state.to_string()).unwrap_or_default()).or_default() +=
+                1;
         }
-        best += 1;
+        cluster.stop()?;
+        let (admitted, reserved) = (addresses.len() as u32, last.tasks[0].cpu);
+        Ok(Run {
+            declared,
+            traffic,
+            admitted,
+            reserved,
+            seen,
+            held: self.service.held(seen),
+            shown,
+        })
     }
-    let met = held && 5 * admitted >= 4 * best;
-    println!("{}", json!({"admitted": admitted, "best": best, "met": met}));
-    Ok(met)
+
+    /// Submits services until one is refused, and returns the addresses of the others.
+    async fn fill(&self, client: &Client, cpu: f64, traffic: Traffic) -> Result<Vec<SocketAddr>> {
+        let (mut addresses, mut trickles) = (Vec::new(), Vec::new());
+        while let Some(address) = self.service.start(client, &name(addresses.len()), cpu).await? {
+            let lead = Duration::from_secs(if addresses.is_empty() { self.lead } else { 0 });
+            addresses.push(address);
+            match traffic {
+                Traffic::Trickle => {
+                    sleep(QUIET_START).await;
+                    trickles.push(self.service.drive(address, TRICKLE));
+                    sleep(lead).await;
+                }
+                Traffic::Pilot if !lead.is_zero() => {
+                    let _traffic = self.service.drive(address, 1.0);
+                    sleep(lead).await;
+                }
+                Traffic::None | Traffic::Pilot => {}
+            }
+        }
+        Ok(addresses)
+    }
+
+    /// The most copies that hold with no scheduler at all, given that `known` do.
+    async fn best_packing(&self, known: u32) -> Result<u32> {
+        let mut best = known;
+        loop {
+            let seen = self.service.bare(self.cpus, best + 1).await?;
+            println!("{}", json!({"bare": best + 1, "seen": seen}));
+            if !self.service.held(seen) {
+                return Ok(best);
+            }
+            best += 1;
+        }
+    }
+}
+
+fn name(number: usize) -> String {
+    format!("service-{number}")
 }

@@ -1,23 +1,30 @@
 //! The service that the packing and sizing trials use, and its judge.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, ops::Range, process::Stdio, time::Duration};
 
 use anyhow::{Context, Result};
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailbound_client::Client;
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_model::{Quantile, Target};
 use tailbound_sketch::Summary;
 use tailbound_workloads::load;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+    time::{sleep, timeout},
+};
 
 /// The windows after a step from idle to full load that are reported apart. New connections and cold
 /// memory leave a backlog then, with or without a scheduler.
 const SETTLING_WINDOWS: usize = 5;
 
-/// A CPU-bound service with a p99 promise.
+/// A service with a p99 promise.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Service {
+    /// Make each request also write to the disk, and wait for it.
+    #[arg(long)]
+    pub fsync: bool,
     /// Microseconds of CPU per request.
     #[arg(long, default_value_t = 500)]
     pub work_us: u32,
@@ -42,24 +49,20 @@ pub struct Seen {
 }
 
 impl Service {
-    /// Submits it as a guaranteed job, or as a reserved one, which bypasses measured admission.
-    /// Returns its address, or nothing if it is refused.
-    pub async fn start(
-        &self,
-        client: &Client,
-        name: &str,
-        cpu: f64,
-        guaranteed: bool,
-    ) -> Result<Option<SocketAddr>> {
-        let Self { work_us, rate, target_ms, .. } = self;
-        let class = if guaranteed {
-            format!("promise = 'p99 under {target_ms} ms at {rate} rps'")
-        } else {
-            "class = 'reserved'".into()
-        };
-        let command = format!("['tailbound', 'lab', 'service', '--work', '{work_us}us']");
+    /// The arguments of `tailbound` that run it.
+    fn arguments(&self) -> Vec<String> {
+        let kind = if self.fsync { "fsync" } else { "cpu" };
+        let line = format!("lab service --kind {kind} --work {}us", self.work_us);
+        line.split(' ').map(Into::into).collect()
+    }
+
+    /// Submits it, and returns its address, or nothing if it is refused.
+    pub async fn start(&self, client: &Client, name: &str, cpu: f64) -> Result<Option<SocketAddr>> {
+        let Self { rate, target_ms, .. } = self;
         let job = format!(
-            "name = '{name}'\ncommand = {command}\ncpu = {cpu:.3}\nready = {{ http = '/ready' }}\n{class}"
+            "name = '{name}'\ncommand = ['tailbound', '{}']\ncpu = {cpu:.3}\n\
+             ready = {{ http = '/ready' }}\npromise = 'p99 under {target_ms} ms at {rate} rps'",
+            self.arguments().join("', '")
         );
         if !submit(client, &job).await? {
             return Ok(None);
@@ -77,15 +80,9 @@ impl Service {
             Target { quantile: Quantile::P99, latency: Duration::from_millis(self.target_ms) };
         let plan = load::Plan::steady(f64::from(self.rate) * share, vec![target]);
         let plan = load::Plan { seed: address.port().into(), ..plan };
-        // The client's thread inherits this one's CPUs: the half of the machine that no host has.
-        let pinned = std::thread::spawn(move || {
-            let count = std::thread::available_parallelism().map_or(1, usize::from);
-            let mut cpus = CpuSet::new();
-            (count / 2..count).for_each(|cpu| cpus.set(cpu));
-            sched_setaffinity(None, &cpus).expect("the upper half of the machine's CPUs");
-            load::Client::start(plan, vec![address])
-        });
-        pinned.join().expect("starting a client")
+        // Clients get the half of the machine that no host has.
+        let count = std::thread::available_parallelism().map_or(1, usize::from);
+        on_cpus(count / 2..count, || load::Client::start(plan, vec![address]))
     }
 
     /// Drives every address at the promised rate at once.
@@ -114,18 +111,33 @@ impl Service {
         seen.p99_ms <= self.target_ms as f64 && seen.bad_share <= 0.05
     }
 
-    /// How `count` copies do on a host of `cpus` CPUs, with admission out of the way.
-    pub async fn force(&self, cpus: u32, count: u32) -> Result<Seen> {
-        let cluster = one_host(cpus).await?;
-        let mut addresses = Vec::new();
+    /// How `count` copies do as plain processes on the first `cpus` CPUs, with no scheduler.
+    pub async fn bare(&self, cpus: u32, count: u32) -> Result<Seen> {
+        let (folder, mut copies, mut addresses) = (tempfile::tempdir()?, Vec::new(), Vec::new());
         for number in 0..count {
-            let cpu = (f64::from(cpus) * 1000.0 / f64::from(count)).floor() / 1000.0;
-            let name = format!("forced-{number}");
-            addresses
-                .push(self.start(cluster.client(), &name, cpu, false).await?.context("refused")?);
+            let own = folder.path().join(number.to_string());
+            std::fs::create_dir(&own)?;
+            let mut command = Command::new(std::env::current_exe()?);
+            command.args(self.arguments()).args(["--bind", "127.0.0.1", "--port", "0"]);
+            command.current_dir(own).stdout(Stdio::piped()).kill_on_drop(true);
+            let mut copy = on_cpus(0..cpus as usize, || command.spawn())?;
+            let mut output = BufReader::new(copy.stdout.take().context("no output")?).lines();
+            let line = output.next_line().await?.context("the service did not start")?;
+            addresses.push(line.trim_start_matches("listening on ").parse()?);
+            copies.push(copy);
         }
         Ok(self.judge(&addresses).await)
     }
+}
+
+/// Has the threads and processes that `start` starts inherit these CPUs.
+fn on_cpus<T>(range: Range<usize>, start: impl FnOnce() -> T) -> T {
+    let (before, mut cpus) = (sched_getaffinity(None).expect("this thread's CPUs"), CpuSet::new());
+    range.for_each(|cpu| cpus.set(cpu));
+    sched_setaffinity(None, &cpus).expect("CPUs that the machine has");
+    let started = start();
+    sched_setaffinity(None, &before).expect("CPUs that this thread had");
+    started
 }
 
 /// A cluster whose only host has the machine's first `cpus` CPUs.

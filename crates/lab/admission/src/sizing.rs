@@ -29,7 +29,7 @@ pub struct Options {
 
 pub async fn run(&Options { service, cpus, declare, greedy }: &Options) -> Result<bool> {
     let mut smallest = 1;
-    while smallest < cpus && !service.held(service.force(smallest, 1).await?) {
+    while smallest < cpus && !service.held(service.bare(smallest, 1).await?) {
         smallest += 1;
     }
 
@@ -40,7 +40,7 @@ pub async fn run(&Options { service, cpus, declare, greedy }: &Options) -> Resul
             "command = ['tailbound', 'lab', 'batch', '--kind', 'cpu', '--threads', '{threads}']"
         )
     };
-    let address = service.start(client, "service", declare, true).await?.context("refused")?;
+    let address = service.start(client, "service", declare).await?.context("refused")?;
     submit(client, &format!("name = 'batch'\n{}", hog(cpus))).await?;
     let traffic = service.drive(address, 1.0);
     sleep(LEARNING).await;
