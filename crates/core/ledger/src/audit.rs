@@ -1,5 +1,7 @@
 //! Recomputes the ledger's sums and cross-references from scratch.
 
+use std::collections::BTreeSet;
+
 use tailbound_model::{Resources, TaskState};
 
 use crate::{Host, Intent, Ledger, Task};
@@ -32,6 +34,12 @@ impl Ledger {
             queued += job.queued();
             in_jobs += job.live.len();
         }
+        let listed =
+            self.resized.iter().flat_map(|(command, ids)| ids.iter().map(move |id| (command, *id)));
+        let resized = self.jobs.values().filter(|job| job.is_resized());
+        let resized: BTreeSet<_> =
+            resized.map(|job| (&job.spec().template.command, job.id)).collect();
+        ensure(listed.eq(resized), || "resized jobs are wrongly indexed".into())?;
         ensure(in_jobs == on_hosts, || format!("jobs list {in_jobs} tasks, hosts {on_hosts}"))?;
         let counts = self.counts;
         ensure((counts.queued, counts.placed, counts.running) == (queued, placed, running), || {

@@ -148,6 +148,11 @@ impl Job {
         Resources { cpu: self.current.cpu, memory: self.spec().template.memory }
     }
 
+    /// Whether it runs, and measurements have changed the `cpu` that it declared.
+    pub fn is_resized(&self) -> bool {
+        !self.stopped && self.current.cpu != self.spec().cpu
+    }
+
     /// The template that one of its live tasks runs.
     pub fn template_of(&self, task: &Task) -> &Arc<Template> {
         &self.templates[&task.revision]

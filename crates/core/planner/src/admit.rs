@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use tailbound_ledger::{
-    AccessChange, Cause, Change, Command, Declaration, HostId, Job, Refusal, RequestKey,
+    AccessChange, Cause, Change, Command, Declaration, HostId, Job, NoRoom, Refusal, RequestKey,
     Transaction,
 };
-use tailbound_model::{HostName, JobId, JobName, JobSpec, Millicores, Resources, Shape, Template};
+use tailbound_model::{HostName, JobName, JobSpec, Millicores, Resources, Shape, Template};
 
 use crate::{
     Planner, Survey,
     placement::{Opening, Urgency, grant_openings, staff_version},
+    twins,
 };
 
 /// A tighter target is refused if every replica's measured tail is this many times over it.
@@ -167,7 +168,6 @@ impl Planner {
     ) -> Result<Vec<Change>, Refusal> {
         let before = survey.ledger.job_named(spec.name.as_str());
         let (cpu, replicas) = starting_size(before, &spec);
-        let cpu = if before.is_none() { cpu.max(learned_from_twins(survey, &spec)) } else { cpu };
         let parent = before.map_or(0, |job| job.current.version);
         let declare =
             Change::Declare(Declaration { spec: spec.clone(), parent, cpu, replicas, cause });
@@ -177,13 +177,26 @@ impl Planner {
         let mut transaction = Transaction::new(survey.ledger);
         let declared = transaction.push(declare.clone()).ok();
         let job = declared.and(transaction.ledger().job_named(spec.name.as_str()));
-        let Some(job) = job.filter(|job| job.current.version > parent).cloned() else {
+        let Some(mut job) = job.filter(|job| job.current.version > parent).cloned() else {
             // The ledger refuses the declaration itself, and will say why.
             return Ok(vec![declare]);
         };
         let urgency = if cause == Cause::Submit { Urgency::New } else { Urgency::Owed };
-        let no_room = |no_room| Refusal::NoRoom(Box::new(no_room));
-        if before.is_some_and(|before| before.current.cpu != cpu) {
+        let is_new = before.is_none_or(|before| before.stopped);
+        let lesson = is_new.then(|| twins::lesson(survey, &spec)).flatten();
+        if let Some(lesson) = &lesson
+            && transaction.push(lesson.for_job(&job)).is_ok()
+        {
+            job.current.cpu = lesson.cpu;
+        }
+        let no_room = |no_room: NoRoom| {
+            // A smaller `cpu` would be overruled in the same way, so that advice is left out.
+            let advice = lesson.as_ref().map_or(no_room.advice, |lesson| {
+                format!("That size is not the declared one, since {lesson}. To fit it, add hosts, or stop other committed work.")
+            });
+            Refusal::NoRoom(Box::new(NoRoom { advice, ..no_room }))
+        };
+        if before.is_some_and(|before| before.current.cpu != job.current.cpu) {
             let moves = resize_kept(survey, &mut transaction, &job);
             grant_openings(survey, &mut self.rng, &mut transaction, (&job, urgency), &moves)
                 .map_err(no_room)?;
@@ -225,33 +238,8 @@ fn starting_size(before: Option<&Job>, spec: &JobSpec) -> (Millicores, u32) {
     }
     // Another rate or number of replicas does not make a guess right that was found too small.
     let same_guess = before.filter(|job| job.spec().cpu == spec.cpu);
-    let needed = same_guess.and_then(|job| need_going_by(job, spec)).unwrap_or_default();
-    (spec.cpu.max(needed), spec.shape.count())
-}
-
-/// What a replica of `spec` needs if it behaves like those of `job`, and they have outgrown their guess.
-fn need_going_by(job: &Job, spec: &JobSpec) -> Option<Millicores> {
-    let rate_of = |spec: &JobSpec, replicas: u32| {
-        Some(spec.template.promise.as_ref()?.rate as f64 / f64::from(replicas.max(1)))
-    };
-    let share = rate_of(spec, spec.shape.count())? / rate_of(job.spec(), job.current.replicas)?;
-    // Part of a replica's use does not grow with its rate, so a higher rate adds nothing here.
-    let need = Millicores::from_cores(job.current.cpu.cores() * share.min(1.0));
-    (job.current.cpu > job.spec().cpu).then_some(need)
-}
-
-/// What a new service's replicas need, going by services that run the same program and have outgrown
-/// what they declared. Otherwise each would be admitted on the same wrong guess.
-fn learned_from_twins(survey: &Survey, spec: &JobSpec) -> Millicores {
-    if spec.template.promise.is_none() {
-        return Millicores(0);
-    }
-    let grown = survey.ledger.tended_from(JobId(0)).filter(|job| job.current.cpu > job.spec().cpu);
-    let twins = grown.filter(|job| {
-        let (theirs, ours) = (&job.spec().template, &spec.template);
-        (&theirs.command, &theirs.image, &theirs.env) == (&ours.command, &ours.image, &ours.env)
-    });
-    twins.filter_map(|job| need_going_by(job, spec)).min().unwrap_or_default()
+    let needed = same_guess.and_then(|job| twins::need_going_by(job, spec));
+    (needed.unwrap_or(spec.cpu).max(spec.cpu), spec.shape.count())
 }
 
 /// Gives the tasks that a new version keeps its CPU, and returns those that must move to get it.

@@ -16,6 +16,7 @@ mod measured;
 mod placement;
 mod reconcile;
 mod tenure;
+mod twins;
 
 pub use admit::Request;
 pub use assess::Assessment;

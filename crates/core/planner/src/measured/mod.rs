@@ -7,4 +7,4 @@ mod usage;
 pub use fleet::Fleet;
 pub(crate) use fleet::HostView;
 pub use survey::Survey;
-pub(crate) use survey::{Replica, bad_of_last};
+pub(crate) use survey::{Replica, bad_of_last, even_rate};

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use tailbound_ledger::{Host, Job, Ledger, Steady, Task};
-use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Version};
+use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Promise, Version};
 use tailbound_wire::{Digest, Resident, Tail};
 
 use super::{Fleet, HostView, usage::Usage};
 
 /// The age that a punctual host's measurements reach just before its next digest.
 const USUAL_AGE: Duration = Duration::from_millis(1700);
+/// A host whose committed tasks use this share of its CPU is crowded.
+const CROWDED: f64 = 0.7;
 
 /// What is known at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +32,11 @@ pub(crate) struct Replica<'a> {
     pub(crate) measured: Option<(&'a Resident, &'a Usage)>,
 }
 
+/// One replica's even part of a promised rate.
+pub(crate) fn even_rate(promise: &Promise, replicas: u32) -> f32 {
+    promise.rate as f32 / replicas.max(1) as f32
+}
+
 /// How many of the resident's last `windows` windows were over a target.
 pub(crate) fn bad_of_last(resident: &Resident, windows: u32) -> u32 {
     (resident.bad_windows << (u64::BITS - windows)).count_ones()
@@ -48,6 +55,11 @@ impl Replica<'_> {
             }
             _ => None,
         }
+    }
+
+    /// Whether committed tasks use so much of its host that they must wait for each other.
+    pub(crate) fn is_crowded(&self, digest: &Digest) -> bool {
+        digest.committed_cpu.cores() >= CROWDED * self.host.budget.cpu.cores()
     }
 
     /// Whether it was over a target in five of its last eight windows after warm-up. By chance
@@ -104,11 +116,10 @@ impl<'a> Survey<'a> {
         replicas.collect()
     }
 
-    /// The fewest cores that `task` would use at an even part of its promised rate, if that is known.
+    /// The cores that `task` would use at an even part of its promised rate, if that is known.
     pub(crate) fn use_at_promised_rate(&self, task: &Task, usage: &Usage) -> Option<f32> {
         let job = self.ledger.job(task.job)?;
-        let rate = job.template_of(task).promise.as_ref()?.rate;
-        Some(usage.at(rate as f32 / job.current.replicas.max(1) as f32)?.low)
+        usage.at(even_rate(job.template_of(task).promise.as_ref()?, job.current.replicas))
     }
 
     /// The time since `moment` on the cluster's clock.

@@ -8,8 +8,10 @@ const MEMORY_WINDOWS: u32 = 15;
 const SHARE_WITHOUT_BASELINE: f32 = 0.25;
 /// With idle use known, the estimate may reach this much further.
 const SHARE_WITH_BASELINE: f32 = 0.02;
-/// Requests get cheaper under load, as wake-ups and cache misses are shared, but rarely below this.
-const CHEAPEST_UNDER_LOAD: f32 = 0.8;
+/// A request gets cheaper under load by about this many seconds, as wake-ups and cache misses are
+/// shared, and by no more than the next share of its cost.
+const SAVED_UNDER_LOAD: f32 = 100e-6;
+const MAX_SAVED_SHARE: f32 = 0.3;
 
 /// One task's recent use, after its warm-up.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,15 +24,6 @@ pub(crate) struct Usage {
     pub(crate) cores: f32,
     /// The least CPU seen in a window without requests.
     idle_cores: Option<f32>,
-}
-
-/// Bounds on the cores that a task would use.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Estimate {
-    /// Safe to grow a reservation on.
-    pub(crate) low: f32,
-    /// Safe to shrink a reservation on.
-    pub(crate) high: f32,
 }
 
 impl Usage {
@@ -50,15 +43,15 @@ impl Usage {
         self
     }
 
-    /// The use at `rate` requests per second, if the traffic so far is enough to tell.
-    pub(crate) fn at(&self, rate: f32) -> Option<Estimate> {
+    /// The cores used at `rate` requests per second, if the traffic so far is enough to tell.
+    pub(crate) fn at(&self, rate: f32) -> Option<f32> {
         let needed = self.idle_cores.map_or(SHARE_WITHOUT_BASELINE, |_| SHARE_WITH_BASELINE);
         if self.windows == 0 || self.rate < needed * rate {
             return None;
         }
         let fixed = self.idle_cores.unwrap_or(0.0).min(self.cores);
-        let further = (self.cores - fixed) * (rate / self.rate - 1.0);
-        let (one, other) = (self.cores + further, self.cores + further * CHEAPEST_UNDER_LOAD);
-        Some(Estimate { low: one.min(other), high: one.max(other) })
+        let cost = (self.cores - fixed) / self.rate;
+        let saved = SAVED_UNDER_LOAD.min(MAX_SAVED_SHARE * cost);
+        Some(self.cores + (rate - self.rate) * (cost - saved))
     }
 }

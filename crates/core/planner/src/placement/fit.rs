@@ -102,9 +102,7 @@ impl Miss<'_> {
                 share * 100.0
             ),
             Self::Headroom { free, kept } => {
-                format!(
-                    "{free} left after {kept} for the bursts of services that are not yet sized"
-                )
+                format!("{free} left after {kept} for the bursts of its services")
             }
             Self::Load { free } => {
                 format!("{free} left once its tasks run at their promised rates, with bursts")
@@ -179,10 +177,9 @@ impl<'a> Survey<'a> {
         }
         let mut by_cpu = measured_free.0.checked_div(need.cpu.0).unwrap_or(u32::MAX);
         if urgency == Urgency::New && need.cpu.0 > 0 {
-            let unproven = self.unproven(host, view);
-            let headroom = |count: u32| match job.class() {
-                Class::Guaranteed => unproven.with(need.cpu, count).headroom(),
-                Class::Reserved | Class::BestEffort => unproven.headroom(),
+            let residents = self.bursts(host, view);
+            let headroom = |count: u32| {
+                residents.with(job, &job.spec().template, need.cpu, None, count).headroom()
             };
             let fits =
                 |count: &u32| Millicores(need.cpu.0 * count) + headroom(*count) <= measured_free;

@@ -1,49 +1,109 @@
-//! Room for the bursts of services whose reservations are still only their owners' guesses.
+//! The idle CPU that a host's services need between them, to work off their queues in time.
 //!
-//! A measured reservation includes a third more than its use. A declared one may be the bare use,
-//! and a host that is filled with those has no idle CPU left to work off a queue.
+//! A reservation that was sized by measurement holds a part of that. A declared one may be the bare
+//! use, so what the reservations are not known to hold is kept free in the host's budget.
 
-use tailbound_ledger::Host;
-use tailbound_model::{Class, Millicores};
+use tailbound_ledger::{Host, Job};
+use tailbound_model::{Millicores, Template};
 
-use crate::measured::{HostView, Survey};
+use crate::measured::{HostView, Survey, even_rate};
 
-/// Services that share cores also share their bursts, so the headroom grows only with the square
-/// root of their CPU. This factor fills 3 cores to about 78%, and 32 to 92%.
-const POOLING_FACTOR: f64 = 0.45;
+/// A reservation is sized to be this full at the promised rate.
+pub(crate) const TARGET_USE: f32 = 0.8;
+/// The idle CPU that even the cheapest requests need, as a share of the services' use.
+const BASE_SHARE: f32 = 0.08;
+/// The idle cores to add for requests that compute for their whole latency target. A shared queue
+/// drains at the speed of its idle cores, so this does not grow with the host.
+const QUEUE_CORES: f32 = 6.0;
+/// Requests that compute for more of their target than this can hardly queue at all.
+const HEAVIEST: f32 = 0.25;
+/// A host keeps no more than this share of its services' use. The largest is left out, so that one
+/// service may take a whole host.
+const MAX_SHARE: f32 = 0.6;
+/// A declaration can make requests look far heavier than they are. On its word alone, a host keeps
+/// no more than this times the square root of the declared cores, again without the largest.
+const MAX_GUESS_FACTOR: f32 = 0.45;
 
-/// The reservations on one host that no measurement backs.
+/// Services that share a host's CPUs.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Unproven {
-    sum: Millicores,
-    largest: Millicores,
+struct Pool {
+    /// Cores used at the promised rates.
+    sum: f32,
+    largest: f32,
+    /// The most CPU time that a request takes, as a share of its target.
+    heaviest: f32,
 }
 
-impl Unproven {
-    pub(super) fn with(self, cpu: Millicores, count: u32) -> Self {
-        Self {
-            sum: self.sum + Millicores(cpu.0.saturating_mul(count)),
-            largest: self.largest.max(cpu),
+impl Pool {
+    fn add(&mut self, cores: f32, count: u32, heaviness: f32) {
+        self.sum += cores * count as f32;
+        self.largest = self.largest.max(cores);
+        self.heaviest = self.heaviest.max(heaviness.min(HEAVIEST));
+    }
+}
+
+/// What a host's services need for their bursts, and what they have reserved for them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Bursts {
+    /// Those whose use was measured, here or elsewhere.
+    known: Pool,
+    /// Those that may use all that they declared.
+    guessed: Pool,
+    /// The use of those that declared whole cores.
+    rounded: f32,
+    /// Cores that are reserved beyond the expected use.
+    slack: f32,
+}
+
+impl Bursts {
+    /// Adds `count` tasks of `job` that reserve `cpu`, and use `measured` at the promised rate.
+    pub(super) fn with(
+        mut self,
+        job: &Job,
+        template: &Template,
+        cpu: Millicores,
+        measured: Option<f32>,
+        count: u32,
+    ) -> Self {
+        let Some(promise) = &template.promise else { return self };
+        let held = cpu.cores() as f32;
+        let known =
+            measured.or(job.is_resized().then(|| job.current.cpu.cores() as f32 * TARGET_USE));
+        // Nobody's bare use is a whole number of cores: that is a CPU set which is thought to hold.
+        let rounded = cpu.0.is_multiple_of(1000).then_some(held * TARGET_USE);
+        let cores = known.or(rounded).unwrap_or(held).min(held);
+        let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
+        let heaviness = cores / even_rate(promise, job.current.replicas) / target.as_secs_f32();
+        match (known, rounded) {
+            (Some(_), _) => self.known.add(cores, count, heaviness),
+            (None, Some(_)) => self.rounded += cores * count as f32,
+            (None, None) => self.guessed.add(cores, count, heaviness),
         }
+        self.slack += (held - cores) * count as f32;
+        self
     }
 
-    /// The largest is left out, so that one service may take a whole host.
+    /// What must stay free in the budget.
     pub(super) fn headroom(self) -> Millicores {
-        Millicores::from_cores(POOLING_FACTOR * (self.sum - self.largest).cores().sqrt())
+        let Self { known, guessed, rounded, slack } = self;
+        let used = known.sum + guessed.sum + rounded;
+        let wanted = |pool: Pool| BASE_SHARE * used + QUEUE_CORES * pool.heaviest;
+        let for_known = wanted(known).min(MAX_SHARE * (known.sum - known.largest));
+        let for_guessed =
+            wanted(guessed).min(MAX_GUESS_FACTOR * (guessed.sum - guessed.largest).sqrt());
+        Millicores::from_cores((for_known.max(for_guessed) - slack).max(0.0).into())
     }
 }
 
 impl Survey<'_> {
-    pub(super) fn unproven(&self, host: &Host, view: &HostView) -> Unproven {
-        let services = host
-            .tasks
-            .values()
-            .filter(|task| task.class == Class::Guaranteed && !task.is_stopping());
-        let unproven = services.filter(|task| {
-            view.resident(task.id)
-                .and_then(|(_, usage)| self.use_at_promised_rate(task, usage))
-                .is_none()
-        });
-        unproven.fold(Unproven::default(), |sum, task| sum.with(task.charge.cpu, 1))
+    pub(super) fn bursts(&self, host: &Host, view: &HostView) -> Bursts {
+        let staying =
+            host.tasks.values().filter(|task| task.class.is_committed() && !task.is_stopping());
+        staying.fold(Bursts::default(), |bursts, task| {
+            let Some(job) = self.ledger.job(task.job) else { return bursts };
+            let usage = view.resident(task.id).map(|(_, usage)| usage);
+            let measured = usage.and_then(|usage| self.use_at_promised_rate(task, usage));
+            bursts.with(job, job.template_of(task), task.charge.cpu, measured, 1)
+        })
     }
 }

@@ -10,6 +10,7 @@ mod roster;
 mod schedule;
 mod separate;
 mod sizing;
+mod wish;
 
 use std::time::Duration;
 

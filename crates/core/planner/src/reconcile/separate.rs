@@ -15,13 +15,11 @@ use crate::{
 };
 
 /// The windows judged, all of them with the host's present committed tasks.
-const JUDGED_WINDOWS: u32 = 15;
+pub(super) const JUDGED_WINDOWS: u32 = 15;
 /// A breach that fills this many of them has outlasted the host's own controller.
-const LASTING_WINDOWS: u32 = 12;
+pub(super) const LASTING_WINDOWS: u32 = 12;
 /// One job moves at most this often, in case moving does not help.
-const MOVE_INTERVAL: Duration = Duration::from_secs(300);
-/// A host whose committed tasks use this share of its CPU is crowded.
-const CROWDED: f64 = 0.7;
+pub(super) const MOVE_INTERVAL: Duration = Duration::from_secs(300);
 /// A neighbour that uses less than this is not to blame.
 const BUSY: Millicores = Millicores(100);
 
@@ -71,7 +69,7 @@ fn victim_beside<'a>(survey: &Survey<'a>, replica: &Replica<'a>) -> Option<Repli
     let batch_is_clear = digest.best_effort_cpu < BUSY && digest.throttle != Throttle::Selective;
     let newest = host.tasks.values().rfind(|task| task.class.is_committed())?;
     let neighbours = digest.committed_cpu - measured.0.cpu;
-    let crowded = digest.committed_cpu.cores() >= CROWDED * host.budget.cpu.cores();
+    let crowded = replica.is_crowded(digest);
     if newest.id != replica.task.id || neighbours < BUSY || !(batch_is_clear || crowded) {
         return None;
     }

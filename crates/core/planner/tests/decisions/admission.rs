@@ -42,7 +42,8 @@ fn a_refusal_grants_nothing_and_says_what_would_fit() {
 #[test]
 fn the_size_that_a_refusal_suggests_is_admitted() {
     for (asked, suggested) in [
-        ("replicas = 3; cpu = 64", "cpu = 1.7"),
+        ("replicas = 3; cpu = 64", "cpu = 2"),
+        ("replicas = 5; cpu = 64", "cpu = 1.1"),
         ("replicas = 2; memory = '9TiB'", "memory = "),
         ("cpu = 64; memory = '9TiB'", "cpu = 4 with memory = "),
     ] {
@@ -128,6 +129,35 @@ fn unmeasured_services_leave_headroom_until_they_are_measured() {
     world.run(2);
     world.accept("eighth web; promise; cpu = 0.3");
     World::new(1, 3.0).accept("alone web; promise; cpu = 3");
+}
+
+/// How many idle services of one kind are admitted.
+fn packed(world: &mut World, fields: &str) -> usize {
+    let request = |number| submit(&format!("s{number} web; {fields}"));
+    (0..).take_while(|n| matches!(world.request(request(*n)), Outcome::Accepted(_))).count()
+}
+
+#[test]
+fn headroom_follows_the_weight_of_a_request_and_whole_cores_need_none() {
+    for (fields, admitted) in [
+        ("cpu = 0.5; promise = 'p99 under 25 ms at 800 rps'", 7),
+        ("cpu = 0.5; promise = 'p99 under 25 ms at 200 rps'", 6),
+        ("cpu = 1; promise", 4),
+    ] {
+        assert_eq!(packed(&mut World::new(1, 4.0), fields), admitted, "{fields}");
+    }
+}
+
+#[test]
+fn measured_requests_that_take_much_of_their_target_get_more_idle_cpu() {
+    for (target_ms, admitted) in [(100, 7), (20, 5)] {
+        let mut world = World::new(1, 4.0);
+        let fields = format!("cpu = 2; promise = 'p99 under {target_ms} ms at 100 rps'");
+        world.programs.insert("pilot", Program { cores: 0.4, ..HEALTHY });
+        world.accept(&format!("pilot web; {fields}"));
+        world.run(50);
+        assert_eq!(packed(&mut world, &fields), admitted);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Reservations and replicas that follow the promised rate.
 
-use tailbound_model::Millicores;
+use tailbound_model::{Millicores, PromiseState};
 use tailbound_planner::Request;
 
 use crate::world::{HEALTHY, Program, World};
@@ -9,7 +9,7 @@ use crate::world::{HEALTHY, Program, World};
 fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
     for declared in [0.4, 6.0] {
         let mut world = World::new(1, 8.0);
-        world.programs.insert("web", Program { cores: 1.5, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 1.6, ..HEALTHY });
         let task = world.accept(&format!("web web; promise; cpu = {declared}")).placements[0].task;
         world.run(50);
         world.run_checking(30, |world| {
@@ -23,11 +23,79 @@ fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
 #[test]
 fn a_second_service_of_the_same_program_starts_at_the_size_that_the_first_needed() {
     let mut world = World::new(1, 3.0);
-    world.programs.insert("web", Program { cores: 1.5, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 1.6, ..HEALTHY });
     world.accept("first web; promise; cpu = 0.4");
     world.run(12);
-    assert_eq!(world.refuse("second web; promise; cpu = 0.4").size.cpu, Millicores(2000));
+    let refusal = world.refuse("second web; promise; cpu = 0.4");
+    assert_eq!(refusal.size.cpu, Millicores(2000));
+    assert!(refusal.advice.contains("first runs the same program, and was sized at 2 cores"));
     world.accept("unlike other; promise; cpu = 0.4");
+}
+
+#[test]
+fn a_guess_that_was_too_large_is_cut_only_for_a_twin_that_makes_the_same_one() {
+    let mut world = World::new(1, 8.0);
+    world.programs.insert("web", Program { cores: 0.4, ..HEALTHY });
+    world.accept("first web; promise; cpu = 2");
+    world.run(50);
+    world.programs.clear();
+    for (name, fields, cpu) in [
+        ("same", "promise; cpu = 2", 500),
+        ("larger", "promise; cpu = 2.5", 2500),
+        ("busier", "promise = 'p99 under 25 ms at 200 rps'; cpu = 2", 2000),
+        ("configured", "promise; cpu = 2; env = { MODE = 'slow' }", 2000),
+    ] {
+        world.accept(&format!("{name} web; {fields}"));
+        world.run(2);
+        assert_eq!(world.tasks(name)[0].size.cpu, Millicores(cpu), "{name}");
+    }
+}
+
+#[test]
+fn idle_twins_grow_or_move_before_their_traffic_comes() {
+    let mut world = World::new(2, 4.0);
+    world.accept("away a; class = 'reserved'; cpu = 4; require = { host = 'h2' }");
+    let names = ["first", "second", "third", "fourth"];
+    for name in names {
+        world.accept(&format!("{name} web; promise; cpu = 0.3"));
+    }
+    world.request(Request::Stop { job: "away".parse().unwrap() });
+    world.programs.insert("first", Program { cores: 1.2, ..HEALTHY });
+    world.run(1);
+    world.run_checking(40, |world| assert!(names.iter().all(|name| !world.ready(name).is_empty())));
+    let sizes: Vec<_> =
+        names.iter().flat_map(|name| world.tasks(name)).map(|t| t.size.cpu).collect();
+    assert_eq!(sizes, [Millicores(1500); 4]);
+}
+
+#[test]
+fn services_that_all_outgrow_their_only_host_are_broken_with_evidence_and_bar_others() {
+    let mut world = World::new(1, 4.0);
+    (0..8).for_each(|number| drop(world.accept(&format!("s{number} web; promise; cpu = 0.4"))));
+    world.programs.insert("web", Program { cores: 0.5, requests: 60, tail: 9.0, ..HEALTHY });
+    world.run(30);
+    let job = world.job("s7");
+    assert_eq!(world.survey().assess(job).state, Some(PromiseState::Broken));
+    assert!(job.blocked.as_ref().unwrap().contains("its 100 promised take 0.83"));
+    world.refuse("late other; promise; cpu = 0.1");
+}
+
+#[test]
+fn a_tail_over_target_on_a_crowded_host_earns_more_room_which_it_keeps_for_a_while() {
+    for (neighbour, sized) in [(2.0, 1290), (0.2, 1000)] {
+        let mut world = World::new(1, 4.0);
+        world.programs.insert("cache", Program { cores: neighbour, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 0.8, tail: 1.5, worst: 2.0, ..HEALTHY });
+        world.accept("web web; promise");
+        world.accept("cache cache; class = 'reserved'; cpu = 2");
+        world.run(20);
+        let size = |world: &World| world.tasks("web")[0].size.cpu.0;
+        world.programs.insert("web", Program { cores: 0.8, worst: 2.0, ..HEALTHY });
+        world.run_checking(120, |world| assert_eq!(size(world), sized));
+        world.programs.insert("web", Program { cores: 0.8, ..HEALTHY });
+        world.run(2);
+        assert_eq!(size(&world), 1000);
+    }
 }
 
 #[test]
@@ -44,7 +112,7 @@ fn a_replica_that_outgrows_its_host_moves_replacement_first() {
     let mut world = World::new(2, 4.0);
     world.accept("away a; class = 'reserved'; cpu = 4; require = { host = 'h2' }");
     world.accept("cache c; class = 'reserved'; cpu = 3");
-    world.programs.insert("web", Program { cores: 1.5, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 1.6, ..HEALTHY });
     world.accept("web web; promise");
     world.run(25);
     assert!(world.job("web").blocked.as_ref().unwrap().contains("h1 cannot give 2 cores"));
@@ -83,7 +151,7 @@ fn of_two_services_that_hurt_each_other_the_newer_moves() {
 fn scaling_keeps_what_was_learned_about_a_replicas_size() {
     for (replicas, cpu) in [(1, 2000), (4, 1000)] {
         let mut world = World::new(4, 8.0);
-        world.programs.insert("web", Program { cores: 1.5, requests: 50, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 1.6, requests: 50, ..HEALTHY });
         world.accept("web web; promise; cpu = 0.4; replicas = 2");
         world.run(12);
         world.request(Request::Scale { job: "web".parse().unwrap(), replicas });

@@ -18,7 +18,7 @@ use tailbound_wire::{
 
 const STEP: Duration = Duration::from_millis(250);
 
-/// How the program named by a job's first argument behaves.
+/// How a program behaves. It is looked up by its job's name, and then by its first argument.
 #[derive(Clone, Copy)]
 pub struct Program {
     pub cores: f64,
@@ -214,7 +214,9 @@ impl World {
     }
 
     fn program(&self, task: &TaskAssignment) -> Program {
-        self.programs.get(task.template.command[0].as_str()).copied().unwrap_or(IDLE)
+        let names = [task.job_name.as_str(), &task.template.command[0]];
+        let program = names.into_iter().find_map(|name| self.programs.get(name));
+        program.copied().unwrap_or(IDLE)
     }
 
     fn report(&self, host: &Host) -> Report {
