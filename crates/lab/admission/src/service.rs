@@ -1,8 +1,8 @@
 //! The service that the packing and sizing trials use, and its judge.
 
-use std::{net::SocketAddr, ops::Range, process::Stdio, time::Duration};
+use std::{net::SocketAddr, process::Stdio, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailbound_client::Client;
 use tailbound_devcluster::{Cluster, Config};
@@ -81,8 +81,8 @@ impl Service {
         let plan = load::Plan::steady(f64::from(self.rate) * share, vec![target]);
         let plan = load::Plan { seed: address.port().into(), ..plan };
         // Clients get the half of the machine that no host has.
-        let count = std::thread::available_parallelism().map_or(1, usize::from);
-        on_cpus(count / 2..count, || load::Client::start(plan, vec![address]))
+        let cpus = own_cpus();
+        on_cpus(&cpus[cpus.len() / 2..], || load::Client::start(plan, vec![address]))
     }
 
     /// Drives every address at the promised rate at once.
@@ -120,7 +120,7 @@ impl Service {
             let mut command = Command::new(std::env::current_exe()?);
             command.args(self.arguments()).args(["--bind", "127.0.0.1", "--port", "0"]);
             command.current_dir(own).stdout(Stdio::piped()).kill_on_drop(true);
-            let mut copy = on_cpus(0..cpus as usize, || command.spawn())?;
+            let mut copy = on_cpus(&host_cpus(cpus)?, || command.spawn())?;
             let mut output = BufReader::new(copy.stdout.take().context("no output")?).lines();
             let line = output.next_line().await?.context("the service did not start")?;
             addresses.push(line.trim_start_matches("listening on ").parse()?);
@@ -130,11 +130,26 @@ impl Service {
     }
 }
 
+/// The CPUs that this process may use.
+fn own_cpus() -> Vec<usize> {
+    let allowed = sched_getaffinity(None).expect("this thread's CPUs");
+    (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect()
+}
+
+/// The first `count` of them, which must leave as many for the clients.
+fn host_cpus(count: u32) -> Result<Vec<usize>> {
+    let (mut cpus, count) = (own_cpus(), count as usize);
+    let most = cpus.len() / 2;
+    ensure!((1..=most).contains(&count), "--cpus must be from 1 to {most}, half of the CPUs here");
+    cpus.truncate(count);
+    Ok(cpus)
+}
+
 /// Has the threads and processes that `start` starts inherit these CPUs.
-fn on_cpus<T>(range: Range<usize>, start: impl FnOnce() -> T) -> T {
-    let (before, mut cpus) = (sched_getaffinity(None).expect("this thread's CPUs"), CpuSet::new());
-    range.for_each(|cpu| cpus.set(cpu));
-    sched_setaffinity(None, &cpus).expect("CPUs that the machine has");
+fn on_cpus<T>(cpus: &[usize], start: impl FnOnce() -> T) -> T {
+    let (before, mut set) = (sched_getaffinity(None).expect("this thread's CPUs"), CpuSet::new());
+    cpus.iter().for_each(|cpu| set.set(*cpu));
+    sched_setaffinity(None, &set).expect("CPUs that this thread may use");
     let started = start();
     sched_setaffinity(None, &before).expect("CPUs that this thread had");
     started
@@ -142,7 +157,7 @@ fn on_cpus<T>(range: Range<usize>, start: impl FnOnce() -> T) -> T {
 
 /// A cluster whose only host has the machine's first `cpus` CPUs.
 pub async fn one_host(cpus: u32) -> Result<Cluster> {
-    let host_cpus = vec![format!("0-{}", cpus - 1)];
+    let host_cpus = vec![Vec::from_iter(host_cpus(cpus)?.iter().map(usize::to_string)).join(",")];
     Cluster::start(Config {
         servers: 1,
         relays: 1,
