@@ -20,10 +20,9 @@ const MINUTE: u64 = 60;
 const SECONDS_KEPT: u64 = 2 * 3600;
 const MINUTES_KEPT: u64 = 24 * 3600;
 /// Seconds and minutes share this budget, and the oldest seconds make way as minutes accumulate.
-/// So memory stops growing once the seconds have filled it: in about ten minutes, for 900 services.
-const MAX_BYTES: usize = 320 << 20;
-/// The most that minutes may take of it.
-const MAX_MINUTE_BYTES: usize = 224 << 20;
+/// So memory stops growing once the seconds have filled it: within a quarter of an hour, for 900
+/// services. Minutes may take half, which is an hour of 5,000 services.
+const MAX_BYTES: usize = 288 << 20;
 /// A cell's share of its map, whose nodes are a little over half full.
 const CELL_BYTES: usize = size_of::<(JobId, Stored)>() * 7 / 4;
 
@@ -183,7 +182,11 @@ impl Store {
     /// Rolls up and drops the oldest data. Call it every second: it does little at a time, so that
     /// memory is flat and no call is slow.
     pub fn trim(&mut self, settled: u64) {
-        let crowded = self.bytes() > MAX_BYTES;
+        self.trim_to(MAX_BYTES, settled);
+    }
+
+    fn trim_to(&mut self, max_bytes: usize, settled: u64) {
+        let crowded = self.bytes() > max_bytes;
         if let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next()
             && let age = settled.saturating_sub(oldest)
             && (age > SECONDS_KEPT + MINUTE || crowded && age > MINUTE)
@@ -192,7 +195,7 @@ impl Store {
         }
         while let Some((&oldest, _)) = self.slices.range(..self.rolled_until).next()
             && (settled.saturating_sub(oldest) > MINUTES_KEPT
-                || self.bytes_in(0..self.rolled_until) > MAX_MINUTE_BYTES)
+                || self.bytes_in(0..self.rolled_until) > max_bytes / 2)
         {
             self.slices.remove(&oldest);
         }
@@ -291,5 +294,29 @@ impl Sum {
             bad_seconds,
             worst,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn seconds_make_way_for_minutes_within_one_budget() {
+        let mut recorder = Recorder::default();
+        recorder.record(Duration::from_millis(3), false);
+        let cell = Cell { sketch: recorder.summary(), tasks: 1, measured: 1000 };
+        let cell_bytes = CELL_BYTES + cell.sketch.heap_bytes();
+        let (mut store, budget) = (Store::default(), 400 * cell_bytes);
+        for second in 0..5 * 3600 {
+            store.entry(second, JobId(1)).cell.merge(&cell);
+            store.trim_to(budget, second);
+            assert!(store.bytes() <= budget, "{second}");
+            assert!(second < 400 || store.bytes() > budget - 62 * cell_bytes, "{second}");
+        }
+        let windows = store.query(JobId(1), 0..u64::MAX, 1, |_| 0);
+        assert_eq!(windows.iter().filter(|window| window.seconds == MINUTE).count(), 200);
+        assert!(windows.windows(2).all(|pair| pair[0].start + pair[0].seconds == pair[1].start));
+        assert!(windows.iter().all(|window| window.sketch.count() == window.seconds));
     }
 }
