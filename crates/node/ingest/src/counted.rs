@@ -13,19 +13,21 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
+
 /// Two files of this size are kept. One holds a minute's exports of 100 tasks.
 const FILE_BYTES: u64 = 512 << 10;
 /// Fingerprints that may wait for the disk. Any more are not passed on.
 const MAX_WAITING: usize = 8192;
-/// Lets fingerprints share a write. Their spans take longer than this to reach a server.
-const LINGER: Duration = Duration::from_millis(20);
+/// Lets fingerprints share a write. Timely spans wait longer than this for their window to close.
+const LINGER: Duration = Duration::from_millis(200);
 
 /// The exports that earlier agents counted, and the way to add to them.
 #[derive(Default)]
 pub(crate) struct Counted {
     /// Sorted.
     earlier: Vec<u64>,
-    writer: Option<mpsc::SyncSender<u64>>,
+    writer: Mutex<Option<(mpsc::SyncSender<u64>, thread::JoinHandle<()>)>>,
 }
 
 impl Counted {
@@ -37,8 +39,9 @@ impl Counted {
         }
         earlier.sort_unstable();
         let (writer, waiting) = mpsc::sync_channel(MAX_WAITING);
-        thread::Builder::new().name("counted".into()).spawn(move || write(&path, &waiting))?;
-        Ok(Self { earlier, writer: Some(writer) })
+        let thread =
+            thread::Builder::new().name("counted".into()).spawn(move || write(&path, &waiting))?;
+        Ok(Self { earlier, writer: Mutex::new(Some((writer, thread))) })
     }
 
     pub fn by_earlier_agent(&self, fingerprint: u64) -> bool {
@@ -46,8 +49,16 @@ impl Counted {
     }
 
     pub fn add(&self, fingerprint: u64) {
-        if let Some(writer) = &self.writer {
+        if let Some((writer, _)) = &*self.writer.lock() {
             let _disk_is_stuck = writer.try_send(fingerprint);
+        }
+    }
+
+    /// Returns once all that was added is in the file.
+    pub fn close(&self) {
+        if let Some((writer, thread)) = self.writer.lock().take() {
+            drop(writer);
+            let _ = thread.join();
         }
     }
 }
@@ -84,6 +95,19 @@ fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn closing_passes_on_what_was_added_a_moment_before() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Counted::open(folder.path().join("counted")).unwrap();
+        let first = open();
+        (0..1000).rev().for_each(|fingerprint| first.add(fingerprint));
+        first.close();
+        let next = open();
+        assert!(
+            (0..2000).all(|fingerprint| next.by_earlier_agent(fingerprint) == (fingerprint < 1000))
+        );
+    }
 
     #[test]
     fn the_latest_fingerprints_are_passed_on_in_bounded_space() {

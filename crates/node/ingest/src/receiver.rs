@@ -121,6 +121,7 @@ impl Receiver {
             drop(stop);
             let _ = thread.join();
         }
+        self.intake.counted.close();
     }
 }
 
