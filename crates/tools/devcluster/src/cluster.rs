@@ -146,9 +146,9 @@ impl Cluster {
         Ok(())
     }
 
-    /// Freezes a node with SIGSTOP.
+    /// Freezes a node with SIGSTOP, and waits until that has taken effect.
     pub fn pause(&self, name: &str) -> Result<()> {
-        self.signal(name, Signal::STOP)
+        process::pause(self.node(name))
     }
 
     /// Wakes a paused node.

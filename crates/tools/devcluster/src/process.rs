@@ -66,14 +66,33 @@ pub(crate) fn signal(nodes: &[&Node], signal: Signal) -> Vec<Pid> {
 
 /// Kills the nodes, and waits until they have let go of their ports and folders.
 pub(crate) fn kill(nodes: &[&Node]) -> Result<()> {
+    wait_for(&signal(nodes, Signal::KILL), has_exited, "SIGKILL")
+}
+
+/// Stops a node, and waits until it has stopped.
+pub(crate) fn pause(node: &Node) -> Result<()> {
+    let reached = signal(&[node], Signal::STOP);
+    ensure!(!reached.is_empty(), "{} is not running", node.name);
+    wait_for(&reached, |pid| has_stopped(pid) || has_exited(pid), "SIGSTOP")
+}
+
+fn wait_for(processes: &[Pid], has_obeyed: fn(Pid) -> bool, signal: &str) -> Result<()> {
     let deadline = Instant::now() + EXIT_TIMEOUT;
-    for pid in signal(nodes, Signal::KILL) {
-        while !has_exited(pid) {
-            ensure!(Instant::now() < deadline, "process {} outlived SIGKILL", pid.as_raw_pid());
+    for &pid in processes {
+        while !has_obeyed(pid) {
+            ensure!(Instant::now() < deadline, "process {} ignores {signal}", pid.as_raw_pid());
             thread::sleep(Duration::from_millis(2));
         }
     }
     Ok(())
+}
+
+/// The threads run on until one is scheduled to take the signal. That one stops them all.
+fn has_stopped(pid: Pid) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten();
+    threads.flatten().any(|thread| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|it| it.contains("State:\tT"))
+    })
 }
 
 /// Whether at most a zombie is left. Files stay open until the last thread is gone.
