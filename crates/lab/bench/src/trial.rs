@@ -3,7 +3,7 @@
 //! Every machine works out the same timetable from its flags, so they need not talk to each other.
 //!
 //! ```text
-//! reference (once for each host) | alone | policy | alone | policy | ... | alone
+//! reference (on each host in turn) | alone | policy | alone | policy | ... | alone
 //! ```
 
 use std::{
@@ -29,6 +29,8 @@ use crate::{
 
 /// Whole cycles for jobs of two or three phases.
 const REFERENCE_SECONDS: u64 = 6;
+/// The kernel splits the CPUs unevenly between idle-priority jobs, and differently at each start.
+const REFERENCE_ROUNDS: usize = 4;
 const PLAIN_SETUP_SECONDS: u64 = 1;
 /// Time for connections to open, and for a scheduler to see its services undisturbed.
 const SETTLE_SECONDS: u64 = 8;
@@ -109,11 +111,11 @@ fn timetable(options: &Options, hosts: usize, mut next: u64) -> Vec<Slot> {
         next = times.end + TEARDOWN_SECONDS;
         slots.push(Slot { part, rival, rotation, times });
     };
-    for rotation in 0..hosts {
+    for round in 0..REFERENCE_ROUNDS.next_multiple_of(hosts) {
         add(
             Part::Reference,
             Some(Rival::Static),
-            rotation,
+            round % hosts,
             BATCH_SETTLE_SECONDS,
             REFERENCE_SECONDS,
         );

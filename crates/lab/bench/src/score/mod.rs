@@ -24,7 +24,7 @@ pub struct Options {
     /// Also show each promise and each batch job.
     #[arg(long)]
     detail: bool,
-    /// Show each second of the runs under this policy, or of those without batch work (`alone`).
+    /// Show each second of the runs under this policy, of those without batch work (`alone`), or without services (`reference`).
     #[arg(long, value_name = "POLICY")]
     timeline: Option<String>,
     /// Write an SVG plot of harvest against bad windows.

@@ -103,7 +103,11 @@ fn tails(requests: &Summary) -> String {
 
 /// Each service's tail, starred when bad, and each job's share of its possible speed.
 pub(super) fn timeline(out: &mut impl Write, trials: &[Trial], policy: &str) -> io::Result<()> {
-    let part = if policy == "alone" { Part::Alone } else { Part::Shared(policy.to_owned()) };
+    let part = match policy {
+        "alone" => Part::Alone,
+        "reference" => Part::Reference,
+        _ => Part::Shared(policy.to_owned()),
+    };
     for (trial, run) in trials.iter().flat_map(|t| t.runs(&part).map(move |run| (t, run))) {
         let (scenario, measured) = (&trial.scenario, &run.measured);
         writeln!(out, "\n{}, seed {}, from Unix second {}", scenario.name, trial.seed, run.start)?;
