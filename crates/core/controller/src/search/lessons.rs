@@ -13,6 +13,9 @@ pub(super) const SAME: f64 = 1.2;
 const COMFORT: f64 = 0.75;
 /// The same for a job whose cap is meagre anyway, or whose harm comes in bursts.
 const CAUTIOUS_COMFORT: f64 = 0.55;
+/// The same for a disk user with a clean record. At a fraction of its speed a writer already shows
+/// half or so of the tail that it would cause.
+const FIRST_COMFORT: f64 = 0.65;
 /// Repeated spikes lower a service's comfort, but not below this: a tail so far under its target
 /// does not explain them.
 const LEAST_COMFORT: f64 = 0.3;
@@ -82,6 +85,11 @@ impl Lessons {
     pub fn tolerable(&self, now: Mono, cautious: bool) -> f64 {
         let comfort = if cautious { self.comfort.min(CAUTIOUS_COMFORT) } else { self.comfort };
         comfort.max(self.quiet(now).map_or(0.0, |quiet| quiet.tail * SAME))
+    }
+
+    /// The same while a job's use of the disk rises for the first time.
+    pub fn tolerable_at_first(&self, now: Mono) -> f64 {
+        self.tolerable(now, true).max(FIRST_COMFORT)
     }
 
     /// Notes an alarm that passed while the suspects were frozen, and says whether it was more than

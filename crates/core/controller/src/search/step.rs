@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailbound_model::Resource;
 
 use super::{
-    Host, POOLED_STRAIN, Search,
+    Host, Search,
     lessons::SAME,
     suspects::Clue,
     trial::{Purpose, Trial},
@@ -54,9 +54,11 @@ impl Search {
             let tail = view.tail.min(service.view(seen - step, seen).tail);
             let exposed = trial.suspect.resource != Resource::Disk || service.is_disk_bound();
             let cautious = trial.is_delicate() && exposed;
-            // A job with a clean record is held to no more than one that started at full speed.
-            let least = if trial.purpose == Purpose::Meet { POOLED_STRAIN } else { 0.0 };
-            let share = tail / lessons.tolerable(host.now, cautious).max(least);
+            let tolerable = match trial.purpose {
+                Purpose::Meet if exposed => lessons.tolerable_at_first(host.now),
+                _ => lessons.tolerable(host.now, cautious),
+            };
+            let share = tail / tolerable;
             let quiet = lessons.quiet(host.now);
             let slowed = quiet.is_some_and(|quiet| view.is_slower(&quiet, SAME));
             let worse = slowed || quiet.is_none_or(|quiet| view.mean > quiet.mean * HIGHER_MEAN);

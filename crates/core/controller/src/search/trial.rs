@@ -23,6 +23,8 @@ const LEAP: f64 = 4.0;
 const UNNOTICED: f64 = 0.35;
 /// One whose tail is over this share has too little slack left for another step.
 const NEARLY_SPENT: f64 = 0.8;
+/// Below this level, a job that is let rise for the first time probably has far to go.
+const EARLY: f64 = 0.2;
 /// How long a step waits for a job that got past its knob to have made up for it.
 const DEBT_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -98,7 +100,7 @@ impl Trial {
 
     /// Whether to do without a next step that might go too far, at this share of what is tolerated.
     fn stops_short(&self, share: f64) -> bool {
-        let spent = self.purpose == Purpose::Meet && self.level < MEAGRE && share > NEARLY_SPENT;
+        let spent = self.purpose == Purpose::Meet && self.level < EARLY && share > NEARLY_SPENT;
         (self.is_delicate() || spent) && self.level < self.suspect.goal
     }
 

@@ -83,14 +83,14 @@ impl Search {
         let bursts = trial.suspect.resource == Resource::Disk && (leaks || trial.safe == 0.0);
         let level = match (trial.safe > 0.0 || probing, alarmed || finding.view.tail > 1.0) {
             _ if alarmed && bursts => 0.0,
+            // Its steps were let come closer to the target than a culprit may stay.
+            _ if trial.purpose == Purpose::Meet => trial.level / 8.0,
             (false, _) if corroborated => trial.level / 4.0,
             (false, _) => trial.level,
             (true, true) if !probing => {
                 trial.safe.min(trial.level / if trial.is_delicate() { 4.0 } else { 3.0 })
             }
             (true, true) => trial.safe.min(trial.level / 1.5),
-            // It was let come closer to the target than a culprit may stay.
-            (true, false) if trial.purpose == Purpose::Meet => trial.safe.min(trial.level / 4.0),
             (true, false) => trial.safe,
         };
         let sentence = Sentence {

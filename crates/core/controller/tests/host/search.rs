@@ -219,8 +219,8 @@ fn a_writer_that_a_syncing_service_tolerates_is_soon_free_and_so_is_the_next() {
         let mut world = World::new(seed, 1000.0);
         world.service_use.disk = 4e6;
         world.run(3.0);
-        // At full speed it takes the tail to 66% of the target.
-        let first = world.add(DISK, 1.0);
+        // At full speed it takes the tail to 56% of the target.
+        let first = world.add(DISK, 0.7);
         world.run(12.0);
         assert!(world.run(60.0)[&first] > 0.99, "seed {seed}");
         let second = world.add(DISK, 0.0);
