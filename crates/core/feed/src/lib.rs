@@ -24,8 +24,8 @@ pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
 pub use host::{HostEvent, HostFeed};
 pub use hub::{
-    Desk, DeskEvent, History, HistoryCounts, HistoryPiece, Measured, Request, Snapshot, Window,
-    Worst,
+    Desk, DeskEvent, Excerpt, History, HistoryCounts, HistoryPiece, Measured, Request, Snapshot,
+    Window, Worst,
 };
 pub use message::{
     BEACON_INTERVAL, Beacon, Down, Echo, FloorOrder, FromHost, Lane, LinkId, LogChunk, LogQuery,

@@ -152,10 +152,10 @@ impl<'a> Survey<'a> {
                     .is_some_and(|(resident, _)| !resident.warming && bad_of_last(resident, 5) >= 2)
         });
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
-        match (shaky, self.hindrance(job)) {
+        match (shaky, (ready < wanted).then(|| self.hindrance(job)).flatten()) {
             (Some(replica), _) => (PromiseState::AtRisk, describe(replica)),
             _ if tail > RISKY_TAIL => (PromiseState::AtRisk, describe(worst)),
-            (_, Some(cause)) if ready < wanted => {
+            (_, Some(cause)) => {
                 (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
             }
             _ => (PromiseState::Holding, describe(worst)),

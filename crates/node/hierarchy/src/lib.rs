@@ -16,7 +16,8 @@ use std::process::ExitCode;
 pub use hub::{Hub, HubEvents, HubStats, LogError};
 pub use link::parse_address;
 pub use tailbound_feed::{
-    FleetTime, FloorOrder, JobWindow, LogChunk, LogQuery, Measured, Member, Request, Window, Worst,
+    Excerpt, FleetTime, FloorOrder, JobWindow, LogChunk, LogQuery, Measured, Member, Request,
+    Window, Worst,
 };
 pub use uplink::{LogRequest, Uplink, UplinkStats};
 

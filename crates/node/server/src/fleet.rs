@@ -5,6 +5,7 @@ use tailbound_api::{Fleet, Harvest, HostCounts, PromiseStatus};
 use tailbound_ledger::{EventKind, Job, Standing};
 use tailbound_model::{MAX_MEASUREMENT_AGE, PromiseState, Resources, Target};
 use tailbound_planner::{Assessment, Survey};
+use tailbound_sketch::Summary;
 use tailbound_wire::Throttle;
 
 use crate::{
@@ -57,11 +58,13 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     }
     let now = replica.hub.now();
     let to = (now.0 / 1000).saturating_sub(ARRIVING_SECONDS);
+    let recent = replica.hub.excerpt(to.saturating_sub(RECENT_SECONDS), to);
     let services: Vec<_> = views::services(ledger).collect();
     let share = all_hosts.len().div_ceil(rayon::current_num_threads()).max(1);
     let censuses: Vec<_> = all_hosts.par_chunks(share).map(|hosts| survey.census(hosts)).collect();
-    let promises = one_by_one(services)
-        .filter_map(|job| promise(replica, job, survey.assess_from(&censuses, job), to));
+    let promises = one_by_one(services).filter_map(|job| {
+        promise(job, survey.assess_from(&censuses, job), &recent.requests(job.id))
+    });
     let mut promises: Vec<_> = promises.collect();
     let severity = |promise: &PromiseStatus| WORST_FIRST.iter().position(|it| *it == promise.state);
     let closeness = |promise: &PromiseStatus| promise.tail_ms.unwrap_or(0.0) / promise.target_ms;
@@ -82,11 +85,8 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     }
 }
 
-fn promise(replica: &Replica, job: &Job, assessment: Assessment, to: u64) -> Option<PromiseStatus> {
+fn promise(job: &Job, assessment: Assessment, recent: &Summary) -> Option<PromiseStatus> {
     let promise = job.spec().template.promise.as_ref()?;
-    let mut windows =
-        replica.hub.latency(job.id, to.saturating_sub(RECENT_SECONDS), to, RECENT_SECONDS);
-    let recent = windows.pop().map(|window| window.sketch).unwrap_or_default();
     let tail_ms = |target: &Target| recent.quantile(target.quantile).map(millis);
     let closeness = |target: &Target| tail_ms(target).unwrap_or(0.0) / millis(target.latency);
     let tightest = promise.targets.iter().max_by(|a, b| closeness(a).total_cmp(&closeness(b)))?;

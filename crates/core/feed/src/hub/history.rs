@@ -10,7 +10,7 @@ use super::{
     breach::Breaches,
     refill::{Comparison, Snapshot},
     rosters::Lapse,
-    store::Window,
+    store::{Excerpt, Window},
 };
 use crate::{Beacon, Bundle, Contributor, Down, FloorOrder, Progress, ToHost};
 
@@ -188,6 +188,11 @@ impl History {
     /// Whether a host's part of the job's windows in `range` is overdue, so that a peer may have it.
     pub fn lacks(&self, job: JobId, range: Range<u64>) -> bool {
         self.state.store.lacks(job, range)
+    }
+
+    /// Every job's requests in some of the newest seconds.
+    pub fn excerpt(&self, seconds: Range<u64>) -> Excerpt {
+        self.state.store.excerpt(seconds)
     }
 
     /// Each job's requests since this replica started, up to a few seconds ago.

@@ -11,4 +11,4 @@ mod store;
 pub use desk::{Desk, DeskEvent, Measured, Request};
 pub use history::{History, HistoryCounts};
 pub use refill::{HistoryPiece, Snapshot};
-pub use store::{Window, Worst};
+pub use store::{Excerpt, Window, Worst};

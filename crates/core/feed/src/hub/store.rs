@@ -18,6 +18,8 @@ use crate::Cell;
 
 const MINUTE: u64 = 60;
 const SECONDS_KEPT: u64 = 2 * 3600;
+/// Even over the budget, since breaches and the fleet summary are worked out from seconds.
+const SECONDS_ALWAYS_KEPT: u64 = 45;
 const MINUTES_KEPT: u64 = 24 * 3600;
 /// Seconds and minutes share this budget, and the oldest seconds make way as minutes accumulate.
 /// So memory stops growing once the seconds have filled it: within a quarter of an hour, for 900
@@ -124,6 +126,18 @@ impl Slice {
     }
 }
 
+/// A few recent seconds of every job, which can be merged without holding up the history.
+#[derive(Debug)]
+pub struct Excerpt(Vec<Arc<Slice>>);
+
+impl Excerpt {
+    /// The job's requests in all of them.
+    pub fn requests(&self, job: JobId) -> Summary {
+        let cells = self.0.iter().filter_map(|slice| slice.cells.get(&job));
+        cells.map(|stored| &stored.cell.sketch).collect()
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Store {
     /// By first second. Those before `rolled_until` are minutes, and the rest seconds.
@@ -171,6 +185,10 @@ impl Store {
         if second < self.rolled_until { second - second % MINUTE } else { second }
     }
 
+    pub fn excerpt(&self, seconds: Range<u64>) -> Excerpt {
+        Excerpt(self.slices.range(seconds).map(|(_, slice)| slice.clone()).collect())
+    }
+
     fn bytes_in(&self, range: Range<u64>) -> usize {
         self.slices.range(range).map(|(_, slice)| slice.bytes()).sum()
     }
@@ -189,7 +207,7 @@ impl Store {
         let crowded = self.bytes() > max_bytes;
         if let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next()
             && let age = settled.saturating_sub(oldest)
-            && (age > SECONDS_KEPT + MINUTE || crowded && age > MINUTE)
+            && (age > SECONDS_KEPT + MINUTE || crowded && age > SECONDS_ALWAYS_KEPT + MINUTE)
         {
             self.roll_up(oldest - oldest % MINUTE);
         }
@@ -314,6 +332,7 @@ mod tests {
             assert!(store.bytes() <= budget, "{second}");
             assert!(second < 400 || store.bytes() > budget - 62 * cell_bytes, "{second}");
         }
+        assert_eq!(store.excerpt(17_990..18_000).requests(JobId(1)).count(), 10);
         let windows = store.query(JobId(1), 0..u64::MAX, 1, |_| 0);
         assert_eq!(windows.iter().filter(|window| window.seconds == MINUTE).count(), 200);
         assert!(windows.windows(2).all(|pair| pair[0].start + pair[0].seconds == pair[1].start));

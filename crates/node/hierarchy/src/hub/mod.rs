@@ -18,8 +18,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tailbound_feed::{
-    Beacon, Desk, Down, FleetClock, History, HistoryCounts, LinkId, LogChunk, LogQuery, Measured,
-    Member, Progress, Request, ToHost, Window, WindowQuery,
+    Beacon, Desk, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId, LogChunk, LogQuery,
+    Measured, Member, Progress, Request, ToHost, Window, WindowQuery,
 };
 use tailbound_model::{HostName, Incarnation, JobId, UnixMillis};
 use tailbound_sketch::Summary;
@@ -203,6 +203,11 @@ impl Hub {
     /// that any peer in reach has.
     pub async fn fullest_latency(&self, job: JobId, from: u64, to: u64, step: u64) -> Vec<Window> {
         self.shared.fullest_windows(WindowQuery { job, from, to, step }).await
+    }
+
+    /// Every job's requests from fleet second `from` up to `to`, which are among the newest.
+    pub fn excerpt(&self, from: u64, to: u64) -> Excerpt {
+        self.shared.history.lock().excerpt(from..to)
     }
 
     /// Each job's requests since this server started, up to a few seconds ago.
