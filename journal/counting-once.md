@@ -58,6 +58,18 @@ Until resends or a copy have caught up, a server still holds short windows that 
 would stall them for as long as one link is down, so the server asks its peers and takes the highest count of each window. That is
 safe because no history ever counts a span twice.
 
+## Resends that fed an overload
+
+A soak of 20,000 hollow hosts on a starved machine never recovered. One relay had passed on 2.9 million resent deltas, and the servers
+copied each other's history every 10 s. Hosts resent 16 deltas every 1.5 s whether or not any arrived, and a resent delta is not merged.
+Now the burst doubles after a round that was confirmed and shrinks after one that was not, and copies are 20 s apart. In the simulated
+fleet, a server that dropped all sketches for 120 s was resent 6,337 deltas before the change; the test now allows fewer than 360. We did not
+repeat the starved soak, so we do not know that resends were its only cause.
+
+The new timing made two old tests fail, and both were bugs that had been there all along. A server could choose a peer, which then
+restarted, and **copy its empty history**; it now refuses a copy that is smaller than the peer had announced. And the totals for
+`/metrics` skipped a repeated delta even if its second had not been totalled yet.
+
 ## Restarts of an agent
 
 There were three holes. A test on real processes showed the first two (12 spans counted of 11; 10 of 11 never counted):

@@ -3,6 +3,7 @@
 pub(crate) mod outbox;
 mod replicas;
 mod reports;
+mod resends;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

@@ -4,17 +4,16 @@ use std::{collections::VecDeque, iter, time::Duration};
 
 use tailbound_model::{HostName, Incarnation, Mono};
 
-use super::replicas::Replicas;
+use super::{
+    replicas::Replicas,
+    resends::{FULL_BURST, RESEND_AFTER},
+};
 use crate::{Bundle, Cell, Contributor, JobWindow, Up};
 
 /// How long a host keeps its windows for a server that lacks them. After that, coverage says so.
 pub(crate) const RETENTION: Duration = Duration::from_secs(300);
 /// About 8 MiB: the whole retention for a host with 60 services.
 const MAX_CELLS: usize = 20_000;
-/// A receipt takes about half a second through two levels of relays.
-const RESEND_AFTER: Duration = Duration::from_millis(1500);
-/// Clears a backlog about ten times as fast as it grew, without flooding a replica that is slow.
-const BURST: usize = 16;
 /// A replica that is silent for longer is sent nothing of its own.
 const LISTENING: Duration = Duration::from_secs(1);
 
@@ -111,21 +110,22 @@ impl Outbox {
         };
 
         // Newest first: after an outage the present matters most.
-        for delta in self.deltas.iter_mut().rev().filter(|delta| delta.sent.is_none()).take(BURST) {
+        let unsent = self.deltas.iter_mut().rev().filter(|delta| delta.sent.is_none());
+        for delta in unsent.take(FULL_BURST) {
             delta.sent = Some(now);
             out.push(Up::Bundle(wrap(delta)));
         }
         for (&id, replica) in &mut replicas.each {
-            if replica.filling || now < replica.resend_after || now.since(replica.heard) > LISTENING
-            {
+            if replica.filling || now.since(replica.heard) > LISTENING {
                 continue;
             }
             let lacking = self.deltas.iter().filter(|delta| delta.name.sequence > replica.through);
             let overdue = |delta: &&Delta| delta.sent.is_some_and(|at| now >= at + RESEND_AFTER);
-            for delta in lacking.take_while(overdue).take(BURST) {
-                out.push(Up::Resent(id, wrap(delta)));
-                replica.resend_after = now + RESEND_AFTER;
-            }
+            let overdue = lacking.take_while(overdue);
+            let first = kept_from.max(replica.through.saturating_add(1));
+            let sequences = first..first + overdue.clone().count() as u64;
+            let count = replica.resends.poll(now, replica.through, sequences);
+            out.extend(overdue.take(count).map(|delta| Up::Resent(id, wrap(delta))));
         }
     }
 }

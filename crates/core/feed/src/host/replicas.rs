@@ -7,6 +7,7 @@ use std::{
 
 use tailbound_model::{HostName, Incarnation, Mono};
 
+use super::resends::Resends;
 use crate::{Beacon, Echo};
 
 /// A start of a server is forgotten after this much silence. Its seat is still waited for.
@@ -25,7 +26,7 @@ pub(super) struct Replica {
     pub filling: bool,
     /// Its latest receipt. This falls when the replica takes over a peer's history.
     pub through: u64,
-    pub resend_after: Mono,
+    pub resends: Resends,
 }
 
 #[derive(Debug, Default)]
@@ -45,7 +46,7 @@ impl Replicas {
                 heard: now,
                 filling: false,
                 through: 0,
-                resend_after: now,
+                resends: Resends::default(),
             });
             if replica.beacons.back().is_some_and(|&(_, sent)| sent >= beacon.sent) {
                 continue;

@@ -1,6 +1,6 @@
 //! The bulk lane at a replica: every service's merged latency, and how much of it is known.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tailbound_model::{HostName, Incarnation, JobId, Mono};
 use tailbound_sketch::Summary;
@@ -24,6 +24,8 @@ const MAX_AHEAD_SECONDS: u64 = 30;
 const STARTING_SECONDS: u64 = 30;
 /// A job's totals are dropped when it has had no tasks for this long.
 const TOTALS_SECONDS: u64 = 600;
+/// A replica that falls behind again and again may be overloaded, and copies would add to that.
+const COPY_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Figures about a [`History`], for metrics.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +48,10 @@ pub struct History {
     breaches: Breaches,
     comparison: Comparison,
     filling: bool,
+    /// No copy begins before this.
+    next_copy: Mono,
+    /// The deltas that the peer had counted when it was chosen for the copy under way.
+    offered: u64,
     /// Each job's requests since this replica started, with the last second that added to them.
     /// They are not copied from a peer, since a counter must neither leap nor fall.
     totals: BTreeMap<JobId, (Summary, u64)>,
@@ -53,6 +59,8 @@ pub struct History {
     /// The deltas of the histories that copies have replaced. A copy may lack some, which then come
     /// again but are in the totals already.
     replaced: Admission,
+    /// The last second that was totalled from those histories.
+    totalled_from_replaced: u64,
     counts: HistoryCounts,
 }
 
@@ -67,9 +75,12 @@ impl History {
             breaches: Breaches::default(),
             comparison: Comparison::default(),
             filling: false,
+            next_copy: Mono(0),
+            offered: 0,
             totals: BTreeMap::new(),
             totalled: settled,
             replaced: Admission::default(),
+            totalled_from_replaced: 0,
             counts: HistoryCounts::default(),
         }
     }
@@ -112,7 +123,7 @@ impl History {
                 continue;
             }
             self.state.store.entry(second, job).cell.merge(&cell);
-            if second <= self.totalled && !repeated {
+            if second <= self.totalled && !(repeated && second <= self.totalled_from_replaced) {
                 let (total, last) = self.totals.entry(job).or_default();
                 total.merge(&cell.sketch);
                 *last = self.totalled;
@@ -229,8 +240,10 @@ impl History {
         if self.filling {
             return None;
         }
-        let peer = self.comparison.poll(now, self.progress())?;
-        self.filling = true;
+        let (peer, theirs) =
+            self.comparison.poll(now, self.progress()).filter(|_| now >= self.next_copy)?;
+        (self.filling, self.next_copy) = (true, now + COPY_INTERVAL);
+        self.offered = theirs.admitted;
         Some(peer)
     }
 
@@ -238,10 +251,17 @@ impl History {
     pub fn finish_refill(&mut self, copy: Option<Snapshot>) -> Option<Snapshot> {
         self.filling = false;
         self.comparison = Comparison::default();
-        self.counts.refills += u64::from(copy.is_some());
+        // The peer may have restarted since it was chosen.
+        let offered = std::mem::take(&mut self.offered);
+        let copy = copy.filter(|copy| copy.admission.admitted >= offered);
+        match copy {
+            Some(_) => self.counts.refills += 1,
+            None => self.next_copy = Mono(0),
+        }
         let replaced = std::mem::replace(&mut self.state, copy?);
         self.began = None;
         self.replaced.absorb(&replaced.admission);
+        self.totalled_from_replaced = self.totalled;
         Some(replaced)
     }
 

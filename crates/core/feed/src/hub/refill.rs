@@ -31,8 +31,8 @@ impl Comparison {
         self.heard.insert(peer.name.clone(), peer.progress);
     }
 
-    /// The peer to copy from, if there is one.
-    pub fn poll(&mut self, now: Mono, ours: Progress) -> Option<HostName> {
+    /// The peer to copy from, if there is one, and what it says that it has.
+    pub fn poll(&mut self, now: Mono, ours: Progress) -> Option<(HostName, Progress)> {
         if self.before.as_ref().is_some_and(|(at, ..)| now.since(*at) < SAMPLE_INTERVAL)
             || self.heard.is_empty()
         {
@@ -46,8 +46,7 @@ impl Comparison {
                 theirs.skipped < ours_before.skipped && theirs.admitted >= ours_before.admitted;
             !theirs.filling && (far_ahead && theirs.admitted > ours.admitted || fewer_holes)
         };
-        let best = heard.into_iter().filter(is_better).max_by_key(|(_, theirs)| theirs.admitted);
-        best.map(|(name, _)| name)
+        heard.into_iter().filter(is_better).max_by_key(|(_, theirs)| theirs.admitted)
     }
 }
 

@@ -48,6 +48,8 @@ pub struct Replica {
     pub reachable: bool,
     pub skew_seconds: i64,
     pub events: Vec<DeskEvent>,
+    /// While it drops all sketches, how many of those were resent ones.
+    pub swamped: Option<usize>,
     /// When it will ask a peer for its history.
     refill: Option<(Mono, usize)>,
 }
@@ -103,7 +105,16 @@ impl Fleet {
         let id = Incarnation(self.random.random());
         let (desk, history) = (Desk::new(id), History::new(id, self.second()));
         let events = Vec::new();
-        Replica { id, desk, history, reachable: true, skew_seconds: 0, events, refill: None }
+        Replica {
+            id,
+            desk,
+            history,
+            reachable: true,
+            skew_seconds: 0,
+            events,
+            swamped: None,
+            refill: None,
+        }
     }
 
     pub fn new_host(&mut self, index: usize) -> Host {
@@ -210,6 +221,10 @@ impl Fleet {
                             (host, start),
                             message,
                         ));
+                    }
+                    Up::Bundle(_) if replica.swamped.is_some() => {}
+                    Up::Resent(..) if replica.swamped.is_some() => {
+                        replica.swamped = replica.swamped.map(|resent| resent + 1);
                     }
                     Up::Bundle(bundle) | Up::Resent(_, bundle) => {
                         for receipt in replica.history.handle_bundle(second, bundle) {

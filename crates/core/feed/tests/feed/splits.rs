@@ -87,3 +87,16 @@ fn a_dead_replica_costs_a_host_bounded_memory_and_no_loss() {
     assert_exact(&fleet, fleet.second() - 2, "after its return");
     assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)));
 }
+
+#[test]
+fn a_replica_that_cannot_keep_up_is_resent_less_than_it_is_sent() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    steady(&mut fleet, 10);
+    fleet.replicas[2].swamped = Some(0);
+    steady(&mut fleet, 120);
+    let resent = fleet.replicas[2].swamped.take().unwrap();
+    assert!(resent < 120 * HOSTS / 2, "{resent} deltas were resent");
+    assert!(fleet.replicas[2].history.counts().refills <= 6);
+    heal(&mut fleet);
+    assert_exact(&fleet, fleet.second() - 2, "once it keeps up");
+}

@@ -1,0 +1,52 @@
+//! Paces a host's resends to one replica.
+//!
+//! A resent delta is not merged, so it costs a replica hundreds of times what it did at first. If
+//! hosts resent at a fixed rate, a replica that had fallen behind would never catch up.
+
+use std::{ops::Range, time::Duration};
+
+use tailbound_model::Mono;
+
+/// A receipt takes about half a second through two levels of relays.
+pub(super) const RESEND_AFTER: Duration = Duration::from_millis(1500);
+const LONGEST_WAIT: Duration = Duration::from_secs(6);
+/// Covers the death of a relay.
+const FIRST_BURST: usize = 4;
+/// Clears a backlog about ten times as fast as it grew.
+pub(super) const FULL_BURST: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Resends {
+    last: Option<Round>,
+}
+
+#[derive(Debug)]
+struct Round {
+    sequences: Range<u64>,
+    burst: usize,
+    at: Mono,
+    wait: Duration,
+}
+
+impl Resends {
+    /// How many deltas to resend, of those `overdue` at a replica whose receipt says `through`:
+    /// more after a round that was confirmed, and fewer after one that was not.
+    pub fn poll(&mut self, now: Mono, through: u64, overdue: Range<u64>) -> usize {
+        if overdue.is_empty() {
+            self.last = None;
+            return 0;
+        }
+        let (burst, wait) = match &self.last {
+            None => (FIRST_BURST, RESEND_AFTER),
+            Some(last) if now < last.at + last.wait => return 0,
+            Some(last) if through + 1 >= last.sequences.end => (last.burst * 2, RESEND_AFTER),
+            Some(last) if through >= last.sequences.start => (last.burst * 3 / 4, RESEND_AFTER),
+            Some(last) => (last.burst / 2, (last.wait * 3 / 2).min(LONGEST_WAIT)),
+        };
+        let burst = burst.clamp(1, FULL_BURST);
+        let sequences = overdue.start..overdue.end.min(overdue.start + burst as u64);
+        let count = sequences.end - sequences.start;
+        self.last = Some(Round { sequences, burst, at: now, wait });
+        count as usize
+    }
+}
