@@ -1,4 +1,4 @@
-//! Spreads a service's replicas again when a host that they could not use comes back, or joins.
+//! Spreads a service's replicas again when a host that they had to leave comes back, or another joins.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,9 +16,10 @@ const OPEN_FOR: Duration = Duration::from_secs(30);
 const TURN_SECONDS: u64 = 10;
 
 impl Planner {
-    /// Moves the newest of the job's most crowded replicas to an emptier zone or host, replacement
-    /// first. Only a host that opened after that replica was placed will do, so this never undoes
-    /// a move that was made for a reason.
+    /// Moves the job's most crowded replica to an emptier zone or host, replacement first.
+    ///
+    /// One that is where its submission put it stays there. Only a host that opened after the
+    /// replica was placed will do, so this never undoes a move that was made for a reason.
     pub(super) fn respread(
         &mut self,
         survey: &Survey,
@@ -40,7 +41,8 @@ impl Planner {
             let (zone, host) = (in_zone.get(&zone_of(host)), on_host.get(&host.id));
             (zone.copied().unwrap_or(0), host.copied().unwrap_or(0))
         };
-        let crowded = roster.filled().max_by_key(|it| (crowding(it.host), it.task.assigned));
+        let later = roster.filled().filter(|it| it.task.assigned_index > job.declared_index);
+        let crowded = later.max_by_key(|it| (crowding(it.host), it.task.assigned));
         let Some(mover) = crowded else { return };
         let (zone_mates, host_mates) = (crowding(mover.host).0 - 1, crowding(mover.host).1 - 1);
         if host_mates == 0 && (zone_mates == 0 || job.spec().spread.is_none()) {

@@ -142,17 +142,20 @@ fn replicas_that_a_drain_or_a_silence_crowded_spread_again_when_the_host_is_back
 }
 
 #[test]
-fn a_new_zone_gets_its_share_of_the_replicas_and_an_even_spread_is_left_alone() {
-    let mut world = World::new(1, 4.0);
-    world.register(3, 4.0, 1);
-    world.run(1);
+fn a_zone_gets_its_share_back_and_replicas_that_never_had_to_leave_are_left_alone() {
+    let mut world = World::new(3, 4.0);
+    let h2 = || "h2".parse().unwrap();
     world.accept("zoned web; promise; replicas = 2; spread = 'zone'");
-    world.accept("plain web; promise; replicas = 2");
+    world.request(Request::Drain { host: h2() });
+    world.run(8);
+    world.accept("settled web; promise; replicas = 3");
     world.run(3);
-    world.register(2, 4.0, 1);
+    let settled = world.tasks("settled");
+    assert_eq!(world.ready("zoned"), ["h1", "h3"]);
+    world.request(Request::Undrain { host: h2() });
     world.run(60);
     assert!(world.ready("zoned").len() == 2 && world.ready("zoned").contains(&"h2".into()));
-    assert_eq!(world.ready("plain"), ["h1", "h3"]);
+    assert_eq!(world.tasks("settled"), settled);
 }
 
 #[test]
