@@ -42,10 +42,12 @@ pub(crate) fn lesson<'a>(survey: &Survey<'a>, spec: &JobSpec) -> Option<Lesson<'
         (&theirs.image, &theirs.env, &theirs.secrets) == (&ours.image, &ours.env, &ours.secrets)
     });
     let lessons = twins.filter_map(|twin| Some(Lesson { cpu: need_going_by(twin, spec)?, twin }));
-    let mut lessons: Vec<_> = lessons.collect();
-    lessons.sort_by_key(|lesson| lesson.cpu);
-    let middle = lessons.len() / 2;
-    lessons.into_iter().nth(middle).filter(|lesson| lesson.cpu != spec.cpu)
+    let lessons: Vec<_> = lessons.collect();
+    let mut sizes: Vec<_> = lessons.iter().map(|lesson| lesson.cpu).collect();
+    sizes.sort_unstable();
+    let median = *sizes.get(sizes.len() / 2).filter(|cpu| **cpu != spec.cpu)?;
+    // The oldest of that size is the one that was measured, and did not just follow it.
+    lessons.into_iter().find(|lesson| lesson.cpu == median)
 }
 
 /// What a replica of `spec` needs if it behaves like those of `job`, where they tell.

@@ -57,6 +57,7 @@ pub async fn run(&Options { service, cpus, declare, greedy }: &Options) -> Resul
     drop(traffic);
 
     let seen = service.judge(&[address]).await;
+    cluster.stop()?;
     let met = filled && service.held(seen) && reserved <= 1.5 * f64::from(smallest);
     println!(
         "{}",

@@ -10,7 +10,7 @@ const SHARE_WITHOUT_BASELINE: f32 = 0.25;
 const SHARE_WITH_BASELINE: f32 = 0.02;
 /// A request gets cheaper under load by about this many seconds, as wake-ups and cache misses are
 /// shared, and by no more than the next share of its cost.
-const SAVED_UNDER_LOAD: f32 = 100e-6;
+const SAVED_UNDER_LOAD: f32 = 150e-6;
 const MAX_SAVED_SHARE: f32 = 0.3;
 
 /// One task's recent use, after its warm-up.
