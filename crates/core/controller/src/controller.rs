@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_model::{JobId, JobName, MAX_MEASUREMENT_AGE, Mono, Resource, TaskId, WINDOW};
+use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Resource, TaskId, WINDOW};
 use tailbound_wire::{BatchUse, Notice, NoticeKind, Resident, Throttle};
 
 use crate::{
@@ -104,14 +104,8 @@ impl Controller {
 
     /// Adds a best-effort task, which shares its job's limits. Returns the job's disk cap in bytes a
     /// second, which must be in force before the task starts.
-    pub fn add_best_effort(
-        &mut self,
-        now: Mono,
-        task: TaskId,
-        job: JobId,
-        name: JobName,
-    ) -> Option<u64> {
-        let job = self.jobs.entry(job).or_insert_with(|| Job::new(name, now));
+    pub fn add_best_effort(&mut self, now: Mono, task: TaskId, job: JobId) -> Option<u64> {
+        let job = self.jobs.entry(job).or_insert_with(|| Job::new(now));
         job.tasks.insert(task, false);
         job.changed = now;
         self.search.take_precautions(job);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_model::{JobId, JobName, Millicores, Mono, Resource, TaskId};
+use tailbound_model::{JobId, Millicores, Mono, Resource, TaskId};
 use tailbound_wire::BatchUse;
 
 use crate::{
@@ -18,7 +18,6 @@ const STOPPING_DISK_RATE: f64 = 5e7;
 
 #[derive(Debug)]
 pub(crate) struct Job {
-    pub name: JobName,
     /// Its tasks on this host, and whether each has been asked to stop.
     pub tasks: BTreeMap<TaskId, bool>,
     /// When its latest task came or went.
@@ -45,9 +44,8 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    pub fn new(name: JobName, now: Mono) -> Self {
+    pub fn new(now: Mono) -> Self {
         Self {
-            name,
             tasks: BTreeMap::new(),
             changed: now,
             used: Use::default(),

@@ -54,11 +54,11 @@ pub(crate) fn notice(kind: NoticeKind, job: Option<JobId>, evidence: String) -> 
 }
 
 /// Such as "checkout's tail was at 340% of its target (p99 under 25 ms; 96 of 2400 requests missed
-/// it)".
+/// it in the handler)".
 pub(crate) fn describe(service: &Service, view: &View) -> String {
     let targets: Vec<String> = service.spec.targets.iter().map(ToString::to_string).collect();
     let mut text = format!(
-        "{}'s tail was at {} of its target ({}; {} of {} requests missed it",
+        "{}'s tail was at {} of its target ({}; {} of {} requests missed it in the handler",
         service.spec.name,
         percent(view.tail),
         targets.join(" and "),
@@ -72,7 +72,7 @@ pub(crate) fn describe(service: &Service, view: &View) -> String {
         (waits.link, "for the link"),
     ] {
         if wait >= Duration::from_millis(1) {
-            text += &format!("; requests waited {} ms {place}", wait.as_millis());
+            text += &format!("; outside it they waited {} ms {place}", wait.as_millis());
         }
     }
     text + ")"

@@ -84,7 +84,7 @@ pub(crate) struct Service {
     recent: f64,
     /// What waits have lately added to its spans' tail, as a share of the tightest target.
     overhead: f64,
-    recurring: Option<Recurring>,
+    pub recurring: Option<Recurring>,
     served_windows: i64,
     pub spikes: Spikes,
 }

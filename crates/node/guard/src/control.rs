@@ -127,19 +127,18 @@ impl Control {
 
     fn watch(&mut self, now: Mono, watched: &Watched) {
         let Watched { key, job_name, template, started, .. } = watched;
-        let name = job_name.clone();
         if let Some(promise) = &template.promise {
             let targets = promise.targets.clone();
             let spec = Guaranteed {
                 job: key.job,
-                name,
+                name: job_name.clone(),
                 targets,
                 started: *started,
                 warmup: template.warmup,
             };
             self.controller.add_guaranteed(key.task, spec);
         } else if !key.committed {
-            let disk_rate = self.controller.add_best_effort(now, key.task, key.job, name);
+            let disk_rate = self.controller.add_best_effort(now, key.task, key.job);
             let fresh = || Knobs::new(self.isolation.batch_job(key.job), self.adopting);
             let knobs = self.knobs.entry(key.job).or_insert_with(fresh);
             knobs.mark_stale();

@@ -19,6 +19,8 @@ use crate::{
 
 /// The shortest and longest look at a service after a cut.
 const LOOK: (Duration, Duration) = (Duration::from_millis(150), Duration::from_secs(2));
+/// The requests that show a hiccup to be over.
+const GLANCE: u64 = 8;
 /// How long the first suspects get to prove guilty before the rest are frozen too.
 const WIDEN_AFTER: Duration = Duration::from_millis(300);
 /// How long everything stays frozen without relief before batch work is cleared.
@@ -107,7 +109,13 @@ impl Search {
         let Some(service) = host.services.get(&check.victim) else {
             return self.abandon(host, check.trial);
         };
-        let (seen, look) = (service.seen_until(host.now), look(service, &check.alarm));
+        let hiccup = check.trial.is_none()
+            && check.alarm.tail > 1.0
+            && self.waiting.iter().all(|suspect| suspect.clue == Clue::Present)
+            && self.lessons[&check.victim].expects_hiccup(host.now, service);
+        let full_look = look(service, needed_requests(&check.alarm));
+        let look = if hiccup { look(service, GLANCE) } else { full_look };
+        let seen = service.seen_until(host.now);
         let frozen_for = seen.since(check.widened_at);
         if frozen_for < look {
             return Phase::Checking(check);
@@ -115,6 +123,11 @@ impl Search {
         let view = service.view(seen - look, seen);
         if view.tail <= 1.0 && view.tail * SAME < check.alarm.tail {
             self.since = seen;
+            if look < full_look {
+                // Too few requests to learn from. If it was no hiccup, the next alarm comes at once.
+                self.lessons(check.victim).note_alarm(host.now, service.rate(), &check.alarm);
+                return self.release(host);
+            }
             let quiet_before = self.lessons[&check.victim].quiet(host.now);
             for (&task, service) in host.services {
                 self.lessons(task).set_quiet(host.now, service.view(seen - look, seen));
@@ -155,10 +168,17 @@ impl Search {
         let passed_by_itself = was_over && just_before.requests > 0 && just_before.tail <= 1.0;
         if let Some(trial) = check.trial {
             let others_cured_it = check.widened_at != check.cut_at;
-            return self.interrupted(host, trial, finding, passed_by_itself || others_cured_it);
+            let doubtful =
+                passed_by_itself || others_cured_it || self.lessons[&check.victim].has_hiccups(now);
+            return self.interrupted(host, trial, finding, doubtful);
         }
-        let repeated =
-            self.lessons(check.victim).note_incident(now, service.rate(), check.usual, &quiet);
+        let repeated = self.lessons(check.victim).note_incident(
+            now,
+            service,
+            &check.alarm,
+            check.usual,
+            &quiet,
+        );
         for suspect in std::mem::take(&mut self.waiting) {
             let Some(job) = host.jobs.get_mut(&suspect.job) else { continue };
             let memory = if suspect.clue >= Clue::Surge { SURGE_MEMORY } else { SHARED_MEMORY };
@@ -219,8 +239,11 @@ impl Search {
     }
 }
 
-/// Long enough for six more misses if the harm went on as it was, so luck rarely passes for help.
-fn look(service: &Service, harm: &View) -> Duration {
-    let needed = (6 * harm.requests).checked_div(harm.missed).unwrap_or(100).max(50);
-    Duration::from_secs_f64(needed as f64 / service.rate().max(1.0)).clamp(LOOK.0, LOOK.1)
+/// Enough for six more misses if the harm went on as it was, so luck rarely passes for help.
+fn needed_requests(harm: &View) -> u64 {
+    (6 * harm.requests).checked_div(harm.missed).unwrap_or(100).max(50)
+}
+
+fn look(service: &Service, requests: u64) -> Duration {
+    Duration::from_secs_f64(requests as f64 / service.rate().max(1.0)).clamp(LOOK.0, LOOK.1)
 }

@@ -26,6 +26,10 @@ const COMFORT_RECOVERY: f64 = 0.1 / 600.0;
 const QUIET_LIFE: Duration = Duration::from_secs(300);
 /// Three alarms within this are a pattern.
 const RECURRING: Duration = Duration::from_secs(90);
+/// How long hiccups, and a search for their cause, are remembered.
+const HICCUP_MEMORY: Duration = Duration::from_secs(300);
+/// Enough misses for about three alarms of a quiet service.
+const ALARM_MISSES: u64 = 12;
 /// Freezing is tried again after this long, doubling while the same breach lasts.
 const FIRST_EXCUSE: Duration = Duration::from_secs(30);
 const LONGEST_EXCUSE: Duration = Duration::from_secs(600);
@@ -37,6 +41,12 @@ pub(super) struct Lessons {
     quiet: Option<(Mono, View)>,
     /// Its latest alarms.
     incidents: VecDeque<Mono>,
+    /// An alarm before this is the last one's harm going on.
+    goes_on_until: Mono,
+    /// When an alarm last came long after another.
+    last_hiccup: Option<Mono>,
+    /// Hiccups alone set off no search before this.
+    next_inquiry: Mono,
     /// Set while it is harmed by something that freezing did not cure.
     excuse: Option<Excuse>,
     /// Its median span when freezing last did not help, by which the same trouble is known again.
@@ -59,6 +69,9 @@ impl Default for Lessons {
             comfort: COMFORT,
             quiet: None,
             incidents: VecDeque::new(),
+            goes_on_until: Mono(0),
+            last_hiccup: None,
+            next_inquiry: Mono(0),
             excuse: None,
             familiar: 0.0,
             noisy_until: Mono(0),
@@ -92,14 +105,53 @@ impl Lessons {
         self.tolerable(now, true).max(FIRST_COMFORT)
     }
 
-    /// Notes an alarm that passed while the suspects were frozen, and says whether it was more than
-    /// a hiccup. `usual` is the service's tail and mean before it.
-    pub fn note_incident(&mut self, now: Mono, rate: f64, usual: (f64, f64), quiet: &View) -> bool {
-        // Lasting harm raises its next alarm within about a thousand requests.
-        let soon = Duration::from_secs_f64((1000.0 / rate.max(1.0)).clamp(3.0, 30.0));
-        let continues = self.incidents.back().is_some_and(|at| now.since(*at) < soon);
+    /// Whether an alarm now would be more than a hiccup: the last one's harm is going on, or hiccups
+    /// are using up what the promise allows and no search has lately looked for their cause.
+    fn is_more_than_hiccup(&self, now: Mono, service: &Service) -> bool {
+        now < self.goes_on_until || (service.recurring.is_some() && now >= self.next_inquiry)
+    }
+
+    /// Whether an alarm now, with no particular suspect, would be taken for a hiccup whatever a long
+    /// look at the service showed.
+    pub fn expects_hiccup(&self, now: Mono, service: &Service) -> bool {
+        let earlier = self.incidents.iter().filter(|at| now.since(**at) < RECURRING).count();
+        let looked_lately = self.quiet.is_some_and(|(at, _)| now.since(at) < RECURRING);
+        !self.is_more_than_hiccup(now, service) && (earlier < 2 || looked_lately)
+    }
+
+    /// Whether it has lately had alarms that passed, so that one more proves little.
+    pub fn has_hiccups(&self, now: Mono) -> bool {
+        self.last_hiccup.is_some_and(|at| now.since(at) < HICCUP_MEMORY)
+    }
+
+    /// Notes an alarm that has passed.
+    pub fn note_alarm(&mut self, now: Mono, rate: f64, alarm: &View) {
+        if now >= self.goes_on_until && !self.incidents.is_empty() {
+            self.last_hiccup = Some(now);
+        }
         self.incidents.retain(|at| now.since(*at) < RECURRING);
         self.incidents.push_back(now);
+        // Harm that goes on as it was brings enough misses for several more alarms in this time.
+        let requests = (ALARM_MISSES * alarm.requests).checked_div(alarm.missed).unwrap_or(0);
+        let soon = (requests.min(1000) as f64 / rate.max(1.0)).clamp(3.0, 30.0);
+        self.goes_on_until = now + Duration::from_secs_f64(soon);
+    }
+
+    /// Notes an alarm that passed while the suspects were frozen, and says whether it was more than
+    /// a hiccup. `usual` is the service's tail and mean before it.
+    pub fn note_incident(
+        &mut self,
+        now: Mono,
+        service: &Service,
+        alarm: &View,
+        usual: (f64, f64),
+        quiet: &View,
+    ) -> bool {
+        let continues = self.is_more_than_hiccup(now, service);
+        self.note_alarm(now, service.rate(), alarm);
+        if continues {
+            self.next_inquiry = now + HICCUP_MEMORY;
+        }
         // Spikes that keep coming while batch work eats the slack: leave more slack.
         let (tail, mean) = usual;
         let eaten = tail > LEAST_COMFORT.max(quiet.tail * SAME) && mean > quiet.mean * SAME;

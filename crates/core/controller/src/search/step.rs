@@ -65,7 +65,9 @@ impl Search {
             if (exposed || share > 1.0) && (worse, share) > (worst.finding.is_some(), worst.share) {
                 let finding = worse.then_some(Finding { victim, view, slowed });
                 let patience = if trial.purpose == Purpose::Meet { 2 } else { STRAINED_STEPS };
-                let lasting = watched >= step * patience || tail > 1.0 || cautious;
+                let lasting = watched >= step * patience
+                    || cautious
+                    || (tail > 1.0 && !lessons.has_hiccups(host.now));
                 worst = Strain { share, finding, lasting };
             }
         }

@@ -8,7 +8,7 @@ use tailbound_wire::NoticeKind;
 use super::{
     Host, Phase, Search,
     suspects::{Clue, Suspect},
-    verdict::Finding,
+    verdict::{Finding, Sign},
 };
 use crate::{
     cap::{Cap, MEAGRE},
@@ -52,7 +52,7 @@ pub(super) struct Trial {
 
     /// The strain at that level.
     strain: Option<f64>,
-    /// Whether an alarm has already been put down to chance.
+    /// Whether an alarm at this level has already been put down to chance.
     forgiven: bool,
 }
 
@@ -129,11 +129,11 @@ impl Search {
         match strain.finding {
             Some(_) if strain.share > 1.0 && !strain.lasting => return Phase::Trying(trial),
             Some(finding) if strain.share > 1.0 => {
-                return self.convict(host, &trial, finding, false);
+                return self.convict(host, &trial, finding, Sign::Strain);
             }
             Some(finding) if risky && trial.stops_short(strain.share) => {
                 (trial.safe, trial.level) = (trial.level, trial.level * STRIDE);
-                return self.convict(host, &trial, finding, false);
+                return self.convict(host, &trial, finding, Sign::Trend);
             }
             _ => {}
         }
@@ -159,7 +159,7 @@ impl Search {
             STRIDE
         };
         (trial.safe, trial.level) = (trial.level, trial.suspect.goal.min(trial.level * stride));
-        trial.strain = Some(strain.share);
+        (trial.strain, trial.forgiven) = (Some(strain.share), false);
         trial.apply(host).map_or_else(|| self.next(host), Phase::Trying)
     }
 
@@ -174,7 +174,7 @@ impl Search {
         let suspected = trial.suspect.stands_out() && trial.purpose != Purpose::Meet;
         let plain = suspected || (finding.corroborates(host, trial.suspect) && !doubtful);
         if plain || trial.forgiven || trial.purpose == Purpose::Probe {
-            return self.convict(host, &trial, finding, true);
+            return self.convict(host, &trial, finding, Sign::Alarm);
         }
         trial.forgiven = true;
         trial.apply(host).map_or_else(|| self.next(host), Phase::Trying)
@@ -196,17 +196,13 @@ impl Search {
     }
 
     fn acquit(&mut self, host: &mut Host, trial: &Trial) -> Phase {
-        let (now, Suspect { job, resource, .. }) = (host.now, trial.suspect);
+        let (now, Suspect { job, .. }) = (host.now, trial.suspect);
         if let Some(cap) = host.cap(trial.suspect) {
             cap.settled = now;
             cap.untested &= !cap.is_free();
             cap.hurt.take_if(|hurt| hurt.level <= trial.level);
-            let runs = if cap.is_free() {
-                format!("has all the {resource} that it wants")
-            } else {
-                format!("runs at {}", allowance(cap))
-            };
-            let text = format!("{runs}, and every service kept its slack");
+            let speed = if cap.is_free() { "full speed".into() } else { allowance(cap) };
+            let text = format!("raised to {speed}, and every service kept its slack");
             host.post(Topic::Restored, NoticeKind::Restored, job, text);
         }
         self.next(host)

@@ -46,6 +46,16 @@ impl Finding {
     }
 }
 
+/// How a trial showed harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Sign {
+    Alarm,
+    /// A tail passed what its service tolerates.
+    Strain,
+    /// It rose so fast that the next step would.
+    Trend,
+}
+
 struct Sentence {
     /// What happened, as the start of a clause about the victim.
     because: &'static str,
@@ -60,14 +70,15 @@ struct Sentence {
 }
 
 impl Search {
-    /// The job on trial brought the harm back, and set off an alarm or only took the slack.
+    /// The job on trial has shown that it does harm.
     pub(super) fn convict(
         &mut self,
         host: &mut Host,
         trial: &Trial,
         finding: Finding,
-        alarmed: bool,
+        sign: Sign,
     ) -> Phase {
+        let alarmed = sign == Sign::Alarm;
         self.disregard_until(host.now);
         let corroborated = finding.corroborates(host, trial.suspect);
         if !corroborated && host.now < self.lessons[&finding.victim].noisy_until {
@@ -94,7 +105,13 @@ impl Search {
             (true, false) => trial.safe,
         };
         let sentence = Sentence {
-            because: if alarmed { "when it ran faster," } else { "it was taking the slack, and" },
+            because: match sign {
+                Sign::Alarm => "when it ran faster,",
+                Sign::Strain => "when it ran faster it took the slack, and",
+                Sign::Trend => {
+                    "each step raised the tail too steeply to risk another, and at the last"
+                }
+            },
             hurt: trial.level,
             level,
             corroborated,
@@ -159,8 +176,8 @@ impl Search {
             cap.basis = Basis::Borrowed;
         }
         let held = allowance(cap);
-        let (name, harm) = (&host.jobs[&suspect.job].name, describe(service, &finding.view));
-        let text = format!("{name} is held to {held}: {} {harm}", sentence.because);
+        let harm = describe(service, &finding.view);
+        let text = format!("held to {held}: {} {harm}", sentence.because);
         if confirmed {
             self.grow_wary(host, suspect);
             report_harm(host, suspect.job, suspect.resource, text);

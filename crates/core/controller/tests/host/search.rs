@@ -237,3 +237,21 @@ fn a_service_that_only_writes_a_log_slows_no_writer() {
     let writer = world.add(DISK, 0.0);
     assert!(world.run(3.0)[&writer] > 0.99);
 }
+
+#[test]
+fn a_quiet_service_that_pauses_to_collect_garbage_costs_innocent_jobs_little() {
+    // A pause every 10 s uses up all the misses that the promise allows.
+    for (seed, every, least) in [(1, 10.0, 0.8), (2, 20.0, 0.95), (3, 45.0, 0.95)] {
+        let mut world = World::new(seed, 40.0);
+        let jobs = [world.add(CPU, 0.0), world.add(CPU, 0.0)];
+        let rounds = (600.0 / every) as u32;
+        for _ in 0..rounds {
+            world.run(every - 0.1);
+            world.delay = Duration::from_millis(60);
+            world.run(0.1);
+            world.delay = Duration::ZERO;
+        }
+        let work = jobs.map(|job| world.job(job).work / (f64::from(rounds) * every));
+        assert!(work.iter().all(|&share| share > least), "every {every} s: {work:?}");
+    }
+}

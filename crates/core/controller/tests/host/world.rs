@@ -91,8 +91,7 @@ impl World {
     pub fn add(&mut self, appetite: Use, harm: f64) -> JobId {
         let id = self.jobs.len() as u64 + 1;
         self.jobs.insert(JobId(id), Batch { appetite, harm, ..Batch::default() });
-        let name = "batch".parse().unwrap();
-        let disk_rate = self.controller.add_best_effort(self.now, TaskId(id), JobId(id), name);
+        let disk_rate = self.controller.add_best_effort(self.now, TaskId(id), JobId(id));
         self.limits.insert(JobId(id), Limits { disk_rate, ..Limits::default() });
         JobId(id)
     }

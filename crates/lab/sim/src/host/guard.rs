@@ -79,7 +79,7 @@ impl Guard {
             self.intakes.insert(id, (job, Intake::new(targets.clone())));
             self.controller.add_guaranteed(id, Guaranteed { job, name, targets, started, warmup });
         } else if !template.class.is_committed() {
-            self.controller.add_best_effort(now, id, job, name);
+            self.controller.add_best_effort(now, id, job);
         }
     }
 
