@@ -1,10 +1,13 @@
 //! What every long-running process needs besides its connections.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, os::fd::RawFd};
 
 use anyhow::Context;
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::{
+    io::fcntl_dupfd_cloexec,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -13,11 +16,20 @@ use tokio::{
 /// The media type of Prometheus's text format.
 pub const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
+/// Covers a server's or a relay's connections, in 256 KiB of the kernel's memory.
+const DESCRIPTORS_FORESEEN: u64 = 32_768;
+
 /// Lifts the limit on open files to its ceiling: the usual 1,024 is too few for a fleet's sockets.
+///
+/// It also grows the kernel's table of descriptors once, now. Each later doubling would wait for an
+/// RCU grace period, and stall every thread that opens or accepts anything for tens of milliseconds.
 pub fn raise_file_limit() -> anyhow::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .context("cannot raise the limit on open files")
+        .context("cannot raise the limit on open files")?;
+    let last = maximum.unwrap_or(u64::MAX).min(DESCRIPTORS_FORESEEN) - 1;
+    let duplicate = fcntl_dupfd_cloexec(io::stderr(), last as RawFd);
+    duplicate.map(drop).context("cannot make room for open files")
 }
 
 /// Catches SIGINT and SIGTERM from now on. The future is ready once either has come.
