@@ -1,20 +1,23 @@
 //! The hosts' latest digests, which every replica keeps so that a new leader starts warm.
 
-use std::sync::Arc;
+use std::{mem::replace, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tailbound_hierarchy::Measured;
 use tailbound_ledger::Ledger;
 use tailbound_planner::{Fleet, Survey};
 use tailbound_transport::clock;
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::sleep};
 
 use crate::replica::Replica;
 
-/// Digests taken in under one hold of the lock: about a quarter of a millisecond.
-const DIGESTS_PER_TURN: usize = 128;
+/// Digests taken in before the view is replaced: a few milliseconds of work.
+const DIGESTS_PER_TURN: usize = 2_048;
 
-/// The planner's view of the fleet, behind a lock that readers hold only to clone it.
+/// Lets digests gather, since each new view copies the parts that it shares with the last.
+const GATHERING: Duration = Duration::from_millis(5);
+
+/// The planner's view of the fleet, behind a lock that is held only to clone or replace it.
 #[derive(Default)]
 pub struct Measurements(Mutex<Fleet>);
 
@@ -31,11 +34,14 @@ impl Measurements {
 
 /// Takes in digests for as long as the hub yields them.
 pub async fn follow(replica: Arc<Replica>, mut digests: mpsc::Receiver<Measured>) {
-    let mut arrived = Vec::new();
+    let (mut fleet, mut arrived) = (Fleet::default(), Vec::new());
     while digests.recv_many(&mut arrived, DIGESTS_PER_TURN).await > 0 {
-        let mut fleet = replica.measurements.0.lock();
         for Measured { digest, not_before } in arrived.drain(..) {
             fleet.observe(digest, not_before);
         }
+        let outdated = replace(&mut *replica.measurements.0.lock(), fleet.clone());
+        sleep(GATHERING).await;
+        // Whoever lets go of a view last frees its digests, and that should not be a lane.
+        drop(outdated);
     }
 }
