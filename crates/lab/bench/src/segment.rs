@@ -1,6 +1,6 @@
 //! One stretch of a trial on one machine: start the tasks, send the load, and measure.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use anyhow::{Context, Result};
 use tailbound_model::JobSpec;
@@ -17,8 +17,6 @@ use crate::{
 const TICK: Duration = Duration::from_millis(5);
 /// How far into each second the one before it is looked at, by when its answers are mostly in.
 const OBSERVE_AFTER: Duration = Duration::from_millis(50);
-/// The clients outrank the sink, the server and all else on their CPU, or they would add latency.
-const CLIENT_NICENESS: i32 = -15;
 
 /// A segment's place in the timetable, in Unix seconds.
 #[derive(Clone, Copy, Debug)]
@@ -121,7 +119,7 @@ impl Segment<'_> {
             ));
         }
         self.rig.link.outside(|| {
-            rustix::process::setpriority_process(None, CLIENT_NICENESS)?;
+            outrank_everything().context("giving the clients real-time priority")?;
             Ok(plans
                 .into_iter()
                 .map(|(plan, replicas)| Client::start_share(plan, replicas))
@@ -160,6 +158,18 @@ impl Segment<'_> {
         }
         Ok(())
     }
+}
+
+/// Lets this thread, and those that it starts, preempt the sink, the server and all else on their CPU.
+/// At any nice value, a client may wait out another thread's time slice, and count that as latency.
+fn outrank_everything() -> io::Result<()> {
+    // SAFETY: `sched_param` is plain data, for which zeroes are valid, and it outlives the call.
+    let result = unsafe {
+        let mut lowest: libc::sched_param = std::mem::zeroed();
+        lowest.sched_priority = 1;
+        libc::sched_setscheduler(0, libc::SCHED_FIFO, &lowest)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// Seconds since boot in which a hypervisor ran something else on this machine's CPUs.
