@@ -166,9 +166,13 @@ impl Isolation {
         Ok(crate::process::from_ticks(stat.lines().filter_map(idle_ticks).sum()))
     }
 
-    /// Undoes [`crate::Joiner::lend_priority`], whose caller may have died before it could.
-    pub fn take_back_priority(&self) -> Result<()> {
-        self.backend.idle_switch().map_or(Ok(()), |switch| crate::error::write(switch, 1))
+    /// Lends best-effort work normal priority, or takes it back.
+    ///
+    /// A [move](crate::Joiner::move_in) waits for every process that is in the middle of a fork, an
+    /// `exec` or an exit, and every later fork on the machine waits for the move. If that process is
+    /// starved at idle priority, nothing can start a thread for minutes. This takes no cgroup lock.
+    pub fn lend_priority(&self, lent: bool) -> Result<()> {
+        self.backend.idle_switch().map_or(Ok(()), |it| crate::error::write(it, u8::from(!lent)))
     }
 
     /// Gives best-effort work the lowest CPU weight in place of `cpu.idle`, as Kubernetes does. This

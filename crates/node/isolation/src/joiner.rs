@@ -3,8 +3,8 @@
 use std::{
     fs::File,
     io::{self, Write},
-    os::fd::AsFd,
-    path::{Path, PathBuf},
+    os::fd::{AsFd, AsRawFd},
+    path::Path,
 };
 
 use rustix::{
@@ -13,6 +13,9 @@ use rustix::{
 };
 
 use crate::{CpuSet, Error, Result};
+
+/// The C library's constant is too narrow to hold it.
+const CLONE_INTO_CGROUP: u64 = 1 << 33;
 
 /// Puts the calling process into one task's group. Everything is opened beforehand, so
 /// [`Joiner::join`] neither allocates nor locks.
@@ -27,8 +30,8 @@ pub struct Joiner {
     /// Set where no `cpu.idle` does the job.
     pub(crate) idle_policy: bool,
     pub(crate) best_effort: bool,
-    /// The `cpu.idle` file of the host's best-effort class, if it has one.
-    pub(crate) idle_switch: Option<PathBuf>,
+    /// The folder of the last of `cgroups`, if that one is in the v2 tree.
+    pub(crate) unified: Option<File>,
 }
 
 impl Joiner {
@@ -39,13 +42,42 @@ impl Joiner {
             affinity: affinity.map(CpuSet::mask),
             idle_policy: best_effort && idle_policy,
             best_effort,
-            idle_switch: None,
+            unified: None,
         }
     }
 
     pub(crate) fn open(path: &Path) -> Result<File> {
         let file = File::options().write(true).open(path);
         file.map_err(|cause| Error::new(format!("open {}", path.display()), cause))
+    }
+
+    /// Forks a process whose parent is the caller's parent. Returns its id, and `None` in the process.
+    ///
+    /// It is born in its v2 cgroup, which unlike a move holds up no other fork. It may be born
+    /// frozen, so the caller should hold no file that others wait for. [`Joiner::move_in`] does the
+    /// rest: v1 hierarchies, and v2 where `clone3` is missing or filtered out.
+    ///
+    /// # Safety
+    ///
+    /// The caller must have only one thread.
+    pub unsafe fn fork_sibling(&mut self) -> io::Result<Option<process::Pid>> {
+        let born_inside = self.unified.as_ref().map(|folder| {
+            // The kernel's `clone_args`, which begins with the flags and ends with the cgroup.
+            let mut arguments = [0u64; 11];
+            arguments[0] = libc::CLONE_PARENT as u64 | CLONE_INTO_CGROUP;
+            arguments[10] = folder.as_raw_fd() as u64;
+            // SAFETY: it shares no memory, so this is a `fork`, and no other thread holds a lock.
+            unsafe { libc::syscall(libc::SYS_clone3, &arguments, size_of_val(&arguments)) }
+        });
+        let id = match born_inside.filter(|id| *id >= 0) {
+            Some(id) => {
+                self.cgroups.pop();
+                id
+            }
+            // SAFETY: as above.
+            None => unsafe { libc::syscall(libc::SYS_clone, libc::CLONE_PARENT, 0, 0, 0, 0) },
+        };
+        if id < 0 { Err(io::Error::last_os_error()) } else { Ok(process::Pid::from_raw(id as i32)) }
     }
 
     /// Moves another process into the cgroups, where [`Joiner::join`] would have it move itself.
@@ -56,17 +88,6 @@ impl Joiner {
     pub fn move_in(&self, process: process::Pid) -> io::Result<()> {
         let id = process.as_raw_nonzero().to_string();
         self.cgroups.iter().try_for_each(|mut procs| procs.write_all(id.as_bytes()))
-    }
-
-    /// Lends the host's best-effort work normal priority, or takes it back.
-    ///
-    /// A move waits for every process that is in the middle of a fork, an `exec` or an exit, and
-    /// every later fork on the machine waits for the move. If that process is starved at idle
-    /// priority, nothing can start a thread for minutes. This switch takes no cgroup lock.
-    pub fn lend_priority(&self, lent: bool) -> io::Result<()> {
-        self.idle_switch
-            .iter()
-            .try_for_each(|file| std::fs::write(file, if lent { "0" } else { "1" }))
     }
 
     /// Starts a new session, joins the group and takes on its class's priorities.

@@ -180,9 +180,6 @@ impl Runs {
         let mut reason = String::new();
         if let Some(mut failure) = failure {
             let _ = failure.read_to_string(&mut reason).await;
-            if let Err(error) = self.0.isolation.take_back_priority() {
-                tracing::warn!(%error, "cannot return best-effort work to idle priority");
-            }
             let pid = self.0.runs.borrow().get(&task).and_then(Stored::running);
             if let Some(running) = pid.filter(|_| reason.is_empty()) {
                 self.update(task, attempt, running);

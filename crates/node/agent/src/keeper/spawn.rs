@@ -2,8 +2,11 @@
 //!
 //! `Command::spawn` would wait for the child's `exec`, and a child that has joined a frozen or
 //! starved group may not get there for a long time. So the keeper forks, and hears of a failure
-//! later, through a socket that a successful `exec` closes. Over the same socket the child says when
-//! it has let go of the keeper's files, and hears when the keeper has moved it into its group.
+//! later, through a socket that a successful `exec` closes.
+//!
+//! It takes two forks. The first makes a helper, which lets go of the keeper's files, forks the task's
+//! process into its group as another child of the keeper, names it over that socket and exits. The
+//! process goes on when the keeper answers with an empty line.
 
 use std::{
     fs,
@@ -14,14 +17,14 @@ use std::{
     },
     path::{Path, PathBuf},
     process::Command,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, anyhow};
 use rustix::{
     fs::{Access, Mode, OFlags},
     mount::{self, MountFlags, MountPropagationFlags},
-    process::{Gid, Pid, Uid},
+    process::{Gid, Pid, Uid, WaitOptions},
 };
 use tailbound_isolation::{Isolation, Joiner};
 
@@ -46,7 +49,6 @@ pub unsafe fn fork(
     output: &OwnedFd,
 ) -> io::Result<(Pid, UnixStream)> {
     let (mut failure, report) = UnixStream::pair()?;
-    let began = Instant::now();
     // SAFETY: with one thread no lock is held, so the child may allocate and do I/O.
     match unsafe { libc::fork() } {
         -1 => Err(io::Error::last_os_error()),
@@ -60,31 +62,63 @@ pub unsafe fn fork(
                 close_from(FAILURE_FD + 1);
                 std::os::fd::FromRawFd::from_raw_fd(FAILURE_FD)
             };
-            let Err(error) = become_task(launch, isolation, work, &mut report);
-            let _ = write!(report, "{error:#}");
+            // SAFETY: the helper has one thread too.
+            let _ = match unsafe { fork_task(launch, isolation) } {
+                Ok(Forked::Helper(pid, refusal)) => writeln!(report, "{pid} {refusal}"),
+                Ok(Forked::Task(joiner)) => {
+                    let Err(error) = become_task(launch, &joiner, work, &report);
+                    write!(report, "{error:#}")
+                }
+                Err(error) => writeln!(report, "0 {error}"),
+            };
             // SAFETY: `_exit` runs none of the keeper's clean-up.
             unsafe { libc::_exit(127) }
         }
-        pid => {
-            let pid = Pid::from_raw(pid).expect("a child's id is positive");
+        helper => {
             drop(report);
-            let mut admit = || {
-                failure.read_exact(&mut [0])?;
-                let joiner = isolation.task(launch.key).joiner()?;
-                let moved = joiner.move_in(pid);
-                // The child may have lent priority, and be frozen before it can take it back. One that
-                // is killed first is seen to by the watcher of its socket.
-                if began.elapsed() >= MOVE_PATIENCE {
-                    joiner.lend_priority(false)?;
-                }
-                anyhow::Ok(moved?)
-            };
-            // The child gives up, and says so, on any answer but the one that lets it go on.
-            let answer = admit().map_or_else(|error| error.to_string(), |()| String::new());
-            let _ = failure.write_all(format!("{answer}\n").as_bytes());
+            let line = await_helper(&failure, isolation);
+            rustix::process::waitpid(Pid::from_raw(helper), WaitOptions::empty())?;
+            let line = line?;
+            let (pid, refusal) = line.split_once(' ').unwrap_or(("0", "its helper died"));
+            let pid = pid.parse().ok().and_then(Pid::from_raw);
+            let pid = pid.ok_or_else(|| io::Error::other(refusal.trim_end()))?;
+            let _ = failure.write_all(refusal.as_bytes());
             Ok((pid, failure))
         }
     }
+}
+
+enum Forked {
+    /// With the task's process, and why it is not in its group; nothing if it is.
+    Helper(Pid, String),
+    Task(Joiner),
+}
+
+/// # Safety
+///
+/// The process must have only one thread.
+unsafe fn fork_task(launch: &Launch, isolation: &Isolation) -> anyhow::Result<Forked> {
+    let mut joiner = isolation.task(launch.key).joiner()?;
+    // SAFETY: passed on to the caller.
+    let Some(pid) = unsafe { joiner.fork_sibling() }? else { return Ok(Forked::Task(joiner)) };
+    let refusal = joiner.move_in(pid).err().map(|error| error.to_string());
+    Ok(Forked::Helper(pid, refusal.unwrap_or_default()))
+}
+
+/// Reads the helper's line. A move that is stuck holds up every fork on the machine, so it is freed.
+fn await_helper(helper: &UnixStream, isolation: &Isolation) -> io::Result<String> {
+    helper.set_read_timeout(Some(MOVE_PATIENCE))?;
+    let (mut reader, mut line) = (io::BufReader::new(helper), String::new());
+    if reader.read_line(&mut line).is_err() {
+        helper.set_read_timeout(None)?;
+        let lent = isolation.lend_priority(true);
+        let heard = reader.read_line(&mut line);
+        if let Err(error) = lent.and(isolation.lend_priority(false)) {
+            tracing::warn!(%error, "cannot change the priority of best-effort work");
+        }
+        heard?;
+    }
+    Ok(line)
 }
 
 /// Closes every descriptor from `first` on.
@@ -101,31 +135,15 @@ pub unsafe fn close_from(first: RawFd) {
     }
 }
 
-/// Waits until the keeper has moved this process into its group. A move that is stuck holds the
-/// keeper's only thread and every fork on the machine, so it falls to this process to free it.
-fn await_move(keeper: &mut UnixStream, joiner: &Joiner) -> anyhow::Result<()> {
-    keeper.write_all(&[0])?;
-    keeper.set_read_timeout(Some(MOVE_PATIENCE))?;
-    let (mut keeper, mut answer) = (io::BufReader::new(keeper), String::new());
-    if keeper.read_line(&mut answer).is_err() {
-        keeper.get_ref().set_read_timeout(None)?;
-        joiner.lend_priority(true)?;
-        let heard = keeper.read_line(&mut answer);
-        joiner.lend_priority(false)?;
-        heard?;
-    }
-    anyhow::ensure!(answer == "\n", "{}", answer.trim_end());
-    Ok(())
-}
-
 fn become_task(
     launch: &Launch,
-    isolation: &Isolation,
+    joiner: &Joiner,
     work: &Path,
-    keeper: &mut UnixStream,
+    keeper: &UnixStream,
 ) -> anyhow::Result<std::convert::Infallible> {
-    let joiner = isolation.task(launch.key).joiner().context("cannot join its group")?;
-    await_move(keeper, &joiner).context("cannot join its group")?;
+    let mut answer = String::new();
+    io::BufReader::new(keeper).read_line(&mut answer)?;
+    anyhow::ensure!(answer == "\n", "cannot join its group: {}", answer.trim_end());
     let program = &launch.command[0];
     let own_program = launch
         .own_program

@@ -182,7 +182,12 @@ impl Backend for Cgroups {
     fn joiner(&self, task: TaskKey) -> Result<Joiner> {
         let affinity = (!self.bases.contains_key(&Controller::Cpuset)).then_some(&self.cpus);
         let mut joiner = Joiner::new(!task.committed, affinity, !self.has_idle);
-        joiner.idle_switch = self.idle_switch();
+        let unified = self.unified_dir(Node::Task(task));
+        let open = |(dir, _): (PathBuf, _)| {
+            fs::File::open(&dir)
+                .map_err(|cause| Error::new(format!("open {}", dir.display()), cause))
+        };
+        joiner.unified = unified.map(open).transpose()?;
         // Joining a frozen group stops the process before `exec`, and its parent waits for `exec`.
         // The freezer therefore comes last, and the guard thaws a job while a task joins it. The CPU
         // controller comes just before, so that the process keeps its priority for as long as it can.
