@@ -1,6 +1,7 @@
 //! Hands out ports that no other task on the machine has, whichever agent started it.
 
 use std::{
+    io,
     net::{Ipv4Addr, SocketAddr},
     ops::Range,
     os::{
@@ -31,7 +32,7 @@ impl Claim {
         let name = net::SocketAddr::from_abstract_name(format!("tailbound-port-{port}"))?;
         match UnixDatagram::bind_addr(&name) {
             Ok(hold) => Ok(Self { port, _hold: hold }),
-            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
                 Err(anyhow!("port {port} belongs to another task on this machine"))
             }
             Err(error) => Err(error).with_context(|| format!("cannot claim port {port}")),
@@ -40,12 +41,30 @@ impl Claim {
 
     /// Claims a port that nothing is using.
     pub fn any() -> anyhow::Result<Self> {
-        let claims = (0..TRIES).filter_map(|_| Self::exactly(rand::random_range(RANGE)).ok());
+        Self::first_of((0..TRIES).map(|_| rand::random_range(RANGE)))
+    }
+
+    fn first_of(ports: impl Iterator<Item = u16>) -> anyhow::Result<Self> {
+        let claims =
+            ports.filter(|port| !is_set_aside(*port)).filter_map(|port| Self::exactly(port).ok());
         let free = claims.into_iter().find(|claim| is_free(claim.port));
         free.with_context(|| {
             format!("found no free port from {} to {}", RANGE.start, RANGE.end - 1)
         })
     }
+}
+
+/// Keeps [`Claim::any`] off a port until dropped, so that its owner can claim it again after a restart.
+pub fn set_aside(port: u16) -> io::Result<UnixDatagram> {
+    UnixDatagram::bind_addr(&aside(port)?)
+}
+
+fn is_set_aside(port: u16) -> bool {
+    UnixDatagram::unbound().and_then(|probe| probe.connect_addr(&aside(port)?)).is_ok()
+}
+
+fn aside(port: u16) -> io::Result<net::SocketAddr> {
+    net::SocketAddr::from_abstract_name(format!("tailbound-aside-{port}"))
 }
 
 /// Binds without `SO_REUSEADDR`, as the strictest task would.
@@ -64,6 +83,15 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn a_port_that_is_set_aside_goes_only_to_who_asks_for_it() {
+        let claim = Claim::any().unwrap();
+        let (port, _aside) = (claim.port, set_aside(claim.port).unwrap());
+        drop(claim);
+        assert!(Claim::first_of([port].into_iter()).is_err());
+        Claim::exactly(port).unwrap();
+    }
 
     #[test]
     fn a_claimed_port_is_not_given_again() {

@@ -63,9 +63,19 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
         let runs = Runs::recover(folder.clone(), isolation.clone());
         let heard = clock::now();
         let lease_ends = heard + LEASE;
-        Keeper { folder, setup, lock, isolation, runs, heard, lease_ends, floor: None }
-            .serve()
-            .await
+        Keeper {
+            folder,
+            setup,
+            lock,
+            isolation,
+            runs,
+            heard,
+            lease_ends,
+            span_port: None,
+            floor: None,
+        }
+        .serve()
+        .await
     })
 }
 
@@ -77,6 +87,8 @@ struct Keeper {
     runs: Runs,
     heard: Mono,
     lease_ends: Mono,
+    /// Where tasks send their spans, kept from other hosts on this machine while the agent is away.
+    span_port: Option<std::os::unix::net::UnixDatagram>,
     floor: Option<Floor>,
 }
 
@@ -128,7 +140,12 @@ impl Keeper {
         }
     }
 
-    fn greet(&self, stream: UnixStream) -> Agent {
+    fn greet(&mut self, stream: UnixStream) -> Agent {
+        // An agent that found no tasks has chosen another port.
+        self.span_port = None;
+        self.span_port = folder::load::<Setup>(&self.folder.setup())
+            .and_then(|setup| crate::ports::set_aside(setup.otlp_port))
+            .ok();
         let (mut outgoing, requests) = protocol::split(stream);
         // It holds two updates for each task at most, and one for each heartbeat and each lifted floor.
         let (updates, mut queue) = mpsc::unbounded_channel();
