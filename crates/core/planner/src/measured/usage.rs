@@ -8,6 +8,10 @@ const MEMORY_WINDOWS: u32 = 15;
 const SHARE_WITHOUT_BASELINE: f32 = 0.25;
 /// With idle use known, the estimate may reach this much further.
 const SHARE_WITH_BASELINE: f32 = 0.02;
+/// A task is idle once two windows without requests agree within this many cores, at no more than
+/// the next. The CPU of its start-up would pass for a fixed cost, and make requests look free.
+const IDLE_STEADY_WITHIN: f32 = 0.003;
+const MAX_IDLE_CORES: f32 = 0.05;
 /// A request gets cheaper under load by about this many seconds, as wake-ups and cache misses are
 /// shared, and by no more than the next share of its cost.
 const SAVED_UNDER_LOAD: f32 = 150e-6;
@@ -22,8 +26,10 @@ pub(crate) struct Usage {
     pub(crate) rate: f32,
     /// Cores used over those windows.
     pub(crate) cores: f32,
-    /// The least CPU seen in a window without requests.
+    /// The least CPU seen while idle.
     idle_cores: Option<f32>,
+    /// The CPU of the latest window without requests.
+    quiet_cores: Option<f32>,
 }
 
 impl Usage {
@@ -33,7 +39,10 @@ impl Usage {
             return self;
         }
         if window.requests == 0 {
-            self.idle_cores = Some(self.idle_cores.map_or(cores, |least| least.min(cores)));
+            let change = self.quiet_cores.replace(cores).map(|before| (before - cores).abs());
+            if cores <= MAX_IDLE_CORES && change.is_some_and(|it| it <= IDLE_STEADY_WITHIN) {
+                self.idle_cores = Some(self.idle_cores.map_or(cores, |least| least.min(cores)));
+            }
             return self;
         }
         self.windows = self.windows.saturating_add(1);

@@ -3,7 +3,7 @@
 use tailbound_model::{Millicores, PromiseState};
 use tailbound_planner::Request;
 
-use crate::world::{HEALTHY, Program, World};
+use crate::world::{HEALTHY, IDLE, Program, World};
 
 #[test]
 fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
@@ -105,6 +105,21 @@ fn a_nearly_idle_service_keeps_what_it_declared() {
     world.accept("web web; promise; cpu = 4");
     world.run(90);
     assert_eq!(world.tasks("web")[0].size.cpu, Millicores(4000));
+}
+
+#[test]
+fn a_trickle_sizes_a_service_only_if_it_was_seen_idle_and_not_just_starting() {
+    for (before, sized) in [([0.002, 0.002, 0.002], 1010), ([1.0, 1.0, 0.04], 4000)] {
+        let mut world = World::new(1, 8.0);
+        world.accept("web web; promise; cpu = 4");
+        for cores in before {
+            world.programs.insert("web", Program { cores, ..IDLE });
+            world.run(1);
+        }
+        world.programs.insert("web", Program { cores: 0.043, requests: 5, ..HEALTHY });
+        world.run(60);
+        assert_eq!(world.tasks("web")[0].size.cpu, Millicores(sized));
+    }
 }
 
 #[test]
