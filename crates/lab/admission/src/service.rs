@@ -119,7 +119,11 @@ impl Service {
             std::fs::create_dir(&own)?;
             let mut command = Command::new(std::env::current_exe()?);
             command.args(self.arguments()).args(["--bind", "127.0.0.1", "--port", "0"]);
-            command.current_dir(own).stdout(Stdio::piped()).kill_on_drop(true);
+            command
+                .current_dir(own)
+                .stdout(Stdio::piped())
+                .stderr(Stdio::null())
+                .kill_on_drop(true);
             let mut copy = on_cpus(&host_cpus(cpus)?, || command.spawn())?;
             let mut output = BufReader::new(copy.stdout.take().context("no output")?).lines();
             let line = output.next_line().await?.context("the service did not start")?;
