@@ -75,6 +75,8 @@ pub(crate) struct Hurt {
     pub expires: Mono,
     /// Whether the evidence is good enough to move the job on.
     pub confirmed: bool,
+    /// Whether it is only that the job, which is always busy, was so at two alarms.
+    pub circumstantial: bool,
     /// The victim's alarms since, for which the job was too slow to be blamed.
     pub alibis: u32,
 }

@@ -221,7 +221,10 @@ impl Service {
     /// Whether computing, or waiting to, is enough of its usual latency to explain a slowdown.
     pub fn is_cpu_bound(&self, view: &View) -> bool {
         let computing = self.used.cpu / self.rate().max(1.0) + view.waits.run_queue.as_secs_f64();
-        computing >= self.median.as_secs_f64() / 3.0
+        // The latest windows may be the slow ones.
+        let windows = (0..HISTORY.as_secs() as i64).filter_map(|back| self.windows.get(back));
+        let medians = windows.filter_map(|window| window.spans.quantile(Quantile::P50));
+        computing >= medians.min().unwrap_or_default().as_secs_f64() / 3.0
     }
 
     /// The median tail of the latest windows, which one spike does not move.

@@ -74,6 +74,7 @@ impl Search {
             let clues = [Clue::Burst, Clue::Surge, Clue::Shared, Clue::Present];
             let frozen = host.jobs.values().any(|job| job.is_present() && job.level() == 0.0);
             if !clues.into_iter().any(|clue| self.freeze(host, victim, &alarm, clue)) && !frozen {
+                self.lessons(victim).note_hiccup(now);
                 self.since = now;
                 return Phase::Calm;
             }
@@ -91,10 +92,15 @@ impl Search {
 
     /// Freezes the running jobs with at least this clue against them, and says if there were any.
     fn freeze(&mut self, host: &mut Host, victim: TaskId, view: &View, least: Clue) -> bool {
-        let before = self.waiting.len();
+        let (before, excused) =
+            (self.waiting.len(), self.lessons[&victim].has_own_trouble(host.now));
         for (&id, job) in host.jobs.iter_mut() {
             if job.is_present() && job.is_active() && !job.held && job.level() > 0.0 {
-                let suspect = Suspect::new(host.now, id, job, &host.services[&victim], view);
+                let mut suspect = Suspect::new(host.now, id, job, &host.services[&victim], view);
+                let steady = matches!(suspect.clue, Clue::Shared | Clue::Record);
+                if excused && steady && suspect.resource == Resource::Disk {
+                    suspect.clue = Clue::Present;
+                }
                 if suspect.clue >= least {
                     job.held = true;
                     self.waiting.push_back(suspect);
@@ -123,6 +129,10 @@ impl Search {
         let view = service.view(seen - look, seen);
         if view.tail <= 1.0 && view.tail * SAME < check.alarm.tail {
             self.since = seen;
+            let unexplained = self.waiting.iter().all(|suspect| suspect.clue == Clue::Present);
+            if check.trial.is_none() && unexplained {
+                self.lessons(check.victim).note_hiccup(host.now);
+            }
             if look < full_look {
                 // Too few requests to learn from. If it was no hiccup, the next alarm comes at once.
                 self.lessons(check.victim).note_alarm(host.now, service.rate(), &check.alarm);

@@ -4,7 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use tailbound_model::Mono;
 
-use crate::service::{Service, View};
+use crate::{
+    cap::LONG_MEMORY,
+    service::{Service, View},
+};
 
 /// A figure within this factor of another is the same, as far as noise lets us tell.
 pub(super) const SAME: f64 = 1.2;
@@ -43,8 +46,10 @@ pub(super) struct Lessons {
     incidents: VecDeque<Mono>,
     /// An alarm before this is the last one's harm going on.
     goes_on_until: Mono,
-    /// When an alarm last came long after another.
+    /// When an alarm last came that nothing explained.
     last_hiccup: Option<Mono>,
+    /// When alarms were last seen to come with the disk quiet, and how many had come lately.
+    own_trouble: Option<(Mono, usize)>,
     /// Hiccups alone set off no search before this.
     next_inquiry: Mono,
     /// Set while it is harmed by something that freezing did not cure.
@@ -71,6 +76,7 @@ impl Default for Lessons {
             incidents: VecDeque::new(),
             goes_on_until: Mono(0),
             last_hiccup: None,
+            own_trouble: None,
             next_inquiry: Mono(0),
             excuse: None,
             familiar: 0.0,
@@ -91,7 +97,9 @@ impl Lessons {
     }
 
     pub fn set_quiet(&mut self, now: Mono, view: View) {
-        self.quiet = Some((now, view));
+        if view.requests > 0 {
+            self.quiet = Some((now, view));
+        }
     }
 
     /// The highest tail that is no reason to hold batch work back.
@@ -114,9 +122,8 @@ impl Lessons {
     /// Whether an alarm now, with no particular suspect, would be taken for a hiccup whatever a long
     /// look at the service showed.
     pub fn expects_hiccup(&self, now: Mono, service: &Service) -> bool {
-        let earlier = self.incidents.iter().filter(|at| now.since(**at) < RECURRING).count();
         let looked_lately = self.quiet.is_some_and(|(at, _)| now.since(at) < RECURRING);
-        !self.is_more_than_hiccup(now, service) && (earlier < 2 || looked_lately)
+        !self.is_more_than_hiccup(now, service) && (self.recent_incidents(now) < 2 || looked_lately)
     }
 
     /// Whether it has lately had alarms that passed, so that one more proves little.
@@ -124,11 +131,33 @@ impl Lessons {
         self.last_hiccup.is_some_and(|at| now.since(at) < HICCUP_MEMORY)
     }
 
-    /// Notes an alarm that has passed.
-    pub fn note_alarm(&mut self, now: Mono, rate: f64, alarm: &View) {
-        if now >= self.goes_on_until && !self.incidents.is_empty() {
+    /// Notes an alarm for which no job stood out, unless it is the last one's harm going on.
+    pub fn note_hiccup(&mut self, now: Mono) {
+        if now >= self.goes_on_until {
             self.last_hiccup = Some(now);
         }
+    }
+
+    /// Notes that its alarms have gone on while the disk was quiet.
+    pub fn note_own_trouble(&mut self, now: Mono) {
+        self.own_trouble = Some((now, self.recent_incidents(now) + 1));
+        self.last_hiccup = Some(now);
+    }
+
+    /// Whether its alarms come no more often than they did with the disk quiet, so that a job's steady
+    /// use of the disk is no clue.
+    pub fn has_own_trouble(&self, now: Mono) -> bool {
+        self.own_trouble.is_some_and(|(at, incidents)| {
+            now.since(at) < LONG_MEMORY && self.recent_incidents(now) <= 2 * incidents
+        })
+    }
+
+    fn recent_incidents(&self, now: Mono) -> usize {
+        self.incidents.iter().filter(|at| now.since(**at) < RECURRING).count()
+    }
+
+    /// Notes an alarm that has passed.
+    pub fn note_alarm(&mut self, now: Mono, rate: f64, alarm: &View) {
         self.incidents.retain(|at| now.since(*at) < RECURRING);
         self.incidents.push_back(now);
         // Harm that goes on as it was brings enough misses for several more alarms in this time.

@@ -12,6 +12,7 @@
 //! Freezing first is what keeps windows whole: it is certain to stop harm from any resource, and the
 //! way back then approaches the harmful level from below, where slack shrinks before a window breaks.
 
+mod appeal;
 mod check;
 mod lessons;
 mod precautions;
@@ -46,6 +47,9 @@ const STRAIN_SECONDS: f64 = 3.0;
 /// The same over about this many requests together, beside a job that shares the service's disk.
 const POOLED_STRAIN: f64 = 0.8;
 const POOLED_REQUESTS: f64 = 500.0;
+
+/// A service's own latency is taken from this long without batch work.
+const UNDISTURBED: Duration = Duration::from_secs(5);
 
 /// The search's view of the host at one tick.
 pub(crate) struct Host<'a> {
@@ -95,6 +99,8 @@ pub(crate) struct Search {
     waiting: VecDeque<Suspect>,
     lessons: BTreeMap<TaskId, Lessons>,
     precautions: Precautions,
+    /// When best-effort work last used enough of anything to matter.
+    batch_seen: Mono,
     /// Evidence from before this has been acted on.
     since: Mono,
     /// No level that has broken a window is tried again before this.
@@ -111,10 +117,17 @@ impl Search {
     /// Advances by one tick, and returns the tasks to evict.
     pub fn step(&mut self, host: &mut Host) -> Vec<(TaskId, String)> {
         self.lessons.retain(|task, _| host.services.contains_key(task));
+        if host.jobs.values().any(|job| job.is_present() && job.is_active()) {
+            self.batch_seen = host.now;
+        }
+        let alone = host.now.since(self.batch_seen) >= UNDISTURBED;
         for (&task, service) in host.services {
             let lessons = self.lessons.entry(task).or_default();
             if host.new_window {
                 lessons.close_window(host.now, service);
+            }
+            if host.new_window && alone && service.windows.bad() & 0b11111 == 0 {
+                lessons.set_quiet(host.now, service.view(host.now - UNDISTURBED, host.now));
             }
         }
         self.phase = match std::mem::take(&mut self.phase) {

@@ -14,6 +14,8 @@ use crate::{
 
 /// How long one culprit's use of the disk or link makes the host wary of every other job's.
 const WARINESS: Duration = Duration::from_secs(3600);
+/// A job that has passed a trial is not tried again for another job's harm within this long.
+const ACQUITTAL: Duration = Duration::from_secs(300);
 /// The bytes a second that a job is assumed to want, while no job has shown what the disk can do.
 const FAST_DISK: f64 = 2e9;
 
@@ -50,8 +52,10 @@ impl Precautions {
     pub fn apply(&self, job: &mut Job) {
         for (&resource, &(learned, full)) in &self.wary_of {
             let covered = |cap: &Cap| {
-                cap.basis != Basis::Assumed
-                    && (!cap.is_free() || cap.untested || cap.settled >= learned)
+                let acquitted = cap.is_free()
+                    && cap.settled > Mono(0)
+                    && learned.since(cap.settled) < ACQUITTAL;
+                acquitted || (cap.basis != Basis::Assumed && (!cap.is_free() || cap.untested))
             };
             let cap = job.caps.get(&resource);
             let held_back = cap.is_some_and(Cap::is_pressed);

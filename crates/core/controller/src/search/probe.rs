@@ -6,7 +6,7 @@ use tailbound_model::{JobId, Resource};
 use tailbound_wire::NoticeKind;
 
 use super::{
-    Host, Search,
+    Host, Search, UNDISTURBED,
     suspects::{Clue, Suspect},
     trial::{Purpose, Trial},
 };
@@ -19,8 +19,6 @@ use crate::{
 const SETTLE: Duration = Duration::from_secs(8);
 /// The same for a cap that has never been tested: long enough to see that the job still wants more.
 const UNTESTED_SETTLE: Duration = Duration::from_millis(600);
-/// How far back a job's first trial looks for the services' own latency.
-const UNDISTURBED: Duration = Duration::from_secs(5);
 const STRIDE: f64 = 1.5;
 /// A cap rises only while each service's usual tail is under this share of what it tolerates.
 const ROOM: f64 = 0.8;

@@ -35,6 +35,8 @@ pub(super) struct Strain {
     pub finding: Option<Finding>,
     /// Whether there is no point in watching the step any longer.
     pub lasting: bool,
+    /// Whether any service's tail or mean is higher than with the suspects frozen.
+    pub moved: bool,
 }
 
 impl Search {
@@ -62,13 +64,14 @@ impl Search {
             let quiet = lessons.quiet(host.now);
             let slowed = quiet.is_some_and(|quiet| view.is_slower(&quiet, SAME));
             let worse = slowed || quiet.is_none_or(|quiet| view.mean > quiet.mean * HIGHER_MEAN);
+            worst.moved |= worse || quiet.is_none_or(|quiet| tail > quiet.tail * SAME);
             if (exposed || share > 1.0) && (worse, share) > (worst.finding.is_some(), worst.share) {
                 let finding = worse.then_some(Finding { victim, view, slowed });
                 let patience = if trial.purpose == Purpose::Meet { 2 } else { STRAINED_STEPS };
                 let lasting = watched >= step * patience
                     || cautious
                     || (tail > 1.0 && !lessons.has_hiccups(host.now));
-                worst = Strain { share, finding, lasting };
+                worst = Strain { share, finding, lasting, ..worst };
             }
         }
         Some(worst)

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A job that moves this many bytes a second can fill a disk's queue.
-const DISK_HEAVY: f64 = 2e7;
+pub(super) const DISK_HEAVY: f64 = 2e7;
 /// A job's first seconds are all a surge, and are remembered as none.
 const NEWCOMER: Duration = Duration::from_secs(15);
 

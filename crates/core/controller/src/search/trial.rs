@@ -150,7 +150,8 @@ impl Search {
         if trial.level >= trial.suspect.goal {
             return self.acquit(host, &trial);
         }
-        let unnoticed = strain.share < UNNOTICED && trial.suspect.resource != Resource::Disk;
+        let unnoticed =
+            !strain.moved || (strain.share < UNNOTICED && trial.suspect.resource != Resource::Disk);
         let stride = if risky {
             GENTLE
         } else if unnoticed {
@@ -171,7 +172,9 @@ impl Search {
         finding: Finding,
         doubtful: bool,
     ) -> Phase {
-        let suspected = trial.suspect.stands_out() && trial.purpose != Purpose::Meet;
+        let suspected = trial.suspect.stands_out()
+            && trial.purpose != Purpose::Meet
+            && !self.lessons[&finding.victim].has_own_trouble(host.now);
         let plain = suspected || (finding.corroborates(host, trial.suspect) && !doubtful);
         if plain || trial.forgiven || trial.purpose == Purpose::Probe {
             return self.convict(host, &trial, finding, Sign::Alarm);

@@ -1,4 +1,4 @@
-//! Capping a culprit, telling the servers, and taking it back when that was wrong.
+//! Capping a culprit, and telling the servers.
 
 use std::time::Duration;
 
@@ -21,12 +21,6 @@ use crate::{
 const SHORT_MEMORY: Duration = Duration::from_secs(15);
 /// Verdicts on thin evidence that are needed before the servers are told.
 const THIN_STRIKES: u32 = 3;
-/// Verdicts this recent fall when the same service turns out to suffer with everything frozen.
-const PARDON: Duration = Duration::from_secs(30);
-/// Alarms while a job is all but frozen that overturn a verdict on good evidence.
-const ALIBIS: u32 = 3;
-/// How long thin evidence from a service is ignored once it has proved wrong.
-const NOISY: Duration = Duration::from_secs(300);
 
 /// The harm that a job is held responsible for.
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +61,8 @@ struct Sentence {
     corroborated: bool,
     /// Whether trying that level again could break a window.
     grave: bool,
+    /// Whether it rests on two coincidences and no trial.
+    circumstantial: bool,
 }
 
 impl Search {
@@ -116,6 +112,7 @@ impl Search {
             level,
             corroborated,
             grave: alarmed || !probing,
+            circumstantial: false,
         };
         self.sentence(host, trial.suspect, finding, sentence);
         self.next(host)
@@ -137,6 +134,7 @@ impl Search {
             level,
             corroborated: true,
             grave: true,
+            circumstantial: suspect.clue == Clue::Shared,
         };
         self.sentence(host, suspect, finding, sentence);
     }
@@ -170,6 +168,7 @@ impl Search {
             at: now,
             expires,
             confirmed,
+            circumstantial: sentence.circumstantial,
             alibis: 0,
         });
         if cap.basis == Basis::Assumed {
@@ -193,33 +192,6 @@ impl Search {
         let (now, gradual) = (host.now, !host.is_all_or_nothing(suspect.resource));
         if let Some(cap) = host.cap(suspect).filter(|cap| cap.is_on_bytes() && gradual) {
             self.precautions.grow_wary(now, cap.resource, cap.full);
-        }
-    }
-
-    /// The victim is in trouble again, which speaks for the jobs that are already cut deeply.
-    pub(super) fn accept_alibis(&mut self, host: &mut Host, victim: TaskId) {
-        let job = host.services[&victim].spec.job;
-        for cap in host.jobs.values_mut().flat_map(|job| job.caps.values_mut()) {
-            let (level, first) = (cap.level(), Cap::first_level(cap.resource));
-            let judged = cap.strikes > 0 && !cap.is_on_bytes();
-            let Some(hurt) = cap.hurt.as_mut().filter(|hurt| judged && hurt.victim == job) else {
-                continue;
-            };
-            hurt.alibis += u32::from(level <= if hurt.confirmed { first / 4.0 } else { first });
-            if hurt.alibis >= if hurt.confirmed { ALIBIS } else { 1 } {
-                cap.lift();
-                self.lessons(victim).noisy_until = host.now + NOISY;
-            }
-        }
-    }
-
-    /// Lifts the caps that were set lately for the sake of `victim`, which suffers without batch work.
-    pub(super) fn pardon(&mut self, host: &mut Host, victim: TaskId) {
-        let (now, job) = (host.now, host.services[&victim].spec.job);
-        for cap in host.jobs.values_mut().flat_map(|job| job.caps.values_mut()) {
-            if cap.hurt.is_some_and(|hurt| hurt.victim == job && now.since(hurt.at) < PARDON) {
-                cap.lift();
-            }
         }
     }
 }

@@ -255,3 +255,24 @@ fn a_quiet_service_that_pauses_to_collect_garbage_costs_innocent_jobs_little() {
         assert!(work.iter().all(|&share| share > least), "every {every} s: {work:?}");
     }
 }
+
+#[test]
+fn innocent_writers_keep_their_speed_beside_a_service_that_is_near_its_target_by_itself() {
+    let mut shares = Vec::new();
+    for seed in 0..8 {
+        let mut world = World::new(seed, 100.0);
+        let usual = Duration::from_millis(5);
+        (world.delay, world.service_use.disk, world.service_use.cpu) = (usual, 4e5, 0.05);
+        world.run(20.0);
+        let jobs = [world.add(DISK, 0.0), world.add(DISK, 0.0)];
+        for round in 0..20 {
+            world.run(20.0 + f64::from((round * 7 + seed as u32) % 20));
+            world.delay = usual * 4;
+            world.run(0.1);
+            world.delay = usual;
+        }
+        shares.extend(jobs.map(|job| world.job(job).work / 592.0));
+    }
+    let mean = shares.iter().sum::<f64>() / shares.len() as f64;
+    assert!(mean > 0.8, "{mean:.2} of {shares:.2?}");
+}
