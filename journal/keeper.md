@@ -32,7 +32,7 @@ Only the last was built. The others were ruled out on paper.
 `Command::spawn` waits for the child's `exec`. A child that has joined a frozen best-effort group gets there only at the
 thaw, and would hold up a guaranteed start behind it. Spawning from threads does not help: the frozen child holds copies
 of the other spawns' status pipes. So the keeper has one thread, calls `fork`, and the child closes everything before it
-joins. The floor's thread is joined before any fork.
+forks the task [into its group](joining-cgroups.md). The floor's thread is joined before any fork.
 
 ## What went wrong
 
@@ -58,28 +58,5 @@ joins. The floor's thread is joined before any fork.
 
 ## Known gaps
 
-With the agent and the keeper both dead, nothing throttles. Secrets of running tasks are on disk, readable by the agent's
+With the agent and the keeper both dead, [no new breach is throttled](floor-without-an-agent.md). Secrets of running tasks are on disk, readable by the agent's
 user, since a new keeper needs them for masking and cannot wait for the servers.
-
-## Who moves a task into its cgroups
-
-The promise check saw a healthy host go silent for up to 55 s, and its service replaced for nothing. Committed work
-filled the host while thousands of short batch tasks started. The agent's kernel stacks showed it in `cgroup_mkdir` and
-`cgroup_kill_write`, waiting for the one lock that covers all cgroups. Each new task had moved itself, so it took that
-lock at idle priority and lost the CPU while holding it.
-
-The keeper now moves the child, which waits on a socket meanwhile. On a one-core host with a four-thread reserved job
-and 3,000 queued tasks, the oldest measurement seen over 36 s fell from 7.7 s (one run) to 1.35 s (two runs). A side effect
-is that a child whose keeper dies first exits, where before it ran unrecorded.
-
-That left a second inversion. A move waits for every process that is in the middle of a fork, `exec` or exit, and every
-later fork waits for the move. In one of three `host-busy` fault runs no process on the machine could start a thread for
-three minutes. We did not catch the stacks, but a starved best-effort task holding that lock fits all that was seen.
-
-The keeper cannot help itself, since its only thread is the one that is stuck. So the waiting child does: after 1 s it
-clears `cpu.idle` on the best-effort class until the move is through. The first version was once found with the class
-still not idle, so the keeper now sets it again whenever a child has started or died.
-
-With 200 ms of patience the class was not idle up to 30% of the time on a saturated host, and two of eight runs still
-had a stall of 5 to 7 s. With 1 s, the longest wait to start a thread was 1.01 s in six runs, against 2.7 s in six runs
-without lending; most runs of either had none. That is thin evidence, and the three-minute stall was not reproduced.

@@ -77,9 +77,9 @@ two runs of four. We did not find out why the others missed it.
 | After all servers restarted, a host that paused for 7 s was given up and its task replaced. Two schedules overlapped by chance on separate machines, and its age showed as the server's uptime | Fixed in cd853bd. The `cold-start` fault failed on the old code in its first run |
 | After an agent woke from a pause, all batch work on its host could stay frozen for good. It failed three full runs | Fixed in 7af1a0e. The `agent-stutter` fault failed on the old code in its first run |
 | Twice, a refusal for want of room was untrue at its place in the log. In the case that we traced, it was drafted just before a release was applied. No client saw the state in between, so a free search would have passed it | Fixed in 935792a |
-| One `host-busy` run stopped every `fork` on the machine for three minutes. Hosts fell silent, and a throttle was missed | Eased in 935792a, and not reproduced since; see [the keeper](keeper.md) |
-| An agent that was paused during a breach let its hog go from 0.65 to 1.71 of 1.81 cores for 2.1 s, until the keeper took over | A host gave up on a silent server after 10 s, and now waits 30 s. **Open** for longer splits, as a stated limit |
-| After a `split`, the majority's servers lacked one host's spans of those 10 s for good, while the minority's had them. Seen in one run | **Open.** It is a stated limit, and the check still fails on it |
+| One `host-busy` run stopped every `fork` on the machine for three minutes. Hosts fell silent, and a throttle was missed | Eased in 935792a, then [reproduced, and ended on cgroup v2](joining-cgroups.md) |
+| An agent that was paused during a breach let its hog go from 0.65 to 1.71 of 1.81 cores for 2.1 s, until the keeper took over | [Fixed](floor-without-an-agent.md) in 578ca85 |
+| After a `split`, the majority's servers lacked one host's spans of those 10 s for good, while the minority's had them. Seen in one run | A host gave up on a silent server after 10 s, and now waits 30 s. **Open** for longer splits, as a stated limit |
 | Once, with the leader cut off one way, 8 spans that ended 100 to 113 ms into a second were counted in the second before. The total was right | **Open**, and not explained. The check still fails on it |
 
 No run of the unpatched product lost an acknowledged write, double-booked a host or placed on stale data. We had expected the
