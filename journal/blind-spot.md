@@ -60,6 +60,21 @@ the estimate. The real cause was the test: its sink shared a CPU with the client
 client's median was 6 ms. The reply's age was kept, bounded by the backlog, since handshakes and small
 congestion windows do take several passes, but no run shows that it is needed.
 
+## Quiet services
+
+The state of a promise was judged on its last five to ten windows. With real programs at about 40 requests a second and a p99
+just over target, it showed `holding` for 39 to 114 s of 180, and changed up to 90 times, while every window that the client
+pooled was bad. Most seconds of such a service hold no late request at all.
+
+| Option | Why not |
+|---|---|
+| Wait 30 s before returning to `holding` | One incident that is plainly over is then shown for half a minute |
+| Pool the last 2,000 requests | The same, for up to a minute |
+| **Pool them, let the worst episode off, and stop after four times the usual gap between episodes** (0a0a7a0) | Chosen |
+
+Only the last was built. On the modelled host, at 40 to 4,000 requests a second, 0.2% late never raises it, 1.4% is at least
+`at_risk` for 97 s of 100 or more, and 3.6% is `broken` as long. [The trial](unseen-programs.md) has the real programs' results.
+
 ## Still unseen
 
 A queue inside the process, ahead of the span, and anything after the packet has left the machine.

@@ -64,7 +64,7 @@ and a task that exited before its second bad window was judged.
   it. With the delay at 100 ms, spans alone were fast enough.
 - Capping every newcomer's disk use beside a disk-bound service would save the first bad window. It was
   left out because a host knows neither the disk's speed nor whether the service cares until one job
-  has shown both. It is done from then on.
+  has shown both. [That reason was wrong](slow-start.md).
 
 ## Where it stands
 
@@ -94,4 +94,5 @@ not a proven one. The same scenario had 1.3 to 1.6% bad windows when the service
 - A client sees about 0.5 to 1 ms more than spans and sampled waits do, so a service that lives within
   that of its target can have bad windows with no alarm.
 - Trials run one at a time, so with many suspects the last waits about a second for each of the others.
+- [A service's own pauses](false-alarms.md) still cost innocent jobs some work.
 - The thresholds were set by hand on the tuning scenarios, and not swept.

@@ -57,6 +57,19 @@ on the same machine. The price is that batch work starves on a machine that is b
 Knobs act on a job, not a task, so a job's later tasks inherit its caps and its short tasks add up in one
 counter.
 
+## Priorities that bought nothing
+
+A buffered writer takes a cache-bound service's p99 from 1.5 to about 4 ms without touching its disk, which looks like one time slice.
+We switched two settings on and off every 5 s within a run, on one to four VMs each, and compared the seconds' median p99:
+
+| Setting for committed work | Off | On |
+|---|---|---|
+| The highest CPU weight, 85 times the usual | 3.1 and 4.4 ms | 3.7 and 4.4 ms |
+| A time slice of 100 µs (`sched_setattr`), with or without that weight | 3.7 to 4.5 ms | 3.5 to 4.6 ms |
+
+Neither helped beside CPU hogs either. These kernels do not preempt kernel code, so the wait is probably inside the write and
+writeback paths, where no priority reaches. Neither setting was added.
+
 ## Classifying packets
 
 `net_cls` is gone in cgroup v2 and was not mounted on the v1 machines. Matching by uid would tie

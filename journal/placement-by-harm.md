@@ -34,8 +34,26 @@ so nothing looked wrong to the planner.
   hurt a service that was on both hosts, and each swap counted the *other* task's escape from a freeze as gain. A
   partner's gain no longer counts, a mover is valued at its safe share and not at a passing freeze, and each further move
   of a task waits twice as long.
-- **Moving for want of CPU was left out.** A digest shows what a job uses, not what it waits for, so a sleeping task on a
-  busy host looks starved, and would be restarted for nothing. Only tasks that have not started are recalled.
+
+## Moving for want of CPU
+
+Tasks are placed on their declared `cpu`, and moves for harm leave some hosts with three hungry jobs and others with one. We first
+left this alone, since a digest showed only what a job used, and a sleeping task on a busy host looked starved. Hosts now also
+report what a job's threads wait for (bf383db), and the planner works out each job's fair share on both hosts.
+
+The test is the product of all their speeds. The sum would not change when a job leaves one full host for another, although
+one job at full speed and three at a third is worse than four at a half. Only tasks under two minutes old move: a task at half
+speed that is half done gains nothing by starting again.
+
+Two `fleet` runs of 240 s then harvested 0.95 and 0.96, where three of 600 s had averaged 0.86. They ran on quieter machines,
+and with the [slow start](slow-start.md), so this is not the gain of these moves alone.
+
+## Short tasks
+
+A task counts at its declared `cpu` until it has been measured, so tasks of under 3 s never ran more than one to a core. An array of
+70 ms compiles left a fifth of a host idle, and did 0.71 of what a shell loop did. While only such jobs wait, they now get two places
+a core (d9b0a37). Charging a job at its measured use for each task was rejected on paper: the count of tasks changes at once and
+the measurement a second later, so each placement would make room for the next.
 
 ## Limits
 

@@ -1,0 +1,60 @@
+# A service's own pauses
+
+## The problem
+
+The search was tuned on the lab's services, which never pause. Real ones collect garbage, and some live near their targets.
+A [trial with real programs](unseen-programs.md) showed what that costs:
+
+| Service | Batch jobs | Harvest under Tailbound | Under static priority, which held |
+|---|---|---|---|
+| Flask at 40 requests a second, 0.4% late from its own garbage collector | gzip, a compiler | 0.94, 0.84 | 0.99, 0.91 |
+| A 20 ms dependency and a SQLite commit, at 83% of its target by itself | Small fsyncs, a reader, xz | 0.27, 0.36, 0.76 | 0.74, 0.87, 0.85 |
+
+We rebuilt both on the modelled host, where they were much worse. At the moment of an alarm, a pause and the start of harm
+look the same, and the freeze seems to cure both. Only what comes afterwards tells them apart.
+
+## Pauses of a quiet service
+
+The share of their work that two innocent CPU hogs kept over 600 s, beside a service at 40 requests a second that pauses for 0.1 s:
+
+| Design | A pause every 10 s | Every 20 s | Every 45 s |
+|---|--:|--:|--:|
+| An alarm within 1,000 requests of the last is the same harm, and starts a search | 0.24 | 0.52 | 0.97 |
+| Each search that finds nobody shortens that to a quarter (not committed) | 0.16 | | |
+| **The wait follows the alarm's own miss rate** (b846b45) | 0.90 | 0.97 | 0.99 |
+
+The second failed because searches did find somebody. A quiet service's trial takes 12 s, so the next pause fell inside it and
+convicted whichever job was running.
+
+What works has three parts:
+
+- Harm that made every request late for 0.3 s would alarm again within 3 s. If it does not, it was a pause, and the freeze
+  ends after 8 good requests and not 50.
+- Mild harm also alarms in clusters, so it could pass for pauses for ever. When [pooled misses](blind-spot.md#quiet-services)
+  come near what the promise allows, one search is made anyway, at most every five minutes.
+- A service that has had pauses must alarm twice at the same step of a trial.
+
+We expected to pay with weaker protection. Over 20 modelled cases of real harm, at 40 to 2,000 requests a second and six seeds
+each, the share of late requests went from 0.06-0.51% to 0.05-0.47%. The longer steps described below took it to 0.07-0.53%.
+
+## Steady writers
+
+A writer's harm can come in bursts that no trial reproduces, so a job that was writing heavily at two alarms within two minutes
+was convicted. A steady writer is writing at every alarm. Beside a modelled service near its target, with a pause about every
+30 s, two innocent writers kept **0.06** of their work.
+
+| Change | They kept |
+|---|--:|
+| Learn the service's own tail while no batch work runs, and take steps of four while no tail moves | 0.06 |
+| Also take the verdict back if an alarm comes with the disk quiet (951a26d) | 0.87 |
+
+The first was our guess at the cause, and did nothing by itself. The verdict still has to fall on two coincidences, since a
+busy service can afford one bad window in two minutes and no more. But holding the job down is an experiment, and its result
+had been ignored. The rate of alarms with the disk quiet is now remembered, and steady writing is no clue until that rate doubles.
+
+Real culprits, steady or bursting, broke as many windows as before in 12 modelled cases, to within 0.3 in 600.
+
+## What is still weak
+
+An innocent writer beside such a service still loses one stretch between two pauses, and a trial. A job that writes in
+spikes gets no such appeal, since its victim's peace between spikes proves nothing.
