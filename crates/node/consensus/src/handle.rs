@@ -190,11 +190,16 @@ impl<S: StateMachine> Consensus<S> {
         crate::upkeep::compact(&raft, index).await.map_err(|_| Hold::Stopped.into())
     }
 
-    /// Hands over the leadership, if it can, then stops and releases the port and the folder.
-    pub async fn shutdown(&self) {
+    /// Passes the leadership to another voter, if it leads and one is in touch.
+    pub async fn hand_over(&self) {
         if let Ok((_, raft)) = self.0.replica.running() {
             membership::hand_over(&raft).await;
         }
+    }
+
+    /// Hands over the leadership, if it can, then stops and releases the port and the folder.
+    pub async fn shutdown(&self) {
+        self.hand_over().await;
         self.0.running.stop().await;
     }
 }

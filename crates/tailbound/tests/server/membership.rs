@@ -50,6 +50,15 @@ async fn a_server_is_replaced_without_losing_a_job() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_is_asked_to_remove_itself_has_its_successor_do_it() {
+    let cluster = hollow_cluster(3, 1).await;
+    let servers = ranked_servers(&cluster).await;
+    let removal = format!("DELETE /v1/cluster/members/{}", servers[0]);
+    Api::of(&cluster, &servers[0]).expect(200, &removal, "").await;
+    wait_for_voters(&Api::of(&cluster, &servers[1]), 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_power_cut_that_also_empties_one_disk_loses_nothing() {
     let mut cluster = hollow_cluster(3, 2).await;
     let servers = ranked_servers(&cluster).await;

@@ -71,8 +71,14 @@ pub async fn remove_member(
     mut write: Write,
     Name(name): Name<NodeName>,
 ) -> ApiResult<Json<Committed>> {
-    if !replica.consensus.members().iter().any(|seat| seat.member.name == name.as_str()) {
+    let members = replica.consensus.members();
+    if !members.iter().any(|seat| seat.member.name == name.as_str()) {
         return Err(ApiError::not_found("server", name, "/v1/cluster"));
+    }
+    // Only a leader can write the revocation, so the gate must take this request to the next one.
+    if replica.me.name == name.as_str() && members.iter().filter(|seat| seat.voter).count() > 1 {
+        tokio::spawn(async move { replica.consensus.hand_over().await });
+        return Err(ApiError::no_quorum(format!("{name} is handing over the lead")));
     }
     replica.consensus.remove(name.as_str()).await?;
     write.cleared.deadline = http::deadline(&Default::default());
