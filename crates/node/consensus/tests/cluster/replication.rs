@@ -28,6 +28,18 @@ async fn every_replica_reads_a_write_as_soon_as_it_is_acknowledged() {
 }
 
 #[tokio::test]
+async fn a_leader_and_one_follower_are_no_quorum_of_five() {
+    let mut cluster = Cluster::of(5).await;
+    cluster.write("committed in this term").await;
+    let [_leader, follower, others @ ..] = cluster.by_role::<5>().await;
+    assert_eq!(cluster.running[&follower].confirm_quorum().await, Ok(()));
+    for server in others {
+        cluster.crash(server).await;
+    }
+    assert_eq!(cluster.running[&follower].confirm_quorum().await, Err(Refusal::NoQuorum));
+}
+
+#[tokio::test]
 async fn concurrent_writes_small_and_large_each_get_their_own_output() {
     let cluster = Cluster::of(3).await;
     let leader = &cluster.running[&cluster.leader().await];
