@@ -41,8 +41,8 @@ have held 20,815, *with coverage 1*. Reading the code gave two causes, and the r
 - Mapping a span's end to fleet time reads two clocks, and a thread can wait for a core between them. They are now
   read again until they are within 200 µs.
 
-Run 5 has both fixes *and* an even load, so it does not show that a saturated machine is now exact. Only a unit test
-with 20 s of late beacons does, and only for the first cause.
+Run 5 has both fixes *and* an even load, so it could not show that they were enough. They were not: [fleet time](fleet-time.md)
+has the rest.
 
 **The checker was wrong too.** It began timing the outage at the first host that was 8 s silent, which in runs 4 and 5
 was a stall at start-up. The replacement times above come from polling the API each second against the known time of the

@@ -79,8 +79,8 @@ two runs of four. We did not find out why the others missed it.
 | Twice, a refusal for want of room was untrue at its place in the log. In the case that we traced, it was drafted just before a release was applied. No client saw the state in between, so a free search would have passed it | Fixed in 935792a |
 | One `host-busy` run stopped every `fork` on the machine for three minutes. Hosts fell silent, and a throttle was missed | Eased in 935792a, then [reproduced, and ended on cgroup v2](joining-cgroups.md) |
 | An agent that was paused during a breach let its hog go from 0.65 to 1.71 of 1.81 cores for 2.1 s, until the keeper took over | [Fixed](floor-without-an-agent.md) in 578ca85 |
-| After a `split`, the majority's servers lacked one host's spans of those 10 s for good, while the minority's had them. Seen in one run | A host gave up on a silent server after 10 s, and now waits 30 s. **Open** for longer splits, as a stated limit |
-| Once, with the leader cut off one way, 8 spans that ended 100 to 113 ms into a second were counted in the second before. The total was right | **Open**, and not explained. The check still fails on it |
+| After a `split`, the majority's servers lacked one host's spans of those 10 s for good, while the minority's had them. Seen in one run | Fixed in 09d5ed0: [hosts keep their spans until every server has them](counting-once.md#splits-that-no-copy-can-mend) |
+| Once, with the leader cut off one way, 8 spans that ended 100 to 113 ms into a second were counted in the second before. The total was right | Fixed in c48c5a8 and 09d5ed0: [a delay was taken for a clock that is behind](fleet-time.md) |
 
 No run of the unpatched product lost an acknowledged write, double-booked a host or placed on stale data. We had expected the
 bugs to be in consensus, and spent most of the faults there. Nearly all were on the host or in the handover between two parts,

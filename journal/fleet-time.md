@@ -1,0 +1,43 @@
+# Fleet time on a starved host
+
+**Problem.** Hosts cut their windows by the servers' clocks, so that a host with a wrong clock cannot smear a spike over the wrong
+seconds. Twice, hosts with *right* clocks put spans in the second before their own: 8 spans in a fault run, and a few hundred a window in
+a [run of 4,000 agents](forty-million-spans.md) on saturated machines.
+
+**The clue** was which spans moved. The sources end their spans 100 to 900 ms into a second, and the 8 had ended at 100 to 113 ms. So
+one host took fleet time to be 113 ms earlier than it was, just past the 100 ms within which it trusts its own clock. The error was
+always backward, which is what a delay does: a beacon that is read 113 ms late says that the fleet is 113 ms behind. A thread that
+waits between reading two clocks has the same effect. The fault run's record cannot tell these two apart.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The least delayed beacon of the last 2 to 4 s | The first design, which gave the wrong windows among 4,000 agents |
+| The same over 30 to 60 s, and both clocks read again until they are within 200 µs (c48c5a8) | We thought that this had fixed it. It moved spans again under heavier load; see below |
+| Trust the host's clock within a wider margin, such as 5 s | Not built. Beacons have been 19 s late, and a clock that is 4 s wrong would go uncorrected |
+| Measure every offset by round trips, as NTP does | Not built. Three more answers a second for every host, and a starved host's delays are all on one leg, so the midpoint is wrong too |
+| **Follow beacons forward at once, and back only on proof (09d5ed0)** | Chosen |
+
+A beacon is a lower bound on a server's clock, and a question with its answer is an upper bound. Delay loosens either bound, but cannot
+make it false. A host whose beacons suggest a step back keeps its mapping and asks, until the upper bound rules its mapping out or the
+beacons catch up. A healthy fleet sends no questions. A host whose clock is really ahead needs one round trip more to find out.
+
+## On an overloaded machine
+
+`lab scale spans --local 30 --tasks 120 --rate 600000` on a VM with 2 cores, which also ran the servers and relays, beside busy loops
+for about 100 s. Dev profile. Each window is read once from each of three servers, `--lag` seconds after it.
+
+| Busy loops | `--lag` | Before | After |
+|---|---|---|---|
+| 150 | 60 | 600 of 600 exact | 600 of 600 |
+| 250 | 70 | 720 of 720 | 720 of 720 |
+| 500 | 70 | **Four seconds in a row off by +35, +11, -8 and -38**, at every server | 720 of 720; and in a second run 719, with one reading short and marked that the other servers had whole a moment later |
+| 700 | 70 | | 141 readings short and marked, and none too high. Some were taken while the overload lasted |
+| 700 | 200 | | 720 of 720, with a host's data up to 69 s old on the way |
+
+**A wrong guess:** that a saturated machine is enough to show the fault. At 75 and 125 runnable threads a core the old code was exact.
+It takes a host that reads *every* beacon late for half a minute. The simulated fleet shows it at once with a fixed delay, and that is
+the test.
+
+**What remains.** A host whose own clock is wrong has only beacons to go by, so its windows are early by its least delayed beacon.
