@@ -1,9 +1,9 @@
 # Where an admission's time goes
 
 The aims were a p99 under 5 ms at light load, and under 20 ms at 500 a second. The first is missed; the second is met at 4,000
-hosts, narrowly, and missed at 20,000. [The docs](../docs/api-performance.md) have the method.
+hosts and missed at 20,000. [The docs](../docs/api-performance.md) have the method and the present figures.
 
-## Steps
+## First steps
 
 4,000 simulated hosts, three runs each, in ms. The first two rows alternated on one machine; the third ran on another of the same kind.
 
@@ -45,7 +45,72 @@ At 4,000 hosts, medians in ms:
 Eight threads first gained little, and we wrongly blamed the history's lock. The largest services are neighbours in the list, so
 the thread with the first run of jobs had most of the tasks. The last row's runs were shorter, and left fewer finished jobs behind.
 
-## Not understood
+## Three stalls
 
-- Nearly every run has an admission of 20 to 50 ms, even with 10 hosts, where it put the p99 of 150 requests at 18 and 34 ms.
-- At 20,000 hosts under the busy load, writes queue for hundreds of milliseconds. We did not find which stage is full.
+Two things were then not understood: writes queued for hundreds of milliseconds at 20,000 hosts, and nearly every run had an
+admission of 20 to 50 ms, even with 10 hosts. We put a timer around each stage and profiled the leader thread by thread.
+
+**Each new job looked at every service.** The admission thread spent 69% of its samples in the search for a resized service that
+runs the same program, among 4,500. The ledger now has an index (`8efdff4`). We had suspected the log and the batch lane's
+entries, and the earlier finding that planning does not show was made with 100 hosts.
+
+**The kernel's table of descriptors.** The client's light p99 was over 20 ms while the leader's own was under 10. In a process
+with threads, Linux waits for an RCU grace period each time that table doubles. A loop of `dup` stalled for 45, 24, 23 and 7 ms
+at descriptors 256, 512, 1,024 and 2,048. A thousand clients cross those marks in each server, and in the benchmark itself, so
+part of this tail was never the product's. Every node, and the benchmark, now grows the table once at its start (`0e5f65b`).
+
+**The lock on the measurements.** Writes waited up to 90 ms, though no commit took over 20 and no turn's planning over 15. The lane
+read the fleet once for each write, and waited 0.6 ms at p99 for the task that takes digests in: 300 ms in every 5 s. That task
+now builds the next view on its own (`f8eddd2`), and the wait is under a microsecond.
+
+Single runs of 12 s at 20,000 hosts on 32 cores, in ms:
+
+| Build | Light p50 | Light p99 | Busy p50 | Busy p99 |
+|---|---|---|---|---|
+| Before (three runs of 15 s) | 6.8-7.7 | 22-31 | 19-237 | 179-444 |
+| With an index of resized jobs | 7.1 | 35 | 10.2 | 65 |
+| And the shorter way below (`2385b11`) | 5.8 | 23 | 8.6 | 74 |
+| And the two other stalls fixed | 6.4 | 15 | 8.8 | 39 |
+
+## Round trips, syncs and wake-ups
+
+A write through a follower made four round trips between servers: follower to leader for the quorum, leader to followers for the
+same, the forwarded request, and the append. It waits for one sync, since the leader's runs beside the followers' already.
+Reading the code, we count about twenty hand-overs between threads.
+
+`2385b11` made three changes, which together took 0.7 to 1.7 ms off the light p50 in three pairs of runs.
+
+- **The follower is a witness.** Its request carries its vote, read after the client arrived. If that is the leader's own, it says
+  what a heartbeat's answer would, and with three servers the two are a majority. That is one round trip less, with no clock.
+- **A follower does not wait to apply** before it forwards a write whose token it knows. The leader checks the token again.
+- **The feed has its own threads,** so no request waits behind a merge of sketches.
+
+## Designs that we did not take
+
+Each was a switch in a trial build that was not kept. These are single runs, so only large differences mean anything.
+
+| Design | Measured | Why not |
+|---|---|---|
+| A purpose-made append-only log | A 4 KiB overwrite and sync takes 0.76 ms, or 0.66 with `O_DIRECT`; an append, 1.46. A redb commit takes 1.0 on the same disk. With **no sync at all**, at 4,000 hosts: light p50 4.7 to 4.0, p99 10.5 to 7.7 | It could win 0.3 ms, and even a free disk misses the aim |
+| Batch entries of 150 to 250 changes, in place of 1,000 placements and 500 reported changes | Applying falls from 4.4 to about 2 ms at p99. Busy p99 at 20,000 hosts: 74 to 59, and later 39 to 30. A burst falls from 33,000-40,000 tasks a second to 27,000-28,000 | It still misses 20 ms, and at that rate a burst at 20,000 hosts would miss its own aim |
+| One thread for Raft | Light p50 4.8 against 4.4, busy p99 86 against 52, on 8 cores | Worse |
+| Four threads each for the API and the feed, with the small entries | Light p99 8.6 against 10.5 at 4,000 hosts | Within the noise, and four merges waiting for the history's lock would stop the digests |
+| Applying large entries off Raft's threads | Busy p99 56 against 59 | No gain |
+| No huge pages, or no purging, in the allocator | Busy p99 75 and 57 against 59 | No gain. We had guessed that page faults made the 20 to 50 ms |
+| Two admission entries in flight | Not built | Both would foresee the same job id, so the second would conflict |
+| A leader lease | Not built | A write just after a partition would end as unknown, and not as refused |
+| Shorter election timeouts | Not built | A follower would no longer ride out a stall of 0.6 s, which a busy machine has |
+
+## What remains
+
+At light load and 4,000 hosts, the median of 4.7 ms is 2.2 in the lane (0.1 planning, 0.9 the sync), 0.6 for the quorum, and the
+rest in forwarding and in the client, whose connection is usually new. No one stage is left to remove.
+
+At 20,000 hosts the slow writes come once a second, in the same few tenths of it, and in them every stage is two to five times
+slower: a commit takes 8 to 15 ms. Hosts report once a second, and the simulated ones and their relays share the servers' cores.
+
+A change to a large service holds the lane for its whole planning: about 0.1 s to restart or roll back 3,700 replicas. Its profile is
+flat, and all cache misses. Planning it aside would need a second lane that grants room, which the scout was built to avoid.
+
+Timing the operations also showed that removing the leader always took 250 ms, with 10 hosts too. It handed over, could then not
+write its own revocation, and the client retried after a 504. Its successor now does both (`c799b1e`).

@@ -72,6 +72,7 @@ No behaviour or format changed.
 | The task lifecycle was pure, but sat in the agent's crate. The ban on clocks did not cover it, and the simulator depended on the whole agent to get it | It is `core/lifecycle` (5966b04). The simulator now depends on cores alone |
 | Four programs waited for a stop signal in their own words, and two served `/metrics`. Those two had drifted apart: one had been given the right format, and the other not | `transport::daemon` (496ab10) |
 | The cores' ban missed `elapsed`, `sleep`, the environment and listeners | Added. No core used them |
+| The simulator had its own copy of the leader's two lanes, so a change to one was not seen by the other | `core/lanes`, which both drive ([how](simulator.md#one-home-for-the-lanes)) |
 | Three copies of an idle host's digest, four unused dependencies, and two status fields that nothing read | `Digest::idle`; removed |
 
 The search for repeated lines gave 105 pairs, 95 of which matched in shape alone. It missed the stop signals, which shared no
@@ -79,8 +80,6 @@ lines. Three hash maps and one persistent one remain in the cores, and no result
 
 Left as it is:
 
-- **The simulator has its own copy of the leader's two lanes.** The real ones mix their rules with awaiting Raft, so a change
-  to one is not seen by the other. A pure lane that both drive would close this, and is the largest gap in the design.
 - **Six rules stand beside their I/O**, and [the architecture](../ARCHITECTURE.md) lists them.
 - **Each retry loop has its own pauses.** They differ in what ends them, and a shared backoff would save a line or two in each.
 - **Job files have their own parser of amounts.** The lab's flags use `humantime`, but a job file must refuse spellings that

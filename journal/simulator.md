@@ -32,7 +32,7 @@ The first few thousand seeds found four bugs, all by the checks at the end of a 
 | The search for a culprit hung, with every suspect frozen | 9 of 1,500 | A trial allowed less CPU than the smallest quota, so the job was always in debt, and the trial waited for the debt to clear |
 
 The last appeared minutes after the commit that caused it. The third is a wrong verdict rather than a broken rule, and
-convergence now excuses a job that a host has convicted, so the simulator would not see it again.
+convergence for a while excused any job that a host had convicted.
 
 Then 100,000 seeds at eb4aa55 found three more, none of which had shown in the 4,000 before. They took 75 CPU-minutes on two
 VMs of 8 AMD EPYC cores, and simulated 106 days with 2.7 million faults, 419,000 elections and 23.6 million entries.
@@ -56,6 +56,29 @@ A second run of 100,000, on 7af1a0e, failed four seeds.
   resize is not applied. The check was restored, and a shrink now records the true age.
 
 The same seeds then all passed. The job that made no progress did not show again, but its cause was never found.
+
+## One home for the lanes
+
+The simulator began with its own copy of the leader's two lanes, because the real ones mixed their rules with awaiting Raft. The
+copy had no scout, committed every repeated report, and never dismissed a forgotten host.
+
+| Option | Why not |
+|---|---|
+| Run the real async lanes on a paused tokio clock | Raft, the hub and the channels would each need a trait, and replay would rest on tokio's order of polling |
+| A pure lane that takes `now` once for each turn | A turn can plan for 100 ms, so its later grants would record ages that are too small |
+| **A pure lane that asks its caller for the time and the fleet before each decision** | Chosen: `core/lanes` (9acad91) |
+
+What is left in each driver is waiting: for work, for the quorum and for the commit. The simulator's clock stands still during a
+turn, so the time slices have tests of their own.
+
+The first run on the real lanes failed 333 of 1,500 seeds. A forgotten host is sent a refusal and an empty assignment together; if
+the assignment comes first, the host stops asking and ignores the refusal. Its tasks still end, so no promise was broken, but the
+simulated operator waited for the refusal before reinstalling it. That operator now acts on either. A real host also learns that
+its certificate is revoked, which the simulator does not model.
+
+**Convergence was then tightened.** With no excuse for convicted jobs, 18 of 2,000 seeds failed. The simulator knows the truth, so a
+task is now excused only if it really is a hog, and a service that it hurts still runs on its machine (b112e50). All 2,000 pass, so
+each of the 18 was held back rightly.
 
 ## Can it fail?
 
