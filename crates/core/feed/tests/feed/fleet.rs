@@ -8,6 +8,8 @@ use tailbound_model::*;
 use tailbound_sketch::{Recorder, Summary};
 use tailbound_wire::{Digest, Hello};
 
+use crate::damage::damage;
+
 pub const JOB: JobId = JobId(1);
 pub const TARGET: Target = Target { quantile: Quantile::P99, latency: Duration::from_millis(25) };
 /// Fleet time when a simulation begins; a whole minute.
@@ -16,6 +18,10 @@ pub const RELAYS: usize = 2;
 
 pub fn name(text: String) -> HostName {
     text.parse().unwrap()
+}
+
+fn server(index: usize) -> HostName {
+    name(format!("server-{index}"))
 }
 
 /// `count` requests, of which `late` miss [`TARGET`].
@@ -68,6 +74,8 @@ pub struct Fleet {
     pub replicas: Vec<Replica>,
     /// The chance that a message is lost, and again that it is repeated or held up for seconds.
     pub trouble: f64,
+    /// The chance that one number in a message is wrong.
+    pub damage: f64,
     pub random: Xoshiro256PlusPlus,
     /// Pairs of a relay and a replica that cannot reach each other.
     pub cuts: Vec<(usize, usize)>,
@@ -88,6 +96,7 @@ impl Fleet {
             hosts: Vec::new(),
             replicas: Vec::new(),
             trouble: 0.0,
+            damage: 0.0,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             cuts: Vec::new(),
             relays: (0..RELAYS).map(|_| Default::default()).collect(),
@@ -175,7 +184,17 @@ impl Fleet {
         }
     }
 
-    fn send(&mut self, packet: Packet) {
+    fn send(&mut self, mut packet: Packet) {
+        if self.damage > 0.0 && self.random.random_bool(self.damage) {
+            match &mut packet {
+                Packet::FromHost(.., up) | Packet::ToReplica(.., up) => {
+                    damage(up, &mut self.random)
+                }
+                Packet::ToRelay(_, down) | Packet::ToHost(_, down) => {
+                    damage(down, &mut self.random)
+                }
+            }
+        }
         let lag = match packet {
             Packet::ToHost(host, _) => self.hosts[host].lag,
             _ => Duration::ZERO,
@@ -257,15 +276,15 @@ impl Fleet {
             self.replicas[index].history.finish_refill(whole.then_some(copy));
         }
         let replica = &mut self.replicas[index];
-        if let Some(peer) = replica.history.poll_refill(now) {
-            let peer = peer.as_str()["server-".len()..].parse().unwrap();
+        if let Some(peer_name) = replica.history.poll_refill(now) {
+            let peer = (0..3).find(|peer| server(*peer) == peer_name).unwrap_or(index);
             replica.refill = Some((now + Duration::from_secs(1), peer));
         }
         for (host, order) in replica.history.poll(second) {
             replica.desk.send(&host, None, ToHost::Floor(order));
         }
         let pulse = Down::Pulse(vec![Beacon {
-            name: name(format!("server-{index}")),
+            name: server(index),
             replica: replica.id,
             sent: now,
             wall: wall(now, replica.skew_seconds),

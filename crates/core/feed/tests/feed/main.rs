@@ -2,6 +2,7 @@
 
 mod ages;
 mod assignments;
+mod damage;
 mod fleet;
 mod splits;
 mod windows;
