@@ -144,7 +144,9 @@ pub struct Process {
 pub enum Condition {
     /// The node's process is dead.
     Down,
-    /// It is stopped with SIGSTOP.
+    /// It has ended in good order, after SIGTERM.
+    Stopped,
+    /// It is frozen with SIGSTOP.
     Paused,
     /// It runs, but has no round trip to a majority of the servers.
     CutOff,

@@ -12,8 +12,10 @@ use crate::history::{Condition, Process, Time};
 const ONSET_SECONDS: f64 = 0.1;
 const WINDOWS_SECONDS: f64 = 2.0;
 const REACTION_SECONDS: f64 = 5.0;
-/// A keeper acts after 2 s of silence from its agent. The documents give it no deadline.
+/// A keeper acts after 2 s of silence from a paused agent. The documents give it no deadline.
 const KEEPER_SECONDS: f64 = 3.0;
+/// It acts at once if the agent is dead, and after 0.2 s if the throttle stands.
+const ALERT_KEEPER_SECONDS: f64 = 0.2;
 /// Speed is judged over stretches this long, so that a CPU quota's period does not matter.
 const STRETCH_SECONDS: f64 = 2.0;
 /// The same where only a figure is at stake.
@@ -58,6 +60,11 @@ impl Progress {
     }
 }
 
+/// The latest at which a breach's second bad window ends.
+fn second_window_end(facts: &Facts, breach: &Range<Time>) -> Time {
+    breach.start + facts.stage.breach_delay + ONSET_SECONDS + WINDOWS_SECONDS
+}
+
 pub fn check(facts: &Facts, finding: &mut Finding) {
     let (mut reactions, mut silences) = (Vec::new(), 0);
     for host in &facts.stage.hosts {
@@ -80,9 +87,9 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             }
             stretches > 0
         };
-        for (_, breach) in breaches {
+        for (_, breach) in &breaches {
             let harm = breach.start + facts.stage.breach_delay;
-            let deadline = harm + ONSET_SECONDS + WINDOWS_SECONDS + REACTION_SECONDS;
+            let deadline = second_window_end(facts, breach) + REACTION_SECONDS;
             demand(deadline..breach.end, "5 s after the second bad window");
             let before = progress.speed(breach.start - 1.0..breach.start);
             if before.is_some_and(|speed| speed >= full * UNTHROTTLED) {
@@ -90,7 +97,14 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             }
         }
         for spell in facts.spells_of(host).filter(|spell| spell.condition != Condition::CutOff) {
-            let held = spell.during.start + KEEPER_SECONDS..spell.during.end.min(facts.settled);
+            let start = spell.during.start;
+            let was_throttled =
+                breaches.iter().any(|(_, breach)| {
+                    (second_window_end(facts, breach) + 1.0..breach.end).contains(&start)
+                }) && progress.speed(start - 1.0..start).is_some_and(|it| it <= full / 2.0);
+            let is_alert = spell.condition != Condition::Paused || was_throttled;
+            let delay = if is_alert { ALERT_KEEPER_SECONDS } else { KEEPER_SECONDS };
+            let held = start + delay..spell.during.end.min(facts.settled);
             silences += usize::from(held.end.is_finite() && demand(held, "with its agent silent"));
         }
     }

@@ -28,6 +28,8 @@ const ONE_REPORT: Range<f64> = 1.1..1.3;
 const LAG: Range<f64> = 2.0..4.0;
 /// Holds at least one whole staged breach.
 const OUTAGE: Range<f64> = 22.0..24.0;
+/// Many times what a server takes to settle a window, and well inside the hosts' 5 minutes.
+const LONG_SPLIT: Range<f64> = 45.0..60.0;
 const CLOCK_ERROR_SECONDS: Range<i32> = 120..600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -52,6 +54,8 @@ pub enum Fault {
     MinorityPartition,
     /// The leader's minority takes a relay and two hosts with it.
     Split,
+    /// For most of a minute, each side of a split has one of the two hosts whose spans are counted.
+    LongSplit,
     /// The leader hears nothing, and then is not heard.
     OneWay,
     /// The leader and one follower cannot reach each other.
@@ -68,6 +72,12 @@ pub enum Fault {
     OldDisk,
     /// The same with an empty disk.
     EmptyDisk,
+    /// The leader dies and is removed, and a new server with its name joins.
+    ServerReplace,
+    /// Every node in turn is stopped with SIGTERM and started, as for an upgrade.
+    RollingRestart,
+    /// An agent pauses, a relay dies and the leader loses power, each before the last is mended.
+    PileUp,
     /// Each relay is killed in turn.
     RelayKill,
     /// Each relay is paused in turn.
@@ -125,6 +135,9 @@ impl Fault {
             Self::Split => {
                 isolate(rig, &[minority, &relays[..1], &hosts[..2]].concat(), LONG).await
             }
+            Self::LongSplit => {
+                isolate(rig, &[minority, &relays[..1], &hosts[..1]].concat(), LONG_SPLIT).await
+            }
             Self::OneWay => one_way(rig, leader).await,
             Self::PartialPartition => {
                 cut(rig, &[(leader, &followers[..1]), (&followers[..1], leader)], &[]).await
@@ -137,6 +150,9 @@ impl Fault {
             Self::ColdStart => cold_start(rig, &servers, &hosts[..1]).await,
             Self::Outage => kill(rig, &servers, OUTAGE).await,
             Self::OldDisk | Self::EmptyDisk => amnesia(rig, &servers, self == Self::OldDisk).await,
+            Self::ServerReplace => replace(rig, leader).await,
+            Self::RollingRestart => roll(rig, api, &[servers, relays, hosts].concat()).await,
+            Self::PileUp => pile_up(rig, leader).await,
             Self::RelayKill => in_turn(rig, &relays, RESTART, kill).await,
             Self::RelayPause => in_turn(rig, &relays, RESTART, pause).await,
             Self::RelayDeaf => {
@@ -199,6 +215,41 @@ async fn cold_start(rig: &mut Rig, servers: &[String], host: &[String]) -> Resul
     power_loss(rig, servers, BLINK).await?;
     rig.wait(0.0..0.4).await;
     pause(rig, host, LONG).await
+}
+
+async fn replace(rig: &mut Rig, server: &[String]) -> Result<()> {
+    rig.kill(server)?;
+    rig.wait(RESTART).await;
+    rig.remove_for_replacement(&server[0])?;
+    rig.wait(BLINK).await;
+    rig.restart(server)
+}
+
+/// Like an operator, it waits until the cluster is whole before it takes the next node.
+async fn roll(rig: &mut Rig, api: &Api, nodes: &[String]) -> Result<()> {
+    for node in nodes.chunks(1) {
+        api.in_time(&format!("{} to stop", node[0]), rig.stop(&node[0])).await??;
+        rig.wait(BLINK).await;
+        rig.restart(node)?;
+        if api.wait_until_whole().await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+async fn pile_up(rig: &mut Rig, leader: &[String]) -> Result<()> {
+    let (host, relay) = (rig.random.random_range(..rig.hosts.len()), rig.random.random_range(0..2));
+    let (host, relay) = ([rig.hosts[host].clone()], [rig.relays[relay].clone()]);
+    rig.pause(&host)?;
+    rig.wait(BLINK).await;
+    rig.kill(&relay)?;
+    rig.wait(BLINK).await;
+    rig.cut_power(leader)?;
+    rig.wait(BLINK).await;
+    rig.resume(&host)?;
+    rig.wait(BLINK).await;
+    rig.restart(&[leader, &relay].concat())
 }
 
 async fn vanish(rig: &mut Rig, leader: &[String]) -> Result<()> {

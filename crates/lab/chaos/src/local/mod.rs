@@ -116,11 +116,16 @@ fn schedule(options: &Options) -> Vec<Fault> {
 
 /// Runs a system tool to its end.
 fn execute<'a>(program: &str, arguments: impl IntoIterator<Item = &'a str>) -> Result<()> {
-    let mut command = Command::new(program);
-    let output = command.args(arguments).output();
+    output(Command::new(program).args(arguments)).map(drop)
+}
+
+/// What a command prints, if it succeeds.
+fn output(command: &mut Command) -> Result<Vec<u8>> {
+    let (output, program) = (command.output(), command.get_program().display());
     let output = output.with_context(|| format!("running {program}; is it installed?"))?;
-    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
+    let (arguments, said) = (command.get_args(), String::from_utf8_lossy(&output.stderr));
+    ensure!(output.status.success(), "{program} {:?}: {said}", Vec::from_iter(arguments));
+    Ok(output.stdout)
 }
 
 /// The path of a file of this run's own.

@@ -8,6 +8,7 @@ use std::{
     env, fs,
     ops::Range,
     path::{Path, PathBuf},
+    slice,
 };
 
 use anyhow::{Context, Result};
@@ -18,7 +19,7 @@ use rustix::{
 };
 use tailbound_devcluster::{Cluster, Config, NodeOptions};
 
-use super::{Options, clocks, disks::Disk, network::Network, scratch};
+use super::{Options, clocks, disks::Disk, network::Network, output, scratch};
 use crate::{
     history::{Condition, Entry, Journal},
     record::STEADY_CLOCK,
@@ -142,8 +143,32 @@ impl Rig {
         nodes.iter().try_for_each(|node| self.cluster.kill(node))
     }
 
+    /// Asks a node to end, and waits until it has.
+    pub async fn stop(&mut self, node: &String) -> Result<()> {
+        let nodes = slice::from_ref(node);
+        self.signal(nodes, Signal::TERM)?;
+        let ended = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
+        while waitid(WaitId::Pid(self.pid(node)?), ended)?.is_none() {
+            sleep(0.01).await;
+        }
+        self.note(nodes, Condition::Stopped, true);
+        self.cluster.kill(node)
+    }
+
+    /// Takes a dead server out of the cluster, and leaves an empty disk and a new token in its place.
+    pub fn remove_for_replacement(&mut self, server: &str) -> Result<()> {
+        output(self.cluster.command().args(["cluster", "remove", server]))?;
+        self.disks[server].replace()?;
+        let token =
+            output(self.cluster.command().args(["join-token", "server", "--name", server]))?;
+        let mut argv = self.cluster.node(server).argv.iter();
+        let file = argv.find(|word| *word == "--join-token-file").and_then(|_| argv.next());
+        Ok(fs::write(file.context("it has no join token")?, token)?)
+    }
+
     pub fn restart(&mut self, nodes: &[String]) -> Result<()> {
         self.note(nodes, Condition::Down, false);
+        self.note(nodes, Condition::Stopped, false);
         nodes.iter().try_for_each(|node| self.cluster.restart(node))
     }
 

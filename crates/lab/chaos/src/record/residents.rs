@@ -25,6 +25,8 @@ const BREACH_DELAY: Duration = Duration::from_millis(300);
 const BREACH_LENGTH: Duration = Duration::from_secs(10);
 const BREACH_GAP_SECONDS: f64 = 1.0;
 const SPANS_PER_SECOND: u64 = 500;
+/// Nothing listens on it. It keeps a lost host's counter from being replaced beside another one.
+const COUNTER_PORT: u16 = 7499;
 
 pub struct Residents {
     pub jobs: Vec<String>,
@@ -59,6 +61,7 @@ impl Residents {
             "command": ["tailbound", "lab", "spans", "--rate", SPANS_PER_SECOND.to_string()],
             "promise": "p99 under 10 s at 100 requests per second",
             "cpu": 0.05, "memory": "64MiB", "require": { label: steady },
+            "ports": { "only": COUNTER_PORT },
         });
         let (jobs, breached, contested, load) = Default::default();
         let mut residents =

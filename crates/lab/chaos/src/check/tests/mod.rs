@@ -177,6 +177,24 @@ fn a_throttle_must_be_timely_and_deep() {
 }
 
 #[test]
+fn a_throttle_must_outlast_its_agent() {
+    let loose_for = |condition, seconds: f64| {
+        broken(|story| {
+            story.add(10.0, Entry::Breach { host: HOST.into(), until: 20.0 });
+            story.spell(HOST, condition, 14.0..22.0);
+            story.kernel = Box::new(move |at| {
+                let used = at.min(11.0) + (at - 14.0).clamp(0.0, seconds);
+                vec![process("service", 2), Process { used, ..process("hog", 9) }]
+            });
+        })
+    };
+    for condition in [Condition::Paused, Condition::Down] {
+        assert_eq!(loose_for(condition, 0.2), NONE);
+        assert_eq!(loose_for(condition, 2.0), ["throttling"]);
+    }
+}
+
+#[test]
 fn a_guaranteed_task_must_be_left_alone() {
     let service = || process("service", 2);
     let restraint = Some("cpu.max=50000".to_owned());
@@ -213,9 +231,12 @@ fn a_window_must_count_each_span_once() {
     assert_eq!(read(22.0, SPANS / 2, 1.0), ["latency counts"]);
     assert_eq!(read(22.0, SPANS + 1, 1.0), ["latency counts"]);
     assert_eq!(read(END + 1.0, SPANS - 1, 0.5), ["latency counts"]);
-    let crashed = |story: &mut Story| {
-        story.spell(HOST, Condition::Down, 21.0..25.0);
-        story.window(END + 1.0, 20, SPANS / 2, 0.5);
+    let short_after = |condition| {
+        broken(|story| {
+            story.spell(HOST, condition, 21.0..25.0);
+            story.window(END + 1.0, 20, SPANS / 2, 0.5);
+        })
     };
-    assert_eq!(broken(crashed), NONE);
+    assert_eq!(short_after(Condition::Down), NONE);
+    assert_eq!(short_after(Condition::Stopped), ["latency counts"]);
 }
