@@ -6,6 +6,7 @@ mod dev;
 mod doctor;
 mod failure;
 mod files;
+mod memory;
 mod terminal;
 
 use std::{io::IsTerminal, process::ExitCode};
@@ -14,9 +15,6 @@ use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::failure::{Outcome, conclude};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const AFTER_HELP: &str = "\
 Client commands find the cluster in TAILBOUND_ADDR (URLs, comma-separated), TAILBOUND_TOKEN and
@@ -97,8 +95,14 @@ fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
         Command::Client(command) => Ok(conclude(block_on(cli::run(command)), json)),
         Command::Doctor(options) => Ok(conclude(block_on(doctor::run(options)), json)),
         Command::Completions { shell } => Ok(conclude(print_completions(shell), json)),
-        Command::Server(command) => tailbound_server::run(command),
-        Command::Relay(command) => tailbound_hierarchy::run(command),
+        Command::Server(command) => {
+            memory::use_small_pages();
+            tailbound_server::run(command)
+        }
+        Command::Relay(command) => {
+            memory::use_small_pages();
+            tailbound_hierarchy::run(command)
+        }
         Command::Agent(command) => tailbound_agent::run(command),
         Command::Janitor(command) => tailbound_devcluster::run(command),
         Command::Lab(Lab::Workloads(command)) => tailbound_workloads::run(command),
