@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Outcome, Refusal, Steady};
 
-const KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
+pub(crate) const KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// Over a quarter of an hour at 500 keyed writes a second.
 const MAX_KEYS: usize = 500_000;
 /// An outcome lists every replica of its job, so a few keys can weigh more than all the rest.

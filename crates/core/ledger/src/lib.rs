@@ -13,6 +13,8 @@ mod assignment;
 mod audit;
 mod change;
 mod draft;
+#[cfg(test)]
+mod encoded;
 mod events;
 mod history;
 mod host;

@@ -6,6 +6,8 @@
 //! [`Authority::issue`](crate::Authority::issue). Nodes start through [`NodeArgs::enrol`].
 
 mod client;
+#[cfg(test)]
+mod fuzz;
 mod issue;
 mod node;
 mod renew;
