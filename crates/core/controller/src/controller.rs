@@ -104,11 +104,11 @@ impl Controller {
 
     /// Adds a best-effort task, which shares its job's limits. Returns the job's disk cap in bytes a
     /// second, which must be in force before the task starts.
-    pub fn add_best_effort(&mut self, now: Mono, task: TaskId, job: JobId) -> Option<u64> {
-        let job = self.jobs.entry(job).or_insert_with(|| Job::new(now));
+    pub fn add_best_effort(&mut self, now: Mono, task: TaskId, id: JobId) -> Option<u64> {
+        let job = self.jobs.entry(id).or_insert_with(|| Job::new(now));
         job.tasks.insert(task, false);
         job.changed = now;
-        self.search.take_precautions(job);
+        self.search.take_precautions(id, job);
         job.caps.get(&Resource::Disk)?.allowed().map(|rate| rate as u64)
     }
 

@@ -114,7 +114,12 @@ impl Halver {
     /// by, it needs CPU time in proportion to its progress.
     pub fn backstop(&self) -> Option<f64> {
         let is_known = self.is_on() && self.history.len() >= KNOWN_AFTER;
-        is_known.then(|| (self.baseline().cpu * BACKSTOP_SHARE).max(LEAST_BACKSTOP))
+        let before = self.baseline();
+        // A job that was idle has no speed to halve, and may be about to start its work.
+        let worked = before.cpu >= LEAST_METERED.cpu
+            || before.disk >= LEAST_METERED.disk
+            || before.network >= LEAST_METERED.network;
+        (is_known && worked).then(|| (before.cpu * BACKSTOP_SHARE).max(LEAST_BACKSTOP))
     }
 
     fn baseline(&self) -> Use {

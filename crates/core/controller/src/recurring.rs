@@ -50,7 +50,7 @@ pub(crate) fn find(windows: &Windows, targets: &[Target], warm: i64) -> Option<R
     });
     // So few samples cannot show a rarer quantile.
     let rarest = targets.iter().map(|target| target.quantile).max()?.min(Quantile::P99);
-    let queues = pool(rarest, &|w| Count { judged: SAMPLES, missed: w.queued_ticks.into() });
+    let queues = pool(rarest, &|w| Count { judged: SAMPLES, missed: w.close_ticks.into() });
     let found = spans.chain([queues]).flatten();
     found.max_by(|a, b| a.sure.cmp(&b.sure).then(a.late_share.total_cmp(&b.late_share)))
 }

@@ -30,6 +30,9 @@ const COLD_WINDOWS: i64 = 10;
 const SPAN_PATIENCE: Duration = Duration::from_millis(2500);
 /// The longest that an exporter is expected to wait before it tries a lost agent again.
 const EXPORT_BACKOFF: Duration = Duration::from_secs(10);
+/// A sample shows how long a request has waited so far, and counts about half of those that end up
+/// late. So when samples are pooled, one at this share of the target counts too.
+const CLOSE_WAIT: f64 = 0.85;
 /// Bytes a second.
 const DISK_BOUND: f64 = 2e4;
 /// Bytes a request. A sync writes at least a page, and a line in a log far less.
@@ -114,6 +117,9 @@ impl Service {
     pub fn observe(&mut self, now: Mono, elapsed: Duration, grid: Grid, reading: ServiceReading) {
         self.used.blend(reading.used, elapsed.as_secs_f64());
         self.fresh_miss = self.waited(reading.waits) > 1.0;
+        if self.waited(reading.waits) > CLOSE_WAIT {
+            self.windows.add_close_tick(grid.window(now));
+        }
         if self.fresh_miss {
             self.windows.add_queued_tick(grid.window(now));
             self.queued.push_back(now);

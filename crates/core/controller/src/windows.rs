@@ -45,7 +45,9 @@ impl Grid {
 #[derive(Debug, Default)]
 pub(crate) struct Window {
     pub spans: Summary,
-    pub queued_ticks: u8,
+    queued_ticks: u8,
+    /// The ticks at which a request had waited too long, or nearly.
+    pub close_ticks: u8,
     /// Whether it has triggered the floor, as the second of two.
     reported: bool,
 }
@@ -71,6 +73,12 @@ impl Windows {
     /// Notes a tick at which a request had waited too long outside the handler.
     pub fn add_queued_tick(&mut self, window: i64) {
         let ticks = &mut self.all.entry(window).or_default().queued_ticks;
+        *ticks = ticks.saturating_add(1);
+    }
+
+    /// Notes one at which it had, or nearly.
+    pub fn add_close_tick(&mut self, window: i64) {
+        let ticks = &mut self.all.entry(window).or_default().close_ticks;
         *ticks = ticks.saturating_add(1);
     }
 

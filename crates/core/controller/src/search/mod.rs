@@ -32,7 +32,11 @@ use tailbound_model::{JobId, Mono, Resource, TaskId};
 use tailbound_wire::NoticeKind;
 
 use self::{
-    check::Check, lessons::Lessons, precautions::Precautions, suspects::Suspect, trial::Trial,
+    check::Check,
+    lessons::Lessons,
+    precautions::Precautions,
+    suspects::Suspect,
+    trial::{Purpose, Trial},
 };
 use crate::{
     cap::Cap,
@@ -143,13 +147,15 @@ impl Search {
         };
         let waits_for_disk = host.services.values().any(Service::waits_for_disk);
         self.precautions.update(host.now, !host.services.is_empty(), waits_for_disk);
-        host.jobs.values_mut().for_each(|job| self.take_precautions(job));
+        host.jobs.iter_mut().for_each(|(&id, job)| self.take_precautions(id, job));
         if host.new_window { self.review_caps(host) } else { Vec::new() }
     }
 
     /// Caps what the job may turn to, if that could harm a service here.
-    pub fn take_precautions(&self, job: &mut Job) {
-        if !job.held {
+    pub fn take_precautions(&self, id: JobId, job: &mut Job) {
+        let returning = matches!(&self.phase, Phase::Trying(trial)
+            if trial.suspect.job == id && trial.purpose == Purpose::Return);
+        if !job.held && !returning {
             self.precautions.apply(job);
         }
     }

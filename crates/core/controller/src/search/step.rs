@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_model::Resource;
+use tailbound_model::{Resource, WINDOW};
 
 use super::{
     Host, Search,
@@ -47,14 +47,21 @@ impl Search {
             let (lessons, seen) = (&self.lessons[&victim], service.seen_until(host.now));
             let step = length(trial, service) * if host.floor_on { 2 } else { 1 };
             let watched = seen.since(trial.since);
-            if watched < step {
+            let exposed = trial.suspect.resource != Resource::Disk || service.is_disk_bound();
+            // The floor would hide the harm of this step, and let it pass.
+            let breached = service.windows.bad() & 0b11 == 0b11 && watched >= 2 * WINDOW;
+            if breached && exposed && trial.suspect.stands_out() && !lessons.is_excused() {
+                let view = service.view(trial.since, seen);
+                let finding = Some(Finding { victim, view, slowed: false });
+                let share = view.tail.max(1.01);
+                return Some(Strain { share, finding, lasting: true, moved: true });
+            } else if watched < step {
                 return None;
             } else if lessons.is_excused() {
                 continue;
             }
             let view = service.view(trial.since, seen);
             let tail = view.tail.min(service.view(seen - step, seen).tail);
-            let exposed = trial.suspect.resource != Resource::Disk || service.is_disk_bound();
             let cautious = trial.is_delicate() && exposed;
             let tolerable = match trial.purpose {
                 Purpose::Meet if exposed => lessons.tolerable_at_first(host.now),

@@ -13,6 +13,7 @@ use super::{
 use crate::{
     cap::{Cap, MEAGRE},
     notices::{Topic, allowance},
+    service::Service,
 };
 
 /// What a level is multiplied by: near the limit, usually, and when no service has noticed.
@@ -25,6 +26,8 @@ const UNNOTICED: f64 = 0.35;
 const NEARLY_SPENT: f64 = 0.8;
 /// Below this level, a job that is let rise for the first time probably has far to go.
 const EARLY: f64 = 0.2;
+/// From this level on, four times as much of the disk could break a window at once.
+const LAST_DISK_LEAP: f64 = 1.0 / 16.0;
 /// How long a step waits for a job that got past its knob to have made up for it.
 const DEBT_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -52,7 +55,7 @@ pub(super) struct Trial {
 
     /// The strain at that level.
     strain: Option<f64>,
-    /// Whether an alarm at this level has already been put down to chance.
+    /// Whether an alarm has already been put down to chance.
     forgiven: bool,
 }
 
@@ -144,14 +147,19 @@ impl Search {
             let level = if steady { trial.level } else { trial.last_good() };
             return self.adjourn(host, &trial, level);
         }
-        if trial.purpose == Purpose::Meet {
+        let witnessed = host.services.values().any(Service::waits_for_disk);
+        if trial.purpose == Purpose::Meet && witnessed {
             self.precautions.note_harmless(trial.level);
         }
         if trial.level >= trial.suspect.goal {
             return self.acquit(host, &trial);
         }
-        let unnoticed =
-            !strain.moved || (strain.share < UNNOTICED && trial.suspect.resource != Resource::Disk);
+        let by_disk = trial.suspect.resource == Resource::Disk;
+        let unnoticed = if by_disk {
+            !strain.moved && trial.level < LAST_DISK_LEAP
+        } else {
+            !strain.moved || strain.share < UNNOTICED
+        };
         let stride = if risky {
             GENTLE
         } else if unnoticed {
@@ -160,7 +168,9 @@ impl Search {
             STRIDE
         };
         (trial.safe, trial.level) = (trial.level, trial.suspect.goal.min(trial.level * stride));
-        (trial.strain, trial.forgiven) = (Some(strain.share), false);
+        trial.strain = Some(strain.share);
+        // Harm through the disk comes in bursts, so a step may well pass between two of them.
+        trial.forgiven &= by_disk;
         trial.apply(host).map_or_else(|| self.next(host), Phase::Trying)
     }
 

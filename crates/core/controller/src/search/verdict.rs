@@ -87,7 +87,8 @@ impl Search {
         // Writes that harm at the very first step, or that get past the knob, come in bursts. A lower
         // cap would only make those rarer.
         let leaks = host.cap(trial.suspect).is_some_and(|cap| cap.overdrawn);
-        let bursts = trial.suspect.resource == Resource::Disk && (leaks || trial.safe == 0.0);
+        let at_first_step = trial.safe == 0.0 && trial.level <= Cap::first_level(Resource::Disk);
+        let bursts = trial.suspect.resource == Resource::Disk && (leaks || at_first_step);
         let level = match (trial.safe > 0.0 || probing, alarmed || finding.view.tail > 1.0) {
             _ if alarmed && bursts => 0.0,
             // Its steps were let come closer to the target than a culprit may stay.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_controller::Controller;
+use tailbound_controller::{Controller, Use};
 use tailbound_wire::{NoticeKind, Throttle};
 
 use crate::world::{CPU, DISK, NETWORK, SERVICE, World};
@@ -103,4 +103,16 @@ fn a_task_that_exits_is_still_judged_on_its_last_windows() {
     world.rate = 0.0;
     world.run(1.0);
     assert_eq!(world.controller.throttle(), Throttle::Floor);
+}
+
+#[test]
+fn a_job_that_starts_its_work_under_it_is_not_held_to_half_of_nothing() {
+    let mut world = World::new(1, 1000.0);
+    world.delay = Duration::from_millis(30);
+    world.run(10.0);
+    let job = world.add(Use::default(), 0.0);
+    world.run(2.0);
+    world.job(job).appetite = CPU;
+    let speed = world.run(20.0)[&job];
+    assert!((0.3..=0.5).contains(&speed), "{speed}");
 }

@@ -276,3 +276,18 @@ fn innocent_writers_keep_their_speed_beside_a_service_that_is_near_its_target_by
     let mean = shares.iter().sum::<f64>() / shares.len() as f64;
     assert!(mean > 0.8, "{mean:.2} of {shares:.2?}");
 }
+
+#[test]
+fn a_culprit_that_starts_at_a_rate_that_was_harmless_for_another_is_capped_and_not_frozen() {
+    let mut world = World::new(1, 1000.0);
+    world.service_use.disk = 4e6;
+    world.run(3.0);
+    let modest = Use { disk: 2e8, ..DISK };
+    let first = world.add(modest, 0.0);
+    world.run(20.0);
+    world.job(first).appetite = Use::default();
+    let second = world.add(modest, 4.0);
+    world.run(20.0);
+    let speed = world.run(20.0)[&second];
+    assert!((0.03..0.5).contains(&speed), "{speed}");
+}
