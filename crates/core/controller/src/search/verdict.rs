@@ -101,6 +101,9 @@ impl Search {
             (true, true) => trial.safe.min(trial.level / 1.5),
             (true, false) => trial.safe,
         };
+        // One alarm may be chance. Harm through the CPU grows smoothly, so it is safe to look again.
+        let first_alarm = |cap: &mut Cap| alarmed && cap.strikes == 0 && !cap.is_on_bytes();
+        let may_be_chance = host.cap(trial.suspect).is_some_and(first_alarm);
         let sentence = Sentence {
             because: match sign {
                 Sign::Alarm => "when it ran faster,",
@@ -112,7 +115,7 @@ impl Search {
             hurt: trial.level,
             level,
             corroborated,
-            grave: alarmed || !probing,
+            grave: (alarmed || !probing) && !may_be_chance,
             circumstantial: false,
         };
         self.sentence(host, trial.suspect, finding, sentence);
