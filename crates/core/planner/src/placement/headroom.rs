@@ -9,7 +9,7 @@ use tailbound_model::{Millicores, Template};
 use crate::measured::{HostView, Survey, even_rate};
 
 /// A reservation is sized to be this full at the promised rate.
-pub(crate) const TARGET_USE: f32 = 0.8;
+pub(crate) const TARGET_USE: f32 = 0.85;
 /// The idle CPU that even the cheapest requests need, as a share of the services' use.
 const BASE_SHARE: f32 = 0.08;
 /// The idle cores to add for requests that compute for their whole latency target. A shared queue

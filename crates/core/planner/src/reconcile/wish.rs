@@ -15,10 +15,10 @@ use crate::{
 
 /// A reservation grows when it would be fuller than this at the promised rate, and shrinks when
 /// emptier than the next. The gap keeps noise from resizing it.
-const GROW_ABOVE: f32 = 0.88;
+const GROW_ABOVE: f32 = 0.92;
 const SHRINK_BELOW: f32 = 0.7;
 /// A declared size is only a guess, and is corrected for less.
-const SHRINK_GUESS_BELOW: f32 = 0.77;
+const SHRINK_GUESS_BELOW: f32 = 0.82;
 /// A replica that misses its target at the usual fullness is sized to be this full instead, and
 /// shrinks only below the next while its tail lacks slack.
 const ROOMY_USE: f32 = 0.62;

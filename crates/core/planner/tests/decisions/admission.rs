@@ -153,7 +153,7 @@ fn measured_requests_that_take_much_of_their_target_get_more_idle_cpu() {
     for (target_ms, admitted) in [(100, 7), (20, 5)] {
         let mut world = World::new(1, 4.0);
         let fields = format!("cpu = 2; promise = 'p99 under {target_ms} ms at 100 rps'");
-        world.programs.insert("pilot", Program { cores: 0.4, ..HEALTHY });
+        world.programs.insert("pilot", Program { cores: 0.425, ..HEALTHY });
         world.accept(&format!("pilot web; {fields}"));
         world.run(50);
         assert_eq!(packed(&mut world, &fields), admitted);

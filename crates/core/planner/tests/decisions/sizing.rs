@@ -9,7 +9,7 @@ use crate::world::{HEALTHY, IDLE, Program, World};
 fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
     for declared in [0.4, 6.0] {
         let mut world = World::new(1, 8.0);
-        world.programs.insert("web", Program { cores: 1.6, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 1.7, ..HEALTHY });
         let task = world.accept(&format!("web web; promise; cpu = {declared}")).placements[0].task;
         world.run(50);
         world.run_checking(30, |world| {
@@ -23,7 +23,7 @@ fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
 #[test]
 fn a_second_service_of_the_same_program_starts_at_the_size_that_the_first_needed() {
     let mut world = World::new(1, 3.0);
-    world.programs.insert("web", Program { cores: 1.6, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 1.7, ..HEALTHY });
     world.accept("first web; promise; cpu = 0.4");
     world.run(12);
     let refusal = world.refuse("second web; promise; cpu = 0.4");
@@ -35,7 +35,7 @@ fn a_second_service_of_the_same_program_starts_at_the_size_that_the_first_needed
 #[test]
 fn a_guess_that_was_too_large_is_cut_only_for_a_twin_that_makes_the_same_one() {
     let mut world = World::new(1, 8.0);
-    world.programs.insert("web", Program { cores: 0.4, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 0.425, ..HEALTHY });
     world.accept("first web; promise; cpu = 2");
     world.run(50);
     world.programs.clear();
@@ -60,7 +60,7 @@ fn idle_twins_grow_or_move_before_their_traffic_comes() {
         world.accept(&format!("{name} web; promise; cpu = 0.3"));
     }
     world.request(Request::Stop { job: "away".parse().unwrap() });
-    world.programs.insert("first", Program { cores: 1.2, ..HEALTHY });
+    world.programs.insert("first", Program { cores: 1.275, ..HEALTHY });
     world.run(1);
     world.run_checking(40, |world| assert!(names.iter().all(|name| !world.ready(name).is_empty())));
     let sizes: Vec<_> =
@@ -82,17 +82,17 @@ fn services_that_all_outgrow_their_only_host_are_broken_with_evidence_and_bar_ot
 
 #[test]
 fn a_tail_over_target_on_a_crowded_host_earns_more_room_which_it_keeps_for_a_while() {
-    for (neighbour, sized) in [(2.0, 1290), (0.2, 1000)] {
+    for (neighbour, sized) in [(2.0, 1370), (0.2, 1000)] {
         let mut world = World::new(1, 4.0);
         world.programs.insert("cache", Program { cores: neighbour, ..HEALTHY });
-        world.programs.insert("web", Program { cores: 0.8, tail: 1.5, worst: 2.0, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 0.85, tail: 1.5, worst: 2.0, ..HEALTHY });
         world.accept("web web; promise");
         world.accept("cache cache; class = 'reserved'; cpu = 2");
         world.run(20);
         let size = |world: &World| world.tasks("web")[0].size.cpu.0;
-        world.programs.insert("web", Program { cores: 0.8, worst: 2.0, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 0.85, worst: 2.0, ..HEALTHY });
         world.run_checking(120, |world| assert_eq!(size(world), sized));
-        world.programs.insert("web", Program { cores: 0.8, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 0.85, ..HEALTHY });
         world.run(2);
         assert_eq!(size(&world), 1000);
     }
@@ -109,7 +109,7 @@ fn a_nearly_idle_service_keeps_what_it_declared() {
 
 #[test]
 fn a_trickle_sizes_a_service_only_if_it_was_seen_idle_and_not_just_starting() {
-    for (before, sized) in [([0.002, 0.002, 0.002], 1010), ([1.0, 1.0, 0.04], 4000)] {
+    for (before, sized) in [([0.002, 0.002, 0.002], 950), ([1.0, 1.0, 0.04], 4000)] {
         let mut world = World::new(1, 8.0);
         world.accept("web web; promise; cpu = 4");
         for cores in before {
@@ -127,7 +127,7 @@ fn a_replica_that_outgrows_its_host_moves_replacement_first() {
     let mut world = World::new(2, 4.0);
     world.accept("away a; class = 'reserved'; cpu = 4; require = { host = 'h2' }");
     world.accept("cache c; class = 'reserved'; cpu = 3");
-    world.programs.insert("web", Program { cores: 1.6, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 1.7, ..HEALTHY });
     world.accept("web web; promise");
     world.run(25);
     assert!(world.job("web").blocked.as_ref().unwrap().contains("h1 cannot give 2 cores"));
@@ -166,7 +166,7 @@ fn of_two_services_that_hurt_each_other_the_newer_moves() {
 fn scaling_keeps_what_was_learned_about_a_replicas_size() {
     for (replicas, cpu) in [(1, 2000), (4, 1000)] {
         let mut world = World::new(4, 8.0);
-        world.programs.insert("web", Program { cores: 1.6, requests: 50, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 1.7, requests: 50, ..HEALTHY });
         world.accept("web web; promise; cpu = 0.4; replicas = 2");
         world.run(12);
         world.request(Request::Scale { job: "web".parse().unwrap(), replicas });

@@ -18,7 +18,7 @@ use tailbound_wire::{
 use super::traffic::{Catalogue, TAIL, Traffic};
 
 /// The share of its reservation that a service uses: what sizing aims for, so it is left alone.
-const BUSY: f64 = 0.8;
+const BUSY: f64 = 0.85;
 /// A digest names this many best-effort jobs.
 const BATCH_JOBS_NAMED: usize = 8;
 /// Nothing listens there; it is the discard port.
