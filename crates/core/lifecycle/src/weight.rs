@@ -3,7 +3,7 @@
 //! Weights in proportion to reservations give each task its share on average, but a neighbour that
 //! always wants more then leaves a service nothing for its bursts. So use beyond a reservation
 //! comes last. Nothing is capped: an overrunning task still gets whatever the others leave, and
-//! has its whole weight back as soon as it has had less than it reserved.
+//! has its whole weight back as soon as it has made up for the excess.
 
 use std::time::Duration;
 
@@ -12,6 +12,9 @@ use tailbound_model::{Class, Millicores, Mono};
 /// The most that a task can owe, in seconds of its reservation. Its neighbours' bursts can hold it
 /// below that reservation until this much is repaid.
 const MAX_DEBT: f64 = 2.0;
+/// Reserved work overruns from this share of its reservation on. The agent and other processes take
+/// some of a full host, so even a job that wants every CPU may get a little less than it reserved.
+const RESERVED_SHARE: f64 = 0.9;
 
 /// How far one committed task has run ahead of its reservation.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,10 +36,14 @@ impl Overrun {
         reserved: Millicores,
     ) -> Millicores {
         // A service that has outgrown its size yields later, and still comes before reserved work.
-        let (grace, divisor) = if class == Class::Guaranteed { (1.0, 8) } else { (0.1, 64) };
+        let (share, grace, divisor) = match class {
+            Class::Guaranteed => (1.0, 1.0, 8),
+            Class::Reserved | Class::BestEffort => (RESERVED_SHARE, 0.1, 64),
+        };
         if let Some((then, before)) = self.read.replace((now, used)) {
             let spent = used.saturating_sub(before).as_secs_f64() / reserved.cores().max(0.001);
-            self.debt = (self.debt + spent - now.since(then).as_secs_f64()).clamp(0.0, MAX_DEBT);
+            let due = share * now.since(then).as_secs_f64();
+            self.debt = (self.debt + spent - due).clamp(0.0, MAX_DEBT);
         }
         self.yielding = self.debt > if self.yielding { 0.0 } else { grace };
         if self.yielding { Millicores(reserved.0 / divisor) } else { reserved }
@@ -60,16 +67,21 @@ mod tests {
 
     #[test]
     fn a_task_within_its_reservation_keeps_its_weight() {
-        assert_eq!(weights(Class::Reserved, &[1.6, 1.7, 1.5, 0.0, 1.6]), [1600; 5]);
+        assert_eq!(weights(Class::Reserved, &[1.4, 1.55, 1.3, 0.0, 1.4]), [1600; 5]);
         assert_eq!(weights(Class::Guaranteed, &[1.2, 3.0, 0.8, 1.2, 1.2]), [1600; 5]);
     }
 
     #[test]
     fn an_overrun_yields_until_it_is_repaid_however_long_it_lasted() {
         let mut cores = vec![4.0; 100];
-        cores.extend([1.6, 0.4, 0.4, 0.4]);
+        cores.extend([1.6, 0.2, 0.2, 0.2]);
         assert_eq!(weights(Class::Reserved, &cores)[99..], [25, 25, 25, 25, 1600]);
         assert_eq!(weights(Class::Guaranteed, &cores)[99..], [200, 200, 200, 200, 1600]);
+    }
+
+    #[test]
+    fn a_reserved_task_that_a_full_host_holds_just_under_its_reservation_yields_too() {
+        assert_eq!(weights(Class::Reserved, &[1.55, 1.55, 1.55]), [1600, 25, 25]);
     }
 
     #[test]
