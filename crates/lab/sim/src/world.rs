@@ -26,6 +26,9 @@ const WARM_UP: Time = millis(3000);
 const CALM: Time = millis(45_000);
 /// After the calm, the cluster must converge or finish a batch task at least this often.
 const PATIENCE: Time = millis(120_000);
+/// A host tries a level that did harm only once in this long, even if the service has since been
+/// redeployed as another program. So a job that really is a hog gets this much more.
+const HOG_PATIENCE: Time = millis(1_100_000);
 const CLIENT_INTERVAL: Duration = millis(500);
 
 /// A server's machine.
@@ -95,7 +98,7 @@ impl World {
 
     /// Runs until the cluster has converged, or something has gone wrong.
     pub fn run(mut self) -> (Tally, Result<(), String>) {
-        let mut progressed = (CALM, 0);
+        let (mut progressed, mut patience) = ((CALM, 0), PATIENCE);
         let verdict = loop {
             let event = self.io.next_event();
             let judge = matches!(event, Event::Clients) && self.io.now > CALM;
@@ -105,11 +108,14 @@ impl World {
             }
             let finished = self.io.oracle.ledger.counts().succeeded;
             if finished > progressed.1 {
-                progressed = (self.io.now.max(CALM), finished);
+                (progressed, patience) = ((self.io.now.max(CALM), finished), PATIENCE);
+            }
+            if judge && self.are_only_hogs_left() {
+                patience = PATIENCE + HOG_PATIENCE;
             }
             match judge.then(|| self.check_converged()) {
                 Some(Ok(())) => break self.check_end(),
-                Some(Err(lack)) if self.io.now > progressed.0 + PATIENCE => {
+                Some(Err(lack)) if self.io.now > progressed.0 + patience => {
                     break Err(format!("no convergence: {lack}"));
                 }
                 _ => {}
@@ -119,6 +125,12 @@ impl World {
         self.io.oracle.tally.counts.insert("simulated seconds", seconds);
         let at = self.io.now.as_secs_f64();
         (self.io.oracle.tally, verdict.map_err(|problem| format!("at {at:.3} s, {problem}")))
+    }
+
+    fn are_only_hogs_left(&self) -> bool {
+        let tasks = self.machines.iter().flat_map(Machine::living);
+        let mut unfinished = tasks.filter(|(_, task)| !task.class().is_committed()).peekable();
+        unfinished.peek().is_some() && unfinished.all(|(_, task)| task.is_hog())
     }
 
     /// The server that leads under the highest ballot.

@@ -48,6 +48,10 @@ impl Process {
         self.assignment.template.class
     }
 
+    pub fn is_hog(&self) -> bool {
+        self.program() == "hog"
+    }
+
     fn program(&self) -> &str {
         &self.assignment.template.command[0]
     }
@@ -131,7 +135,7 @@ impl Machine {
         let is_victim = |process: &Process| {
             process.class() == Class::Guaranteed && process.program() == "fragile"
         };
-        self.living().any(|(id, process)| id == task && process.program() == "hog")
+        self.living().any(|(id, process)| id == task && process.is_hog())
             && self.living().any(|(_, process)| is_victim(process))
     }
 
@@ -151,7 +155,7 @@ impl Machine {
         let shares: BTreeMap<_, _> = best_effort
             .map(|(&id, process)| (id, self.share(io.now, process.assignment.job)))
             .collect();
-        let hogs = shares.iter().filter(|(id, _)| self.processes[id].program() == "hog");
+        let hogs = shares.iter().filter(|(id, _)| self.processes[id].is_hog());
         let crowded = hogs.map(|(_, share)| share).sum::<f64>() > HARMFUL_CORES;
         let ended = Duration::from_millis(self.clock.wall(io.now).0) - TICK / 2;
         let mut breaching = Vec::new();
