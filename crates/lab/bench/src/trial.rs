@@ -3,7 +3,7 @@
 //! Every machine works out the same timetable from its flags, so they need not talk to each other.
 //!
 //! ```text
-//! reference (on each host in turn) | alone | policy | alone | policy | ... | alone
+//! reference (on each host in turn) | alone | policy | alone | policy | ... | alone | reference
 //! ```
 
 use std::{
@@ -29,8 +29,9 @@ use crate::{
 
 /// Whole cycles for jobs of two or three phases.
 const REFERENCE_SECONDS: u64 = 6;
-/// The kernel splits the CPUs unevenly between idle-priority jobs, and differently at each start.
-const REFERENCE_ROUNDS: usize = 4;
+/// At each end of a trial, since a machine's speed drifts. The kernel also splits the CPUs unevenly
+/// between idle-priority jobs, and differently at each start.
+const REFERENCE_ROUNDS: usize = 2;
 const PLAIN_SETUP_SECONDS: u64 = 1;
 /// Time for connections to open, and for a scheduler to see its services undisturbed.
 const SETTLE_SECONDS: u64 = 8;
@@ -100,7 +101,7 @@ struct Slot {
 
 fn timetable(options: &Options, hosts: usize, mut next: u64) -> Vec<Slot> {
     let mut slots = Vec::new();
-    let mut add = |part, rival: Option<Rival>, rotation, settling, seconds| {
+    let mut add = |(part, rival, rotation, settling, seconds): (_, Option<Rival>, _, u64, u64)| {
         let settle = next + rival.map_or(Tailbound::SETUP_SECONDS, |_| PLAIN_SETUP_SECONDS);
         let times = Times {
             setup: next,
@@ -111,28 +112,22 @@ fn timetable(options: &Options, hosts: usize, mut next: u64) -> Vec<Slot> {
         next = times.end + TEARDOWN_SECONDS;
         slots.push(Slot { part, rival, rotation, times });
     };
-    for round in 0..REFERENCE_ROUNDS.next_multiple_of(hosts) {
-        add(
-            Part::Reference,
-            Some(Rival::Static),
-            round % hosts,
-            BATCH_SETTLE_SECONDS,
-            REFERENCE_SECONDS,
-        );
-    }
-    add(Part::Alone, Some(Rival::Static), 0, SETTLE_SECONDS, options.alone_seconds);
+    let rounds = REFERENCE_ROUNDS.next_multiple_of(hosts);
+    let reference = |round| {
+        let rotation = round % hosts;
+        (Part::Reference, Some(Rival::Static), rotation, BATCH_SETTLE_SECONDS, REFERENCE_SECONDS)
+    };
+    let alone = (Part::Alone, Some(Rival::Static), 0, SETTLE_SECONDS, options.alone_seconds);
+    (0..rounds).map(reference).for_each(&mut add);
+    add(alone.clone());
     for group in options.policies.chunks(options.alone_every.get()) {
         for policy in group {
-            add(
-                Part::Shared(policy.label.clone()),
-                policy.rival,
-                0,
-                SETTLE_SECONDS,
-                options.seconds,
-            );
+            let part = Part::Shared(policy.label.clone());
+            add((part, policy.rival, 0, SETTLE_SECONDS, options.seconds));
         }
-        add(Part::Alone, Some(Rival::Static), 0, SETTLE_SECONDS, options.alone_seconds);
+        add(alone.clone());
     }
+    (0..rounds).map(reference).for_each(&mut add);
     slots
 }
 
