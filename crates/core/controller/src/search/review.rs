@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tailbound_model::{Mono, TaskId};
+use tailbound_model::{Mono, Resource, TaskId};
 use tailbound_wire::NoticeKind;
 
 use super::{Host, Search, verdict::report_harm};
 use crate::{
     cap::Cap,
-    notices::{Topic, allowance},
+    notices::{Topic, allowance, percent},
     service::Service,
 };
 
@@ -22,6 +22,8 @@ const EVICT_AFTER: Duration = Duration::from_secs(300);
 const CLOSE_CALL: f64 = 0.8;
 /// Two close calls within this many windows halve a cap on bytes.
 const CLOSE_CALL_WINDOWS: u64 = 30;
+/// A job that is held to this share of its disk use has too little to lose to risk a window for.
+const NEGLIGIBLE: f64 = 0.02;
 
 impl Search {
     /// Once a window: lifts caps whose victim has left, repeats reports, and evicts the long frozen.
@@ -42,9 +44,18 @@ impl Search {
                     freed.push(id);
                     continue;
                 };
-                tighten(cap, victim, now);
+                let tightened = tighten(cap, victim, now);
                 let (name, lasted) = (&victim.spec.name, now.since(cap.settled));
-                if cap.level() == 0.0 && now.since(cap.settled.max(job.changed)) >= EVICT_AFTER {
+                if tightened && hurt.confirmed {
+                    let text = format!(
+                        "held to {}: under its former cap, {name}'s tail was above {} of its target twice in {CLOSE_CALL_WINDOWS} s",
+                        allowance(cap),
+                        percent(CLOSE_CALL)
+                    );
+                    reminders.push((id, resource, text));
+                } else if cap.level() == 0.0
+                    && now.since(cap.settled.max(job.changed)) >= EVICT_AFTER
+                {
                     let reason = format!("it harms {name} through the {resource} at any speed");
                     evictions.extend(job.tasks.keys().map(|&task| (task, reason.clone())));
                     job.changed = now;
@@ -66,13 +77,24 @@ impl Search {
     }
 }
 
-/// Harm that is too slight for an alarm can still break a window now and then.
-fn tighten(cap: &mut Cap, victim: &Service, now: Mono) {
+/// Harm that is too slight for an alarm can still break a window now and then. Returns whether the
+/// cap was lowered.
+fn tighten(cap: &mut Cap, victim: &Service, now: Mono) -> bool {
+    if !cap.is_on_bytes() || !cap.is_pressed() || cap.level() == 0.0 {
+        return false;
+    }
     let (first, level) = (Cap::first_level(cap.resource), cap.level());
     let windows = now.since(cap.settled).as_secs().saturating_sub(1).min(CLOSE_CALL_WINDOWS);
-    let close_calls = || victim.tails(windows as i64).filter(|&tail| tail > CLOSE_CALL).count();
-    if cap.is_on_bytes() && cap.is_pressed() && level > first && close_calls() >= 2 {
-        cap.set_level(first.max(level / 2.0));
-        cap.settled = now;
-    }
+    let over = |limit: f64| victim.tails(windows as i64).filter(|&tail| tail > limit).count();
+    // The kernel lets each large write through whole, so a lower cap only makes the harm rarer.
+    let lowered = if cap.resource == Resource::Disk && level <= NEGLIGIBLE && over(1.0) >= 2 {
+        0.0
+    } else if level > first && over(CLOSE_CALL) >= 2 {
+        first.max(level / 2.0)
+    } else {
+        return false;
+    };
+    cap.set_level(lowered);
+    cap.settled = now;
+    true
 }

@@ -291,3 +291,17 @@ fn a_culprit_that_starts_at_a_rate_that_was_harmless_for_another_is_capped_and_n
     let speed = world.run(20.0)[&second];
     assert!((0.03..0.5).contains(&speed), "{speed}");
 }
+
+#[test]
+fn a_writer_that_still_breaks_windows_at_a_trickle_is_frozen() {
+    let mut world = World::new(1, 150.0);
+    world.service_use.disk = 6e5;
+    world.run(3.0);
+    let writer = world.add(DISK, 40.0);
+    assert!(world.run(30.0)[&writer] > 0.0 && !world.limits[&writer].frozen);
+    // Too few misses for an alarm.
+    world.late_share = 0.005;
+    world.run(30.0);
+    assert!(world.limits[&writer].frozen);
+    assert_eq!(world.harms().pop().unwrap().kept, 0.0);
+}
