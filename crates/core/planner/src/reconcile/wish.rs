@@ -19,13 +19,15 @@ const GROW_ABOVE: f32 = 0.92;
 const SHRINK_BELOW: f32 = 0.7;
 /// A declared size is only a guess, and is corrected for less.
 const SHRINK_GUESS_BELOW: f32 = 0.82;
-/// A replica that misses its target at the usual fullness is sized to be this full instead, and
-/// shrinks only below the next while its tail lacks slack.
+/// A measured size does not follow the drift of CPU per request down by fewer cores than this.
+const SMALLEST_SHRINK: f32 = 0.15;
+/// A replica that misses its target at the usual fullness is sized to be this full instead. After a
+/// breach, a move or a resize, any replica shrinks only below the next.
 const ROOMY_USE: f32 = 0.62;
 const SHRINK_ROOMY_BELOW: f32 = 0.57;
 /// So many bad windows among those judged are more than chance.
 const SHAKY_WINDOWS: u32 = 4;
-/// As long as a host remembers a replica's worst window, which a move wipes.
+/// How long that lasts: as long as a host remembers a replica's worst window.
 const TROUBLE_MEMORY: Duration = Duration::from_secs(900);
 /// Too little room breaks a promise and too much only wastes it, so shrinking takes more evidence.
 const GROW_WINDOWS: u32 = 8;
@@ -57,17 +59,22 @@ pub(super) fn wish<'a>(
     let held = task.size.cpu;
     let Some(cores) = usage.at(rate) else { return wish_untried(job, replica) };
     let fullness = cores / held.cores() as f32;
-    if fullness <= 1.0 && task.resized.is_some_and(|at| survey.since(at) < RESIZE_INTERVAL) {
+    let resized_within = |time| task.resized.is_some_and(|at| survey.since(at) < time);
+    if fullness <= 1.0 && resized_within(RESIZE_INTERVAL) {
         return None;
     }
     let moved_within = |time| job.moved.is_some_and(|moved| survey.since(moved) < time);
-    let troubled = moved_within(TROUBLE_MEMORY)
+    let unsettled = moved_within(TROUBLE_MEMORY)
+        || resized_within(TROUBLE_MEMORY)
         || matches!(resident.tail, Tail::Measured { worst, .. } if worst > 1.0);
-    let shrink_below = match task.resized {
-        _ if troubled => SHRINK_ROOMY_BELOW,
-        None if held == job.spec().cpu => SHRINK_GUESS_BELOW,
-        _ => SHRINK_BELOW,
+    let is_guess = task.resized.is_none() && held == job.spec().cpu;
+    let shrink_below = match (unsettled, is_guess) {
+        (true, _) => SHRINK_ROOMY_BELOW,
+        (false, true) => SHRINK_GUESS_BELOW,
+        (false, false) => SHRINK_BELOW,
     };
+    let spare = held.cores() as f32 - cores / TARGET_USE;
+    let oversized = fullness < shrink_below && (is_guess || spare >= SMALLEST_SHRINK);
     let calm = bad_of_last(resident, SHRINK_WINDOWS) <= 2 && digest.throttle != Throttle::Floor;
     let bad = bad_of_last(resident, JUDGED_WINDOWS);
     // More room helps only against committed neighbours, and only if it uses the room that it has.
@@ -83,7 +90,7 @@ pub(super) fn wish<'a>(
             ROOMY_USE,
             format!(", and {bad} of its last {JUDGED_WINDOWS} were over target on a crowded host"),
         )
-    } else if usage.windows >= SHRINK_WINDOWS && fullness < shrink_below && calm {
+    } else if usage.windows >= SHRINK_WINDOWS && oversized && calm {
         (TARGET_USE, String::new())
     } else {
         return None;

@@ -21,6 +21,21 @@ fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
 }
 
 #[test]
+fn a_size_does_not_swing_with_neighbours_that_come_and_go() {
+    for (alone, disturbed, sized) in [(0.23, 0.34, 400), (1.2, 1.7, 2000)] {
+        let mut world = World::new(1, 8.0);
+        world.accept("web web; promise; cpu = 0.1");
+        let mut sizes = Vec::new();
+        for cores in [disturbed, alone].repeat(4) {
+            world.programs.insert("web", Program { cores, ..HEALTHY });
+            world.run(100);
+            sizes.push(world.tasks("web")[0].size.cpu.0);
+        }
+        assert_eq!(sizes, [sized; 8]);
+    }
+}
+
+#[test]
 fn a_second_service_of_the_same_program_starts_at_the_size_that_the_first_needed() {
     let mut world = World::new(1, 3.0);
     world.programs.insert("web", Program { cores: 1.7, ..HEALTHY });
@@ -93,7 +108,7 @@ fn a_tail_over_target_on_a_crowded_host_earns_more_room_which_it_keeps_for_a_whi
         world.programs.insert("web", Program { cores: 0.85, worst: 2.0, ..HEALTHY });
         world.run_checking(120, |world| assert_eq!(size(world), sized));
         world.programs.insert("web", Program { cores: 0.85, ..HEALTHY });
-        world.run(2);
+        world.run(800);
         assert_eq!(size(&world), 1000);
     }
 }
