@@ -9,6 +9,7 @@ mod promise;
 mod state;
 mod time;
 mod units;
+mod words;
 
 pub use ids::{HostName, Incarnation, InvalidName, JobId, JobName, TaskId, Version};
 pub use job::{Check, Class, JobSpec, Probe, Secret, Shape, SpanFilter, SpanKind, Template};
@@ -16,3 +17,4 @@ pub use promise::{Promise, Quantile, Target};
 pub use state::{PromiseState, Resource, TaskState};
 pub use time::{MAX_MEASUREMENT_AGE, Mono, UnixMillis, WINDOW};
 pub use units::{Memory, Millicores, Resources};
+pub use words::{counted, grouped};

@@ -4,24 +4,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use tailbound_model::{PromiseState, Quantile};
+pub use tailbound_model::{counted, grouped};
 
 use super::{BAD, DIM, GOOD, Text, WARN};
-
-/// "1 host", "4,000 hosts".
-pub fn counted(count: impl TryInto<u64>, noun: &str) -> String {
-    match count.try_into().unwrap_or(u64::MAX) {
-        1 => format!("1 {noun}"),
-        count => format!("{} {noun}s", grouped(count)),
-    }
-}
-
-pub fn grouped(number: u64) -> String {
-    let mut digits = number.to_string();
-    for comma in (1..digits.len()).rev().skip(2).step_by(3) {
-        digits.insert(comma, ',');
-    }
-    digits
-}
 
 /// About three digits, which is all that a sketch has.
 pub fn millis(millis: f64) -> String {

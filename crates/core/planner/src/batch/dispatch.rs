@@ -7,7 +7,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_ledger::{Change, HostId, Job};
-use tailbound_model::{JobId, Resources};
+use tailbound_model::{JobId, Resources, counted};
 
 use super::{Dispatcher, harm::expected_kept, room::Room, sharing::Sharing, spread::Spread};
 use crate::{
@@ -206,19 +206,21 @@ impl Survey<'_> {
         let merit = |room: &Room| (size.memory <= room.memory, room.appeal(size, 1.0));
         let closest =
             rooms.iter().reduce(|best, room| if merit(room) > merit(best) { room } else { best });
-        let cause = closest.map_or("no open host has the required labels and ports".into(), |room| {
-            format!(
-                "of {} suitable hosts, {short} lack the memory, {} lack idle CPU, and {open} have room, \
-                 which {} waiting jobs take in turn; the closest, {}",
-                rooms.len(),
-                rooms.len() - short - open,
-                self.ledger.waiting().len(),
-                room.describe()
-            )
-        });
+        let cause =
+            closest.map_or("no open host has the required labels and ports".into(), |room| {
+                format!(
+                    "of {}, {short} lack the memory, {} lack idle CPU, and {open} have room, \
+                 shared in turn by {}; the closest, {}",
+                    counted(rooms.len(), "suitable host"),
+                    rooms.len() - short - open,
+                    counted(self.ledger.waiting().len(), "waiting job"),
+                    room.describe()
+                )
+            });
         let waited = self.since(job.queued_since).as_secs();
         Some(format!(
-            "{queued} tasks of {size} each have been queued for up to {waited} s: {cause}"
+            "{} of {size} each, queued for up to {waited} s: {cause}",
+            counted(queued, "task")
         ))
     }
 }

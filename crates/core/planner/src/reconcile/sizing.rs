@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailbound_ledger::{Change, Job, Transaction};
-use tailbound_model::{Millicores, Shape};
+use tailbound_model::{Millicores, Shape, counted};
 
 use super::{
     roster::Roster,
@@ -103,7 +103,7 @@ impl Planner {
     ) -> bool {
         let mut trial = transaction.clone();
         let evidence = opening.reason.as_deref().unwrap_or_default();
-        let reason = format!("{replicas} replicas of {cpu}: {evidence}");
+        let reason = format!("{} of {cpu}: {evidence}", counted(replicas, "replica"));
         step(&mut trial, Change::Size { job: job.id, cpu, replicas, reason });
         let Some(grown) = trial.ledger().job(job.id).cloned() else { return false };
         let granted =

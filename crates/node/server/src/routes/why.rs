@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{Event, Finding, Why, WhyQuery};
 use tailbound_ledger::{EventKind, EventRef, Host, Job, Refusal, Task};
-use tailbound_model::{Class, HostName, JobName, MAX_MEASUREMENT_AGE};
+use tailbound_model::{Class, HostName, JobName, MAX_MEASUREMENT_AGE, counted};
 use tailbound_planner::Survey;
 use tailbound_wire::{Tail, Throttle};
 
@@ -87,9 +87,14 @@ fn summary(survey: &Survey, job: &Job) -> String {
         Some(state) => format!("{name}'s promise is {state}: {}", assessment.reason),
         None if job.stopped => format!("{name} was stopped"),
         None if standing.batch => format!(
-            "{name} has {running} tasks running, {queued} queued, {succeeded} succeeded and {failed} failed"
+            "{name} has {} running, {queued} queued, {succeeded} succeeded and {failed} failed",
+            counted(running, "task")
         ),
-        None => format!("{name} has {} of {} replicas ready", standing.ready, standing.wanted),
+        None => format!(
+            "{name} has {} of {} ready",
+            standing.ready,
+            counted(standing.wanted, "replica")
+        ),
     }
 }
 
@@ -112,8 +117,8 @@ fn findings<'a>(
             .map(|reason| format!("the rollout of version {} failed: {reason}", rollout.version)),
         sized.then(|| {
             format!(
-                "measurements size it at {} replicas of {}; it declares {} of {}",
-                learned.replicas,
+                "measurements size it at {} of {}; it declares {} of {}",
+                counted(learned.replicas, "replica"),
                 learned.cpu,
                 declared.shape.count(),
                 declared.cpu
