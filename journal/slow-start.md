@@ -33,3 +33,8 @@ A harmless writer loses about 4 s, once for each host, since later jobs start at
 
 On cgroup v1 the kernel does not cap buffered writes, and a job can dirty and flush 32 MB within one tick. In two `fleet` runs
 the buffered writer was frozen within 3 s, and broke one window in one of them.
+
+A cap cannot split a write. Beside a SQLite service, `dd` with 16 MB blocks still made 12 of 91 seconds bad at 16 to 31 MB/s, where
+the older design had frozen it at its first alarm and had 3 in 240. The slow start made that case worse, in two ways: it went
+on rising while the floor hid the harm, and it left the writer running. Now two bad windows end a trial, and a writer that is held
+to 2% or less is frozen if its victim has two more (285558c).
