@@ -80,6 +80,10 @@ its certificate is revoked, which the simulator does not model.
 task is now excused only if it really is a hog, and a service that it hurts still runs on its machine (b112e50). All 2,000 pass, so
 each of the 18 was held back rightly.
 
+In 25,000 seeds, three then failed. The victim had been redeployed as a program that the hog does not hurt, and the host kept the
+hog at 3% for minutes, since it retries a harmful level only every 1,100 s. A hog now gets that long, and all three finish. Our
+first version gave the extra time to every other lack as well, which a review caught.
+
 ## Can it fail?
 
 With each of `crates/lab/chaos/planted` applied:

@@ -3,10 +3,17 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tailbound_ledger::{Host, Intent, Job, Ledger, Rollout, Standing, Task};
-use tailbound_model::{MAX_MEASUREMENT_AGE, Shape};
+use tailbound_model::{MAX_MEASUREMENT_AGE, Shape, TaskId};
 use tailbound_planner::Survey;
 
-use crate::{host::host_name, network::START_SECOND, world::World};
+use crate::{
+    host::{Machine, host_name},
+    network::START_SECOND,
+    world::World,
+};
+
+/// Which batch tasks need not have finished.
+type Excuse = fn(&Machine, &TaskId) -> bool;
 
 fn ensure(holds: bool, lack: impl FnOnce() -> String) -> Result<(), String> {
     if holds { Ok(()) } else { Err(lack()) }
@@ -14,7 +21,7 @@ fn ensure(holds: bool, lack: impl FnOnce() -> String) -> Result<(), String> {
 
 impl World {
     /// Says what is not yet as it should be.
-    pub fn check_converged(&self) -> Result<(), String> {
+    pub fn check_converged(&self, excuse: Excuse) -> Result<(), String> {
         let (io, ledger) = (&self.io, &self.io.oracle.ledger);
         let healed = io.cuts.is_empty() && io.flaky.is_empty() && io.slow.is_empty();
         let awake = self.paused.values().all(|&until| until < io.now);
@@ -59,10 +66,10 @@ impl World {
             ensure(running == wanted, || format!("{name} runs {running:?}, not {wanted:?}"))?;
         }
         let mut jobs = ledger.jobs_after("");
-        jobs.try_for_each(|job| self.check_job(ledger, job))
+        jobs.try_for_each(|job| self.check_job(ledger, job, excuse))
     }
 
-    fn check_job(&self, ledger: &Ledger, job: &Job) -> Result<(), String> {
+    fn check_job(&self, ledger: &Ledger, job: &Job, excuse: Excuse) -> Result<(), String> {
         let (name, live) = (job.name(), job.live.len());
         match job.spec().shape {
             _ if job.stopped => ensure(live == 0, || format!("{name} is stopped, but has tasks")),
@@ -95,8 +102,7 @@ impl World {
                 ensure(accounted == u64::from(tasks), || {
                     format!("{name} accounts for {accounted} of {tasks} tasks")
                 })?;
-                // A task may be held back indefinitely only where it really would break a promise.
-                let may_be_held = |task| self.machines.iter().any(|host| host.does_harm(task));
+                let may_be_held = |task| self.machines.iter().any(|host| excuse(host, task));
                 ensure(job.live.keys().all(may_be_held), || {
                     format!("{name} has not finished on {:?}", job.live)
                 })?;

@@ -27,7 +27,7 @@ const CALM: Time = millis(45_000);
 /// After the calm, the cluster must converge or finish a batch task at least this often.
 const PATIENCE: Time = millis(120_000);
 /// A host tries a level that did harm only once in this long, even if the service has since been
-/// redeployed as another program. So a job that really is a hog gets this much more.
+/// redeployed as another program. So a real hog gets this much more, and nothing else does.
 const HOG_PATIENCE: Time = millis(1_100_000);
 const CLIENT_INTERVAL: Duration = millis(500);
 
@@ -98,7 +98,7 @@ impl World {
 
     /// Runs until the cluster has converged, or something has gone wrong.
     pub fn run(mut self) -> (Tally, Result<(), String>) {
-        let (mut progressed, mut patience) = ((CALM, 0), PATIENCE);
+        let (mut progressed, mut only_hogs_left) = ((CALM, 0), CALM);
         let verdict = loop {
             let event = self.io.next_event();
             let judge = matches!(event, Event::Clients) && self.io.now > CALM;
@@ -108,29 +108,30 @@ impl World {
             }
             let finished = self.io.oracle.ledger.counts().succeeded;
             if finished > progressed.1 {
-                (progressed, patience) = ((self.io.now.max(CALM), finished), PATIENCE);
+                progressed = (self.io.now.max(CALM), finished);
             }
-            if judge && self.are_only_hogs_left() {
-                patience = PATIENCE + HOG_PATIENCE;
+            if !judge {
+                continue;
             }
-            match judge.then(|| self.check_converged()) {
-                Some(Ok(())) => break self.check_end(),
-                Some(Err(lack)) if self.io.now > progressed.0 + patience => {
-                    break Err(format!("no convergence: {lack}"));
-                }
-                _ => {}
+            let lack = match self.check_converged(Machine::runs_hog) {
+                Err(lack) => lack,
+                Ok(()) => match self.check_converged(Machine::does_harm) {
+                    Ok(()) => break self.check_end(),
+                    Err(lack) => {
+                        only_hogs_left = self.io.now;
+                        lack
+                    }
+                },
+            };
+            let latest = progressed.0 + HOG_PATIENCE;
+            if self.io.now > only_hogs_left.clamp(progressed.0, latest) + PATIENCE {
+                break Err(format!("no convergence: {lack}"));
             }
         };
         let seconds = self.io.now.as_secs();
         self.io.oracle.tally.counts.insert("simulated seconds", seconds);
         let at = self.io.now.as_secs_f64();
         (self.io.oracle.tally, verdict.map_err(|problem| format!("at {at:.3} s, {problem}")))
-    }
-
-    fn are_only_hogs_left(&self) -> bool {
-        let tasks = self.machines.iter().flat_map(Machine::living);
-        let mut unfinished = tasks.filter(|(_, task)| !task.class().is_committed()).peekable();
-        unfinished.peek().is_some() && unfinished.all(|(_, task)| task.is_hog())
     }
 
     /// The server that leads under the highest ballot.

@@ -48,7 +48,7 @@ impl Process {
         self.assignment.template.class
     }
 
-    pub fn is_hog(&self) -> bool {
+    fn is_hog(&self) -> bool {
         self.program() == "hog"
     }
 
@@ -130,13 +130,17 @@ impl Machine {
         self.processes.iter().filter(|(_, process)| process.exit.is_none())
     }
 
+    /// Whether `task` runs here, and is of the kind that can do harm.
+    pub fn runs_hog(&self, task: &TaskId) -> bool {
+        self.living().any(|(id, process)| id == task && process.is_hog())
+    }
+
     /// Whether `task` runs here, and would hurt a guaranteed neighbour if it were let run.
     pub fn does_harm(&self, task: &TaskId) -> bool {
         let is_victim = |process: &Process| {
             process.class() == Class::Guaranteed && process.program() == "fragile"
         };
-        self.living().any(|(id, process)| id == task && process.is_hog())
-            && self.living().any(|(_, process)| is_victim(process))
+        self.runs_hog(task) && self.living().any(|(_, process)| is_victim(process))
     }
 
     /// The cores that each task of a best-effort job gets, of the one that it wants.
