@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use serde_json::json;
 use tailbound_client::{Client, api::TaskCounts};
-use tailbound_devcluster::Cluster;
+use tailbound_devcluster::{Cluster, Role};
 use tailbound_model::Millicores;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -184,7 +184,10 @@ async fn watch_growth(cluster: &RefCell<Cluster>, client: &Client, growth: &mut 
     loop {
         sleep(GROWTH_INTERVAL).await;
         if let Ok(state) = client.cluster().await {
-            growth.record(began.elapsed(), &state.leader, meter.read(cluster.borrow().nodes()));
+            // The hollow hosts are the load, and one process stands for thousands of machines.
+            let mut nodes = cluster.borrow().nodes().to_vec();
+            nodes.retain(|node| matches!(node.role, Role::Server | Role::Relay));
+            growth.record(began.elapsed(), &state.leader, meter.read(&nodes));
         }
     }
 }
