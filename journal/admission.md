@@ -18,9 +18,55 @@ three cores, and all collapsed at their promised rates. Seven hold on most machi
 | 0.35 × √cores of unmeasured services, largest excepted (f2d44b2) | 8 | Admitted | 94% |
 | **The same with 0.45** | 7 | Admitted | 92% |
 
-The square root is the staffing rule for pooled queues. The price is that an owner who has already added slack pays
-twice: declaring 0.55 cores for a use of 0.43 admits 5 where 7 hold, and that misses our mark of 80%. From a declaration
-alone the two owners cannot be told apart, and we chose to err towards the promise.
+The square root is the staffing rule for pooled queues. It made an owner who had already added slack pay twice: declaring
+0.55 cores admitted 5 where 7 held, and declaring 1 admitted 3 where 4 held. It also knew nothing of the promise. So we
+measured how full a host can be, with bare processes in cgroups (154fa96, 12 s a point).
+
+| Request, target | Services | CPU in use, and the worst service's late requests |
+|---|---|---|
+| 0.1 ms, 10 ms | 4 | 79%: 0; 89%: 0; 95%: 42% |
+| 0.5 ms, 25 ms | 7 | 75%: 0; 86%: 0; 94%: 2.0% |
+| 2 ms, 25 ms | 6 | 72%: 0.03%; 82%: 0.24%; 87%: 0.6% |
+| 5 ms, 50 ms | 4 | 65%: 0; 75%: 0.27%; 84%: 1.5% |
+
+The limit follows the request's share of its target, as queueing theory has it, and a declaration gives an upper bound on
+that share: `cpu` over the rate. **8% of the use plus 6 cores times that share** fits the table (8efdff4). The square root
+stays as a cap, since a roomy declaration at a low rate makes requests look heavy. Whole cores get no headroom: nobody's
+bare use is exactly 1.000, and a 2-core host had refused a second default service.
+
+## What can be known of an idle service
+
+| Source | Verdict |
+|---|---|
+| Its declaration | All there is at first. A rule that sees nothing else admits one number for every true cost, and that number is safe and within 80% of the best only over a range of about 1.25. Headroom slides the range and cannot widen it |
+| The budget, as the bound on the best packing | No excuse. It bounds reservations, and `cpu` is only a first guess at those. The trial's sweep now runs with no scheduler at all, and without the cost of exporting spans |
+| Readiness checks | They skip the handler's work. Not built |
+| Made-up requests | They could change a user's data. Never |
+| A trickle | Good to about 10%, given the idle use. See below |
+| The same program elsewhere | The largest gain. It used to raise only new submissions; now it also lowers them, and resizes idle twins that are already admitted |
+| Admitting few unmeasured services to a host | Safe for stingy owners, and fails every honest one. Not built |
+
+A twin lowers only an identical guess. Lowering any would admit `cpu = 64` at 0.5 cores because a sibling is cheap, and
+overrule an owner who knows of a difference. The first search for twins walked every job, which took 70% of the admission
+lane with 4,500 services; the ledger now indexes resized jobs by command.
+
+## How full to size
+
+A host of measured services is only as full as their reservations are, so the sizing target is also the packing limit.
+Services declared 0.25 or 1 core, and the first had a trickle or its full rate for 50 s. Each figure is one run, judged
+over 20 s, and the best packing was found on the same VM.
+
+| Target | Service | Admitted | Best |
+|---|---|---|---|
+| 80% (046dc3d) | 0.5 ms | 7, 6, 7, 7 | 9 |
+| | 2 ms | 6, 7 | 7 |
+| | 0.1 ms and an fsync | 11, 9 | 14 |
+| **85% (21a90a0)** | 0.5 ms | 7, 7, 6, 6 | 8 |
+| | 2 ms | 7, 7 | 8 |
+
+All held. We had expected the best packing to be about 87% of the CPU, and 80% sizing to clear the mark; on a quiet VM
+cheap requests held with the CPUs all but full. We stopped at 85% because CPU per request has been seen to rise by a
+quarter when a host fills, and a promise that breaks is worse than a core that is left to batch work.
 
 ## Learning from a trickle
 
@@ -34,6 +80,20 @@ Services declared half of their need, and got 5% of their promised traffic while
 
 The eighth service had slipped, at its declared size, into the room that the others' growth had left. A regression of CPU
 on rate was considered and dropped: at a steady trickle the rate hardly varies, so there is no slope to fit.
+
+A share is the wrong shape, since what load saves is wake-ups and exports, which a 5 ms request hardly notices. The
+saving is now 150 µs a request, and at most 30%. With 100 µs a trickle sized a service at 0.70 cores and its full load at
+0.60, on a busy workstation.
+
+Reading the code again showed that a start-up could pass for idle use, if traffic began as soon as the task was ready. A
+trickle then looked free, and would have shrunk the service and its twins. Idle now takes two steady windows (955a787).
+
+## Spreading again, and stale reasons
+
+Both suspicions were real. Replicas stayed crowded after a drain, and a blocked job kept its first reason. The first cure
+moved any crowded replica to any newer host (047c341). The promise check counts that as a needless replacement, and it is
+right: now only a replica that once had to leave moves (3709140), and only to a host that opened after it was placed, so
+it cannot undo a move away from a bad neighbour.
 
 ## Herding
 
@@ -51,9 +111,11 @@ hot hosts in 12 runs. In those runs the hot hosts' data may also have been over 
 - A cold start counted as a spike, and barred the host for 15 minutes in two of three sizing runs. The first ten busy
   windows no longer count.
 - With no pause between resizes, a service beside a memory streamer was resized 15 times in two minutes, since the
-  streamer changed its CPU per request.
-- Sizing aims at 75% use for every service. It does not learn how a tail grows with load, so a very tight target may
-  need more than it gets.
-- Beside a reserved job with four busy threads on a reservation of under two cores, a service using 1.6 to 2 cores broke
-  its promise in all three runs that filled the host. Weights alone did not give it its share. A quota on reserved work or
-  exclusive cores would, and neither was tried.
+  streamer changed its CPU per request. With a minute's pause, a real service still had 14 resizes in 20 minutes as
+  batch work came and went. A size now shrinks only for a large gain in the 15 minutes after a change (dd2aed3).
+- A replica whose tail is over target on a crowded host gets one step of room, to 62% full. We left out hosts that are not
+  crowded, where a slow dependency would inflate it for nothing. This is tested only on the modelled cluster. The room
+  is given back after 15 quiet minutes, so a service that needs it for good may have to earn it again.
+- An idle twin is resized once. If its teacher's size changes later, it follows only when it has traffic of its own.
+- The disk and the link have no budget. A shaped link's rate is known, and bytes per request could be learned as CPU is.
+- A greedy neighbour has [its own page](overruns.md).
