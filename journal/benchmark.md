@@ -110,7 +110,7 @@ only. A harvest in brackets broke a promise.
   fixed holds in `fleet`, where the buffered writer escapes the cap and only starving every job
   slows it.
 
-## What the final runs taught
+## What the first full runs taught
 
 **We set the targets on quiet machines, and ran on busy ones.** When the targets were fixed, the
 services alone had 1 bad window in 1,524. Forty minutes later the physical machines were
@@ -124,7 +124,8 @@ On busy ones each stray bad window stopped all batch work for 200 s, and it harv
 where its 20 s cooldown had given 0.68 in the sweep. Its mean score is lower than a retuned one's
 would be.
 
-**We ran Tailbound twice**, and publish the second, of the final code. The first, at fffdeba, had
+**We ran Tailbound twice.** The second, at 24ff83a, held in 7 of 10 scenarios, and missed in `cpu` (24 bad windows where 21
+were allowed), `fleet` and `fleet-day`, with harvests of 0.94, 0.86 and 0.92. The first, at fffdeba, had
 one seed (two in `fleet`), on noisier machines. It held in `cpu` and `fleet-day` (0.99 and 0.86),
 and broke in `cache`, `crowded`, `fsync` and `fleet`. Five of those six verdicts then changed,
 in both directions, with little change in harvest, which shows how near the line they are.
@@ -135,3 +136,28 @@ their promised rates. Admission now keeps headroom for unmeasured services, and 
 three VMs those had 0.2%, 1.0% and 3.6% bad windows; seven under static priority had 1.0%, 0% and 16%,
 and eight had 0.4%, 5% and 11%. The scenario could not be scored, since its runs without batch work
 started all ten.
+
+## Two faults in the judge
+
+**The client waited for Tailbound's server.** In `cpu`, Tailbound had scattered bad windows although it throttled nothing. Side by
+side, its p99 wandered up to 4 ms where static priority stayed at 0.7. We blamed the kernel's treatment of idle work, and
+[tried two priorities](knobs.md#priorities-that-bought-nothing) that did nothing. The cause was in the rig. The server and relay share
+the client's CPU, and nice -15 gives the client a larger share without letting it in before their time slice ends. We switched the
+client to real-time priority and back every 5 s within a run:
+
+| Scenario, one VM each | Mean of the seconds' p99 at nice -15 | At real-time priority | Worst second |
+|---|--:|--:|---|
+| `cpu` | 1.20 ms | 0.55 ms | 2.3 and 0.6 ms |
+| `cpu` | 0.53 ms | 0.36 ms | 1.3 and 0.4 ms |
+| A cache service beside a streamer | 1.94 ms | 1.69 ms | 3.1 and 1.9 ms |
+| The same beside a buffered writer | 4.18 ms | 4.34 ms | 5.5 and 5.3 ms |
+
+Clients now have real-time priority under every policy (6f95b75). That helps Tailbound most, since only it runs a server there, so
+part of its gain between the two sets of full runs is the judge's and not the product's. The last row shows harm that is real.
+
+**One reference of 6 s was too few.** Two identical CPU hogs scored 0.78 and 1.00 in three runs under two policies, and we nearly
+built a fairness controller. The kernel had split the CPUs unevenly in the one reference run, and the cap of 1 turned that error into a
+loss. A VM's speed also drifts: `cpu` scored from 0.86 to 1.00 over half an hour under policies that hardly throttled. A job's
+own speed is now taken at least twice at each end of a trial (c2fa04b).
+
+No scenario, target or scoring rule changed. The rivals were not tuned again.
