@@ -96,6 +96,10 @@ five seconds earlier returned one window with five seconds of requests and cover
 finds hosts ahead of it now marks the time before as unknown. For a few seconds it understates coverage,
 and the soak's checker had to learn that understating is allowed.
 
+The feed alone was still not enough. A fault run restarted all servers while one host was paused, and for 8 s they answered
+with half of the spans and coverage 1: a history cannot miss a host that it has never heard from. In a history that began after
+its hosts did, a query now also asks the ledger which hosts run the job.
+
 ## Service-wide floors
 
 We first meant the leader to order them. Every replica has the same merged windows, and a floor is safe to

@@ -196,6 +196,18 @@ impl History {
         self.state.store.query(job, range, step.max(1), unsettled)
     }
 
+    /// The share of a job's running tasks, each given by its host, that coverage takes account of.
+    /// A history that began after its hosts did cannot miss one that it has never heard from.
+    pub fn share_accounted_for<'a>(&self, hosts: impl Iterator<Item = &'a HostName>) -> f64 {
+        if self.state.store.blind_until == 0 {
+            return 1.0;
+        }
+        let (known, all) = hosts.fold((0u32, 0u32), |(known, all), host| {
+            (known + u32::from(self.state.rosters.knows(host)), all + 1)
+        });
+        if all == 0 { 1.0 } else { f64::from(known) / f64::from(all) }
+    }
+
     /// Whether a host's part of the job's windows in `range` is overdue, so that a peer may have it.
     pub fn lacks(&self, job: JobId, range: Range<u64>) -> bool {
         self.state.store.lacks(job, range)

@@ -90,6 +90,10 @@ impl Rosters {
         }
     }
 
+    pub fn knows(&self, host: &HostName) -> bool {
+        self.hosts.contains_key(host)
+    }
+
     /// How many tasks the job has, by each host's latest word.
     pub fn tasks(&self, job: JobId) -> u64 {
         self.tasks.get(&job).copied().unwrap_or(0)

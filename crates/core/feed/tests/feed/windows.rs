@@ -91,6 +91,23 @@ fn a_restart_of_an_agent_shows_in_the_coverage_of_every_second_that_it_may_have_
 }
 
 #[test]
+fn a_history_that_starts_anew_allows_for_a_host_that_it_has_never_heard() {
+    let mut fleet = Fleet::new(1, 2);
+    let share = |fleet: &Fleet| {
+        let hosts = fleet.hosts.iter().map(|host| &host.hello.host);
+        fleet.replicas[0].history.share_accounted_for(hosts)
+    };
+    steady(&mut fleet, 10);
+    fleet.hosts[0].reachable = false;
+    fleet.replicas = (0..3).map(|_| fleet.new_replica()).collect();
+    steady(&mut fleet, 10);
+    assert_eq!(share(&fleet), 0.5);
+    fleet.hosts[0].reachable = true;
+    steady(&mut fleet, 2);
+    assert_eq!(share(&fleet), 1.0);
+}
+
+#[test]
 fn each_replica_in_turn_restarts_and_the_history_survives() {
     let mut fleet = Fleet::new(1, HOSTS);
     for replica in 0..3 {

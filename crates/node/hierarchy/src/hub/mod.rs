@@ -205,6 +205,11 @@ impl Hub {
         self.shared.fullest_windows(WindowQuery { job, from, to, step }).await
     }
 
+    /// See [`History::share_accounted_for`].
+    pub fn share_accounted_for<'a>(&self, hosts: impl Iterator<Item = &'a HostName>) -> f64 {
+        self.shared.history.lock().share_accounted_for(hosts)
+    }
+
     /// Every job's requests from fleet second `from` up to `to`, which are among the newest.
     pub fn excerpt(&self, from: u64, to: u64) -> Excerpt {
         self.shared.history.lock().excerpt(from..to)
