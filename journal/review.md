@@ -42,13 +42,13 @@ The disk and tc fixes have no test of their own.
 - **A sampler in a job's `env`** passed for full coverage unless it marked its spans, which Python's does not. The agent knows
   the variables, so it now counts on them.
 - **`/metrics` on a server without a quorum** gave old cluster figures as current, even to a token revoked since.
-- **Retries across an agent's restart** were left alone. A retry counts twice only if the old agent sent the spans up, which takes
-  a tick at least, and still lost an answer that it writes at once. Far more often it dies holding them, and then a
-  fingerprint kept on disk would drop the only copy.
+- **Retries across an agent's restart** were left alone at first: a fingerprint on disk can drop the only copy of spans that
+  died with the agent. [They are now recognised](counting-once.md#restarts-of-an-agent).
 - **With agent and keeper both dead, nothing reacts,** and that stays. Tying batch work to the keeper's life would make one
-  fault cost every task, to cover two at once. The packaged unit restarts the agent in 1 s.
-- **A restore stops the cluster that the backup came from,** if it can reach it. That is its fence, and a trap for a rehearsal.
-- A job's `blocked` reason is that of its first cause, until it is unblocked.
+  fault cost every task, to cover two at once. A floor that already stands [now outlives both](floor-without-an-agent.md).
+- **A restore stopped the cluster that the backup came from,** which was its fence and a trap for a rehearsal.
+  [It now does so only on request](node-trust.md#a-rehearsal-must-be-harmless).
+- A job's `blocked` reason was that of its first cause. It is now rewritten every 10 s.
 
 ## Tests that were changed after a failure
 
@@ -80,7 +80,36 @@ lines. Three hash maps and one persistent one remain in the cores, and no result
 
 Left as it is:
 
-- **Six rules stand beside their I/O**, and [the architecture](../ARCHITECTURE.md) lists them.
+- **A few rules stand beside their I/O**, and [the architecture](../ARCHITECTURE.md) lists them.
 - **Each retry loop has its own pauses.** They differ in what ends them, and a shared backoff would save a line or two in each.
 - **Job files have their own parser of amounts.** The lab's flags use `humantime`, but a job file must refuse spellings that
   other tools read differently ([why](job-reader.md)).
+
+## A second reading
+
+The 7,500 lines that were added after 2624eb3 were read in the same way: the lanes, the follower's quorum check, the ledger's encoded
+tables, the feed's healing, revocation, the keeper's lease, the controller's search and the moves of batch tasks. The lab's code
+was left out. Each fault lay where a new rule met an old one.
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| The floor's CPU quota is 48% of a job's earlier use. A job that slept through its first half second got 0.004 cores for as long as the breach lasted | The controller's model of a host, after 600 s | An idle job gets no quota |
+| Harm at a trial's first step meant harm at any speed. But the slow start begins at the rate that another job proved harmless, so a writer that was safe at 8 MB/s was frozen for good | The same model, in 3 seeds of 3 | Only the lowest step counts as the first |
+| That rate also overrode the low steps of a suspect's return, and could be learned while the service had no traffic | Reading | Neither happens |
+| Removing the live leader answered 504 and left its certificate valid: it had handed over, so it could not write the revocation | Real servers, 4 times of 4 | Its successor removes it (c799b1e) |
+
+Two things were kept, and the manual states them. A job that arrives under a lasting floor is held to 44% of its start-up. A busy reserved
+task yields from 90% of its reservation on ([why](overruns.md)).
+
+Three new fuzz tests found nothing:
+
+| Test | Damages or varies | Longest run |
+|---|---|---|
+| `feed/tests/feed/damage.rs` | One number in a tenth of all messages between hosts, relays and replicas. Copies of a history are left whole | 3,000 seeds |
+| `transport/src/enrol/fuzz.rs` | Bytes of certificates and join tokens, none of which may then be accepted | 40,000 cases each |
+| `ledger/src/encoded.rs` | Events and idempotency keys, through a snapshot, against plain collections | 256 cases each |
+
+The ledger's blocks are not fuzzed with damaged bytes. It panics on those by design, and trusts the snapshot's checksum to keep them out.
+
+No source file is over 400 lines, and no dependency is unused. The search for repeated lines gave 30 new pairs, 29 of them alike in shape
+alone. The other is a six-line conversion that the guard and the simulator each make.
