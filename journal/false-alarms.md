@@ -54,6 +54,13 @@ had been ignored. The rate of alarms with the disk quiet is now remembered, and 
 
 Real culprits, steady or bursting, broke as many windows as before in 12 modelled cases, to within 0.3 in 600.
 
+## One alarm in a trial
+
+When the simulator stopped excusing convicted jobs that do no harm, seed 1194 failed: a slow dependency had come back during an
+innocent job's first step, and the job was held to 3% for 1,100 s. Harm through the CPU grows smoothly with the cap, so a second look
+from below seldom breaks a window. A first verdict of that kind now stands for 15 s (778002e). Late requests in the 20 cases above rose
+by 0.02 points at most. A disk verdict still stands for the full time, since there the second look is as risky as the first.
+
 ## What is still weak
 
 An innocent writer beside such a service still loses one stretch between two pauses, and a trial. A job that writes in
