@@ -48,6 +48,9 @@ speed that is half done gains nothing by starting again.
 Two `fleet` runs of 240 s then harvested 0.95 and 0.96, where three of 600 s had averaged 0.86. They ran on quieter machines,
 and with the [slow start](slow-start.md), so this is not the gain of these moves alone.
 
+In a later run one task moved five times in four minutes, following the idle CPU that a phase-changing neighbour left. Endless jobs
+score the same for that, but a real one would have started from nothing each time. A task that has moved twice now stays.
+
 ## Short tasks
 
 A task counts at its declared `cpu` until it has been measured, so tasks of under 3 s never ran more than one to a core. An array of

@@ -19,6 +19,8 @@ use crate::{Survey, placement::eligible_hosts};
 const MIN_STARVED: Duration = Duration::from_secs(8);
 /// A move restarts the task, and one older than this has too much progress to lose.
 const MAX_AGE: Duration = Duration::from_secs(120);
+/// A task that has moved this often stays, or it would follow a neighbour's phases from host to host.
+const MAX_MOVES: u8 = 2;
 /// The least that the moved task's own speed must be multiplied by.
 const MIN_SPEEDUP: f32 = 1.3;
 /// The same for the product of the speeds of all jobs on both hosts. A product, unlike a sum, also
@@ -131,7 +133,8 @@ fn starved_on<'a>(survey: &Survey<'a>, room: &Room<'a>) -> Vec<Starved<'a>> {
         let task = &**own().next_back()?;
         let age = survey.since(task.assigned);
         let lasted = survey.now.since(allowance.starved_since?).min(age);
-        let due = task.batch && age < MAX_AGE && lasted >= backed_off(MIN_STARVED, task);
+        let movable = task.batch && age < MAX_AGE && task.moves < MAX_MOVES;
+        let due = movable && lasted >= backed_off(MIN_STARVED, task);
         let job = survey.ledger.job(task.job).filter(|_| due && allowance.device.is_none())?;
         let want = allowance.wanted_cores / own().count() as f32;
         let speed = (demand.fair_share() / allowance.wanted_cores).min(1.0);

@@ -226,3 +226,20 @@ fn tasks_that_end_before_they_are_measured_run_twice_as_many_at_once() {
     world.run(5);
     assert_eq!(world.host("h1").tasks.len(), 8);
 }
+
+#[test]
+fn a_task_does_not_chase_idle_cpu_that_changes_hosts() {
+    let mut world = World::new(2, 4.0);
+    world.programs.insert("hog", Program { cores: 4.0, ..IDLE });
+    for zone in ["a", "b"] {
+        let there = format!("require = {{ zone = '{zone}' }}");
+        world.accept(&format!("tide-{zone} {zone}; class = 'reserved'; cpu = 3; {there}"));
+        world.accept(&format!("fixed-{zone} hog; tasks = 1; {there}"));
+    }
+    world.accept("roamer hog; tasks = 1");
+    for (busy, idle) in [("a", "b"), ("b", "a")].into_iter().cycle().take(8) {
+        world.programs.extend([(busy, Program { cores: 3.0, ..IDLE }), (idle, IDLE)]);
+        world.run(50);
+    }
+    assert_eq!(world.tasks("roamer")[0].moves, 2);
+}
