@@ -72,6 +72,22 @@ Single runs of 12 s at 20,000 hosts on 32 cores, in ms:
 | And the shorter way below (`2385b11`) | 5.8 | 23 | 8.6 | 74 |
 | And the two other stalls fixed | 6.4 | 15 | 8.8 | 39 |
 
+## Old against new
+
+`7cba2c9`, before all of this, and `4252e35` ran in turn on one 32-core machine, three times each, under the same benchmark
+program. In ms:
+
+| Hosts | Load | Old p50 | New p50 | Old p99 | New p99 |
+|---|---|---|---|---|---|
+| 4,000 | Light | 5.5-6.0 | 4.2-5.0 | 10.5-18.8 | 8.6-10.7 |
+| 4,000 | Busy | 6.8-7.4 | 5.3-6.2 | 16.9-22.8 | 12.4-14.5 |
+| 4,000 | During snapshots | 7.1-13.0 | 6.2-7.6 | 18.0-39.2 | 13.9-17.6 |
+| 20,000 | Light | 8.1-13.0 | 5.7-7.9 | 24-53 | 15-27 |
+| 20,000 | Busy | 65-3,872 | 10-12 | 328-7,913 | 45-57 |
+
+In the old build's worst run 3,655 admissions failed. The light p99s overlap. The new build's busy p99 at 20,000 hosts is above
+the 39 ms of the single shorter run. We did not find out whether that is noise or a later change.
+
 ## Round trips, syncs and wake-ups
 
 A write through a follower made four round trips between servers: follower to leader for the quorum, leader to followers for the
@@ -108,9 +124,10 @@ rest in forwarding and in the client, whose connection is usually new. No one st
 
 At 20,000 hosts the slow writes come once a second, in the same few tenths of it, and in them every stage is two to five times
 slower: a commit takes 8 to 15 ms. Hosts report once a second, and the simulated ones and their relays share the servers' cores.
+With those at `nice 15`, one run had a busy p99 of 20.5 ms in place of 45 to 57. Servers on machines of their own were not measured.
 
 A change to a large service holds the lane for its whole planning: about 0.1 s to restart or roll back 3,700 replicas. Its profile is
 flat, and all cache misses. Planning it aside would need a second lane that grants room, which the scout was built to avoid.
 
 Timing the operations also showed that removing the leader always took 250 ms, with 10 hosts too. It handed over, could then not
-write its own revocation, and the client retried after a 504. Its successor now does both (`c799b1e`).
+write its own revocation, and the client retried after a 504. Its successor now does both (`c799b1e`), in 29 to 46 ms.

@@ -84,6 +84,10 @@ In 25,000 seeds, three then failed. The victim had been redeployed as a program 
 hog at 3% for minutes, since it retries a harmful level only every 1,100 s. A hog now gets that long, and all three finish. Our
 first version gave the extra time to every other lack as well, which a review caught.
 
+Of 100,000 seeds at 4252e35, three fail the tighter check, and we left them failing. In each, a host convicts a job that does no
+harm, and holds it at 3 to 9% until the seed gives up. The old check excused exactly this. It costs batch work and breaks no
+promise. The controller is not fixed.
+
 ## Can it fail?
 
 With each of `crates/lab/chaos/planted` applied:
