@@ -20,7 +20,8 @@ const SHARES: u64 = 5;
 const SLIVER: u64 = 100;
 const RECENT_JOBS: usize = 24;
 const EVENTS_PER_PAGE: usize = 1000;
-const LATENCY_LOOKBACK_SECONDS: u64 = 30;
+/// Past the longest split, whose windows are complete only after it, and may not last until the end.
+const LATENCY_LOOKBACK_SECONDS: u64 = 90;
 
 /// A host whose last headroom the clients compete for.
 #[derive(Clone)]
