@@ -5,6 +5,7 @@ use std::{net::SocketAddr, thread, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tailbound_workloads::{load, service::set_delay};
+use tokio::net::lookup_host;
 use tokio_util::sync::CancellationToken;
 
 use super::{Api, Options};
@@ -75,8 +76,8 @@ impl Residents {
                 "env": options.task_env.get(&host).cloned().unwrap_or_default(),
             });
             let task = residents.start(api, service).await?;
-            let address =
-                task["address"].as_str().context("a ready task has no address")?.parse()?;
+            let address = task["address"].as_str().context("a ready task has no address")?;
+            let address = lookup_host(address).await?.next().context("its host has no address")?;
             let plan = load::Plan {
                 seed: options.seed + position as u64,
                 ..load::Plan::steady(REQUESTS_PER_SECOND, Vec::new())
