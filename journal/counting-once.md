@@ -100,6 +100,9 @@ The feed alone was still not enough. A fault run restarted all servers while one
 with half of the spans and coverage 1: a history cannot miss a host that it has never heard from. In a history that began after
 its hosts did, a query now also asks the ledger which hosts run the job.
 
+**Still open.** Seconds from before a history began have no expected number of tasks. In one fault run, a server that was cut off while
+hosts delivered their backlog after a full outage gave nine such windows with half of their spans and coverage 1. They were exact 5 s later.
+
 ## Service-wide floors
 
 We first meant the leader to order them. Every replica has the same merged windows, and a floor is safe to
