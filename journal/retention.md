@@ -66,12 +66,17 @@ would have been simpler, but it sets a flag that children inherit, and would hav
 
 The soak compares five-minute medians, since rollups and snapshots make single readings jump. It judges each process
 in each role apart: a restart would hide a leak, and a leader needs more than a follower. The bound of 5% or 10 MiB was set
-before the first run of the new code, and has not changed.
+before the first run of the new code, and has not changed. At first it also judged the process that simulates the hosts;
+that is the load, and is now left out.
+
+A 39-minute soak with huge pages (01cfaf7, 8 idle cores) failed it: a follower went from 724 to 772 MiB, three relays
+gained 14 to 29 MiB, and a restarted server's disk went from 73 to 87 MiB. The leader held, at 774 to 780 MiB.
 
 ## Large reads
 
 - **A page of a job's tasks** walked all its finished tasks. An ordered map in each job would have cost a tree node for
   every single-task job. Instead a job has one chain for each 4,096 ids, and a page reads the one or two that it needs.
+  A page of a job with 500,000 finished tasks fell from 24-31 ms to 2.3 ms.
 - **`fleet` and `/metrics`** missed the cache on nearly every task, so replicas are now gathered host by host. That alone
   (d0bb326) cut the CPU of a call at 4,000 hosts from 220 to 148 ms, and its 70 ms of waiting not at all. The readers were
   queueing on the latency history's lock, and walking every task once more to explain a shortage that was not there.
@@ -80,7 +85,7 @@ before the first run of the new code, and has not changed.
 
 ## Wrong guesses
 
-- The history budget was first 320 MiB, from an estimate of 540 bytes a window. They measured about 400, so it was still
+- The history budget was first 320 MiB, from an estimate of 540 bytes a window. They measured 400 to 460, and it was still
   filling at minute 15. It is now 288 MiB.
 - The first two soaks, and one of 20,000 hosts, collapsed when builds took the shared machine to a load of 200: hosts'
   resends swamped the relays, data was 44 s old, and two windows held more requests than the untouched service had sent,
