@@ -100,8 +100,10 @@ The feed alone was still not enough. A fault run restarted all servers while one
 with half of the spans and coverage 1: a history cannot miss a host that it has never heard from. In a history that began after
 its hosts did, a query now also asks the ledger which hosts run the job.
 
-**Still open.** Seconds from before a history began have no expected number of tasks. In one fault run, a server that was cut off while
-hosts delivered their backlog after a full outage gave nine such windows with half of their spans and coverage 1. They were exact 5 s later.
+The next fault run gave nine windows from a 23 s outage of all servers with half of their spans and coverage 1, while the backlog was on its
+way. Every server had marked the time as unknown only up to the *start* of the outage. Beacons from before it had waited in a relay's queue,
+and set the new servers' clocks back by 23 s just as they made that mark. A server now ignores a list of beacons that lacks its own. The test
+for this showed a second way there: a host that still has all its deltas leaves no gap to notice, so a stranger with a past now counts as one.
 
 ## Service-wide floors
 

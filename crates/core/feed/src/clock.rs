@@ -118,6 +118,20 @@ impl FleetClock {
         self.time
     }
 
+    /// Takes a relay's list of beacons at the start of a server that is called `replica`. A list
+    /// without that start may have waited in the relay's queue since the one before.
+    pub fn handle_relayed(
+        &mut self,
+        now: Mono,
+        own: FleetTime,
+        replica: Incarnation,
+        beacons: &[Beacon],
+    ) {
+        if beacons.iter().any(|beacon| beacon.replica == replica) {
+            self.handle_beacons(now, own, beacons);
+        }
+    }
+
     /// Takes beacons that have just arrived, and a new reading of the node's own wall clock.
     pub fn handle_beacons(&mut self, now: Mono, own: FleetTime, beacons: &[Beacon]) {
         for beacon in beacons {

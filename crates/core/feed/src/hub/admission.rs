@@ -84,6 +84,11 @@ impl Admission {
         self.seen.get(&(one.incarnation, one.host.clone())).map_or(0, |seen| seen.through)
     }
 
+    /// Whether every host that has been heard is counted from its first delta on, with no gap.
+    pub fn is_whole(&self) -> bool {
+        self.skipped == 0 && self.seen.values().all(|seen| seen.beyond.is_empty())
+    }
+
     /// Whether the delta is counted, or has been given up.
     pub fn knows(&self, one: &Contributor) -> bool {
         let seen = self.seen.get(&(one.incarnation, one.host.clone()));

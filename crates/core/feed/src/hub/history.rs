@@ -22,6 +22,9 @@ const MAX_CATCH_UP_SECONDS: u64 = 600;
 const MAX_AHEAD_SECONDS: u64 = 30;
 /// A replica that has just started hears from every host within this time.
 const STARTING_SECONDS: u64 = 30;
+/// How far a history is blind once the hosts that it knows have made up for all that it missed. It
+/// is not 0, since there may be hosts that it does not know.
+const BEFORE_ALL_WINDOWS: u64 = 1;
 /// A job's totals are dropped when it has had no tasks for this long.
 const TOTALS_SECONDS: u64 = 600;
 /// A replica that falls behind again and again may be overloaded, and copies would add to that.
@@ -89,6 +92,10 @@ impl History {
     pub fn handle_bundle(&mut self, now_second: u64, bundle: Bundle) -> Vec<Down> {
         let Bundle { contributors, cells } = bundle;
         let skipped = self.state.admission.skipped;
+        let has_a_past = |one: &Contributor| {
+            one.sequence > SETTLE_SECONDS && !self.state.rosters.knows(&one.host)
+        };
+        let stranger = contributors.iter().any(has_a_past);
         let admitted = self.state.admission.admit(now_second, &contributors);
         let receipt = |one: &Contributor| {
             let (replica, through) = (self.replica, self.state.admission.through(one));
@@ -100,7 +107,7 @@ impl History {
         }
 
         // Hosts were reporting before they heard of this replica, and it cannot tell how much.
-        if self.state.admission.skipped > skipped
+        if (stranger || self.state.admission.skipped > skipped)
             && self.began.is_some_and(|began| now_second < began + STARTING_SECONDS)
         {
             self.state.store.blind_until = now_second;
@@ -155,6 +162,9 @@ impl History {
                 rosters.sweep(second);
             }
             *settled = due;
+            if store.blind_until > BEFORE_ALL_WINDOWS && admission.is_whole() {
+                store.blind_until = BEFORE_ALL_WINDOWS;
+            }
             admission.sweep(now_second);
             self.replaced.sweep(now_second);
             store.trim(due);

@@ -144,3 +144,26 @@ fn a_host_follows_when_the_servers_clocks_really_step_back() {
     let time = fleet.hosts[0].feed.time().millis(fleet.now);
     assert!(time.0.abs_diff(wall(fleet.now, -300).0) <= 100, "{time:?}");
 }
+
+#[test]
+fn beacons_that_waited_in_a_relay_through_an_outage_do_not_set_a_new_servers_clock() {
+    let beacon = |number: u64, sent: Mono| Beacon {
+        name: format!("server-{}", number % 3).parse().unwrap(),
+        replica: Incarnation(number),
+        sent,
+        wall: wall(sent, 0),
+        leading: false,
+        servers: 3,
+        progress: Default::default(),
+    };
+    let now = Mono(23_000_000_000);
+    let own = FleetTime::at(now, wall(now, 0));
+    let mut clock = FleetClock::new(own);
+    clock.handle_relayed(now, own, Incarnation(3), &[0, 1, 2].map(|n| beacon(n, Mono(0))));
+    assert_eq!(clock.time(), own);
+
+    let wrong = FleetTime::at(now, wall(now, 300));
+    let mut clock = FleetClock::new(wrong);
+    clock.handle_relayed(now, wrong, Incarnation(3), &[3, 4, 5].map(|n| beacon(n, now)));
+    assert_eq!(clock.time(), own);
+}

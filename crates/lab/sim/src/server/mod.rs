@@ -127,7 +127,7 @@ impl Server {
                 }
             }
             Up::Beacons(beacons) => {
-                self.time.handle_beacons(now, self.view.clock.own_time(io.now), &beacons);
+                self.time.handle_relayed(now, self.view.clock.own_time(io.now), self.id, &beacons);
                 self.peer_beacons = beacons;
             }
             Up::Logs { .. } => {}

@@ -83,7 +83,7 @@ impl Shared {
                 }
                 Up::Beacons(beacons) => {
                     let (now, own) = read_clocks();
-                    self.clock.lock().handle_beacons(now, own, &beacons);
+                    self.clock.lock().handle_relayed(now, own, self.replica, &beacons);
                     self.peer_beacons.lock().clone_from(&beacons);
                 }
             }
