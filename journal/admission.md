@@ -42,7 +42,7 @@ bare use is exactly 1.000, and a 2-core host had refused a second default servic
 | The budget, as the bound on the best packing | No excuse. It bounds reservations, and `cpu` is only a first guess at those. The trial's sweep now runs with no scheduler at all, and without the cost of exporting spans |
 | Readiness checks | They skip the handler's work. Not built |
 | Made-up requests | They could change a user's data. Never |
-| A trickle | Good to about 10%, given the idle use. See below |
+| A trickle | Rough, even given the idle use: from a fifth too low to about half too high. See below |
 | The same program elsewhere | The largest gain. It used to raise only new submissions; now it also lowers them, and resizes idle twins that are already admitted |
 | Admitting few unmeasured services to a host | Safe for stingy owners, and fails every honest one. Not built |
 
@@ -117,5 +117,14 @@ hot hosts in 12 runs. In those runs the hot hosts' data may also have been over 
   crowded, where a slow dependency would inflate it for nothing. This is tested only on the modelled cluster. The room
   is given back after 15 quiet minutes, so a service that needs it for good may have to earn it again.
 - An idle twin is resized once. If its teacher's size changes later, it follows only when it has traffic of its own.
+- "Nobody's bare use is exactly 1.000" met its exception in the final runs. A service that does use a whole core, and
+  declares it, was admitted four times on four cores, and broke. The square root alone had admitted three.
+- We took a trickle to be good to 10%, from the first dozen runs. In the final ones it once came out a fifth too low, and
+  at 85% full that broke all ten services; at 80%, nine would have been admitted, and nine held in the sweep.
+  A size that is extrapolated twentyfold should keep more slack than one measured under load. For an fsync service it
+  came out far too high, so a fixed 150 µs does not describe what load saves there.
+- Overloaded services were not all `broken` when the packing trial read their states, just after the traffic. Six
+  services that overloaded two cores on a workstation were all `broken` from the sixth second on, so we could not
+  repeat it. The trial should record each client beside its state.
 - The disk and the link have no budget. A shaped link's rate is known, and bytes per request could be learned as CPU is.
 - A greedy neighbour has [its own page](overruns.md).
