@@ -161,3 +161,15 @@ loss. A VM's speed also drifts: `cpu` scored from 0.86 to 1.00 over half an hour
 own speed is now taken at least twice at each end of a trial (c2fa04b).
 
 No scenario, target or scoring rule changed. The rivals were not tuned again.
+
+## The second set of full runs
+
+All ten scenarios held, on quieter machines. [The results](../docs/harvest.md) have the figures. Three things stood out:
+
+- **Fixed caps held in `fleet-day`,** with 0.82, where they had broken twice before. The rivals place by seed, and whether a buffered writer
+  lands beside the fsync service is luck. One seed flatters them or wrongs them, and we could afford only one.
+- **Heracles held everywhere.** On quiet machines its long cooldown costs it little where nothing interferes, and nearly everything elsewhere.
+- **The planner once moved the buffered writer to the fsync service,** to spread disk users, and paid a bad window to learn better. A host knows
+  which of its services wait for the disk, and does not yet tell the planner.
+
+The `sizing` scenario was not run again; [admission](../docs/admission.md) has newer trials of the same thing.
