@@ -116,3 +116,9 @@ window can look bad because its one bad host came first, so a window is judged w
 `crates/core/feed/tests` runs 100 seeds with 10% of messages lost, repeated or held for up to 4 s, and
 with relay restarts, host partitions and replica restarts. At every step no count exceeds what was sent and
 coverage is never above the share counted; after healing all three replicas are exact.
+
+## Two wrong clocks, one after the other
+
+The promise check lost 26 s of windows when one server's clock ran ahead, was put right, and another's ran ahead 45 s later. A node takes each
+server's clock from its least delayed beacon of the last minute, so the first still counted as ahead, and two of three made the median. A beacon
+carries both the wall clock and the monotonic one, so a step back cannot be mistaken for delay. It now clears what was remembered of that server.

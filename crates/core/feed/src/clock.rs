@@ -73,6 +73,11 @@ impl ServerClock {
     fn floor(&self) -> i64 {
         self.highest.max(self.highest_before)
     }
+
+    /// A beacon carries both of its server's clocks, so delay cannot explain a change between them.
+    fn was_set_back(&self, mapping: FleetTime) -> bool {
+        mapping.offset < self.replica.1.offset.saturating_sub(AGREEMENT)
+    }
 }
 
 /// Follows fleet time from beacons.
@@ -145,6 +150,7 @@ impl FleetClock {
                 ceiling: None,
             };
             match self.servers.get_mut(&beacon.name) {
+                Some(clock) if clock.was_set_back(replica.1) => *clock = new,
                 Some(clock) if now.since(clock.period_began) < PERIOD => {
                     (clock.highest, clock.replica) = (clock.highest.max(offset), replica);
                 }

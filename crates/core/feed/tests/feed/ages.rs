@@ -167,3 +167,17 @@ fn beacons_that_waited_in_a_relay_through_an_outage_do_not_set_a_new_servers_clo
     clock.handle_relayed(now, wrong, Incarnation(3), &[3, 4, 5].map(|n| beacon(n, now)));
     assert_eq!(clock.time(), own);
 }
+
+#[test]
+fn two_servers_that_run_ahead_one_after_the_other_move_no_window() {
+    let mut fleet = Fleet::new(1, 1);
+    fleet.run(5000);
+    for wrong in [0, 2] {
+        fleet.replicas[wrong].skew_seconds = 300;
+        fleet.run(10_000);
+        let time = fleet.hosts[0].feed.time().millis(fleet.now);
+        assert!(time.0.abs_diff(wall(fleet.now, 0).0) <= 100, "server {wrong}: {time:?}");
+        fleet.replicas[wrong].skew_seconds = 0;
+        fleet.run(3000);
+    }
+}
