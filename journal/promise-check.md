@@ -58,8 +58,29 @@ The patches were applied unread.
 We had guessed that a host whose clock runs ahead would look fresh for ever once it fell silent. With this bug it does not, for
 its last report ages normally after it arrives. The wrong clock hides only the time in transit.
 The clock faults now pause the relays with a report inside, cut the host off, and wake the relays seconds later. The bug then
-shows as "placed on data said to be 898 ms old, silent for 3178 ms". It is still the weakest catch: on the final code,
-two runs of four. We did not find out why the others missed it.
+shows as "placed on data said to be 898 ms old, silent for 3178 ms". It is still the weakest catch: on 7af1a0e,
+two single rounds of four. We did not find out why the others missed it. With three or four rounds it was caught in two runs of two.
+The other four bugs were caught again in their first runs, on 6833bb8 and on e339aa9.
+
+## A second pass
+
+After the floor, the span history and the servers' membership had been reworked, we listed the promises again. Four had no check.
+
+| Promise | Check | Found |
+|---|---|---|
+| Counts heal after a long split | `long-split`, of 45 to 60 s, with one counted host on each side | Nothing |
+| An agent's orderly stop loses no span | `rolling-restart`. Unlike a crash, a stop excuses no short window | Nothing |
+| A replaced server costs no write | `server-replace` | Nothing |
+| The floor fails closed | The hog must be at half 0.2 s after its agent dies, or pauses under a throttle. It had 3 s | Nothing |
+
+A host that is cut off for a minute is given up. Its counter would be replaced beside the other one, and no second's count would be
+known. A fixed port in the counter's job forbids that, where excusing those windows would have checked nothing.
+
+We also overlapped faults on purpose, in `pile-up`. It found nothing. Both new bugs came from old faults, one of them because the
+shuffle happened to put `one-way` four seconds after `outage`. So new seeds were worth more than new faults.
+
+We read every change to an existing test as well. One was weaker: the simulator gave a harmful task 1,100 s more to finish (6833bb8), and
+that time also covered a missing leader or replica. Since 4252e35 it covers the task alone.
 
 ## False alarms
 
@@ -67,6 +88,10 @@ two runs of four. We did not find out why the others missed it.
   The recorder now ends each breach itself.
 - A run that got stuck skipped the last reading of the events, so its last writes looked lost. Read `recovery` first.
 - On separate machines, an old data folder was copied back without a sync, and the next power loss took the server's certificate.
+- The reader looked back 30 s. When all servers died some time after a 55 s split, its first 30 windows had never been read whole, and
+  the check failed. The reader now looks back 90 s, and the same seed passed on the same program.
+- On separate machines, our restart script took a zombie for a live server. The cluster was down for most of that run, which we
+  discarded unjudged.
 
 ## What it found in the product
 
@@ -81,10 +106,12 @@ two runs of four. We did not find out why the others missed it.
 | An agent that was paused during a breach let its hog go from 0.65 to 1.71 of 1.81 cores for 2.1 s, until the keeper took over | [Fixed](floor-without-an-agent.md) in 578ca85 |
 | After a `split`, the majority's servers lacked one host's spans of those 10 s for good, while the minority's had them. Seen in one run | Fixed in 09d5ed0: [hosts keep their spans until every server has them](counting-once.md#splits-that-no-copy-can-mend) |
 | Once, with the leader cut off one way, 8 spans that ended 100 to 113 ms into a second were counted in the second before. The total was right | Fixed in c48c5a8 and 09d5ed0: [a delay was taken for a clock that is behind](fleet-time.md) |
+| After all servers restarted, a host that had not yet reported was not missed: half the spans, at full `coverage`, for 8 s. It failed two full runs of two | Fixed in e339aa9: the ledger says which hosts to expect |
+| After a 23 s outage, a server that was cut off while it caught up gave nine half windows at full `coverage`, in one answer. It showed in one full run of the next six | Fixed in 4cc49c3. Beacons had waited in a relay through the outage, and set the new servers' time back by its length |
 
 No run of the unpatched product lost an acknowledged write, double-booked a host or placed on stale data. We had expected the
 bugs to be in consensus, and spent most of the faults there. Nearly all were on the host or in the handover between two parts,
-and two showed only because faults overlapped by accident. The next step is to overlap them on purpose.
+and two showed only because faults overlapped by accident.
 
 We also misread the permanent freeze at first. The first full run ended with 622 tasks stuck, which we put down to the agent's
 stall in the same run. Only a quiet machine, where nothing else could be starving them, made us look at `cgroup.freeze`.
