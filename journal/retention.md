@@ -87,6 +87,8 @@ gained 14 to 29 MiB, and a restarted server's disk went from 73 to 87 MiB. The l
 
 - The history budget was first 320 MiB, from an estimate of 540 bytes a window. They measured 400 to 460, and it was still
   filling at minute 15. It is now 288 MiB.
+- Minutes first had half of that budget, on a guess of 480 bytes each. They measured 590, which is 57 minutes of 4,500
+  services and short of the hour that rollups must cover. They now have three fifths. No run was long enough to reach either share.
 - The first two soaks, and one of 20,000 hosts, collapsed when builds took the shared machine to a load of 200: hosts'
   resends swamped the relays, data was 44 s old, and two windows held more requests than the untouched service had sent,
   as they would if silent hosts' tasks had been replaced. Only their earlier minutes are used above.

@@ -23,7 +23,7 @@ const SECONDS_ALWAYS_KEPT: u64 = 45;
 const MINUTES_KEPT: u64 = 24 * 3600;
 /// Seconds and minutes share this budget, and the oldest seconds make way as minutes accumulate.
 /// So memory stops growing once the seconds have filled it: within a quarter of an hour, for 900
-/// services. Minutes may take half, which is an hour of 5,000 services.
+/// services. Minutes may take three fifths, which is an hour of 5,000 services.
 const MAX_BYTES: usize = 288 << 20;
 /// A cell's share of its map, whose nodes are a little over half full.
 const CELL_BYTES: usize = size_of::<(JobId, Stored)>() * 7 / 4;
@@ -213,7 +213,7 @@ impl Store {
         }
         while let Some((&oldest, _)) = self.slices.range(..self.rolled_until).next()
             && (settled.saturating_sub(oldest) > MINUTES_KEPT
-                || self.bytes_in(0..self.rolled_until) > max_bytes / 2)
+                || self.bytes_in(0..self.rolled_until) > max_bytes * 3 / 5)
         {
             self.slices.remove(&oldest);
         }
@@ -334,7 +334,7 @@ mod tests {
         }
         assert_eq!(store.excerpt(17_990..18_000).requests(JobId(1)).count(), 10);
         let windows = store.query(JobId(1), 0..u64::MAX, 1, |_| 0);
-        assert_eq!(windows.iter().filter(|window| window.seconds == MINUTE).count(), 200);
+        assert_eq!(windows.iter().filter(|window| window.seconds == MINUTE).count(), 240);
         assert!(windows.windows(2).all(|pair| pair[0].start + pair[0].seconds == pair[1].start));
         assert!(windows.iter().all(|window| window.sketch.count() == window.seconds));
     }
