@@ -72,6 +72,11 @@ that is the load, and is now left out.
 A 39-minute soak with huge pages (01cfaf7, 8 idle cores) failed it: a follower went from 724 to 772 MiB, three relays
 gained 14 to 29 MiB, and a restarted server's disk went from 73 to 87 MiB. The leader held, at 774 to 780 MiB.
 
+The hour's soak with small pages (0d9edb4) came close and still failed; [Performance](../docs/performance.md#memory-and-disk)
+has its figures. The follower gained 28 MiB of memory and 9 of disk, where it had gained 119 and 44, and the relays were
+level. The leader gained 7% in 25 minutes, about twice what a follower did. What only a leader holds has not been
+weighed, and that is the next thing to do. The followers' rise is also more than the keys and events account for.
+
 ## Large reads
 
 - **A page of a job's tasks** walked all its finished tasks. An ordered map in each job would have cost a tree node for
