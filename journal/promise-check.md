@@ -76,11 +76,28 @@ After the floor, the span history and the servers' membership had been reworked,
 A host that is cut off for a minute is given up. Its counter would be replaced beside the other one, and no second's count would be
 known. A fixed port in the counter's job forbids that, where excusing those windows would have checked nothing.
 
-We also overlapped faults on purpose, in `pile-up`. It found nothing. Both new bugs came from old faults, one of them because the
-shuffle happened to put `one-way` four seconds after `outage`. So new seeds were worth more than new faults.
+We also overlapped faults on purpose, in `pile-up`. It found nothing. All three new bugs came from old faults, and two needed a
+particular order: `one-way` just after `outage`, and `server-clock` twice under different leaders. So new seeds were worth more than
+new faults, and more orders may hold more bugs.
 
 We read every change to an existing test as well. One was weaker: the simulator gave a harmful task 1,100 s more to finish (6833bb8), and
 that time also covered a missing leader or replica. Since 4252e35 it covers the task alone.
+
+### The runs of the second pass
+
+A full run has every fault but `host-busy`. Every failure was in `latency counts`; no run broke one of the five guarantees.
+
+| Program | Runs, by seed | Result |
+|---|---|---|
+| Just before 92978ea | Full, without the new faults: 101, 102 | **Both failed**: a silent host was not missed |
+| 92978ea | Mostly the new faults: 103, 104, 106 | Passed |
+| e339aa9 | Full: 111, 112, 113 | **112 failed** by the reader's short look-back, and passed with the longer one |
+| 48f246e | Full: 114, 115 | **115 failed**: half windows at full `coverage` |
+| | Failovers: 117. `host-busy`: 118 | Passed |
+| | Separate machines | Discarded, as told below |
+| 4cc49c3 | Full: 115, 119. Separate machines | Passed |
+| | Five rounds of `outage,one-way,cold-start,server-clock`, 3 servers: 120 | **Failed**: 26 s of spans lost |
+| f832a8c | 120 again. Full: 122, 123 | Passed |
 
 ## False alarms
 
@@ -108,10 +125,11 @@ that time also covered a missing leader or replica. Since 4252e35 it covers the 
 | Once, with the leader cut off one way, 8 spans that ended 100 to 113 ms into a second were counted in the second before. The total was right | Fixed in c48c5a8 and 09d5ed0: [a delay was taken for a clock that is behind](fleet-time.md) |
 | After all servers restarted, a host that had not yet reported was not missed: half the spans, at full `coverage`, for 8 s. It failed two full runs of two | Fixed in e339aa9: the ledger says which hosts to expect |
 | After a 23 s outage, a server that was cut off while it caught up gave nine half windows at full `coverage`, in one answer. It showed in one full run of the next six | Fixed in 4cc49c3. Beacons had waited in a relay through the outage, and set the new servers' time back by its length |
+| One server's clock ran ahead and was set right, and 45 s later another's ran ahead. 26 s of spans were missing for good, at a `coverage` of 0 | Fixed in f832a8c. Hosts remembered each server's highest offset, so two of three seemed ahead and the median moved |
 
 No run of the unpatched product lost an acknowledged write, double-booked a host or placed on stale data. We had expected the
 bugs to be in consensus, and spent most of the faults there. Nearly all were on the host or in the handover between two parts,
-and two showed only because faults overlapped by accident.
+and several showed only because faults overlapped by accident.
 
 We also misread the permanent freeze at first. The first full run ended with 622 tasks stuck, which we put down to the agent's
 stall in the same run. Only a quiet machine, where nothing else could be starving them, made us look at `cgroup.freeze`.
