@@ -51,7 +51,7 @@ async fn restore(cluster: &Cluster, name: &str, flags: &[&str]) -> Restored {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rehearsal_leaves_the_cluster_running_unless_told_to_stop_it() {
+async fn a_rehearsal_leaves_the_servers_running_unless_told_to_stop_it() {
     let cluster = hollow_cluster(1, 2).await;
     let live = Api::of(&cluster, "server-1");
     live.expect(200, "PUT /v1/jobs/web", SERVICE).await;
