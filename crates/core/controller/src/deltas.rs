@@ -2,25 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use tailbound_feed::JobWindow;
 use tailbound_model::JobId;
 use tailbound_sketch::Summary;
 
 use crate::Piece;
-
-/// Spans of one job and window that have not been sent before.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Delta {
-    /// The job.
-    pub job: JobId,
-    /// The fleet-wide number of the window.
-    pub second: u64,
-    /// The spans.
-    pub spans: Summary,
-    /// The job's tasks on this host; 0 for spans that came after their window was sent.
-    pub tasks: u32,
-    /// The sum over those tasks of the share of each that was measured.
-    pub measured: f32,
-}
 
 /// Holds spans until their window closes, so that each is sent exactly once.
 #[derive(Debug, Default)]
@@ -35,13 +21,17 @@ impl Deltas {
     }
 
     /// Takes every span, and closes no window.
-    pub fn take_all(&mut self) -> Vec<Delta> {
+    pub fn take_all(&mut self) -> Vec<JobWindow> {
         self.close(u64::MAX - 1, std::iter::empty())
     }
 
     /// Takes the window `second` and any late spans of earlier ones. `tasks` has the job and the
     /// measured share of each task that ran in it.
-    pub fn close(&mut self, second: u64, tasks: impl Iterator<Item = (JobId, f32)>) -> Vec<Delta> {
+    pub fn close(
+        &mut self,
+        second: u64,
+        tasks: impl Iterator<Item = (JobId, f32)>,
+    ) -> Vec<JobWindow> {
         let mut coverage = BTreeMap::<(u64, JobId), (u32, f32)>::new();
         for (job, share) in tasks {
             self.unsent.entry((second, job)).or_default();
@@ -51,9 +41,9 @@ impl Deltas {
         }
         let later = self.unsent.split_off(&(second + 1, JobId(0)));
         let due = std::mem::replace(&mut self.unsent, later).into_iter();
-        due.map(|(key @ (second, job), spans)| {
+        due.map(|(key @ (second, job), sketch)| {
             let (tasks, measured) = coverage.get(&key).copied().unwrap_or_default();
-            Delta { job, second, spans, tasks, measured }
+            JobWindow { job, second, sketch, tasks, measured }
         })
         .collect()
     }

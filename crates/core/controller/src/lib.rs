@@ -32,7 +32,7 @@ mod windows;
 use std::time::Duration;
 
 pub use controller::{Controller, Decision, Health};
-pub use deltas::{Delta, Deltas};
+pub use deltas::Deltas;
 pub use intake::{Clocks, Intake, Piece};
 pub use queues::{AcceptQueue, LinkQueue, reply_wait, run_queue_wait};
 pub use reading::{Guaranteed, Limits, Reading, ServiceReading, Use, Waits};

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use tailbound_controller::{Controller, Delta, Deltas, GRACE, Piece};
-use tailbound_hierarchy::{FleetTime, JobWindow, Uplink};
+use tailbound_controller::{Controller, Deltas, GRACE, Piece};
+use tailbound_hierarchy::{FleetTime, Uplink};
 use tailbound_isolation::Isolation;
 use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, Version, WINDOW};
 use tailbound_wire::Digest;
@@ -96,7 +96,7 @@ impl Reporter {
             let watched = f32::from(u8::from(second + 2 >= open));
             let deltas =
                 self.deltas.close(second, coverage.iter().map(|&(job, c)| (job, c * watched)));
-            self.send(Some(second), deltas);
+            self.uplink.sketches(Some(second), deltas);
         }
         self.open = open;
     }
@@ -105,18 +105,7 @@ impl Reporter {
     pub fn send_last_spans(&mut self) {
         self.finished = true;
         let deltas = self.deltas.take_all();
-        self.send(None, deltas);
-    }
-
-    fn send(&self, closed: Option<u64>, deltas: Vec<Delta>) {
-        let window = |Delta { job, second, spans, tasks, measured }| JobWindow {
-            job,
-            second,
-            sketch: spans,
-            tasks,
-            measured,
-        };
-        self.uplink.sketches(closed, deltas.into_iter().map(window).collect());
+        self.uplink.sketches(None, deltas);
     }
 
     /// Sends the digest of the window that ended at `measured`.

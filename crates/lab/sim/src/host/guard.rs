@@ -5,10 +5,8 @@ use std::{
     time::Duration,
 };
 
-use tailbound_controller::{
-    Clocks, Controller, Delta, Deltas, GRACE, Guaranteed, Intake, Reading, TICK,
-};
-use tailbound_feed::{HostFeed, JobWindow};
+use tailbound_controller::{Clocks, Controller, Deltas, GRACE, Guaranteed, Intake, Reading, TICK};
+use tailbound_feed::HostFeed;
 use tailbound_lifecycle::Conditions;
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId, Version, WINDOW};
 use tailbound_wire::{Digest, Hello, Throttle};
@@ -150,14 +148,7 @@ impl Guard {
         for second in self.open.max(open - MAX_CATCH_UP)..open {
             let deltas =
                 self.deltas.close(second, self.intakes.values().map(|(job, _)| (*job, 1.0)));
-            let window = |Delta { job, second, spans, tasks, measured }| JobWindow {
-                job,
-                second,
-                sketch: spans,
-                tasks,
-                measured,
-            };
-            feed.push_sketches(now, Some(second), deltas.into_iter().map(window).collect());
+            feed.push_sketches(now, Some(second), deltas);
         }
         self.open = self.open.max(open);
     }
