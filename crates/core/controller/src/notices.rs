@@ -10,20 +10,25 @@ use crate::{
     service::{Service, View},
 };
 
-/// The least time between two notices of one topic about one job.
-const QUIET: Duration = Duration::from_secs(20);
-
 /// Notices of different topics do not hold each other back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Topic {
     Floor,
     FloorLifted,
     Frozen,
+    Hiccup,
     Capped,
     Restored,
     NotBatch,
     Harm,
     BadSpans,
+}
+
+impl Topic {
+    /// The least time between two of its notices about one job. Every host of a fleet has hiccups.
+    fn quiet(self) -> Duration {
+        Duration::from_secs(if self == Self::Hiccup { 300 } else { 20 })
+    }
 }
 
 #[derive(Debug, Default)]
@@ -35,7 +40,7 @@ pub(crate) struct Notices {
 impl Notices {
     /// Queues a notice unless one like it went out lately, and says whether it did.
     pub fn post(&mut self, now: Mono, topic: Topic, notice: Notice) -> bool {
-        self.last.retain(|_, at| now.since(*at) < QUIET);
+        self.last.retain(|(topic, _), at| now.since(*at) < topic.quiet());
         let fresh = !self.last.contains_key(&(topic, notice.job));
         if fresh {
             self.last.insert((topic, notice.job), now);

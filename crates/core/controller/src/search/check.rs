@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
-use tailbound_model::{Mono, Resource, TaskId};
+use tailbound_model::{JobId, Mono, Resource, TaskId};
 use tailbound_wire::NoticeKind;
 
 use super::{
     Host, Phase, Search,
     lessons::SAME,
     suspects::{Clue, Suspect},
-    trial::{Purpose, Trial},
+    trial::{Doubt, Purpose, Trial},
     verdict::Finding,
 };
 use crate::{
-    notices::{Topic, describe},
+    job::Job,
+    notices::{Topic, describe, notice},
     service::{Service, View},
 };
 
@@ -29,6 +30,9 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 const WRITEBACK_PATIENCE: Duration = Duration::from_secs(6);
 /// The same while the service is catching up on a backlog.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
+
+/// A task that started this long before a step may reach its speed during it.
+const START_UP: Duration = Duration::from_secs(1);
 
 /// What a culprit's cap is multiplied by when alarms repeat under it.
 const BACK_OFF: f64 = 0.7;
@@ -48,6 +52,8 @@ pub(super) struct Check {
     widened_at: Mono,
     /// The trial that the alarm interrupted.
     trial: Option<Trial>,
+    /// Whether a job that came during that trial's step was frozen as well.
+    joined: bool,
 }
 
 impl Search {
@@ -67,13 +73,16 @@ impl Search {
         if let Some(trial) = trial.take_if(upstaged) {
             trial.undo(host);
         }
+        let mut joined = false;
         if let Some(trial) = &trial {
             host.hold(trial.suspect.job, true);
+            joined = self.freeze_newcomers(host, victim, &alarm, trial);
         } else {
             self.accept_alibis(host, victim);
             let clues = [Clue::Burst, Clue::Surge, Clue::Shared, Clue::Present];
             let frozen = host.jobs.values().any(|job| job.is_present() && job.level() == 0.0);
-            if !clues.into_iter().any(|clue| self.freeze(host, victim, &alarm, clue)) && !frozen {
+            let freeze = |least| self.freeze(host, victim, &alarm, |_, s| s.clue >= least);
+            if !clues.into_iter().any(freeze) && !frozen {
                 self.lessons(victim).note_hiccup(now);
                 self.since = now;
                 return Phase::Calm;
@@ -87,11 +96,32 @@ impl Search {
             cut_at: now,
             widened_at: now,
             trial,
+            joined,
         }))
     }
 
-    /// Freezes the running jobs with at least this clue against them, and says if there were any.
-    fn freeze(&mut self, host: &mut Host, victim: TaskId, view: &View, least: Clue) -> bool {
+    /// Freezes the jobs that have come or surged during the trial's step and could do the same harm.
+    fn freeze_newcomers(
+        &mut self,
+        host: &mut Host,
+        victim: TaskId,
+        view: &View,
+        trial: &Trial,
+    ) -> bool {
+        self.freeze(host, victim, view, |job, other| {
+            let came = job.changed + START_UP >= trial.since || other.clue >= Clue::Surge;
+            came && (trial.suspect.is_by_cpu() || other.stands_out())
+        })
+    }
+
+    /// Freezes the running jobs that `picks` chooses, and says if there were any.
+    fn freeze(
+        &mut self,
+        host: &mut Host,
+        victim: TaskId,
+        view: &View,
+        picks: impl Fn(&Job, &Suspect) -> bool,
+    ) -> bool {
         let (before, excused) =
             (self.waiting.len(), self.lessons[&victim].has_own_trouble(host.now));
         for (&id, job) in host.jobs.iter_mut() {
@@ -101,7 +131,7 @@ impl Search {
                 if excused && steady && suspect.resource == Resource::Disk {
                     suspect.clue = Clue::Present;
                 }
-                if suspect.clue >= least {
+                if picks(job, &suspect) {
                     job.held = true;
                     self.waiting.push_back(suspect);
                 }
@@ -136,6 +166,7 @@ impl Search {
             if look < full_look {
                 // Too few requests to learn from. If it was no hiccup, the next alarm comes at once.
                 self.lessons(check.victim).note_alarm(host.now, service.rate(), &check.alarm);
+                tell_of_hiccup(host, &check);
                 return self.release(host);
             }
             let quiet_before = self.lessons[&check.victim].quiet(host.now);
@@ -148,8 +179,7 @@ impl Search {
             let finding = Finding { victim: check.victim, view: check.alarm, slowed };
             return self.relieved(host, *check, finding, view);
         }
-        if frozen_for >= WIDEN_AFTER && self.freeze(host, check.victim, &view, Clue::Present) {
-            check.widened_at = host.now;
+        if frozen_for >= WIDEN_AFTER && self.widen(host, &mut check, &view) {
             return Phase::Checking(check);
         }
         let mut suspects = self.waiting.iter().chain(check.trial.as_ref().map(|t| &t.suspect));
@@ -170,6 +200,18 @@ impl Search {
         }
     }
 
+    /// Freezes every job that still runs, and says if there were any.
+    fn widen(&mut self, host: &mut Host, check: &mut Check, view: &View) -> bool {
+        let trial = check.trial.as_ref();
+        let joined = trial.is_some_and(|t| self.freeze_newcomers(host, check.victim, view, t));
+        let widened = self.freeze(host, check.victim, view, |_, _| true) || joined;
+        check.joined |= joined;
+        if widened {
+            check.widened_at = host.now;
+        }
+        widened
+    }
+
     /// The victim is well again. Decides whether the freeze did that, and so how to thaw.
     fn relieved(&mut self, host: &mut Host, check: Check, finding: Finding, quiet: View) -> Phase {
         let (now, service) = (host.now, &host.services[&check.victim]);
@@ -177,11 +219,21 @@ impl Search {
         let was_over = check.alarm.tail > 1.0;
         let passed_by_itself = was_over && just_before.requests > 0 && just_before.tail <= 1.0;
         if let Some(trial) = check.trial {
-            let others_cured_it = check.widened_at != check.cut_at;
-            let doubtful =
-                passed_by_itself || others_cured_it || self.lessons[&check.victim].has_hiccups(now);
-            return self.interrupted(host, trial, finding, doubtful);
+            for suspect in &self.waiting {
+                tell_of_freeze(host, suspect.job, finding);
+            }
+            let doubt = if check.joined {
+                Doubt::Newcomer
+            } else if check.widened_at != check.cut_at {
+                Doubt::Neighbour
+            } else if passed_by_itself || self.lessons[&check.victim].has_hiccups(now) {
+                Doubt::Chance
+            } else {
+                Doubt::None
+            };
+            return self.interrupted(host, trial, finding, doubt);
         }
+        let mut thawed = false;
         let repeated = self.lessons(check.victim).note_incident(
             now,
             service,
@@ -199,24 +251,18 @@ impl Search {
             if earlier.is_some_and(|at| now.since(at) < memory) {
                 self.convict_repeater(host, suspect, finding);
             } else if likely || repeated || !was_over {
-                let text = format!(
-                    "frozen, to be let back step by step, because {}",
-                    describe(service, &check.alarm)
-                );
-                host.post(
-                    Topic::Frozen,
-                    NoticeKind::Throttled(Some(service.spec.job)),
-                    suspect.job,
-                    text,
-                );
+                tell_of_freeze(host, suspect.job, finding);
                 // A cap under which the alarms keep coming is too high, even if a trial passes it.
                 let too_high = repeated && suspect.clue == Clue::Record && suspect.goal < 1.0;
                 let goal = if too_high { suspect.goal * BACK_OFF } else { suspect.goal };
                 self.waiting.push_back(Suspect { goal, ..suspect });
             } else {
                 // Probably a hiccup. If it was not, the next alarm comes at once.
-                job.held = false;
+                (job.held, thawed) = (false, true);
             }
+        }
+        if thawed {
+            tell_of_hiccup(host, &check);
         }
         self.next(host)
     }
@@ -247,6 +293,25 @@ impl Search {
         self.since = host.now;
         self.release(host)
     }
+}
+
+fn tell_of_freeze(host: &mut Host, job: JobId, finding: Finding) {
+    let service = &host.services[&finding.victim];
+    let harm = describe(service, &finding.view);
+    let text = format!("frozen, to be let back step by step, because {harm}");
+    host.post(Topic::Frozen, NoticeKind::Throttled(Some(service.spec.job)), job, text);
+}
+
+/// Accounts for a freeze that ends with no trial.
+fn tell_of_hiccup(host: &mut Host, check: &Check) {
+    let service = &host.services[&check.victim];
+    let text = format!(
+        "best-effort work was frozen for {:.1} s because {}; that passed, and no job is blamed",
+        host.now.since(check.cut_at).as_secs_f64(),
+        describe(service, &check.alarm)
+    );
+    let notice = notice(NoticeKind::Throttled(Some(service.spec.job)), None, text);
+    host.notices.post(host.now, Topic::Hiccup, notice);
 }
 
 /// Enough for six more misses if the harm went on as it was, so luck rarely passes for help.

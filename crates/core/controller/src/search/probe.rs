@@ -83,7 +83,9 @@ impl Search {
         let level = (cap.level() * STRIDE).clamp(Cap::least_level(cap.resource), 1.0);
         let may_retry = host.now >= self.next_retry;
         let allowed = |hurt: Hurt| {
-            let expired = host.now >= hurt.expires && (may_retry || !hurt.confirmed);
+            // One verdict may be chance, so its second look does not wait for other jobs' turns.
+            let unsure = !hurt.confirmed || (cap.strikes <= 1 && !cap.is_on_bytes());
+            let expired = host.now >= hurt.expires && (may_retry || unsure);
             let lighter = victim_rate(host, hurt) < hurt.rate * LIGHTER;
             let well_below =
                 cap.resource != Resource::Disk && level >= MEAGRE && level * STRIDE <= hurt.level;

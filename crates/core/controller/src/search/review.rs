@@ -48,7 +48,7 @@ impl Search {
                 let (name, lasted) = (&victim.spec.name, now.since(cap.settled));
                 if tightened && hurt.confirmed {
                     let text = format!(
-                        "held to {}: under its former cap, {name}'s tail was above {} of its target twice in {CLOSE_CALL_WINDOWS} s",
+                        "held to {}: under its former cap, {name}'s tail was above {} of its target again within {CLOSE_CALL_WINDOWS} s",
                         allowance(cap),
                         percent(CLOSE_CALL)
                     );
@@ -87,7 +87,8 @@ fn tighten(cap: &mut Cap, victim: &Service, now: Mono) -> bool {
     let windows = now.since(cap.settled).as_secs().saturating_sub(1).min(CLOSE_CALL_WINDOWS);
     let over = |limit: f64| victim.tails(windows as i64).filter(|&tail| tail > limit).count();
     // The kernel lets each large write through whole, so a lower cap only makes the harm rarer.
-    let lowered = if cap.resource == Resource::Disk && level <= NEGLIGIBLE && over(1.0) >= 2 {
+    let fatal = if level < first { 1 } else { 2 };
+    let lowered = if cap.resource == Resource::Disk && level <= NEGLIGIBLE && over(1.0) >= fatal {
         0.0
     } else if level > first && over(CLOSE_CALL) >= 2 {
         first.max(level / 2.0)

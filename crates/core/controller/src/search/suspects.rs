@@ -82,6 +82,11 @@ impl Suspect {
         Self { job: id, resource, clue, goal: cap.level() }
     }
 
+    /// Whether it is suspected of what any running job can do.
+    pub fn is_by_cpu(&self) -> bool {
+        matches!(self.resource, Resource::Cpu | Resource::Cache)
+    }
+
     /// Whether the measurements point at it, beyond its being there.
     pub fn stands_out(&self) -> bool {
         self.clue >= Clue::Shared

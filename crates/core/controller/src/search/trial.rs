@@ -30,6 +30,8 @@ const EARLY: f64 = 0.2;
 const LAST_DISK_LEAP: f64 = 1.0 / 16.0;
 /// How long a step waits for a job that got past its knob to have made up for it.
 const DEBT_PATIENCE: Duration = Duration::from_secs(10);
+/// How many of a trial's alarms may be put down to newcomers, which on some hosts never stop coming.
+const MAX_UPSTAGED: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -41,6 +43,18 @@ pub(super) enum Purpose {
     Meet,
     /// One step above a cap that has been.
     Probe,
+}
+
+/// What else could have raised an alarm that came during a trial, in rising order of likelihood.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Doubt {
+    None,
+    /// The service has had trouble that passed by itself.
+    Chance,
+    /// It got better only once the other jobs were frozen too.
+    Neighbour,
+    /// Another job had just come or surged.
+    Newcomer,
 }
 
 #[derive(Debug)]
@@ -57,11 +71,14 @@ pub(super) struct Trial {
     strain: Option<f64>,
     /// Whether an alarm has already been put down to chance.
     forgiven: bool,
+    /// The alarms that have been put down to newcomers.
+    upstaged: u32,
 }
 
 impl Trial {
     pub fn new(suspect: Suspect, purpose: Purpose, level: f64, safe: f64) -> Self {
-        Self { suspect, purpose, level, since: Mono(0), safe, strain: None, forgiven: false }
+        let (since, strain) = (Mono(0), None);
+        Self { suspect, purpose, level, since, safe, strain, forgiven: false, upstaged: 0 }
     }
 
     pub fn returning(suspect: Suspect) -> Self {
@@ -180,16 +197,21 @@ impl Search {
         host: &mut Host,
         mut trial: Trial,
         finding: Finding,
-        doubtful: bool,
+        doubt: Doubt,
     ) -> Phase {
+        // Writes go on harming after their job is frozen, so a late cure does not speak for it.
+        let late_cure = doubt == Doubt::Neighbour && trial.suspect.is_by_cpu();
         let suspected = trial.suspect.stands_out()
             && trial.purpose != Purpose::Meet
             && !self.lessons[&finding.victim].has_own_trouble(host.now);
-        let plain = suspected || (finding.corroborates(host, trial.suspect) && !doubtful);
-        if plain || trial.forgiven || trial.purpose == Purpose::Probe {
+        let plain = ((suspected || trial.purpose == Purpose::Probe) && !late_cure)
+            || (finding.corroborates(host, trial.suspect) && doubt == Doubt::None);
+        if doubt == Doubt::Newcomer && trial.upstaged < MAX_UPSTAGED {
+            trial.upstaged += 1;
+        } else if plain || std::mem::replace(&mut trial.forgiven, true) {
             return self.convict(host, &trial, finding, Sign::Alarm);
         }
-        trial.forgiven = true;
+        // The step is taken again, with the other jobs that were frozen out of the way.
         trial.apply(host).map_or_else(|| self.next(host), Phase::Trying)
     }
 
@@ -213,7 +235,9 @@ impl Search {
         if let Some(cap) = host.cap(trial.suspect) {
             cap.settled = now;
             cap.untested &= !cap.is_free();
-            cap.hurt.take_if(|hurt| hurt.level <= trial.level);
+            // With its only verdict disproved, nothing says that it needs a cap at all.
+            let disproved = cap.hurt.take_if(|hurt| hurt.level <= trial.level).is_some();
+            cap.untested |= disproved && cap.strikes <= 1 && !cap.is_on_bytes() && !cap.is_free();
             let speed = if cap.is_free() { "full speed".into() } else { allowance(cap) };
             let text = format!("raised to {speed}, and every service kept its slack");
             host.post(Topic::Restored, NoticeKind::Restored, job, text);

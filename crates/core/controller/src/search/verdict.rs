@@ -34,8 +34,7 @@ pub(super) struct Finding {
 impl Finding {
     /// Whether more than a high tail points at the suspect.
     pub fn corroborates(&self, host: &Host, suspect: Suspect) -> bool {
-        let by_cpu = matches!(suspect.resource, Resource::Cpu | Resource::Cache);
-        let could = !by_cpu || host.services[&self.victim].is_cpu_bound(&self.view);
+        let could = !suspect.is_by_cpu() || host.services[&self.victim].is_cpu_bound(&self.view);
         suspect.stands_out() || (self.slowed && could)
     }
 }
@@ -52,7 +51,7 @@ pub(super) enum Sign {
 
 struct Sentence {
     /// What happened, as the start of a clause about the victim.
-    because: &'static str,
+    because: String,
     /// The level that did harm.
     hurt: f64,
     /// The level that the job is held to.
@@ -104,12 +103,13 @@ impl Search {
         // One alarm may be chance. Harm through the CPU grows smoothly, so it is safe to look again.
         let first_alarm = |cap: &mut Cap| alarmed && cap.strikes == 0 && !cap.is_on_bytes();
         let may_be_chance = host.cap(trial.suspect).is_some_and(first_alarm);
+        let tried = host.cap(trial.suspect).map(|cap| allowance(cap)).unwrap_or_default();
         let sentence = Sentence {
             because: match sign {
-                Sign::Alarm => "when it ran faster,",
-                Sign::Strain => "when it ran faster it took the slack, and",
+                Sign::Alarm => format!("when it was let have {tried},"),
+                Sign::Strain => format!("at {tried} it took the slack, and"),
                 Sign::Trend => {
-                    "each step raised the tail too steeply to risk another, and at the last"
+                    format!("each step raised the tail too steeply to risk another, and at {tried}")
                 }
             },
             hurt: trial.level,
@@ -133,7 +133,7 @@ impl Search {
         };
         let level = level.min(suspect.goal / 4.0);
         let sentence = Sentence {
-            because: "for the second time it was busy just as",
+            because: "for the second time it was busy just as".into(),
             hurt: level * 2.0,
             level,
             corroborated: true,

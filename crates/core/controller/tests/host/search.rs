@@ -1,6 +1,6 @@
 //! Finding culprits, sparing the innocent, and settling.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tailbound_controller::Use;
 use tailbound_model::{Resource, TaskId};
@@ -275,6 +275,54 @@ fn innocent_writers_keep_their_speed_beside_a_service_that_is_near_its_target_by
     }
     let mean = shares.iter().sum::<f64>() / shares.len() as f64;
     assert!(mean > 0.8, "{mean:.2} of {shares:.2?}");
+}
+
+#[test]
+fn a_job_on_trial_is_not_blamed_for_one_that_arrives_meanwhile() {
+    for (seed, rate) in [(1, 50.0), (2, 400.0), (3, 2000.0)] {
+        let mut world = World::new(seed, rate);
+        let (innocent, first) = (world.add(CPU, 0.0), world.add(CPU, 20.0));
+        while world.limits[&innocent].cpu_quota.is_none() {
+            world.run(0.1);
+        }
+        let second = world.add(CPU, 20.0);
+        world.run(0.4);
+        assert!(world.limits[&second].frozen, "at {rate} a second");
+        world.run(60.0);
+        assert!(world.run(10.0)[&innocent] > 0.99, "at {rate} a second");
+        let culprits: BTreeSet<_> = world.harms().iter().map(|harm| harm.culprit).collect();
+        assert_eq!(culprits, [first, second].into(), "at {rate} a second");
+    }
+}
+
+#[test]
+fn one_unlucky_verdict_is_undone_although_a_real_culprit_is_serving_its_time() {
+    let mut world = World::new(1, 1000.0);
+    let guilty = world.add(CPU, 20.0);
+    world.run(120.0);
+    // It harms only until it has been convicted.
+    let unlucky = world.add(CPU, 40.0);
+    while world.harms().iter().all(|harm| harm.culprit != unlucky) {
+        world.run(0.1);
+    }
+    (world.job(unlucky).harm, world.job(guilty).harm) = (0.0, 10.0);
+    world.run(90.0);
+    assert!(world.run(10.0)[&unlucky] > 0.99);
+}
+
+#[test]
+fn a_freeze_for_a_hiccup_is_told_of_once_in_a_while() {
+    let mut world = World::new(1, 2000.0);
+    world.add(CPU, 0.0);
+    for _ in 0..4 {
+        world.run(59.9);
+        world.delay = Duration::from_millis(20);
+        world.run(0.1);
+        world.delay = Duration::ZERO;
+    }
+    let told: Vec<_> = world.notices.iter().map(|notice| &notice.evidence).collect();
+    assert!(told.len() == 1 && told[0].contains("was frozen for 0."), "{told:?}");
+    assert!(told[0].contains("requests missed it"), "{told:?}");
 }
 
 #[test]
