@@ -311,6 +311,7 @@ impl Service {
             bad_windows: self.windows.bad(),
             tail,
             recurring: self.recurring,
+            waits_for_disk: self.waits_for_disk(),
         }
     }
 

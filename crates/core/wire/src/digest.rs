@@ -77,6 +77,8 @@ pub struct Resident {
     pub tail: Tail,
     /// Present while its misses keep coming, and are near or past what its promise allows.
     pub recurring: Option<Recurring>,
+    /// Whether most of its requests go to the disk.
+    pub waits_for_disk: bool,
 }
 
 /// A task's misses, pooled over enough windows to judge even a quiet service by.

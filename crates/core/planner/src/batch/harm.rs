@@ -11,7 +11,7 @@ use crate::Survey;
 
 /// Programs change, so harm that has not been seen again for this long is forgotten.
 const HARM_MEMORY: Duration = Duration::from_secs(24 * 3600);
-/// The guess for a job that presses on a resource through which the service has been hurt before.
+/// The guess for a job that presses on a resource to which the service is exposed.
 const SUSPECTED: f32 = 0.3;
 /// The guess for a harmful or device-bound job beside any other service that it has not met.
 const UNTRIED: f32 = 0.85;
@@ -50,7 +50,7 @@ pub(super) fn expected_kept(
         let mut pressed = harms.map(|harm| harm.resource).chain(device).peekable();
         let guess = if pressed.peek().is_none() {
             if service.sensitive_to.is_empty() { 1.0 } else { UNSUSPECTED }
-        } else if pressed.any(|resource| service.sensitive_to.contains(&resource)) {
+        } else if pressed.any(|resource| is_exposed(service, resource, room)) {
             SUSPECTED
         } else {
             UNTRIED
@@ -58,4 +58,12 @@ pub(super) fn expected_kept(
         allowed.unwrap_or(guess)
     });
     beside.fold(1.0, f32::min)
+}
+
+/// Whether the service has been hurt through `resource`, or is seen to wait for it on this host.
+fn is_exposed(service: &Job, resource: Resource, room: &Room) -> bool {
+    let mut residents = room.view.iter().flat_map(|view| &view.digest.residents);
+    service.sensitive_to.contains(&resource)
+        || (resource == Resource::Disk
+            && residents.any(|resident| resident.job == service.id && resident.waits_for_disk))
 }

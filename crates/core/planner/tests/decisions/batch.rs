@@ -139,10 +139,8 @@ fn job_on(world: &World, host: &str) -> &'static str {
     ["first", "second"].into_iter().find(|job| world.ready(job) == [host]).unwrap()
 }
 
-#[test]
-fn a_proven_culprit_changes_places_with_an_innocent_job_and_stays_away() {
-    let mut world = throttled_writer();
-    let (writer, innocent) = (job_on(&world, "h1"), job_on(&world, "h2"));
+/// Has h1 cap `writer` for hurting `db` through the disk.
+fn hold_writer(world: &mut World, writer: &str) {
     let (culprit, victim) = (world.job(writer).id, world.job("db").id);
     let harm = Harm { culprit, victim, resource: Resource::Disk, kept: 0.02 };
     world.notice(
@@ -150,6 +148,13 @@ fn a_proven_culprit_changes_places_with_an_innocent_job_and_stays_away() {
         Notice { kind: NoticeKind::Harm(harm), job: Some(culprit), evidence: String::new() },
     );
     world.allowed.insert(("h1".into(), writer.into()), 0.02);
+}
+
+#[test]
+fn a_proven_culprit_changes_places_with_an_innocent_job_and_stays_away() {
+    let mut world = throttled_writer();
+    let (writer, innocent) = (job_on(&world, "h1"), job_on(&world, "h2"));
+    hold_writer(&mut world, writer);
     world.run(10);
     world.run_checking(30, |world| {
         assert_eq!((job_on(world, "h1"), job_on(world, "h2")), (innocent, writer));
@@ -242,4 +247,29 @@ fn a_task_does_not_chase_idle_cpu_that_changes_hosts() {
         world.run(50);
     }
     assert_eq!(world.tasks("roamer")[0].moves, 2);
+}
+
+#[test]
+fn a_disk_culprit_is_not_sent_to_another_service_that_waits_for_the_disk() {
+    for syncing in ["h2", "h3"] {
+        let mut world = World::new(3, 2.0);
+        let store = Program { syncs: true, ..HEALTHY };
+        world.programs.extend([("service", HEALTHY), ("store", store), ("hog", HOG)]);
+        for host in ["h2", "h3"] {
+            let program = if host == syncing { "store" } else { "service" };
+            world.accept(&format!("on-{host} {program}; promise; require = {{ host = '{host}' }}"));
+            world.silent.insert(host.into());
+        }
+        world.accept("db store; promise; require = { host = 'h1' }");
+        world.run(5);
+        world.accept("writer hog; tasks = 1");
+        world.run(2);
+        assert_eq!(world.ready("writer"), ["h1"]);
+        world.silent.clear();
+        world.run(5);
+        hold_writer(&mut world, "writer");
+        world.run(10);
+        let hosts = world.ready("writer");
+        assert!(hosts.len() == 1 && hosts[0] != "h1" && hosts[0] != syncing, "{hosts:?}");
+    }
 }

@@ -25,6 +25,7 @@ pub struct Program {
     pub requests: u32,
     pub tail: f32,
     pub worst: f32,
+    pub syncs: bool,
     pub starts: bool,
     /// Whether its host ever reports it running.
     pub heard: bool,
@@ -36,6 +37,7 @@ pub const IDLE: Program = Program {
     requests: 0,
     tail: 0.0,
     worst: 0.0,
+    syncs: false,
     starts: true,
     heard: true,
     exit: None,
@@ -245,7 +247,7 @@ impl World {
         let mut digest =
             Digest::idle(host.name().clone(), host.hello.incarnation, assignment.version);
         for (id, task) in assignment.tasks {
-            let Program { cores, requests, tail, worst, .. } = self.program(&task);
+            let Program { cores, requests, tail, worst, syncs, .. } = self.program(&task);
             let (job, cpu) = (task.job, Millicores::from_cores(cores));
             if task.template.class == Class::BestEffort {
                 let names = (host.name().to_string(), task.job_name.to_string());
@@ -268,6 +270,7 @@ impl World {
                 bad_windows,
                 tail,
                 recurring: None,
+                waits_for_disk: syncs,
             };
             digest.residents.extend((task.template.class == Class::Guaranteed).then_some(resident));
         }
