@@ -40,17 +40,7 @@ pub enum Command {
 
 /// Runs one of this crate's subcommands.
 pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
-    tailbound_transport::trial::urgent();
-    let start = |name| {
-        let mut builder = runtime::Builder::new_multi_thread();
-        if let Some(threads) = tailbound_transport::trial::switch(name) {
-            builder.worker_threads(threads);
-        }
-        if name == "feed" {
-            builder.on_thread_start(tailbound_transport::trial::patient);
-        }
-        builder.thread_name(name).enable_all().build()
-    };
+    let start = |name| runtime::Builder::new_multi_thread().thread_name(name).enable_all().build();
     // The feed works for milliseconds at a stretch, which no request should have to wait out.
     let (api, feed) = (start("api")?, start("feed")?);
     let result = api.block_on(startup::run(options, feed.handle()));

@@ -56,7 +56,6 @@ impl Admission {
         deadline: Instant,
     ) -> ApiResult<Receipt> {
         let (taken, (reply, mut outcome)) = (Arc::<AtomicBool>::default(), oneshot::channel());
-        tailbound_transport::trial::mark("queued", trial_id(&request));
         let write = Write { request, if_version, key, client: Client(reply) };
         self.0
             .try_send(Submission { write, taken: taken.clone() })
@@ -72,17 +71,9 @@ impl Admission {
     }
 }
 
-pub fn trial_id(request: &Request) -> u64 {
-    match request {
-        Request::Submit { spec } => tailbound_transport::trial::job(spec.name.as_str()),
-        _ => u64::MAX,
-    }
-}
-
 impl Submission {
     /// Takes it for planning, unless its client has been told that it will never be applied.
     pub fn claim(self) -> Option<Write<Client>> {
-        tailbound_transport::trial::mark("claimed", trial_id(&self.write.request));
         (!self.taken.swap(true, Ordering::SeqCst)).then_some(self.write)
     }
 }

@@ -66,23 +66,6 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let services = Services::start(&writer, tasks, fleet.random(1), findings).await?;
     let admissions = Admissions::new(cluster.target(), args.clients, fleet.random(2), findings)?;
     let (client, mut meter) = (cluster.client().clone(), Meter::default());
-    if let Some(cpus) = tailbound_transport::trial::switch("apart") {
-        // The servers and the clients get the first CPUs, and everything else the rest.
-        let (ours, theirs) = (format!("0-{}", cpus - 1), format!("{cpus}-1023"));
-        let is_server =
-            |node: &tailbound_devcluster::Node| node.role == tailbound_devcluster::Role::Server;
-        let nodes = cluster.nodes().iter().map(|node| (node.pid, is_server(node)));
-        for (pid, is_ours) in nodes.chain([(std::process::id(), true)]) {
-            let list = if is_ours { &ours } else { &theirs };
-            std::process::Command::new("taskset")
-                .args(["-apc", list, &pid.to_string()])
-                .output()?;
-        }
-    }
-    tailbound_transport::trial::urgent();
-    if tailbound_transport::trial::switch("warm").is_some() {
-        admissions.connect().await;
-    }
     sleep(SETTLING).await;
 
     meter.read(cluster.nodes());
