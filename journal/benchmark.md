@@ -169,7 +169,7 @@ All ten scenarios held, on quieter machines. [The results](../docs/harvest.md) h
 - **Fixed caps held in `fleet-day`,** with 0.82, where they had broken twice before. The rivals place by seed, and whether a buffered writer
   lands beside the fsync service is luck. One seed flatters them or wrongs them, and we could afford only one.
 - **Heracles held everywhere.** On quiet machines its long cooldown costs it little where nothing interferes, and nearly everything elsewhere.
-- **The planner once moved the buffered writer to the fsync service,** to spread disk users, and paid a bad window to learn better. A host knows
-  which of its services wait for the disk, and does not yet tell the planner.
+- **The planner once moved the buffered writer to the fsync service,** to spread disk users, and paid a bad window to learn better. Hosts now
+  [tell it](placement-by-harm.md#what-failed) which services wait for the disk.
 
 The `sizing` scenario was not run again; [admission](../docs/admission.md) has newer trials of the same thing.

@@ -61,6 +61,28 @@ innocent job's first step, and the job was held to 3% for 1,100 s. Harm through 
 from below seldom breaks a window. A first verdict of that kind now stands for 15 s (778002e). Late requests in the 20 cases above rose
 by 0.02 points at most. A disk verdict still stands for the full time, since there the second look is as risky as the first.
 
+## The wrong job in the dock
+
+Four simulator seeds in 100,000 still left a harmless job at 2 to 9% of its speed for minutes. We assumed the same cause, a slow
+dependency that met a trial, and planned a longer ladder of second looks. Printing every tick's limits for two of them showed something
+else: **a guilty job had arrived during the harmless one's trial.** The alarm froze only the job on trial. The newcomer went on for
+0.7 s, long enough for two bad windows, and once it was frozen too the cure was credited to the first freeze.
+
+The second look that should have undone this never came. Each sure verdict bars every retry on its host for 1,100 s, and there was a
+real culprit beside it.
+
+| Option | Result |
+|---|---|
+| Freeze newcomers for as long as a search runs | Not built. A quiet service's search takes 12 s a suspect, and every short task would wait for it |
+| Never convict when another job had to be frozen too | Not built. A culprit whose victim drains its backlog slowly would never be convicted |
+| **Freeze a newcomer with the job on trial, and take the step again, three times at most** | All four seeds pass |
+
+A first verdict on CPU use now also gets its second look whatever other jobs have done, and the cap goes if the job passes.
+
+Over seeds 0 to 1,999 the floor was in force for 7% less time with no slow dependency to explain it, and harmless jobs were held for 6%
+more, since harmless newcomers now wait for a trial too. Verdicts against a job with no harmful task running did not become rarer: 4 before and 7 after, beside 3,300
+right ones. Three of the seven were against culprits that had just exited. So the gain is that harm is cut sooner and a wrong verdict is short.
+
 ## What is still weak
 
 An innocent writer beside such a service still loses one stretch between two pauses, and a trial. A job that writes in

@@ -35,6 +35,9 @@ so nothing looked wrong to the planner.
   partner's gain no longer counts, a mover is valued at its safe share and not at a passing freeze, and each further move
   of a task waits twice as long.
 
+- **A writer was sent to a service that syncs.** In one `fleet` run the planner spread disk users onto the fsync service's host, which had not
+  been hurt yet, and paid a bad window to learn better. Each digest now says which services wait for the disk, and they count as hurt before.
+
 ## Moving for want of CPU
 
 Tasks are placed on their declared `cpu`, and moves for harm leave some hosts with three hungry jobs and others with one. We first
