@@ -182,8 +182,8 @@ impl History {
 
     fn add_to_totals(&mut self, due: u64) {
         for (&second, slice) in self.state.store.slices.range(self.totalled + 1..=due) {
-            for (job, stored) in &slice.cells {
-                let (total, last) = self.totals.entry(*job).or_default();
+            for (job, stored) in slice.cells() {
+                let (total, last) = self.totals.entry(job).or_default();
                 total.merge(&stored.cell.sketch);
                 *last = second;
             }

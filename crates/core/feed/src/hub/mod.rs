@@ -6,9 +6,11 @@ mod desk;
 mod history;
 mod refill;
 mod rosters;
+mod slice;
 mod store;
 
 pub use desk::{Desk, DeskEvent, Measured, Request};
 pub use history::{History, HistoryCounts};
 pub use refill::{HistoryPiece, Snapshot};
-pub use store::{Excerpt, Window, Worst};
+pub use slice::Worst;
+pub use store::{Excerpt, Window};

@@ -8,11 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Mono};
 
-use super::{
-    admission::Admission,
-    rosters::Rosters,
-    store::{Slice, Store},
-};
+use super::{admission::Admission, rosters::Rosters, slice::Slice, store::Store};
 use crate::{Beacon, Progress};
 
 /// Longer than one replica normally lags another, even with a resend.

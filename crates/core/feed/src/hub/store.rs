@@ -3,18 +3,13 @@
 //! Seconds are kept whole for as long as they fit, and then rolled up into minutes that remember
 //! their worst second.
 
-use std::{
-    collections::BTreeMap,
-    ops::Range,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, Quantile};
+use tailbound_model::JobId;
 use tailbound_sketch::{Recorder, Summary};
 
-use crate::Cell;
+use super::slice::{Slice, Stored, Worst};
 
 const MINUTE: u64 = 60;
 const SECONDS_KEPT: u64 = 2 * 3600;
@@ -24,17 +19,12 @@ const MINUTES_KEPT: u64 = 24 * 3600;
 /// Seconds and minutes share this budget, and the oldest seconds make way as minutes accumulate.
 /// So memory stops growing once the seconds have filled it: within a quarter of an hour, for 900
 /// services. Minutes may take three fifths, which is an hour of 5,000 services.
-const MAX_BYTES: usize = 288 << 20;
-/// A cell's share of its map, whose nodes are a little over half full.
-const CELL_BYTES: usize = size_of::<(JobId, Stored)>() * 7 / 4;
+const MAX_BYTES: usize = 144 << 20;
+/// The newest settled seconds are read often and may still grow, so they are not packed yet.
+const SECONDS_LOOSE: u64 = 10;
 
-/// The second of a window with the highest tail.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Worst {
-    /// The fleet second.
-    pub second: u64,
-    /// Its p99.
-    pub p99: Duration,
+fn minutes_share(max_bytes: usize) -> usize {
+    max_bytes * 3 / 4
 }
 
 /// One job's requests over some whole seconds, merged over all its tasks.
@@ -72,60 +62,6 @@ impl Window {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Stored {
-    pub cell: Cell,
-    /// The tasks that should have reported, once the second is settled.
-    pub expected: u64,
-    /// Of a minute; a second's are computed when they are asked for.
-    bad_seconds: u32,
-    worst: Option<Worst>,
-}
-
-impl Stored {
-    /// As part of a longer window.
-    fn verdicts(&self, second: u64) -> (u32, Option<Worst>) {
-        (
-            self.cell.is_bad().into(),
-            self.cell.sketch.quantile(Quantile::P99).map(|p99| Worst { second, p99 }),
-        )
-    }
-
-    fn add_verdicts(&mut self, (bad_seconds, worst): (u32, Option<Worst>)) {
-        self.bad_seconds += bad_seconds;
-        if worst.map(|worst| worst.p99) > self.worst.map(|worst| worst.p99) {
-            self.worst = worst;
-        }
-    }
-}
-
-/// Every job's cell for one second or one minute.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Slice {
-    pub cells: BTreeMap<JobId, Stored>,
-    /// Worked out when first asked for after a change.
-    #[serde(skip)]
-    bytes: OnceLock<usize>,
-}
-
-impl PartialEq for Slice {
-    fn eq(&self, other: &Self) -> bool {
-        self.cells == other.cells
-    }
-}
-
-impl Slice {
-    fn entry(&mut self, job: JobId) -> &mut Stored {
-        self.bytes.take();
-        self.cells.entry(job).or_default()
-    }
-
-    fn bytes(&self) -> usize {
-        let bytes = |stored: &Stored| CELL_BYTES + stored.cell.sketch.heap_bytes();
-        *self.bytes.get_or_init(|| self.cells.values().map(bytes).sum())
-    }
-}
-
 /// A few recent seconds of every job, which can be merged without holding up the history.
 #[derive(Debug)]
 pub struct Excerpt(Vec<Arc<Slice>>);
@@ -133,8 +69,8 @@ pub struct Excerpt(Vec<Arc<Slice>>);
 impl Excerpt {
     /// The job's requests in all of them.
     pub fn requests(&self, job: JobId) -> Summary {
-        let cells = self.0.iter().filter_map(|slice| slice.cells.get(&job));
-        cells.map(|stored| &stored.cell.sketch).collect()
+        let cells: Vec<_> = self.0.iter().filter_map(|slice| slice.get(job)).collect();
+        cells.iter().map(|stored| &stored.cell.sketch).collect()
     }
 }
 
@@ -155,8 +91,8 @@ impl Store {
         Arc::make_mut(self.slices.entry(key).or_default()).entry(job)
     }
 
-    pub fn get(&self, second: u64, job: JobId) -> Option<&Stored> {
-        self.slices.get(&second)?.cells.get(&job)
+    pub fn get(&self, second: u64, job: JobId) -> Option<Cow<'_, Stored>> {
+        self.slices.get(&second)?.get(job)
     }
 
     /// Expects one more task of each of `jobs` in every second of `range`.
@@ -176,7 +112,7 @@ impl Store {
     pub fn lacks(&self, job: JobId, range: Range<u64>) -> bool {
         let first = self.slice_of(range.start);
         let slices = self.slices.range(first..range.end.max(first));
-        let mut cells = slices.filter_map(|(_, slice)| slice.cells.get(&job));
+        let mut cells = slices.filter_map(|(_, slice)| slice.get(job));
         range.start < self.blind_until || cells.any(|stored| stored.cell.tasks < stored.expected)
     }
 
@@ -197,13 +133,18 @@ impl Store {
         self.bytes_in(0..u64::MAX)
     }
 
-    /// Rolls up and drops the oldest data. Call it every second: it does little at a time, so that
+    /// Packs, rolls up and drops the oldest data. Call it every second: it does little at a time, so that
     /// memory is flat and no call is slow.
     pub fn trim(&mut self, settled: u64) {
         self.trim_to(MAX_BYTES, settled);
     }
 
     fn trim_to(&mut self, max_bytes: usize, settled: u64) {
+        for (_, slice) in self.slices.range_mut(..settled.saturating_sub(SECONDS_LOOSE)) {
+            if !slice.is_packed() {
+                *slice = Arc::new(slice.packed());
+            }
+        }
         let crowded = self.bytes() > max_bytes;
         if let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next()
             && let age = settled.saturating_sub(oldest)
@@ -213,7 +154,7 @@ impl Store {
         }
         while let Some((&oldest, _)) = self.slices.range(..self.rolled_until).next()
             && (settled.saturating_sub(oldest) > MINUTES_KEPT
-                || self.bytes_in(0..self.rolled_until) > max_bytes * 3 / 5)
+                || self.bytes_in(0..self.rolled_until) > minutes_share(max_bytes))
         {
             self.slices.remove(&oldest);
         }
@@ -222,12 +163,12 @@ impl Store {
     fn roll_up(&mut self, minute: u64) {
         let mut sums: BTreeMap<JobId, Sum> = BTreeMap::new();
         for (second, slice) in self.slices.extract_if(minute..minute + MINUTE, |_, _| true) {
-            for (job, stored) in &slice.cells {
-                sums.entry(*job).or_default().add(stored, stored.verdicts(second), 0);
+            for (job, stored) in slice.cells() {
+                sums.entry(job).or_default().add(&stored, stored.verdicts(second), 0);
             }
         }
         let cells = sums.into_iter().map(|(job, sum)| (job, sum.finish())).collect();
-        self.slices.insert(minute, Arc::new(Slice { cells, bytes: OnceLock::new() }));
+        self.slices.insert(minute, Arc::new(cells));
         self.rolled_until = minute + MINUTE;
     }
 
@@ -245,8 +186,10 @@ impl Store {
         let mut sums: Vec<(Range<u64>, Sum)> = Vec::new();
         let nothing = Stored::default();
         for (&at, slice) in self.slices.range(first..to.max(first)) {
-            let (found, expected) = (slice.cells.get(&job), unsettled(at));
-            let Some(stored) = found.or((expected > 0).then_some(&nothing)) else { continue };
+            let (found, expected) = (slice.get(job), unsettled(at));
+            let Some(stored) = found.as_deref().or((expected > 0).then_some(&nothing)) else {
+                continue;
+            };
             let start = at.max(from) - (at.max(from) - from) % step;
             let mut span = start..start.saturating_add(step).min(to);
             let mut verdicts = (stored.bad_seconds, stored.worst);
@@ -317,25 +260,49 @@ impl Sum {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+    use crate::Cell;
+
+    /// As in a real cluster, so that every minute's worst second takes the same room.
+    const START: u64 = 1_800_000_000;
+
+    fn one_request() -> Cell {
+        let mut recorder = Recorder::default();
+        recorder.record(Duration::from_millis(3), false);
+        Cell { sketch: recorder.summary(), tasks: 1, measured: 1000 }
+    }
 
     #[test]
     fn seconds_make_way_for_minutes_within_one_budget() {
-        let mut recorder = Recorder::default();
-        recorder.record(Duration::from_millis(3), false);
-        let cell = Cell { sketch: recorder.summary(), tasks: 1, measured: 1000 };
-        let cell_bytes = CELL_BYTES + cell.sketch.heap_bytes();
-        let (mut store, budget) = (Store::default(), 400 * cell_bytes);
-        for second in 0..5 * 3600 {
-            store.entry(second, JobId(1)).cell.merge(&cell);
-            store.trim_to(budget, second);
-            assert!(store.bytes() <= budget, "{second}");
-            assert!(second < 400 || store.bytes() > budget - 62 * cell_bytes, "{second}");
+        const BUDGET: usize = 30_000;
+        let mut store = Store::default();
+        for second in START..START + 12 * 3600 {
+            store.entry(second, JobId(1)).cell.merge(&one_request());
+            store.trim_to(BUDGET, second);
+            let least = if second < START + 1200 { 0 } else { BUDGET * 9 / 10 };
+            assert!((least..=BUDGET).contains(&store.bytes()), "{second}: {}", store.bytes());
         }
-        assert_eq!(store.excerpt(17_990..18_000).requests(JobId(1)).count(), 10);
+        let minutes = store.bytes_in(0..store.rolled_until);
+        assert!((minutes_share(BUDGET) - 100..=minutes_share(BUDGET)).contains(&minutes));
         let windows = store.query(JobId(1), 0..u64::MAX, 1, |_| 0);
-        assert_eq!(windows.iter().filter(|window| window.seconds == MINUTE).count(), 240);
         assert!(windows.windows(2).all(|pair| pair[0].start + pair[0].seconds == pair[1].start));
         assert!(windows.iter().all(|window| window.sketch.count() == window.seconds));
+    }
+
+    #[test]
+    fn only_the_newest_seconds_stay_loose_even_after_late_requests() {
+        let mut store = Store::default();
+        for second in START..START + 600 {
+            store.entry(second, JobId(1)).cell.merge(&one_request());
+            store.entry(START + (second - START) / 2, JobId(2)).cell.merge(&one_request());
+            store.trim_to(20_000, second);
+            let loose = store.slices.values().filter(|slice| !slice.is_packed());
+            assert!(loose.count() as u64 <= SECONDS_LOOSE + 1);
+        }
+        assert!(store.rolled_until > START);
+        let all = store.excerpt(0..u64::MAX);
+        assert_eq!([1, 2].map(|job| all.requests(JobId(job)).count()), [600, 600]);
     }
 }
