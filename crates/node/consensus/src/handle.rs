@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use tailbound_transport::{Identity, MAX_FRAME_BYTES};
 use tokio::{
     sync::{Semaphore, watch},
@@ -99,7 +100,9 @@ impl<S: StateMachine> Consensus<S> {
             return Err(Refusal::NotLeader.into());
         }
         session.check_room()?;
-        let write = timeout(COMMIT_TIMEOUT, raft.client_write(Command(encoded.into())));
+        // A copy has no spare capacity, which the log's cache would hold without counting it.
+        let command = Command(Bytes::copy_from_slice(&encoded));
+        let write = timeout(COMMIT_TIMEOUT, raft.client_write(command));
         let response = write_outcome(write.await.map_err(|_| ProposeError::Unknown)?)?;
         let output = response.data.value.and_then(|output| output.downcast().ok());
         let output = *output.expect("a command's output has the state machine's type");

@@ -21,7 +21,7 @@ use crate::{
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const MARKS: TableDefinition<(), &[u8]> = TableDefinition::new("marks");
 /// Recent entries are served from the log's own cache, so redb needs little.
-const PAGE_CACHE_BYTES: usize = 16 << 20;
+const PAGE_CACHE_BYTES: usize = 4 << 20;
 /// Purged entries are deleted a few to a transaction, so that no append waits long behind them.
 const DELETIONS_PER_WRITE: u64 = 128;
 

@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// Enough that replication and applying read the disk only for a follower that is far behind.
-const CACHE_BYTES: usize = 32 << 20;
+const CACHE_BYTES: usize = 8 << 20;
 /// Ends a batch for one follower, so that none takes long to send.
 const BATCH_BYTES: usize = 1 << 20;
 /// The candidate's vote, the voter's, the winner's again, and one to spare.
