@@ -56,6 +56,10 @@ impl Queue {
         self.runs.remove(&key);
         self.len -= u64::from(count);
         self.push(first.plus(1), count - 1);
+        if self.len == 0 {
+            // An emptied map keeps its root node, which is larger than the rest of a job.
+            self.runs.clear();
+        }
         Some(first)
     }
 

@@ -102,6 +102,10 @@ impl Ledger {
         let job = Arc::make_mut(&mut self.jobs[&task.job]);
         self.history.push(record, &mut job.finished);
         job.live.remove(&task.id);
+        if job.live.is_empty() {
+            // An emptied map keeps its root node, and an ended job is kept for a long while.
+            job.live.clear();
+        }
         if task.class.is_committed() {
             self.record(
                 self.task_event(EventKind::Released, &task).amount(task.charge).because(reason),
