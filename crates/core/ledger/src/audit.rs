@@ -40,6 +40,10 @@ impl Ledger {
         let resized: BTreeSet<_> =
             resized.map(|job| (&job.spec().template.command, job.id)).collect();
         ensure(listed.eq(resized), || "resized jobs are wrongly indexed".into())?;
+        let spec_bytes = self.count_spec_bytes();
+        ensure(self.spec_bytes == spec_bytes, || {
+            format!("specifications take {spec_bytes} bytes")
+        })?;
         ensure(in_jobs == on_hosts, || format!("jobs list {in_jobs} tasks, hosts {on_hosts}"))?;
         let counts = self.counts;
         ensure((counts.queued, counts.placed, counts.running) == (queued, placed, running), || {

@@ -22,6 +22,7 @@ mod job;
 mod keys;
 mod outcome;
 mod queue;
+mod specs;
 mod state;
 mod task;
 mod time;

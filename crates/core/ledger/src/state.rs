@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use imbl::{OrdMap, OrdSet, Vector};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tailbound_model::{HostName, JobId, JobName, Secret, Version};
 
 use crate::{
@@ -18,6 +18,7 @@ const IDS_PER_EPOCH_MILLISECOND: u64 = 1000;
 
 /// The cluster's replicated state. Cloning it is O(1).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Ledger {
     pub(crate) version: Version,
     pub(crate) stamp: Stamp,
@@ -42,6 +43,22 @@ pub struct Ledger {
     pub(crate) events: EventLog,
     pub(crate) keys: Keys,
     pub(crate) access: Access,
+    /// The sum of every job's [`Job::spec_bytes`].
+    #[serde(skip)]
+    pub(crate) spec_bytes: u64,
+}
+
+impl Serialize for Ledger {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Ledger {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let ledger = Self::deserialize(deserializer)?;
+        Ok(Self { spec_bytes: ledger.count_spec_bytes(), ..ledger })
+    }
 }
 
 /// Tasks by state. The last two count from the cluster's start.
@@ -109,6 +126,11 @@ impl Ledger {
     /// How many jobs are kept, ended ones included.
     pub fn job_count(&self) -> usize {
         self.jobs.len()
+    }
+
+    /// The bytes of their specifications, as counted against the limit.
+    pub fn spec_bytes(&self) -> u64 {
+        self.spec_bytes
     }
 
     /// The jobs whose names sort after `name`, in that order. Pass `""` for all.

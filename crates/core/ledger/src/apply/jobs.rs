@@ -46,6 +46,11 @@ impl Ledger {
             }
             self.check_queue_room(*replicas)?;
         }
+        // A rollback returns to a version that is kept already.
+        if *cause != Cause::Rollback {
+            self.check_spec_room(spec)?;
+        }
+        let bytes_before = before.map_or(0, Job::spec_bytes);
 
         let release = Release {
             version: parent + 1,
@@ -67,6 +72,7 @@ impl Ledger {
             Cause::Rollback => Rollout::RollingBack,
             Cause::Submit | Cause::Restart => Rollout::Rolling,
         };
+        self.recount_spec_bytes(id, bytes_before);
         let note = match cause {
             Cause::Submit => "",
             Cause::Restart => ", a restart",
@@ -78,6 +84,10 @@ impl Ledger {
         self.list_resized(id, true);
         self.index_job(id);
         Ok(id)
+    }
+
+    fn recount_spec_bytes(&mut self, id: JobId, before: u64) {
+        self.spec_bytes = self.spec_bytes - before + self.jobs[&id].spec_bytes();
     }
 
     fn create(&mut self, current: Release) -> JobId {
@@ -175,6 +185,7 @@ impl Ledger {
             return Err(Conflict::Job);
         }
         let job = self.job_mut(id);
+        let bytes_before = job.spec_bytes();
         let (kind, reason) = if let Some(reason) = failure {
             if job.rollout == Rollout::RollingBack {
                 // The version that it left is not one to return to.
@@ -189,6 +200,7 @@ impl Ledger {
         };
         let event = Event::new(kind).job(job.name()).because(&*reason);
         self.record(event);
+        self.recount_spec_bytes(id, bytes_before);
         Ok(())
     }
 

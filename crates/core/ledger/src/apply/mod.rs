@@ -45,6 +45,7 @@ impl Ledger {
                 && let Some(job) = self.jobs.remove(&id)
             {
                 self.job_ids.remove(job.name());
+                self.spec_bytes -= job.spec_bytes();
             }
         }
     }

@@ -51,6 +51,7 @@ fn server(out: &mut Writer, replica: &Replica) -> fmt::Result {
     let (status, feed) = (replica.consensus.status(), replica.hub.stats());
     let voters = replica.consensus.members().iter().filter(|seat| seat.voter).count();
     let expiry = replica.identity.expires().seconds();
+    let specs = replica.applied().spec_bytes() as f64;
     for (name, help, value) in [
         ("server_is_leader", "1 if this server leads.", status.is_leader.into()),
         ("server_held", "1 while this server stands aside.", status.hold.is_some().into()),
@@ -58,6 +59,7 @@ fn server(out: &mut Writer, replica: &Replica) -> fmt::Result {
         ("server_applied_index", "The last log entry applied.", status.applied_index as f64),
         ("server_snapshot_bytes", "The size of the last snapshot.", status.snapshot_bytes as f64),
         ("server_history_bytes", "Memory held by latency windows.", feed.history.bytes as f64),
+        ("server_job_spec_bytes", "Job specifications, as counted against their limit.", specs),
         ("server_disk_free_bytes", "Room left for the log.", status.free_bytes as f64),
         ("server_relays", "Relays attached to this server.", feed.relays as f64),
         ("server_certificate_expiry_seconds", "When its certificate ends, in Unix time.", expiry),

@@ -1,0 +1,191 @@
+//! What the ledger keeps, counted in bytes.
+
+use std::sync::Arc;
+
+use tailbound_ledger::{
+    Cause, Change, Command, Declaration, Entry, FINISHED_RETENTION, HostId, Ledger, Outcome,
+    Receipt, Refusal, RequestKey, Stamp, Steady, Transaction,
+};
+use tailbound_model::{
+    Class, Incarnation, JobSpec, Memory, Millicores, Resources, Shape, Template, UnixMillis,
+};
+use tailbound_wire::{Ending, Hello, Phase, Report, TaskStatus};
+
+const HOST: HostId = HostId(0);
+const MIB: u64 = 1 << 20;
+const RETAINED_SECONDS: u64 = FINISHED_RETENTION.as_secs() + 1;
+
+/// One host, and a clock that moves when it is told to.
+struct Cluster {
+    ledger: Ledger,
+    second: u64,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let mut cluster = Self { ledger: Ledger::default(), second: 0 };
+        cluster.accept(Change::Register(Hello {
+            host: "host".parse().unwrap(),
+            incarnation: Incarnation(1),
+            address: "127.0.0.1".into(),
+            capacity: Resources { cpu: Millicores(32_000), memory: Memory::mib(65_536) },
+            labels: Default::default(),
+            missing_controls: Vec::new(),
+        }));
+        cluster
+    }
+
+    fn commit(&mut self, command: impl Into<Command>) -> Outcome {
+        let millis = self.second * 1000;
+        let stamp = Stamp { wall: UnixMillis(1_800_000_000_000 + millis), steady: Steady(millis) };
+        let entry = Entry { stamp, commands: vec![command.into()] };
+        self.ledger.apply(self.ledger.version().index + 1, &entry).remove(0)
+    }
+
+    #[track_caller]
+    fn accept(&mut self, command: impl Into<Command>) -> Receipt {
+        match self.commit(command) {
+            Outcome::Accepted(receipt) => receipt,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn declaration(&self, name: &str, template: &Arc<Template>, shape: Shape) -> Declaration {
+        let (cpu, replicas) = (Millicores(250), shape.count());
+        let spec = Arc::new(JobSpec {
+            name: name.parse().unwrap(),
+            shape,
+            cpu,
+            require: Default::default(),
+            spread: None,
+            template: template.clone(),
+        });
+        let parent = self.ledger.job_named(name).map_or(0, |job| job.current.version);
+        Declaration { spec, parent, cpu, replicas, cause: Cause::Submit }
+    }
+
+    /// Submits a batch job under a key, and runs it to its end.
+    fn run_job(&mut self, tasks: u32) {
+        let number = self.ledger.version().index;
+        let template = Arc::new(Template::new(vec!["sleep".into(), "1.25".into()]));
+        let declaration = self.declaration(&format!("batch-{number}"), &template, batch(tasks));
+        let key = Some(RequestKey { id: number.into(), fingerprint: number });
+        let receipt = self.accept(Command { key, changes: vec![Change::Declare(declaration)] });
+        let hosts = vec![HOST; tasks as usize];
+        self.accept(Change::Dispatch { job: receipt.job.unwrap(), hosts });
+
+        let (host, phase) = (self.ledger.host(HOST), Phase::Ended(Ending::Succeeded));
+        let ended = |&task| TaskStatus { task, phase: phase.clone(), restarts: 0 };
+        self.accept(Change::Report(Report {
+            host: host.name().clone(),
+            incarnation: host.hello.incarnation,
+            sequence: number,
+            tasks: host.tasks.keys().map(ended).collect(),
+            notices: Vec::new(),
+        }));
+    }
+
+    /// Runs a job each second, and returns how many more bytes of memory are held for each.
+    fn churn(&mut self, seconds: u64, tasks: u32) -> i64 {
+        let allocated = allocation_counter::measure(|| {
+            for _ in 0..seconds {
+                self.second += 1;
+                self.run_job(tasks);
+            }
+        });
+        allocated.bytes_current / seconds as i64
+    }
+
+    fn stored(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.ledger).unwrap()
+    }
+}
+
+fn batch(tasks: u32) -> Shape {
+    Shape::Batch { tasks, retries: 0, schedule: None }
+}
+
+fn service() -> Shape {
+    Shape::Service { replicas: 1, max_replicas: 1 }
+}
+
+/// Counts as exactly `mib`, so that a few jobs reach the limit.
+fn template_of(mib: u64, class: Class) -> Arc<Template> {
+    Arc::new(Template { class, ..Template::new(vec!["x".repeat((mib * MIB - 32) as usize)]) })
+}
+
+#[test]
+fn an_ended_job_and_its_tasks_take_little() {
+    let job = Cluster::new().churn(RETAINED_SECONDS, 1);
+    let task = (Cluster::new().churn(RETAINED_SECONDS, 101) - job) / 100;
+    assert!(job < 1700 && task < 48, "{job} bytes a job, {task} a task");
+}
+
+#[test]
+fn after_ten_minutes_a_job_adds_only_its_key_and_its_event() {
+    const SECONDS: u64 = 3 * 3600;
+    let mut cluster = Cluster::new();
+    cluster.churn(3600, 5);
+    let stored_before = cluster.stored().len();
+    let memory = cluster.churn(SECONDS, 5);
+    let disk = (cluster.stored().len() - stored_before) as u64 / SECONDS;
+    assert!(memory < 60 && disk < 55, "{memory} bytes of memory, {disk} of disk");
+    assert_eq!(cluster.ledger.job_count() as u64, RETAINED_SECONDS);
+    assert_eq!(cluster.ledger.counts().succeeded, (3600 + SECONDS) * 5);
+    cluster.ledger.audit().unwrap();
+}
+
+#[test]
+fn specifications_are_refused_past_their_limit_until_jobs_have_ended() {
+    let (mut cluster, large) = (Cluster::new(), template_of(8, Class::BestEffort));
+    let submit = |cluster: &mut Cluster, name: &str| {
+        cluster.commit(Change::Declare(cluster.declaration(name, &large, batch(1))))
+    };
+    for number in 0..48 {
+        assert!(matches!(submit(&mut cluster, &format!("job-{number}")), Outcome::Accepted(_)));
+    }
+    for name in ["another", "job-0"] {
+        let Outcome::Refused(Refusal::Limit(text)) = submit(&mut cluster, name) else { panic!() };
+        assert!(text.contains("take 384 MiB") && text.contains("for best-effort work"), "{text}");
+    }
+    assert_eq!(cluster.ledger.spec_bytes(), 384 * MIB);
+
+    cluster.accept(Change::StopJob(cluster.ledger.job_named("job-0").unwrap().id));
+    cluster.second += RETAINED_SECONDS;
+    assert!(matches!(submit(&mut cluster, "another"), Outcome::Accepted(_)));
+    cluster.ledger.audit().unwrap();
+}
+
+#[test]
+fn committed_work_has_room_beyond_that_and_a_rollback_is_never_refused() {
+    let (mut cluster, large) = (Cluster::new(), template_of(8, Class::BestEffort));
+    for number in 0..48 {
+        let declaration = cluster.declaration(&format!("job-{number}"), &large, service());
+        cluster.accept(Change::Declare(declaration));
+    }
+    let declaration = cluster.declaration("job-0", &large, service());
+    cluster.accept(Change::Declare(Declaration { cause: Cause::Rollback, ..declaration }));
+
+    let (mut transaction, large) =
+        (Transaction::new(&cluster.ledger), template_of(8, Class::Reserved));
+    for number in 0..20 {
+        let declaration = cluster.declaration(&format!("reserved-{number}"), &large, service());
+        transaction.push(Change::Declare(declaration)).unwrap();
+    }
+    assert_eq!(transaction.ledger().job_count(), 48 + 16);
+    assert_eq!(transaction.ledger().spec_bytes(), 512 * MIB);
+}
+
+#[test]
+fn a_version_counts_for_as_long_as_it_is_kept_and_after_a_restart() {
+    let mut cluster = Cluster::new();
+    for (mib, counted) in [(1, 1), (2, 1 + 2), (4, 2 + 4)] {
+        let template = template_of(mib, Class::BestEffort);
+        let Receipt { job, version, .. } =
+            cluster.accept(Change::Declare(cluster.declaration("web", &template, service())));
+        cluster.accept(Change::Settle { job: job.unwrap(), version, failure: None });
+        assert_eq!(cluster.ledger.spec_bytes(), counted * MIB);
+    }
+    let restarted: Ledger = postcard::from_bytes(&cluster.stored()).unwrap();
+    assert_eq!(restarted.spec_bytes(), 6 * MIB);
+}
