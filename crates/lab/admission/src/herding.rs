@@ -8,7 +8,7 @@ use serde_json::json;
 use tailbound_devcluster::{Cluster, Config};
 use tokio::{sync::watch, time::sleep};
 
-use crate::service::{submit, until};
+use crate::rig::{submit, until};
 
 const HOSTS: usize = 6;
 const HOT_HOSTS: [&str; 2] = ["host-1", "host-2"];

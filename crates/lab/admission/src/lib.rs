@@ -4,8 +4,10 @@
 //! requirement is not met. Hosts take the machine's first CPUs, so give it twice as many.
 
 mod herding;
+mod judge;
 mod lag;
 mod packing;
+mod rig;
 mod service;
 mod sizing;
 

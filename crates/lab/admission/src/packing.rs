@@ -1,37 +1,72 @@
 //! Does admission mean something? Fills a host with quiet services, then drives them all.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{str::FromStr, time::Duration};
 
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use tailbound_client::Client;
-use tokio::time::sleep;
+use tailbound_model::PromiseState;
+use tokio::time::{interval, sleep};
 
-use crate::service::{Seen, Service, one_host};
+use crate::{
+    judge::{Seen, judge, judge_bare, judged_seconds},
+    rig::one_host,
+    service::{Running, Service},
+};
 
 /// The share of its promised rate that a trickle has.
 const TRICKLE: f64 = 0.05;
 /// The traffic of a new service does not start the moment that it is ready.
 const QUIET_START: Duration = Duration::from_secs(3);
+/// The programs of `--mixed`: microseconds of CPU per request, whether it syncs, and the promised rate.
+const MIX: [(u32, bool, u32); 4] =
+    [(500, false, 800), (100, true, 1500), (1000, false, 300), (100, false, 3000)];
 
 /// The flags of `lab packing`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
     #[command(flatten)]
     service: Service,
+    /// Submit four kinds of service in turn, no two of them twins. Where `--declare` is a multiple,
+    /// every second one is divided by it instead.
+    #[arg(long, conflicts_with_all = ["fsync", "work_us", "command", "rate"])]
+    mixed: bool,
     /// The host's CPUs.
     #[arg(long, default_value_t = 4)]
     cpus: u32,
-    /// The `cpu` that each service declares. Each of several, comma-separated, gets its own run.
+    /// The `cpu` that each service declares: cores, or with `x` a multiple of what it uses alone at
+    /// its promised rate. Each of several, comma-separated, gets its own run.
     #[arg(long, required = true, value_delimiter = ',')]
-    declare: Vec<f64>,
+    declare: Vec<Declared>,
     /// The traffic before the services are driven. Each of several gets its own runs.
     #[arg(long, value_enum, value_delimiter = ',', default_value = "none")]
     traffic: Vec<Traffic>,
-    /// Seconds for which the first service has that traffic, before the second is submitted.
+    /// Seconds for which the first service has that traffic, before the second is submitted. With
+    /// `--mixed`, the wait after a refusal before one more try.
     #[arg(long, default_value_t = 50)]
     lead: u64,
+    /// The best packing, if an earlier sweep has found it.
+    #[arg(long)]
+    best: Option<usize>,
+}
+
+/// A service's `cpu`.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Declared {
+    Cores(f64),
+    TimesUse(f64),
+}
+
+impl FromStr for Declared {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let number = text.strip_suffix('x').unwrap_or(text).parse().ok().filter(|it| *it > 0.0);
+        let kind = if text.ends_with('x') { Self::TimesUse } else { Self::Cores };
+        number.map(kind).ok_or("must be cores, such as 0.5, or a multiple, such as 1x")
+    }
 }
 
 /// What there is to measure while the services are submitted.
@@ -49,87 +84,142 @@ enum Traffic {
 /// What came of one way of submitting.
 #[derive(Debug, Serialize)]
 struct Run {
-    declared: f64,
+    declared: Declared,
     traffic: Traffic,
-    admitted: u32,
-    /// What the last service reserved before it was driven.
-    reserved: f64,
+    admitted: usize,
+    /// How many of those held.
+    held: usize,
+    worst: Seen,
+    /// Oldest first.
+    services: Vec<Fate>,
+}
+
+/// What came of one service.
+#[derive(Debug, Serialize)]
+struct Fate {
+    /// Its reservation before it was driven, and after.
+    reserved: [f64; 2],
+    #[serde(flatten)]
     seen: Seen,
-    held: bool,
-    /// How many promises the cluster showed in each state, at the end of the drive.
-    shown: BTreeMap<String, u32>,
+    /// The initial of its promise state at the end of each of those seconds.
+    shown: String,
 }
 
 pub async fn run(options: &Options) -> Result<bool> {
+    let mut uses = Vec::new();
+    if options.declare.iter().any(|declared| matches!(declared, Declared::TimesUse(_))) {
+        for number in 0..if options.mixed { MIX.len() } else { 1 } {
+            uses.push(options.service(number).meter(options.cpus).await?);
+        }
+        println!("{}", json!({"cores_used_alone": uses}));
+    }
     let mut runs = Vec::new();
     for &traffic in &options.traffic {
         for &declared in &options.declare {
-            let run = options.admit_and_drive(declared, traffic).await?;
+            let run = options.admit_and_drive(declared, &uses, traffic).await?;
             eprintln!("{}", json!(run));
             runs.push(run);
         }
     }
-    let held = runs.iter().filter(|run| run.held).map(|run| run.admitted);
-    let best = options.best_packing(held.max().unwrap_or(0)).await?;
-    let met = |run: &Run| run.held && 5 * run.admitted >= 4 * best;
+    let held = runs.iter().filter(|run| run.worst.held).map(|run| run.admitted).max();
+    let best = match options.best {
+        Some(best) => best,
+        None => options.best_packing(held.unwrap_or(0)).await?,
+    };
+    let met = |run: &Run| run.worst.held && 5 * run.admitted >= 4 * best;
     runs.iter().for_each(|run| println!("{}", json!({"run": run, "best": best, "met": met(run)})));
     Ok(runs.iter().all(met))
 }
 
 impl Options {
-    async fn admit_and_drive(&self, declared: f64, traffic: Traffic) -> Result<Run> {
-        let cluster = one_host(self.cpus).await?;
-        let addresses = self.fill(cluster.client(), declared, traffic).await?;
-        let last = cluster.client().job(&name(addresses.len().saturating_sub(1))).await?;
-        let seen = self.service.judge(&addresses).await;
-        let mut shown = BTreeMap::new();
-        for number in 0..addresses.len() {
-            let state = cluster.client().job(&name(number)).await?.summary.promise_state;
-            *shown.entry(state.map(|state| state.to_string()).unwrap_or_default()).or_default() +=
-                1;
+    /// The service that is submitted after `number` others.
+    fn service(&self, number: usize) -> Service {
+        let service = self.service.clone();
+        let (work_us, fsync, rate) = MIX[number % MIX.len()];
+        if self.mixed {
+            Service { work_us, fsync, rate, variant: number, ..service }
+        } else {
+            service
         }
+    }
+
+    async fn admit_and_drive(
+        &self,
+        declared: Declared,
+        uses: &[f64],
+        traffic: Traffic,
+    ) -> Result<Run> {
+        let cpu = |number: usize| match declared {
+            Declared::Cores(cores) => cores,
+            Declared::TimesUse(times) if self.mixed && number % 2 == 1 => {
+                uses[number % uses.len()] / times
+            }
+            Declared::TimesUse(times) => uses[number % uses.len()] * times,
+        };
+        let cluster = one_host(self.cpus).await?;
+        let client = cluster.client();
+        let all = self.fill(client, cpu, traffic).await?;
+        let before = reservations(client, all.len()).await?;
+        let (seen, shown) = tokio::join!(judge(&all), watch(client, &all));
+        let after = reservations(client, all.len()).await?;
         cluster.stop()?;
-        let (admitted, reserved) = (addresses.len() as u32, last.tasks[0].cpu);
+        let (worst, held) = (Seen::worst(&seen), seen.iter().filter(|seen| seen.held).count());
+        let fates = seen.into_iter().zip(shown?).zip(before.into_iter().zip(after));
+        let services =
+            fates.map(|((seen, shown), reserved)| Fate { reserved: reserved.into(), seen, shown });
         Ok(Run {
             declared,
             traffic,
-            admitted,
-            reserved,
-            seen,
-            held: self.service.held(seen),
-            shown,
+            admitted: all.len(),
+            held,
+            worst,
+            services: services.collect(),
         })
     }
 
-    /// Submits services until one is refused, and returns the addresses of the others.
-    async fn fill(&self, client: &Client, cpu: f64, traffic: Traffic) -> Result<Vec<SocketAddr>> {
-        let (mut addresses, mut trickles) = (Vec::new(), Vec::new());
-        while let Some(address) = self.service.start(client, &name(addresses.len()), cpu).await? {
-            let lead = Duration::from_secs(if addresses.is_empty() { self.lead } else { 0 });
-            addresses.push(address);
+    /// Submits services until one is refused, and returns the others.
+    async fn fill(
+        &self,
+        client: &Client,
+        cpu: impl Fn(usize) -> f64,
+        traffic: Traffic,
+    ) -> Result<Vec<Running>> {
+        let (mut all, mut trickles, lead) =
+            (Vec::new(), Vec::new(), Duration::from_secs(self.lead));
+        loop {
+            let (number, service) = (all.len(), self.service(all.len()));
+            let mut started = service.start(client, &name(number), cpu(number)).await?;
+            if started.is_none() && self.mixed && traffic == Traffic::Trickle {
+                sleep(lead).await;
+                started = service.start(client, &name(number), cpu(number)).await?;
+            }
+            let Some(running) = started else { return Ok(all) };
             match traffic {
                 Traffic::Trickle => {
                     sleep(QUIET_START).await;
-                    trickles.push(self.service.drive(address, TRICKLE));
-                    sleep(lead).await;
+                    trickles.push(running.drive(TRICKLE));
+                    if number == 0 && !self.mixed {
+                        sleep(lead).await;
+                    }
                 }
-                Traffic::Pilot if !lead.is_zero() => {
-                    let _traffic = self.service.drive(address, 1.0);
+                Traffic::Pilot if number == 0 => {
+                    let _traffic = running.drive(1.0);
                     sleep(lead).await;
                 }
                 Traffic::None | Traffic::Pilot => {}
             }
+            all.push(running);
         }
-        Ok(addresses)
     }
 
-    /// The most copies that hold with no scheduler at all, given that `known` do.
-    async fn best_packing(&self, known: u32) -> Result<u32> {
+    /// The most services that hold with no scheduler at all, given that `known` do.
+    async fn best_packing(&self, known: usize) -> Result<usize> {
         let mut best = known;
         loop {
-            let seen = self.service.bare(self.cpus, best + 1).await?;
+            let services: Vec<_> = (0..=best).map(|number| self.service(number)).collect();
+            let seen = judge_bare(self.cpus, &services).await?;
             println!("{}", json!({"bare": best + 1, "seen": seen}));
-            if !self.service.held(seen) {
+            if !seen.held {
                 return Ok(best);
             }
             best += 1;
@@ -139,4 +229,29 @@ impl Options {
 
 fn name(number: usize) -> String {
     format!("service-{number}")
+}
+
+async fn reservations(client: &Client, count: usize) -> Result<Vec<f64>> {
+    let mut cores = Vec::new();
+    for number in 0..count {
+        cores.push(client.job(&name(number)).await?.tasks.first().map_or(0.0, |task| task.cpu));
+    }
+    Ok(cores)
+}
+
+/// The initials of each service's promise state, second by second while they are driven.
+async fn watch(client: &Client, all: &[Running]) -> Result<Vec<String>> {
+    let (mut shown, mut seconds) =
+        (vec![String::new(); all.len()], interval(Duration::from_secs(1)));
+    seconds.tick().await;
+    for _ in 0..judged_seconds(all) {
+        seconds.tick().await;
+        let jobs = client.jobs().await?;
+        for (number, shown) in shown.iter_mut().enumerate() {
+            let job = jobs.iter().find(|job| job.name.as_str() == name(number));
+            let state = job.and_then(|job| job.promise_state).unwrap_or(PromiseState::Unmeasured);
+            shown.extend(state.to_string().chars().next());
+        }
+    }
+    Ok(shown)
 }

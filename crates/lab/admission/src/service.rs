@@ -1,26 +1,27 @@
-//! The service that the packing and sizing trials use, and its judge.
+//! The services that the packing and sizing trials run.
 
-use std::{net::SocketAddr, process::Stdio, time::Duration};
-
-use anyhow::{Context, Result, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use tailbound_client::Client;
-use tailbound_devcluster::{Cluster, Config};
-use tailbound_model::{Quantile, Target};
-use tailbound_sketch::Summary;
-use tailbound_workloads::load;
-use tokio::{
-    io::{AsyncBufReadExt, BufReader},
-    process::Command,
-    time::{sleep, timeout},
+use std::{
+    net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream},
+    path::Path,
+    process::Stdio,
+    time::Duration,
 };
 
-/// The windows after a step from idle to full load that are reported apart. New connections and cold
-/// memory leave a backlog then, with or without a scheduler.
-const SETTLING_WINDOWS: usize = 5;
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::json;
+use tailbound_client::Client;
+use tailbound_model::{Quantile, Target};
+use tailbound_workloads::load;
+use tokio::{process, time::sleep};
+
+use crate::rig::{host_cpus, on_cpus, one_host, own_cpus, submit, until};
+
+/// A service has its promised rate for this many seconds before its use is read, and again while it is.
+const METERED_SECONDS: u32 = 8;
 
 /// A service with a p99 promise.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Service {
     /// Make each request also write to the disk, and wait for it.
     #[arg(long)]
@@ -28,6 +29,9 @@ pub struct Service {
     /// Microseconds of CPU per request.
     #[arg(long, default_value_t = 500)]
     pub work_us: u32,
+    /// Run this in place of the lab's service. It answers `GET /ready` and `GET /key/N` on `${PORT}`.
+    #[arg(long, conflicts_with_all = ["fsync", "work_us"])]
+    pub command: Option<String>,
     /// The promised requests per second.
     #[arg(long, default_value_t = 800)]
     pub rate: u32,
@@ -37,32 +41,40 @@ pub struct Service {
     /// How long each judged run at the promised rate lasts.
     #[arg(long, default_value_t = 30)]
     pub seconds: u64,
+    /// Services that differ in this are different programs to the scheduler.
+    #[arg(skip)]
+    pub variant: usize,
 }
 
-/// What clients saw, in the worst of the services driven together.
-#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
-pub struct Seen {
-    pub p99_ms: f64,
-    pub bad_share: f64,
-    /// Bad windows among those that are not judged.
-    pub bad_at_start: usize,
+/// A service that listens.
+#[derive(Clone, Debug)]
+pub struct Running {
+    pub service: Service,
+    address: SocketAddr,
 }
+
+/// A service outside any cluster. Dropping it kills all its processes.
+pub struct Bare(process::Child);
 
 impl Service {
-    /// The arguments of `tailbound` that run it.
-    fn arguments(&self) -> Vec<String> {
+    fn command(&self) -> Vec<String> {
+        let words = |line: &str| Vec::from_iter(line.split_whitespace().map(String::from));
+        if let Some(command) = &self.command {
+            return words(command);
+        }
         let kind = if self.fsync { "fsync" } else { "cpu" };
-        let line = format!("lab service --kind {kind} --work {}us", self.work_us);
-        line.split(' ').map(Into::into).collect()
+        let line = format!("tailbound lab service --bind 127.0.0.1 --kind {kind}");
+        words(&format!("{line} --work {}us", self.work_us))
     }
 
-    /// Submits it, and returns its address, or nothing if it is refused.
-    pub async fn start(&self, client: &Client, name: &str, cpu: f64) -> Result<Option<SocketAddr>> {
-        let Self { rate, target_ms, .. } = self;
+    /// Submits it, and waits until it is ready. Returns nothing if it is refused.
+    pub async fn start(&self, client: &Client, name: &str, cpu: f64) -> Result<Option<Running>> {
+        let Self { rate, target_ms, variant, .. } = self;
         let job = format!(
-            "name = '{name}'\ncommand = ['tailbound', '{}']\ncpu = {cpu:.3}\n\
-             ready = {{ http = '/ready' }}\npromise = 'p99 under {target_ms} ms at {rate} rps'",
-            self.arguments().join("', '")
+            "name = '{name}'\ncommand = {}\ncpu = {cpu:.3}\nenv = {{ VARIANT = '{variant}' }}\n\
+             ready = {{ http = '/ready' }}\nspans = {{ exclude = ['GET /ready'] }}\n\
+             promise = 'p99 under {target_ms} ms at {rate} rps'",
+            json!(self.command())
         );
         if !submit(client, &job).await? {
             return Ok(None);
@@ -71,127 +83,61 @@ impl Service {
             let task = client.job(name).await.ok()?.tasks.into_iter().find(|task| task.ready)?;
             task.address?.parse().ok()
         });
-        address.await.map(Some)
+        Ok(Some(Running { service: self.clone(), address: address.await? }))
     }
 
-    /// Sends `share` of the promised rate to `address`, until the result is dropped.
-    pub fn drive(&self, address: SocketAddr, share: f64) -> load::Client {
-        let target =
-            Target { quantile: Quantile::P99, latency: Duration::from_millis(self.target_ms) };
-        let plan = load::Plan::steady(f64::from(self.rate) * share, vec![target]);
-        let plan = load::Plan { seed: address.port().into(), ..plan };
+    /// Starts it in `folder` as a plain process on the first `cpus` CPUs, with no scheduler.
+    pub async fn start_bare(&self, cpus: u32, folder: &Path) -> Result<(Running, Bare)> {
+        let address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+        let (words, port) = (self.command(), address.port().to_string());
+        let mut command = process::Command::new(match words.first().context("no command")? {
+            program if program == "tailbound" => std::env::current_exe()?,
+            program => program.into(),
+        });
+        command.args(words[1..].iter().map(|word| word.replace("${PORT}", &port)));
+        command.env("PORT", port).env("OTEL_SDK_DISABLED", "true").current_dir(folder);
+        command.process_group(0).stdout(Stdio::null()).stderr(Stdio::null());
+        let process = Bare(on_cpus(&host_cpus(cpus)?, || command.spawn())?);
+        until("a plain process to listen", async || TcpStream::connect(address).ok()).await?;
+        Ok((Running { service: self.clone(), address }, process))
+    }
+
+    /// The cores that it uses at its promised rate, alone on a host, as its owner would read them.
+    pub async fn meter(&self, cpus: u32) -> Result<f64> {
+        let cluster = one_host(cpus).await?;
+        let running = self.start(cluster.client(), "alone", cpus.into()).await?;
+        let traffic = running.context("a service was refused on an empty host")?.drive(1.0);
+        sleep(Duration::from_secs(METERED_SECONDS.into())).await;
+        let mut cores = 0.0;
+        for _ in 0..METERED_SECONDS {
+            sleep(Duration::from_secs(1)).await;
+            let usage = cluster.client().host("host-1").await?.usage;
+            cores += usage.context("the host is not measured")?.committed_cpu;
+        }
+        drop(traffic);
+        cluster.stop()?;
+        Ok(cores / f64::from(METERED_SECONDS))
+    }
+}
+
+impl Running {
+    /// Sends `share` of the promised rate, until the result is dropped.
+    pub fn drive(&self, share: f64) -> load::Client {
+        let Service { rate, target_ms, .. } = self.service;
+        let target = Target { quantile: Quantile::P99, latency: Duration::from_millis(target_ms) };
+        let plan = load::Plan::steady(f64::from(rate) * share, vec![target]);
+        let plan = load::Plan { seed: self.address.port().into(), ..plan };
         // Clients get the half of the machine that no host has.
         let cpus = own_cpus();
-        on_cpus(&cpus[cpus.len() / 2..], || load::Client::start(plan, vec![address]))
+        on_cpus(&cpus[cpus.len() / 2..], || load::Client::start(plan, vec![self.address]))
     }
+}
 
-    /// Drives every address at the promised rate at once.
-    pub async fn judge(&self, addresses: &[SocketAddr]) -> Seen {
-        let clients: Vec<_> = addresses.iter().map(|address| self.drive(*address, 1.0)).collect();
-        sleep(Duration::from_secs(SETTLING_WINDOWS as u64 + self.seconds)).await;
-        clients.into_iter().map(load::Client::finish).fold(Seen::default(), |worst, windows| {
-            let (start, windows) = windows.split_at(SETTLING_WINDOWS);
-            let bad_at_start = start.iter().filter(|window| window.is_breach()).count();
-            let bad = windows.iter().filter(|window| window.is_breach()).count();
-            let p99 = windows
-                .iter()
-                .collect::<Summary>()
-                .quantile(Quantile::P99)
-                .unwrap_or(Duration::MAX);
-            Seen {
-                bad_at_start: worst.bad_at_start.max(bad_at_start),
-                p99_ms: worst.p99_ms.max(p99.as_secs_f64() * 1e3),
-                bad_share: worst.bad_share.max(bad as f64 / windows.len() as f64),
-            }
-        })
-    }
-
-    /// Whether the promise held: its p99 over all requests, and in all windows but one in twenty.
-    pub fn held(&self, seen: Seen) -> bool {
-        seen.p99_ms <= self.target_ms as f64 && seen.bad_share <= 0.05
-    }
-
-    /// How `count` copies do as plain processes on the first `cpus` CPUs, with no scheduler.
-    pub async fn bare(&self, cpus: u32, count: u32) -> Result<Seen> {
-        let (folder, mut copies, mut addresses) = (tempfile::tempdir()?, Vec::new(), Vec::new());
-        for number in 0..count {
-            let own = folder.path().join(number.to_string());
-            std::fs::create_dir(&own)?;
-            let mut command = Command::new(std::env::current_exe()?);
-            command.args(self.arguments()).args(["--bind", "127.0.0.1", "--port", "0"]);
-            command
-                .current_dir(own)
-                .stdout(Stdio::piped())
-                .stderr(Stdio::null())
-                .kill_on_drop(true);
-            let mut copy = on_cpus(&host_cpus(cpus)?, || command.spawn())?;
-            let mut output = BufReader::new(copy.stdout.take().context("no output")?).lines();
-            let line = output.next_line().await?.context("the service did not start")?;
-            addresses.push(line.trim_start_matches("listening on ").parse()?);
-            copies.push(copy);
+impl Drop for Bare {
+    fn drop(&mut self) {
+        if let Some(group) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            // It fails only if nothing of the group is left.
+            let _ = kill_process_group(group, Signal::KILL);
         }
-        Ok(self.judge(&addresses).await)
     }
-}
-
-/// The CPUs that this process may use.
-fn own_cpus() -> Vec<usize> {
-    let allowed = sched_getaffinity(None).expect("this thread's CPUs");
-    (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect()
-}
-
-/// The first `count` of them, which must leave as many for the clients.
-fn host_cpus(count: u32) -> Result<Vec<usize>> {
-    let (mut cpus, count) = (own_cpus(), count as usize);
-    let most = cpus.len() / 2;
-    ensure!((1..=most).contains(&count), "--cpus must be from 1 to {most}, half of the CPUs here");
-    cpus.truncate(count);
-    Ok(cpus)
-}
-
-/// Has the threads and processes that `start` starts inherit these CPUs.
-fn on_cpus<T>(cpus: &[usize], start: impl FnOnce() -> T) -> T {
-    let (before, mut set) = (sched_getaffinity(None).expect("this thread's CPUs"), CpuSet::new());
-    cpus.iter().for_each(|cpu| set.set(*cpu));
-    sched_setaffinity(None, &set).expect("CPUs that this thread may use");
-    let started = start();
-    sched_setaffinity(None, &before).expect("CPUs that this thread had");
-    started
-}
-
-/// A cluster whose only host has the machine's first `cpus` CPUs.
-pub async fn one_host(cpus: u32) -> Result<Cluster> {
-    let host_cpus = vec![Vec::from_iter(host_cpus(cpus)?.iter().map(usize::to_string)).join(",")];
-    Cluster::start(Config {
-        servers: 1,
-        relays: 1,
-        hosts: 1,
-        host_cpus,
-        ..Config::new(std::env::current_exe()?)
-    })
-    .await
-}
-
-/// Submits a job file, and says whether admission accepted it.
-pub async fn submit(client: &Client, job: &str) -> Result<bool> {
-    match client.apply(&tailbound_jobfile::from_toml(job)?, None).await {
-        Err(error) if error.status() == Some(409) => {
-            eprintln!("{error}");
-            Ok(false)
-        }
-        other => Ok(other.map(|_| true)?),
-    }
-}
-
-/// Repeats `check` until it gives something, for at most a minute.
-pub async fn until<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> Result<T> {
-    let found = timeout(Duration::from_secs(60), async {
-        loop {
-            match check().await {
-                Some(found) => return found,
-                None => sleep(Duration::from_millis(100)).await,
-            }
-        }
-    });
-    found.await.with_context(|| format!("waiting for {what}"))
 }

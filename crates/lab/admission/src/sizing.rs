@@ -1,12 +1,16 @@
 //! Does a wrong first guess of CPU end up right?
 
-use std::time::Duration;
+use std::{slice, time::Duration};
 
 use anyhow::{Context, Result};
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::service::{Service, one_host, submit};
+use crate::{
+    judge::{Seen, judge, judge_bare},
+    rig::{one_host, submit},
+    service::Service,
+};
 
 /// The time given to learn the size: the 45 windows that a shrink needs, and some.
 const LEARNING: Duration = Duration::from_secs(60);
@@ -27,9 +31,9 @@ pub struct Options {
     greedy: bool,
 }
 
-pub async fn run(&Options { service, cpus, declare, greedy }: &Options) -> Result<bool> {
+pub async fn run(&Options { ref service, cpus, declare, greedy }: &Options) -> Result<bool> {
     let mut smallest = 1;
-    while smallest < cpus && !service.held(service.bare(smallest, 1).await?) {
+    while smallest < cpus && !judge_bare(smallest, slice::from_ref(service)).await?.held {
         smallest += 1;
     }
 
@@ -40,9 +44,9 @@ pub async fn run(&Options { service, cpus, declare, greedy }: &Options) -> Resul
             "command = ['tailbound', 'lab', 'batch', '--kind', 'cpu', '--threads', '{threads}']"
         )
     };
-    let address = service.start(client, "service", declare).await?.context("refused")?;
+    let running = service.start(client, "service", declare).await?.context("refused")?;
     submit(client, &format!("name = 'batch'\n{}", hog(cpus))).await?;
-    let traffic = service.drive(address, 1.0);
+    let traffic = running.drive(1.0);
     sleep(LEARNING).await;
     let reserved = client.job("service").await?.tasks[0].cpu;
     // Whatever is left of the budget goes to committed work that never idles.
@@ -56,9 +60,9 @@ pub async fn run(&Options { service, cpus, declare, greedy }: &Options) -> Resul
         .await?;
     drop(traffic);
 
-    let seen = service.judge(&[address]).await;
+    let seen = Seen::worst(&judge(&[running]).await);
     cluster.stop()?;
-    let met = filled && service.held(seen) && reserved <= 1.5 * f64::from(smallest);
+    let met = filled && seen.held && reserved <= 1.5 * f64::from(smallest);
     println!(
         "{}",
         json!({"declared": declare, "reserved": reserved, "smallest_cpu_set": smallest, "host_filled": filled,

@@ -1,0 +1,71 @@
+//! The cluster of a trial, and the CPUs that its host and its clients get.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tailbound_client::Client;
+use tailbound_devcluster::{Cluster, Config};
+use tokio::time::{sleep, timeout};
+
+/// The CPUs that this process may use.
+pub fn own_cpus() -> Vec<usize> {
+    let allowed = sched_getaffinity(None).expect("this thread's CPUs");
+    (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect()
+}
+
+/// The first `count` of them, which must leave as many for the clients.
+pub fn host_cpus(count: u32) -> Result<Vec<usize>> {
+    let (mut cpus, count) = (own_cpus(), count as usize);
+    let most = cpus.len() / 2;
+    ensure!((1..=most).contains(&count), "--cpus must be from 1 to {most}, half of the CPUs here");
+    cpus.truncate(count);
+    Ok(cpus)
+}
+
+/// Has the threads and processes that `start` starts inherit these CPUs.
+pub fn on_cpus<T>(cpus: &[usize], start: impl FnOnce() -> T) -> T {
+    let (before, mut set) = (sched_getaffinity(None).expect("this thread's CPUs"), CpuSet::new());
+    cpus.iter().for_each(|cpu| set.set(*cpu));
+    sched_setaffinity(None, &set).expect("CPUs that this thread may use");
+    let started = start();
+    sched_setaffinity(None, &before).expect("CPUs that this thread had");
+    started
+}
+
+/// A cluster whose only host has the machine's first `cpus` CPUs.
+pub async fn one_host(cpus: u32) -> Result<Cluster> {
+    let host_cpus = vec![Vec::from_iter(host_cpus(cpus)?.iter().map(usize::to_string)).join(",")];
+    Cluster::start(Config {
+        servers: 1,
+        relays: 1,
+        hosts: 1,
+        host_cpus,
+        ..Config::new(std::env::current_exe()?)
+    })
+    .await
+}
+
+/// Submits a job file, and says whether admission accepted it.
+pub async fn submit(client: &Client, job: &str) -> Result<bool> {
+    match client.apply(&tailbound_jobfile::from_toml(job)?, None).await {
+        Err(error) if error.status() == Some(409) => {
+            eprintln!("{error}");
+            Ok(false)
+        }
+        other => Ok(other.map(|_| true)?),
+    }
+}
+
+/// Repeats `check` until it gives something, for at most a minute.
+pub async fn until<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> Result<T> {
+    let found = timeout(Duration::from_secs(60), async {
+        loop {
+            match check().await {
+                Some(found) => return found,
+                None => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    });
+    found.await.with_context(|| format!("waiting for {what}"))
+}
