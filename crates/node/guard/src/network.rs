@@ -49,14 +49,21 @@ impl Network {
         }
     }
 
-    /// Lists the sockets if that is due, or `urgent` and affordable.
-    pub fn census(&mut self, now: Mono, urgent: bool) -> Option<Census> {
+    /// Lists the sockets if that is due, or `urgent` and affordable. The connections are left out
+    /// unless the listeners show that they are `wanted`.
+    pub fn census(
+        &mut self,
+        now: Mono,
+        urgent: bool,
+        wanted: impl FnOnce(&[Socket]) -> bool,
+    ) -> Option<Census> {
         let affordable = CENSUS_EVERY.min(self.census_cost * CENSUS_THRIFT);
         if now.since(self.last_census) < if urgent { affordable } else { CENSUS_EVERY } {
             return None;
         }
         let (sockets, began) = (self.sockets.as_mut()?, Instant::now());
-        let (listeners, connections) = (sockets.listeners().ok()?, sockets.connections().ok()?);
+        let listeners = sockets.listeners().ok()?;
+        let connections = if wanted(&listeners) { sockets.connections().ok()? } else { Vec::new() };
         (self.last_census, self.census_cost) = (now, began.elapsed());
         Some(Census { listeners, connections })
     }
@@ -69,6 +76,11 @@ impl Network {
             self.links.entry(queue.interface).or_default().wait(elapsed, queue.backlog, queue.sent)
         });
         waits.max().unwrap_or_default()
+    }
+
+    /// Forgets the links, whose totals mean nothing after a pause in reading them.
+    pub fn forget_links(&mut self) {
+        self.links.clear();
     }
 
     fn look_up(&mut self, ids: impl Iterator<Item = SocketId>) -> Vec<Socket> {
@@ -138,6 +150,11 @@ pub(crate) struct PortSample {
 }
 
 impl Port {
+    /// Whether the last census found any socket at it.
+    pub fn is_in_use(&self) -> bool {
+        !(self.listeners.is_empty() && self.connections.sent.is_empty())
+    }
+
     /// Whether connections wait to be accepted, so that a census should time them.
     pub fn has_accept_queue(&mut self, network: &mut Network) -> bool {
         let listeners = network.look_up(self.listeners.iter().copied());

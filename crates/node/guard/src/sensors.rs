@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tailbound_controller::{Piece, Reading, ServiceReading, Waits, reply_wait, run_queue_wait};
-use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, socket_inodes};
+use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, Socket, TaskGroup, socket_inodes};
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
 
 use crate::{
@@ -191,8 +191,17 @@ impl Sensors {
         if !any {
             return (None, Duration::ZERO);
         }
-        let link_wait = self.network.link_wait(elapsed);
-        (self.network.census(now, urgent || link_wait >= NOTABLE_LINK_WAIT), link_wait)
+        // A service that has no port open, such as a queue's consumer, has nothing to wait at it.
+        let services = || self.tasks.values().filter_map(|task| task.service.as_ref());
+        let in_use = !self.jobs.is_empty() || services().any(|service| service.queues.is_in_use());
+        if !in_use {
+            self.network.forget_links();
+        }
+        let link_wait = if in_use { self.network.link_wait(elapsed) } else { Duration::ZERO };
+        let wanted = |listeners: &[Socket]| {
+            in_use || services().any(|service| listeners.iter().any(|it| it.port == service.port))
+        };
+        (self.network.census(now, urgent || link_wait >= NOTABLE_LINK_WAIT, wanted), link_wait)
     }
 
     /// How each guaranteed task's exports have gone since the last call.
