@@ -40,4 +40,25 @@ for about 100 s. Dev profile. Each window is read once from each of three server
 It takes a host that reads *every* beacon late for half a minute. The simulated fleet shows it at once with a fixed delay, and that is
 the test.
 
-**What remains.** A host whose own clock is wrong has only beacons to go by, so its windows are early by its least delayed beacon.
+## Drift
+
+**Problem.** In the next large run the machines' clocks had drifted to between 105 ms behind the median server and 103 ms ahead. A host
+began to correct its spans at 100 ms, by its estimate of the offset. So a few spans at each edge of a second went to the neighbouring
+window, and a host at 100 ms changed its mind with every beacon. A user who compares a window with the spans' own timestamps sees a wrong count.
+
+| Option | Outcome |
+|---|---|
+| Synchronise the clocks, or keep the benchmark's spans further from the edges | Mends the benchmark and not the product |
+| The same correction, from 500 ms on | Not built. It moves the threshold, and beyond it each change of the estimate by 2 ms still moves spans |
+| Never correct | Not built. A host that is minutes out would report a spike in the wrong minute, or in the future |
+| **Correct by whole seconds: to the nearest, once 750 ms out** | Chosen. An estimate is now only ever compared with a threshold, and is never added to a timestamp |
+
+The price is phase. A host's second may begin up to 750 ms from the fleet's, where it was 100 ms. Ages come from echoed beacons and the
+floor from the host's own windows, so neither changes. After a step of a host's clock that is not whole seconds, one of its windows is up
+to half a second longer or shorter; the whole seconds are undone before any beacon could confirm the step.
+
+In the simulated fleet, a clock that wandered by 80 ms around an offset of 2 s changed its correction at each of 20 readings. Now, at every
+offset from -2 to 2 s in steps of 50 ms, it changes at most once.
+
+**What remains.** A host whose own clock is wrong has only beacons to go by. If it has never had a timely one, its windows are
+early by the least delay, to the nearest second.

@@ -16,8 +16,8 @@ const MAX_SLICES: usize = 256;
 const MAX_AHEAD: Duration = Duration::from_secs(5);
 const MAX_BEHIND: Duration = Duration::from_secs(300);
 
-/// Fleet time is known to the millisecond. A smaller difference from the wall clock is none, so that
-/// a span that ends exactly on a second falls in that second.
+/// Fleet time differs from the wall clock by whole seconds, but is known only to the millisecond. This
+/// much is rounded away, so that a span that ends exactly on a second falls in that second.
 const AGREEMENT: Duration = Duration::from_millis(3);
 
 /// One moment on three clocks.
@@ -64,7 +64,7 @@ impl Intake {
         spans: impl Iterator<Item = (Duration, Duration, bool)>,
     ) {
         let Clocks { now, wall, fleet } = clocks;
-        let fleet = if fleet.abs_diff(wall) <= AGREEMENT { wall } else { fleet };
+        let fleet = in_phase(fleet, wall);
         let believable = wall.saturating_sub(MAX_BEHIND)..=wall + MAX_AHEAD;
         for (end, duration, failed) in spans {
             let end =
@@ -94,6 +94,14 @@ impl Intake {
     }
 }
 
+/// `fleet` with the wall clock's fraction of a second, unless that clock has just stepped.
+fn in_phase(fleet: Duration, wall: Duration) -> Duration {
+    let fraction = Duration::from_nanos(wall.subsec_nanos().into());
+    let seconds = (fleet + AGREEMENT).saturating_sub(fraction).as_secs();
+    let exact = Duration::from_secs(seconds) + fraction;
+    if exact.abs_diff(fleet) <= AGREEMENT { exact } else { fleet }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -113,7 +121,7 @@ mod tests {
         let ends = [second - Duration::from_nanos(1), second];
         let agreed = Clocks { now, wall, fleet: wall - MS };
         assert_eq!(seconds_of(agreed, &ends), [(999_999, 1), (1_000_000, 1)]);
-        let skewed = Clocks { now, wall, fleet: wall + Duration::from_secs(600) };
+        let skewed = Clocks { now, wall, fleet: wall + Duration::from_secs(600) - MS };
         assert_eq!(seconds_of(skewed, &ends), [(1_000_599, 1), (1_000_600, 1)]);
         assert_eq!(seconds_of(agreed, &[Duration::ZERO, second * 2]), [(1_000_000, 2)]);
     }

@@ -3,6 +3,9 @@
 //! It is the median of the servers' wall clocks, so it survives any one wrong clock and does not
 //! move at a failover. It labels windows only; no age is ever computed from it.
 //!
+//! Spans are stamped by their host's clock, so a host corrects that clock by whole seconds only. Then
+//! no error in its estimate can move a span across the edge of a window.
+//!
 //! A beacon shows only that a server's clock is *at least* so far on, since it may be late. So a host
 //! follows beacons forward at once, but back only when a round trip has ruled out delay.
 
@@ -15,8 +18,11 @@ use crate::{Beacon, TimeAnswer};
 const NANOS_PER_MILLI: i64 = 1_000_000;
 const NANOS_PER_SECOND: i64 = 1_000 * NANOS_PER_MILLI;
 
-/// A node whose own clock is this close to the fleet's uses its own, which has no network jitter.
+/// A server whose own clock is this close to the fleet's uses its own, which has no network jitter.
 const AGREEMENT: i64 = 100 * NANOS_PER_MILLI;
+/// A host keeps its correction until that leaves it this far out. A new one leaves it at most half a
+/// second out, and the difference keeps it from flipping between two.
+const TOLERANCE: i64 = 750 * NANOS_PER_MILLI;
 /// Smaller changes are noise from reading two clocks, and would only blur the windows' edges.
 const SMALLEST_STEP: i64 = 2 * NANOS_PER_MILLI;
 /// A server's clock is taken from its least delayed beacon in one to two of these periods. A host
@@ -85,7 +91,7 @@ impl ServerClock {
 pub struct FleetClock {
     servers: BTreeMap<HostName, ServerClock>,
     time: FleetTime,
-    asks: bool,
+    is_hosts: bool,
     /// When to ask next, while beacons say that `time` is ahead.
     ask_at: Option<Mono>,
 }
@@ -94,12 +100,13 @@ impl FleetClock {
     /// A server's, which labels no span and so takes beacons at their word. It starts from the
     /// node's own wall clock, as [`FleetTime::at`] gives it.
     pub fn new(own: FleetTime) -> Self {
-        Self { servers: BTreeMap::new(), time: own, asks: false, ask_at: None }
+        Self { servers: BTreeMap::new(), time: own, is_hosts: false, ask_at: None }
     }
 
-    /// A host's, which steps back only on the answers to [`FleetClock::poll_question`].
-    pub(crate) fn asking(own: FleetTime) -> Self {
-        Self { asks: true, ..Self::new(own) }
+    /// A host's, which moves by whole seconds, and back only on the answers to
+    /// [`FleetClock::poll_question`].
+    pub(crate) fn of_host(own: FleetTime) -> Self {
+        Self { is_hosts: true, ..Self::new(own) }
     }
 
     /// Whether to ask the servers for the time now.
@@ -160,25 +167,37 @@ impl FleetClock {
         }
         self.servers.retain(|_, clock| now.since(clock.period_began) < MEMORY);
 
-        let offset = self.median(own.offset, ServerClock::floor);
-        let agrees = offset.abs_diff(own.offset) <= AGREEMENT as u64;
-        let offset = if agrees { own.offset } else { offset };
-        if self.asks && !agrees && self.may_be_delay(offset) {
-            self.ask_at.get_or_insert(now);
-            return;
-        }
-        self.ask_at = None;
-        self.servers.values_mut().for_each(|clock| clock.ceiling = None);
+        let (own, floor) = (own.offset, self.median(own.offset, ServerClock::floor));
+        let offset = match self.is_hosts {
+            true => own.saturating_add(self.correction(now, own, floor)),
+            false if floor.abs_diff(own) <= AGREEMENT as u64 => own,
+            false => floor,
+        };
         if offset.abs_diff(self.time.offset) >= SMALLEST_STEP as u64 {
             self.time = FleetTime { offset };
         }
     }
 
-    /// Whether `offset` is a step back that late beacons could explain.
-    fn may_be_delay(&self, offset: i64) -> bool {
+    /// The whole seconds to add to a host's `own` offset, when the fleet's is at least `floor`.
+    fn correction(&mut self, now: Mono, own: i64, floor: i64) -> i64 {
         let ceiling = |clock: &ServerClock| clock.ceiling.unwrap_or(i64::MAX).max(clock.floor());
-        let agreeable = self.time.offset.saturating_sub(AGREEMENT);
-        offset < agreeable && self.median(self.time.offset, ceiling) >= agreeable
+        let [least, most, held] = [floor, self.median(own, ceiling), self.time.offset]
+            .map(|offset| offset.saturating_sub(own));
+        // If the host's own clock has stepped, this undoes the step.
+        let held = whole_seconds(held);
+        let correction = if whole_seconds(least) == 0 || least > held.saturating_add(TOLERANCE) {
+            whole_seconds(least)
+        } else if least >= held.saturating_sub(TOLERANCE) {
+            held
+        } else if most < held.saturating_sub(TOLERANCE) {
+            whole_seconds(most).min(0).max(whole_seconds(least))
+        } else {
+            self.ask_at.get_or_insert(now);
+            return held;
+        };
+        self.ask_at = None;
+        self.servers.values_mut().for_each(|clock| clock.ceiling = None);
+        correction
     }
 
     /// Between two middle values, the node's own clock breaks the tie.
@@ -188,4 +207,9 @@ impl FleetClock {
         let middle = offsets.get(offsets.len().saturating_sub(1) / 2..=offsets.len() / 2);
         middle.into_iter().flatten().copied().min_by_key(|one| one.abs_diff(own)).unwrap_or(own)
     }
+}
+
+fn whole_seconds(nanos: i64) -> i64 {
+    let rounded = nanos.saturating_add(NANOS_PER_SECOND / 2).div_euclid(NANOS_PER_SECOND);
+    rounded.saturating_mul(NANOS_PER_SECOND)
 }

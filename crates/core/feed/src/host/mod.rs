@@ -74,7 +74,7 @@ impl HostFeed {
             holding_at: Mono(0),
             interrupted: false,
             leader: None,
-            clock: FleetClock::asking(own),
+            clock: FleetClock::of_host(own),
             replicas: Replicas::default(),
             reports: Reports::default(),
             outbox: Outbox::default(),

@@ -19,7 +19,7 @@ fn digests(fleet: &Fleet, replica: usize) -> Vec<Measured> {
 fn no_digest_looks_younger_than_it_is_or_overtakes_a_newer_one() {
     for seed in 0..50 {
         let mut fleet = Fleet::new(seed, 1);
-        (fleet.trouble, fleet.hosts[0].skew_seconds) = (0.2, 300);
+        (fleet.trouble, fleet.hosts[0].skew_millis) = (0.2, 300_000);
         let mut measured_at = Vec::new();
         for number in 0..40 {
             // The host measures, and is then held up for as long as five seconds.
@@ -61,7 +61,7 @@ fn fleet_time_ignores_any_one_wrong_clock_even_after_the_others_fall_silent() {
         let mut fleet = Fleet::new(1, 1);
         match fleet.replicas.get_mut(wrong) {
             Some(replica) => replica.skew_seconds = skew,
-            None => fleet.hosts[0].skew_seconds = skew,
+            None => fleet.hosts[0].skew_millis = skew * 1000,
         }
         for silent in 0..3 {
             fleet.run(10_500);
@@ -127,7 +127,7 @@ fn a_host_that_starts_with_a_wrong_clock_has_fleet_time_within_a_second() {
     for skew in [-300, -1, 1, 300] {
         let mut fleet = Fleet::new(1, 1);
         let host = &mut fleet.hosts[0];
-        host.skew_seconds = skew;
+        host.skew_millis = skew * 1000;
         host.feed = HostFeed::new(host.hello.clone(), FleetTime::at(Mono(0), wall(Mono(0), skew)));
         fleet.run(1000);
         let time = fleet.hosts[0].feed.time().millis(fleet.now);
@@ -179,5 +179,57 @@ fn two_servers_that_run_ahead_one_after_the_other_move_no_window() {
         assert!(time.0.abs_diff(wall(fleet.now, 0).0) <= 100, "server {wrong}: {time:?}");
         fleet.replicas[wrong].skew_seconds = 0;
         fleet.run(3000);
+    }
+}
+
+/// What the host adds to its own clock, in milliseconds.
+fn correction(fleet: &Fleet) -> i64 {
+    let host = &fleet.hosts[0];
+    host.feed.time().millis(fleet.now).0 as i64 - host.wall(fleet.now).0 as i64
+}
+
+#[test]
+fn a_host_that_drifts_by_half_a_second_keeps_its_own_clock() {
+    for direction in [-1, 1] {
+        let mut fleet = Fleet::new(1, 1);
+        for drift in (0..=600).step_by(5) {
+            fleet.hosts[0].skew_millis = direction * drift;
+            fleet.run(1000);
+            assert_eq!(correction(&fleet), 0, "{} ms", direction * drift);
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_wanders_about_any_offset_is_corrected_by_whole_seconds_and_does_not_flip() {
+    for middle in (-2000..=2000).step_by(50) {
+        let mut fleet = Fleet::new(1, 1);
+        let mut corrections = Vec::new();
+        for wander in [-80, 0, 80, 0].repeat(5) {
+            fleet.hosts[0].skew_millis = middle + wander;
+            fleet.run(2000);
+            corrections.push(correction(&fleet));
+            assert!((middle + wander + correction(&fleet)).abs() <= 850, "{middle} ms");
+        }
+        corrections.dedup();
+        assert!(corrections.iter().all(|millis| millis % 1000 == 0), "{middle}: {corrections:?}");
+        assert!(corrections.len() <= 2, "{middle}: {corrections:?}");
+    }
+}
+
+#[test]
+fn a_step_of_a_hosts_clock_never_moves_its_windows_by_over_half_a_second() {
+    for step in [-300_000, -7_400, -1_600, 900, 2_300, 299_501, 86_400_000] {
+        let mut fleet = Fleet::new(1, 1);
+        fleet.run(5000);
+        for skew in [step, 0] {
+            fleet.hosts[0].skew_millis = skew;
+            for _ in 0..100 {
+                fleet.run(50);
+                let time = fleet.hosts[0].feed.time().millis(fleet.now);
+                assert!(time.0.abs_diff(wall(fleet.now, 0).0) <= 500, "{step} ms: {time:?}");
+            }
+        }
+        assert_eq!(correction(&fleet), 0);
     }
 }

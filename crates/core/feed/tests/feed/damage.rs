@@ -34,7 +34,7 @@ fn damaged_messages_stop_no_node_and_leave_windows_that_make_sense() {
         for second in 0..30 {
             if second == 15 {
                 fleet.replicas[2] = fleet.new_replica();
-                fleet.hosts[3].skew_seconds = 5;
+                fleet.hosts[3].skew_millis = 5000;
             }
             (0..4).for_each(|host| fleet.close(host, requests(100, second % 3)));
             fleet.run(1000);

@@ -41,10 +41,16 @@ pub struct Host {
     pub feed: HostFeed,
     pub relay: usize,
     pub reachable: bool,
-    pub skew_seconds: i64,
+    pub skew_millis: i64,
     /// How late it reads what it is sent.
     pub lag: Duration,
     pub events: Vec<HostEvent>,
+}
+
+impl Host {
+    pub fn wall(&self, now: Mono) -> UnixMillis {
+        UnixMillis(wall(now, 0).0.saturating_add_signed(self.skew_millis))
+    }
 }
 
 pub struct Replica {
@@ -74,6 +80,8 @@ pub struct Fleet {
     pub replicas: Vec<Replica>,
     /// The chance that a message is lost, and again that it is repeated or held up for seconds.
     pub trouble: f64,
+    /// The longest that a message is held up.
+    pub longest_delay: Duration,
     /// The chance that one number in a message is wrong.
     pub damage: f64,
     pub random: Xoshiro256PlusPlus,
@@ -96,6 +104,7 @@ impl Fleet {
             hosts: Vec::new(),
             replicas: Vec::new(),
             trouble: 0.0,
+            longest_delay: Duration::from_secs(4),
             damage: 0.0,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             cuts: Vec::new(),
@@ -138,7 +147,7 @@ impl Fleet {
         let feed = HostFeed::new(hello.clone(), FleetTime::at(self.now, wall(self.now, 0)));
         let relay = index % RELAYS;
         let (lag, events) = (Duration::ZERO, Vec::new());
-        Host { hello, feed, relay, reachable: true, skew_seconds: 0, lag, events }
+        Host { hello, feed, relay, reachable: true, skew_millis: 0, lag, events }
     }
 
     /// The relay loses all that it held, and its hosts move to the other.
@@ -202,8 +211,9 @@ impl Fleet {
         let copies = [0, 2].into_iter().find(|_| self.random.random_bool(self.trouble));
         for _ in 0..copies.unwrap_or(1) {
             let held = self.random.random_bool(self.trouble);
+            let delays = 0..self.longest_delay.as_millis() as u64;
             let delay =
-                Duration::from_millis(if held { self.random.random_range(0..4000) } else { 0 });
+                Duration::from_millis(if held { self.random.random_range(delays) } else { 0 });
             self.packets += 1;
             self.in_flight.insert((self.now + lag + delay, self.packets), packet.clone());
         }
@@ -261,7 +271,7 @@ impl Fleet {
             }
             Packet::ToHost(index, down) if self.hosts[index].reachable => {
                 let host = &mut self.hosts[index];
-                let own = FleetTime::at(now, wall(now, host.skew_seconds));
+                let own = FleetTime::at(now, host.wall(now));
                 host.events.extend(host.feed.handle_down(now, own, down));
             }
             Packet::ToReplica(..) | Packet::ToHost(..) => {}

@@ -1,10 +1,12 @@
 //! No window is lost or counted twice, and coverage tells the truth meanwhile.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use tailbound_feed::{FloorOrder, HostEvent, JobWindow, Window};
 use tailbound_model::Quantile;
 
-use crate::fleet::{EPOCH, Fleet, JOB, RELAYS, requests};
+use crate::fleet::{EPOCH, Fleet, Host, JOB, RELAYS, requests};
 
 pub const HOSTS: usize = 6;
 pub const PER_HOST: u64 = 1000;
@@ -61,6 +63,40 @@ fn every_replica_ends_up_exact_after_loss_repeats_and_restarts() {
         steady(&mut fleet, 40);
         assert_exact(&fleet, fleet.second() - 2, &format!("seed {seed}"));
         assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_delay_or_restart_makes_a_span_count_twice() {
+    for seed in 0..60 {
+        let mut fleet = Fleet::new(seed, HOSTS);
+        (fleet.trouble, fleet.longest_delay) =
+            (0.1 * (1 + seed % 6) as f64, Duration::from_secs(90));
+        for _ in 0..30 {
+            let (host, replica) =
+                (fleet.random.random_range(0..HOSTS), fleet.random.random_range(0..3));
+            match fleet.random.random_range(0..6) {
+                0 => fleet.restart_relay(replica % RELAYS),
+                1 => fleet.hosts[host].lag = Duration::from_secs(fleet.random.random_range(0..45)),
+                2 => {
+                    fleet.hosts[host] =
+                        Host { relay: fleet.hosts[host].relay, ..fleet.new_host(host) }
+                }
+                3 => fleet.replicas[replica] = fleet.new_replica(),
+                4 => fleet.replicas[replica].reachable ^= true,
+                _ => fleet.replicas[replica].swamped = fleet.replicas[replica].swamped.xor(Some(0)),
+            }
+            for _ in 0..fleet.random.random_range(1..12) {
+                fleet.run(1000);
+                // Each host has a digit of its own, so another's loss cannot hide its repeat.
+                (0..HOSTS).for_each(|host| fleet.close(host, requests(10u64.pow(host as u32), 0)));
+            }
+            for window in (0..3).flat_map(|replica| seconds(&fleet, replica, u64::MAX)) {
+                let digits = window.sketch.count().to_string();
+                let once = digits.len() <= HOSTS && digits.chars().all(|digit| digit <= '1');
+                assert!(once, "seed {seed}: {digits} at {}", window.start);
+            }
+        }
     }
 }
 
