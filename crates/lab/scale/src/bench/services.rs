@@ -128,7 +128,7 @@ impl Services {
         let query = LatencyQuery { from, to, step: Some(1), page: None };
         let windows = server.latency(spec.name.as_str(), query).await.ok()?;
         let traffic = Traffic::new(spec.template.promise.as_ref()?, spec.shape.count());
-        let mut short = 0;
+        let (mut short, mut replaced) = (0, None);
         for second in seconds {
             let sent: Summary =
                 (0..spec.shape.count()).map(|task| traffic.window(task, second)).collect();
@@ -140,7 +140,16 @@ impl Services {
                     if window.coverage >= 1.0
                         || (window.count >= sent.count() && !matches(window, &sent)) =>
                 {
+                    if replaced.is_none() {
+                        replaced = Some(replaced_indexes(server, spec).await?);
+                    }
+                    let doubled = replaced.iter().flatten();
+                    let doubled = doubled.map(|index| traffic.window(*index, second).count());
                     let expected = sent.count();
+                    if is_sum_of_some(window.count.saturating_sub(expected), doubled) {
+                        findings.count("windows_with_replacements", 1);
+                        continue;
+                    }
                     findings.wrong(
                         "window",
                         format_args!("{}: {expected} sent, {window:?}", spec.name),
@@ -172,6 +181,23 @@ impl Services {
     }
 }
 
+/// A silent host's tasks go on serving beside their replacements, so their indexes really do send
+/// twice. This lists an index once for each replacement. [`Services::check_tasks`] reports them.
+async fn replaced_indexes(server: &Client, spec: &JobSpec) -> Option<Vec<u32>> {
+    let (job, mut seen) = (server.job(spec.name.as_str()).await.ok()?, BTreeSet::new());
+    Some(job.tasks.iter().map(|task| task.index).filter(|index| !seen.insert(*index)).collect())
+}
+
+/// Whether one or more of `parts` add up to exactly `total`.
+fn is_sum_of_some(total: u64, parts: impl Iterator<Item = u64>) -> bool {
+    let mut sums = BTreeSet::new();
+    for part in parts {
+        let larger = sums.iter().map(|sum| sum + part).chain([part]);
+        sums.extend(larger.filter(|sum| *sum <= total).collect::<Vec<_>>());
+    }
+    sums.contains(&total)
+}
+
 fn matches(window: &Window, sent: &Summary) -> bool {
     let agrees = |told: Option<f64>, quantile| {
         let sent = sent.quantile(quantile).unwrap_or_default().as_secs_f64() * 1000.0;
@@ -180,4 +206,15 @@ fn matches(window: &Window, sent: &Summary) -> bool {
     (window.count, window.errors) == (sent.count(), 0)
         && agrees(window.p50_ms, Quantile::P50)
         && agrees(window.p999_ms, Quantile::P999)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_sum_of_some;
+
+    #[test]
+    fn only_whole_windows_of_replaced_tasks_explain_a_surplus() {
+        let explained = (0..3000).filter(|surplus| is_sum_of_some(*surplus, [781, 789].into_iter()));
+        assert_eq!(explained.collect::<Vec<_>>(), [781, 789, 1570]);
+    }
 }
