@@ -64,7 +64,7 @@ A soak of 20,000 hollow hosts on a starved machine never recovered. One relay ha
 copied each other's history every 10 s. Hosts resent 16 deltas every 1.5 s whether or not any arrived, and a resent delta is not merged.
 Now the burst doubles after a round that was confirmed and shrinks after one that was not, and copies are 20 s apart. In the simulated
 fleet, a server that dropped all sketches for 120 s was resent 6,337 deltas before the change; the test now allows fewer than 360. We did not
-repeat the starved soak, so we do not know that resends were its only cause.
+repeat that soak at its size, so we do not know that resends were its only cause; [a small one](#two-windows-that-held-too-much) recovers.
 
 The new timing made two old tests fail, and both were bugs that had been there all along. A server could choose a peer, which then
 restarted, and **copy its empty history**; it now refuses a copy that is smaller than the peer had announced. And the totals for
@@ -104,6 +104,56 @@ The next fault run gave nine windows from a 23 s outage of all servers with half
 way. Every server had marked the time as unknown only up to the *start* of the outage. Beacons from before it had waited in a relay's queue,
 and set the new servers' clocks back by 23 s just as they made that mark. A server now ignores a list of beacons that lacks its own. The test
 for this showed a second way there: a host that still has all its deltas leaves no gap to notice, so a stranger with a past now counts as one.
+
+### The ledger speaks for silent hosts
+
+Asking the ledger at the time of a query left three ways to overstate. A host that stayed silent for 15 s after all servers restarted was
+given up, and so dropped out of the question. One that returned was "known" from its first delta on, with its backlog still to come. And
+any host was written off after 5 minutes, so a long absence looked whole until it ended.
+
+| Option | Outcome |
+|---|---|
+| Ask about given-up hosts too, and remember when each was first heard | Not built. The ledger drops a replaced task as soon as its host returns, which is when the answer matters |
+| Copy the ledger's tasks into the rosters once, at a server's start | Not built. A host whose task has ended sends nothing, so nothing would take them out again |
+| **Once a second, add the ledger's tasks on overdue hosts to what that second expects** | Chosen. It is stored with the window, so it outlives the task and travels with a copy. The query's correction and the taking back of write-offs both went |
+
+The price is that a machine that is gone for good lowers its services' coverage until `host forget`. It holds its commitments until then too.
+
+### Spans that are still in their task
+
+A window closes 250 ms after its end. An exporter that sends every 1 or 2 s is not late enough to count as unmeasured, so each of its
+windows showed coverage 1 and then grew.
+
+| Option | Outcome |
+|---|---|
+| Close a host's windows later | Not built. One slow task would delay its neighbours' windows, and so their service-wide floors |
+| Hold back only that job's spans | Not built. The last window of a source that stops would come 3 s late, and a crash would lose more |
+| **Send the spans at once, and vouch for the second afterwards** | Chosen. A task is vouched for once it has sent a span of a later second and its recent delay has passed, or after 3 s |
+
+A vouch cannot be merged like a sketch: if it overtook a lost delta, it would cover spans that the server lacks. So it travels beside the
+delta's name, and a server applies it only when it has every earlier delta of that host. A prompt, busy task is vouched for as its window
+closes, and costs nothing more.
+
+**A wrong guess:** that a task with spans in only one second is quiet, and need not be waited for. That is also how the first batch of a
+slow exporter looks, and the test found it.
+
+## Two windows that held too much
+
+Those starved soaks also reported two windows with more requests than their service had sent. We had never traced them, and a span
+counted twice would break the feed's one promise.
+
+| Attempt | Result |
+|---|---|
+| The simulated fleet, 60 seeds: 10 to 60% of messages lost, repeated or held for up to 90 s, hosts that read 45 s late, swamped servers, and restarts of every kind of node | No span twice. Each host's count is a decimal digit of its own, so a loss cannot hide a repeat |
+| A soak of 150 hollow hosts on one CPU, all paused for 20 s and then run for 15 ms in every 2 s | Data 76 s old, and a full recovery. 6,957 readings exact, 6,438 short and marked, none wrong |
+| The same soak with only 20 of the hosts paused, for 35 s | **1,315 readings too high**, at coverage 1 |
+
+In the five that were logged, the surplus began 18 s into the pause and was one task's window: 3,148 requests for 2,367, of three replicas.
+The paused hosts had been given up and their tasks replaced, but a hollow task goes on "serving" until it is told to stop. Both really sent, and
+the servers counted each once. **The checker was wrong.** When all hosts are silent none is given up, which is why the harsher run was clean.
+
+The checker now reads which indexes were replaced, and accepts a surplus only if it is exactly a sum of their windows. The replacement
+itself still fails the soak.
 
 ## Service-wide floors
 

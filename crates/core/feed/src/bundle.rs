@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId};
 use tailbound_sketch::{Summary, Tally};
 
+/// A host vouches for a second in the delta that closes it, or in one of this many after that.
+pub const MAX_VOUCH_DELAY: u64 = 3;
+
 /// Requests of one job that ended in one fleet second on one host, and were not handed over before.
 #[derive(Clone, Debug, PartialEq)]
 pub struct JobWindow {
@@ -15,9 +18,9 @@ pub struct JobWindow {
     pub second: u64,
     /// The requests.
     pub sketch: Summary,
-    /// How many of the job's tasks the host ran in that second; 0 when it only adds late spans.
+    /// How many of the job's tasks the host ran in that second; 0 if it was closed before.
     pub tasks: u32,
-    /// The sum over those tasks of the share of each one's requests that was seen, from 0 to 1.
+    /// The tasks that the host now vouches for, each as the share of its requests that was seen.
     pub measured: f32,
 }
 
@@ -52,6 +55,17 @@ impl Cell {
     }
 }
 
+/// More of a second that an earlier delta closed is now known to be measured.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vouch {
+    /// The fleet second.
+    pub second: u64,
+    /// The job.
+    pub job: JobId,
+    /// As in [`Cell::measured`].
+    pub measured: u64,
+}
+
 /// The name of one immutable delta, and what must be known of it after it is merged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Contributor {
@@ -69,6 +83,8 @@ pub struct Contributor {
     pub closes: Option<(u64, Vec<JobId>)>,
     /// The windows, by second and job, in which the host is now known to have been over a target.
     pub bad: Vec<(u64, JobId)>,
+    /// They are not merged, since they hold only where the host's earlier deltas are counted too.
+    pub vouches: Vec<Vouch>,
 }
 
 /// One or more deltas, merged. It is counted whole or not at all.

@@ -162,7 +162,7 @@ impl Control {
         }
         let fleet = self.uplink.clock();
         let mut reading =
-            self.sensors.read(now, elapsed, |job, piece| self.reporter.add(job, piece));
+            self.sensors.read(now, elapsed, |task, job, piece| self.reporter.add(task, job, piece));
         reading.window_start = fleet.start_of(fleet.second(now));
         let decision = self.controller.tick(now, reading);
         self.actuate(&decision.limits);

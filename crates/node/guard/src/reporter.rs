@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tailbound_controller::{Controller, Deltas, GRACE, Piece};
 use tailbound_hierarchy::{FleetTime, Uplink};
 use tailbound_isolation::Isolation;
-use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, Version, WINDOW};
+use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, TaskId, Version, WINDOW};
 use tailbound_wire::Digest;
 
 use crate::{Stats, meters::Growth, sensors::Sensors};
@@ -63,9 +63,9 @@ impl Reporter {
         self.applied.push_back((now, version));
     }
 
-    pub fn add(&mut self, job: JobId, piece: &Piece) {
+    pub fn add(&mut self, task: TaskId, job: JobId, piece: &Piece) {
         self.totals.spans += piece.spans.count();
-        self.deltas.add(job, piece);
+        self.deltas.add(task, job, piece);
     }
 
     /// Sends the sketches of each window that is due.
@@ -86,7 +86,8 @@ impl Reporter {
         }
         let mut coverage = Vec::new();
         for (task, job, review) in sensors.review(&mut self.totals) {
-            coverage.push((job, if controller.is_measured(task) { review.coverage } else { 0.0 }));
+            let share = if controller.is_measured(task) { review.coverage } else { 0.0 };
+            coverage.push((task, job, share));
             if let Some(complaint) = review.complaint {
                 controller.complain(now, task, &complaint);
             }
@@ -94,8 +95,8 @@ impl Reporter {
         for second in self.open.max(open - MAX_CATCH_UP)..open {
             // An SDK drops spans that a paused agent does not take, so missed windows may have gaps.
             let watched = f32::from(u8::from(second + 2 >= open));
-            let deltas =
-                self.deltas.close(second, coverage.iter().map(|&(job, c)| (job, c * watched)));
+            let tasks = coverage.iter().map(|&(task, job, share)| (task, job, share * watched));
+            let deltas = self.deltas.close(second, tasks);
             self.uplink.sketches(Some(second), deltas);
         }
         self.open = open;

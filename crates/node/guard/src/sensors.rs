@@ -104,7 +104,7 @@ impl Sensors {
         &mut self,
         now: Mono,
         elapsed: Duration,
-        mut seen: impl FnMut(JobId, &Piece),
+        mut seen: impl FnMut(TaskId, JobId, &Piece),
     ) -> Reading {
         let since_listed = now.since(self.relisted);
         let newcomer = self.relist(now);
@@ -113,7 +113,7 @@ impl Sensors {
         for (&id, task) in &mut self.tasks {
             let Some(service) = &mut task.service else { continue };
             let pieces = task.spans.take();
-            pieces.iter().for_each(|piece| seen(task.group.key().job, piece));
+            pieces.iter().for_each(|piece| seen(id, task.group.key().job, piece));
             let port = service.queues.sample(&mut self.network, service.port, census.as_ref());
             let ready = service.run_queue.take();
             let waits = Waits {
@@ -126,7 +126,7 @@ impl Sensors {
         }
         for task in self.retired.drain(..) {
             let (key, pieces) = (task.group.key(), task.spans.take());
-            pieces.iter().for_each(|piece| seen(key.job, piece));
+            pieces.iter().for_each(|piece| seen(key.task, key.job, piece));
             reading.services.entry(key.task).or_default().pieces.extend(pieces);
         }
         for (&id, job) in &mut self.jobs {

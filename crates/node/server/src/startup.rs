@@ -102,6 +102,7 @@ async fn serve(
     ));
     parts.spawn_on(measurements::follow(replica.clone(), events.digests), feed);
     parts.spawn_on(publisher::run(replica.clone()), feed);
+    parts.spawn_on(publisher::expect_spans(replica.clone()), feed);
     parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
     lanes::spawn(&mut parts, replica, submissions, events.requests);
     tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);

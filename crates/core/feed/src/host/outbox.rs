@@ -8,7 +8,7 @@ use super::{
     replicas::Replicas,
     resends::{FULL_BURST, RESEND_AFTER},
 };
-use crate::{Bundle, Cell, Contributor, JobWindow, Up};
+use crate::{Bundle, Cell, Contributor, JobWindow, Up, Vouch};
 
 /// How long a host keeps its windows for a server that lacks them. After that, coverage says so.
 pub(crate) const RETENTION: Duration = Duration::from_secs(300);
@@ -59,13 +59,21 @@ impl Outbox {
         if windows.is_empty() && !(closed.is_some() && self.had_tasks) {
             return;
         }
-        let (mut bundle, mut roster) = (Bundle::default(), Vec::new());
+        let (mut bundle, mut roster, mut vouches) = (Bundle::default(), Vec::new(), Vec::new());
         for JobWindow { job, second, sketch, tasks, measured } in windows {
             if closed == Some(second) {
                 roster.extend(iter::repeat_n(job, tasks as usize));
             }
-            let measured = ((measured * 1000.0).round() as u64).min(u64::from(tasks) * 1000);
-            bundle.add((second, job), Cell { sketch, tasks: tasks.into(), measured });
+            let (tasks, measured) = (u64::from(tasks), (measured * 1000.0).round() as u64);
+            if tasks == 0 && measured > 0 {
+                vouches.push(Vouch { second, job, measured });
+            }
+            if tasks > 0 || !sketch.is_empty() {
+                bundle.add(
+                    (second, job),
+                    Cell { sketch, tasks, measured: measured.min(tasks * 1000) },
+                );
+            }
         }
         if closed.is_some() {
             self.had_tasks = !roster.is_empty();
@@ -80,6 +88,7 @@ impl Outbox {
             made,
             closes: closed.map(|second| (second, roster)),
             bad: bad.map(|(key, _)| *key).collect(),
+            vouches,
         };
         self.cells += bundle.cells.len();
         self.deltas.push_back(Delta { name, bundle, made: now, sent: None });

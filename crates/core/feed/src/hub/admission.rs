@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation};
 
-use crate::{Contributor, host::outbox::RETENTION};
+use crate::{Contributor, MAX_VOUCH_DELAY, Vouch, host::outbox::RETENTION};
 
 /// No host resends a delta this old, so it can only be a copy that was stuck on the way.
 const OLDEST_SECONDS: u64 = 3 * RETENTION.as_secs();
@@ -18,28 +18,39 @@ const MAX_OUT_OF_ORDER: usize = 32_768;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Seen {
     through: u64,
-    beyond: BTreeSet<u64>,
+    /// Those that came out of order, with the vouches that wait for the gap to close.
+    beyond: BTreeMap<u64, Vec<Vouch>>,
+    /// Up to this sequence a vouch may be for a delta that never came.
+    doubted: u64,
     last_made: u64,
 }
 
 impl Seen {
     fn accepts(&self, sequence: u64) -> bool {
         sequence > self.through
-            && !self.beyond.contains(&sequence)
+            && !self.beyond.contains_key(&sequence)
             && (self.beyond.len() < MAX_OUT_OF_ORDER || sequence == self.through + 1)
     }
 
-    /// Stops waiting for deltas before `kept_from`, and returns how many never came.
-    fn advance(&mut self, kept_from: u64) -> u64 {
-        let gone = kept_from.saturating_sub(1).saturating_sub(self.through);
-        self.through += gone;
-        let mut skipped = gone;
-        while let Some(next) = self.beyond.first().copied().filter(|n| n - 1 <= self.through) {
-            self.beyond.pop_first();
-            skipped -= u64::from(next <= self.through);
-            self.through = self.through.max(next);
+    /// Stops waiting for deltas before `kept_from`, and returns how many never came. Adds the vouches
+    /// that now hold to `due`.
+    fn advance(&mut self, kept_from: u64, due: &mut Vec<Vouch>) -> u64 {
+        let mut skipped = 0;
+        loop {
+            let next = self.beyond.keys().next().copied();
+            let gap = next.unwrap_or(u64::MAX).min(kept_from) - 1;
+            if gap > self.through {
+                skipped += gap - self.through;
+                (self.through, self.doubted) = (gap, gap.saturating_add(MAX_VOUCH_DELAY));
+            }
+            let Some(entry) = self.beyond.first_entry().filter(|it| it.key() - 1 <= self.through)
+            else {
+                return skipped;
+            };
+            let (sequence, vouches) = entry.remove_entry();
+            self.through = sequence;
+            due.extend(vouches.into_iter().filter(|_| sequence > self.doubted));
         }
-        skipped
     }
 }
 
@@ -51,8 +62,9 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    /// Admits all of a bundle's deltas, or none: a merged sketch cannot be taken apart.
-    pub fn admit(&mut self, now_second: u64, contributors: &[Contributor]) -> bool {
+    /// Admits all of a bundle's deltas, or none: a merged sketch cannot be taken apart. If it
+    /// does, it yields the vouches that have come to hold.
+    pub fn admit(&mut self, now_second: u64, contributors: &[Contributor]) -> Option<Vec<Vouch>> {
         let mut named = BTreeSet::new();
         let all_new = contributors.iter().all(|one| {
             let seen = self.seen.get(&(one.incarnation, one.host.clone()));
@@ -63,20 +75,21 @@ impl Admission {
                 })
         });
         if !all_new {
-            return false;
+            return None;
         }
         // All are marked before any gap is given up, since a bundle may hold several of one host.
         for one in contributors {
             let seen = self.seen.entry((one.incarnation, one.host.clone())).or_default();
-            seen.beyond.insert(one.sequence);
+            seen.beyond.insert(one.sequence, one.vouches.clone());
             seen.last_made = now_second.max(seen.last_made);
         }
+        let mut due = Vec::new();
         for one in contributors {
             let seen = self.seen.entry((one.incarnation, one.host.clone())).or_default();
-            self.skipped = self.skipped.saturating_add(seen.advance(one.kept_from));
+            self.skipped = self.skipped.saturating_add(seen.advance(one.kept_from, &mut due));
         }
         self.admitted += contributors.len() as u64;
-        true
+        Some(due)
     }
 
     /// The sequence up to which nothing more is wanted from the delta's host.
@@ -100,8 +113,8 @@ impl Admission {
         for (sender, theirs) in &other.seen {
             let ours = self.seen.entry(sender.clone()).or_default();
             ours.through = ours.through.max(theirs.through);
-            ours.beyond.extend(&theirs.beyond);
-            ours.beyond.retain(|sequence| *sequence > ours.through);
+            ours.beyond.extend(theirs.beyond.clone());
+            ours.beyond.retain(|sequence, _| *sequence > ours.through);
             ours.last_made = ours.last_made.max(theirs.last_made);
         }
     }

@@ -9,10 +9,10 @@ use super::{
     admission::Admission,
     breach::Breaches,
     refill::{Comparison, Snapshot},
-    rosters::Lapse,
+    rosters::Running,
     store::{Excerpt, Window},
 };
-use crate::{Beacon, Bundle, Contributor, Down, FloorOrder, Progress, ToHost};
+use crate::{Beacon, Bundle, Cell, Contributor, Down, FloorOrder, Progress, ToHost, Vouch};
 
 /// By this many seconds after its start, a window lacks only what was lost or is very late.
 const SETTLE_SECONDS: u64 = 4;
@@ -22,9 +22,6 @@ const MAX_CATCH_UP_SECONDS: u64 = 600;
 const MAX_AHEAD_SECONDS: u64 = 30;
 /// A replica that has just started hears from every host within this time.
 const STARTING_SECONDS: u64 = 30;
-/// How far a history is blind once the hosts that it knows have made up for all that it missed. It
-/// is not 0, since there may be hosts that it does not know.
-const BEFORE_ALL_WINDOWS: u64 = 1;
 /// A job's totals are dropped when it has had no tasks for this long.
 const TOTALS_SECONDS: u64 = 600;
 /// A replica that falls behind again and again may be overloaded, and copies would add to that.
@@ -47,7 +44,11 @@ pub struct History {
     replica: Incarnation,
     /// The fleet second in which it began, until it has copied a peer's history.
     began: Option<u64>,
+    /// Whether the ledger had tasks running when it began.
+    inherited: bool,
     state: Snapshot,
+    /// What the ledger adds to the rosters, from each of the latest seconds on.
+    running: BTreeMap<u64, Running>,
     breaches: Breaches,
     comparison: Comparison,
     filling: bool,
@@ -75,6 +76,8 @@ impl History {
             replica,
             began: Some(now_second),
             state: Snapshot { settled, ..Snapshot::default() },
+            inherited: false,
+            running: BTreeMap::new(),
             breaches: Breaches::default(),
             comparison: Comparison::default(),
             filling: false,
@@ -96,32 +99,36 @@ impl History {
             one.sequence > SETTLE_SECONDS && !self.state.rosters.knows(&one.host)
         };
         let stranger = contributors.iter().any(has_a_past);
-        let admitted = self.state.admission.admit(now_second, &contributors);
+        let vouches = self.state.admission.admit(now_second, &contributors);
         let receipt = |one: &Contributor| {
             let (replica, through) = (self.replica, self.state.admission.through(one));
             Down::Host(one.host.clone(), one.incarnation, ToHost::Receipt { replica, through })
         };
         let receipts = contributors.iter().filter(|_| !self.filling).map(receipt).collect();
-        if !admitted {
-            return receipts;
-        }
+        let Some(vouches) = vouches else { return receipts };
 
         // Hosts were reporting before they heard of this replica, and it cannot tell how much.
-        if (stranger || self.state.admission.skipped > skipped)
-            && self.began.is_some_and(|began| now_second < began + STARTING_SECONDS)
+        if let Some(began) = self.began
+            && (stranger || self.state.admission.skipped > skipped)
         {
-            self.state.store.blind_until = now_second;
+            let until = if now_second < began + STARTING_SECONDS { now_second } else { began };
+            self.state.store.blind_until = self.state.store.blind_until.max(until);
         }
         let repeated = contributors.iter().any(|one| self.replaced.knows(one));
         let horizon = now_second + MAX_AHEAD_SECONDS;
         for Contributor { host, incarnation, closes, bad, .. } in contributors {
             bad.into_iter().for_each(|window| self.breaches.handle_bad(window, &host));
             if let Some((second, jobs)) = closes.filter(|(second, _)| *second <= horizon)
-                && let Some(lapse) =
+                && let Some((last, jobs)) =
                     self.state.rosters.handle_closed((&host, incarnation), second, jobs)
             {
-                self.lower_coverage(lapse);
+                let store = &mut self.state.store;
+                jobs.into_iter().for_each(|job| store.entry(last, job).cell.doubt_one_task());
             }
+        }
+        for Vouch { second, job, measured } in vouches.into_iter().filter(|it| it.second <= horizon)
+        {
+            self.state.store.entry(second, job).cell.merge(&Cell { measured, ..Cell::default() });
         }
         for ((second, job), cell) in cells {
             if second > horizon {
@@ -139,13 +146,20 @@ impl History {
         receipts
     }
 
-    fn lower_coverage(&mut self, lapse: Lapse) {
-        let Snapshot { store, settled, .. } = &mut self.state;
-        match lapse {
-            Lapse::Away(last, jobs) => store.expect(last + 1..*settled + 1, &jobs),
-            Lapse::Restarted(second, jobs) => {
-                jobs.into_iter().for_each(|job| store.entry(second, job).cell.doubt_one_task());
-            }
+    /// Takes each host that the ledger has, with the job of every measured task that runs there, so
+    /// that tasks are missed even if their host has never told of them. Call it once a second.
+    pub fn handle_ledger<'a>(
+        &mut self,
+        now_second: u64,
+        hosts: impl Iterator<Item = (&'a HostName, impl Iterator<Item = JobId>)>,
+    ) {
+        let running = self.state.rosters.sift(now_second, hosts);
+        if self.running.is_empty() && !running.is_empty() && self.began.is_some() {
+            (self.inherited, self.state.store.blind_until) = (true, now_second + 1);
+        }
+        self.running.insert(now_second + 1, running);
+        while self.running.keys().nth(1).is_some_and(|from| *from <= self.state.settled) {
+            self.running.pop_first();
         }
     }
 
@@ -155,15 +169,15 @@ impl History {
         let due = now_second.saturating_sub(SETTLE_SECONDS);
         if due != *settled {
             for second in (*settled).max(due.saturating_sub(MAX_CATCH_UP_SECONDS)) + 1..=due {
-                for (job, absent) in rosters.absent(second) {
+                for (job, absent) in rosters.absent(second, running_in(&self.running, second)) {
                     let stored = store.entry(second, job);
                     stored.expected = stored.cell.tasks.saturating_add(absent);
                 }
                 rosters.sweep(second);
             }
             *settled = due;
-            if store.blind_until > BEFORE_ALL_WINDOWS && admission.is_whole() {
-                store.blind_until = BEFORE_ALL_WINDOWS;
+            if store.blind_until > 0 && !self.inherited && admission.is_whole() {
+                store.blind_until = 0;
             }
             admission.sweep(now_second);
             self.replaced.sweep(now_second);
@@ -201,21 +215,14 @@ impl History {
         let began = (settled..settled + 2 * SETTLE_SECONDS)
             .find(|second| self.state.store.get(*second, job).is_some());
         let unsettled = |second: u64| {
-            if second > settled && began.is_some_and(|began| second >= began) { tasks } else { 0 }
+            if second <= settled {
+                return 0;
+            }
+            let unlisted = self.state.rosters.unlisted(second, running_in(&self.running, second));
+            let listed = if began.is_some_and(|began| second >= began) { tasks } else { 0 };
+            listed + unlisted.into_iter().filter(|other| *other == job).count() as u64
         };
         self.state.store.query(job, range, step.max(1), unsettled)
-    }
-
-    /// The share of a job's running tasks, each given by its host, that coverage takes account of.
-    /// A history that began after its hosts did cannot miss one that it has never heard from.
-    pub fn share_accounted_for<'a>(&self, hosts: impl Iterator<Item = &'a HostName>) -> f64 {
-        if self.state.store.blind_until == 0 {
-            return 1.0;
-        }
-        let (known, all) = hosts.fold((0u32, 0u32), |(known, all), host| {
-            (known + u32::from(self.state.rosters.knows(host)), all + 1)
-        });
-        if all == 0 { 1.0 } else { f64::from(known) / f64::from(all) }
     }
 
     /// Whether a host's part of the job's windows in `range` is overdue, so that a peer may have it.
@@ -291,4 +298,9 @@ impl History {
     pub fn snapshot(&self) -> Snapshot {
         self.state.clone()
     }
+}
+
+fn running_in(running: &BTreeMap<u64, Running>, second: u64) -> &Running {
+    static NOTHING: Running = Running::new();
+    running.range(..=second).next_back().map_or(&NOTHING, |(_, running)| running)
 }

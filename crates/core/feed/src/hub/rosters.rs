@@ -1,44 +1,65 @@
 //! Which tasks should have reported, so that silence lowers coverage.
 //!
-//! A host that has not closed a second is taken to have run what it ran when it last closed one.
+//! A host that has not closed a second is taken to have run what it ran when it last closed one,
+//! and whatever else the ledger then had running on it.
 
 use std::{collections::BTreeMap, mem};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId};
 
-use crate::host::outbox::RETENTION;
-
-/// As long as windows are kept, since a host's return corrects the coverage of its whole absence.
+/// After this much silence only the ledger speaks for a host, since its tasks may be long gone.
+const TRUSTED_SECONDS: u64 = 300;
+/// A sound host's last closed second is at most this far back.
+const OVERDUE_SECONDS: u64 = 2;
+/// A start of an agent is remembered for as long as windows are kept.
 const MEMORY_SECONDS: u64 = 24 * 3600;
 
-/// What a host's latest word shows about earlier seconds, with the job of each task that it ran then.
-#[derive(Debug)]
-pub(super) enum Lapse {
-    /// It was written off after this second, but went on running.
-    Away(u64, Vec<JobId>),
-    /// This was the last second that its previous agent closed. Spans that came late for it would
-    /// have gone up with the next.
-    Restarted(u64, Vec<JobId>),
-}
+/// By the ledger, the job of each measured task that runs on some hosts.
+pub(super) type Running = BTreeMap<HostName, Vec<JobId>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Roster {
     /// The start of its agent that closed `latest`.
     incarnation: Option<Incarnation>,
-    /// The last second in which its tasks were expected, once it has been silent for too long.
-    written_off: Option<u64>,
+    written_off: bool,
     /// The latest second that the host closed.
     latest: u64,
-    /// Bit `n` is set if it closed the second `n` before that, or had nothing to report then.
+    /// Bit `n` is set if it closed the second `n` before that.
     closed: u64,
     jobs: Vec<JobId>,
+    /// Before this second it had no jobs, and so nothing to report.
+    busy_from: u64,
+}
+
+static STRANGER: Roster = Roster {
+    incarnation: None,
+    written_off: false,
+    latest: 0,
+    closed: 0,
+    jobs: Vec::new(),
+    busy_from: 0,
+};
+
+/// What is left of `jobs` when each of `listed` is taken out once.
+fn beyond(jobs: &[JobId], listed: &[JobId]) -> Vec<JobId> {
+    let mut rest = jobs.to_vec();
+    for job in listed {
+        if let Some(at) = rest.iter().position(|other| other == job) {
+            rest.swap_remove(at);
+        }
+    }
+    rest
 }
 
 impl Roster {
     fn has_closed(&self, second: u64) -> bool {
         let Some(back) = self.latest.checked_sub(second) else { return false };
         back >= u64::BITS.into() || self.closed >> back & 1 == 1
+    }
+
+    fn jobs_in(&self, second: u64) -> &[JobId] {
+        if self.written_off || second < self.busy_from { &[] } else { &self.jobs }
     }
 }
 
@@ -50,12 +71,14 @@ pub(super) struct Rosters {
 }
 
 impl Rosters {
+    /// If the host has a new agent, returns the last second that the old one closed and the job of
+    /// each task in it. Spans that came late for that second would have gone up with the next.
     pub fn handle_closed(
         &mut self,
         (host, incarnation): (&HostName, Incarnation),
         second: u64,
         jobs: Vec<JobId>,
-    ) -> Option<Lapse> {
+    ) -> Option<(u64, Vec<JobId>)> {
         let roster = self.hosts.entry(host.clone()).or_default();
         let shifted = |bits: u64, by: u64| bits.unbounded_shl(by.min(64) as u32);
         if let Some(back) = roster.latest.checked_sub(second) {
@@ -63,22 +86,20 @@ impl Rosters {
             return None;
         }
         let restarted = roster.incarnation.replace(incarnation) != Some(incarnation);
-        let written_off = roster.written_off.take();
-        let lapse = match restarted {
-            true => Some(Lapse::Restarted(roster.latest, roster.jobs.clone())),
-            false => written_off.map(|second| Lapse::Away(second, roster.jobs.clone())),
-        };
-        let idle = if roster.jobs.is_empty() { u64::MAX } else { 1 };
-        roster.closed = shifted(roster.closed, second - roster.latest) | idle;
+        let cut_short = restarted.then(|| (roster.latest, roster.jobs.clone()));
+        if roster.jobs.is_empty() {
+            roster.busy_from = second;
+        }
+        roster.closed = shifted(roster.closed, second - roster.latest) | 1;
         roster.latest = second;
-        if written_off.is_some() {
+        if mem::take(&mut roster.written_off) {
             roster.jobs.clear();
         }
         if roster.jobs != jobs {
             jobs.iter().for_each(|job| *self.tasks.entry(*job).or_default() += 1);
             Self::release(&mut self.tasks, &mem::replace(&mut roster.jobs, jobs));
         }
-        lapse
+        cut_short
     }
 
     fn release(tasks: &mut BTreeMap<JobId, u64>, jobs: &[JobId]) {
@@ -94,34 +115,64 @@ impl Rosters {
         self.hosts.contains_key(host)
     }
 
+    /// Picks the hosts of which the ledger knows more than their rosters. It reads the jobs only of
+    /// hosts that are overdue, which in a sound fleet are the idle ones.
+    pub fn sift<'a>(
+        &self,
+        now_second: u64,
+        hosts: impl Iterator<Item = (&'a HostName, impl Iterator<Item = JobId>)>,
+    ) -> Running {
+        let pick = |(host, jobs): (&HostName, _)| {
+            let roster = self.hosts.get(host).unwrap_or(&STRANGER);
+            let silence = now_second.saturating_sub(roster.latest);
+            let jobs = (silence > OVERDUE_SECONDS).then(|| Vec::from_iter(jobs))?;
+            // A roster may be written off before the coming second is settled.
+            let listed =
+                if 2 * silence > TRUSTED_SECONDS { &[] } else { roster.jobs_in(now_second) };
+            (!beyond(&jobs, listed).is_empty()).then(|| (host.clone(), jobs))
+        };
+        hosts.filter_map(pick).collect()
+    }
+
     /// How many tasks the job has, by each host's latest word.
     pub fn tasks(&self, job: JobId) -> u64 {
         self.tasks.get(&job).copied().unwrap_or(0)
     }
 
+    /// The job of each `running` task that no roster expects, on a host that has not closed `second`.
+    pub fn unlisted(&self, second: u64, running: &Running) -> Vec<JobId> {
+        let unlisted = |(host, jobs): (&HostName, &Vec<JobId>)| {
+            let roster = self.hosts.get(host).unwrap_or(&STRANGER);
+            if roster.has_closed(second) {
+                Vec::new()
+            } else {
+                beyond(jobs, roster.jobs_in(second))
+            }
+        };
+        running.iter().flat_map(unlisted).collect()
+    }
+
     /// For each job, the tasks on hosts that have not closed `second`.
-    pub fn absent(&self, second: u64) -> BTreeMap<JobId, u64> {
+    pub fn absent(&self, second: u64, running: &Running) -> BTreeMap<JobId, u64> {
         let mut absent = BTreeMap::new();
-        let expected = self.hosts.values().filter(|roster| roster.written_off.is_none());
-        expected
-            .filter(|roster| !roster.has_closed(second))
-            .flat_map(|roster| &roster.jobs)
-            .for_each(|job| *absent.entry(*job).or_default() += 1);
+        let silent = self.hosts.values().filter(|roster| !roster.has_closed(second));
+        let listed = silent.flat_map(|roster| roster.jobs_in(second)).copied();
+        for job in listed.chain(self.unlisted(second, running)) {
+            *absent.entry(job).or_default() += 1;
+        }
         absent
     }
 
     pub fn forget(&mut self, host: &HostName) {
-        if let Some(roster) = self.hosts.remove(host).filter(|one| one.written_off.is_none()) {
+        if let Some(roster) = self.hosts.remove(host).filter(|one| !one.written_off) {
             Self::release(&mut self.tasks, &roster.jobs);
         }
     }
 
-    /// A silent host counts against coverage for as long as it could still deliver every window.
     pub fn sweep(&mut self, settled: u64) {
         self.hosts.retain(|_, roster| {
             let silence = settled.saturating_sub(roster.latest);
-            if silence > RETENTION.as_secs() && roster.written_off.is_none() {
-                roster.written_off = Some(settled);
+            if silence > TRUSTED_SECONDS && !mem::replace(&mut roster.written_off, true) {
                 Self::release(&mut self.tasks, &roster.jobs);
             }
             silence <= MEMORY_SECONDS

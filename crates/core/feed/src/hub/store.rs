@@ -95,19 +95,6 @@ impl Store {
         self.slices.get(&second)?.get(job)
     }
 
-    /// Expects one more task of each of `jobs` in every second of `range`.
-    pub fn expect(&mut self, range: Range<u64>, jobs: &[JobId]) {
-        let first = self.slice_of(range.start);
-        for (&at, slice) in self.slices.range_mut(first..range.end.max(first)) {
-            let end = at + if at < self.rolled_until { MINUTE } else { 1 };
-            let seconds = end.min(range.end).saturating_sub(at.max(range.start));
-            for job in jobs {
-                let stored = Arc::make_mut(slice).entry(*job);
-                stored.expected = stored.expected.max(stored.cell.tasks).saturating_add(seconds);
-            }
-        }
-    }
-
     /// Whether any settled second of `range` lacks a task of the job.
     pub fn lacks(&self, job: JobId, range: Range<u64>) -> bool {
         let first = self.slice_of(range.start);

@@ -87,6 +87,8 @@ pub struct Fleet {
     pub random: Xoshiro256PlusPlus,
     /// Pairs of a relay and a replica that cannot reach each other.
     pub cuts: Vec<(usize, usize)>,
+    /// How many of the hosts, from the first, run a task of [`JOB`] according to the ledger.
+    pub in_ledger: usize,
     relays: Vec<(Router, Merger)>,
     in_flight: BTreeMap<(Mono, u64), Packet>,
     packets: u64,
@@ -108,6 +110,7 @@ impl Fleet {
             damage: 0.0,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             cuts: Vec::new(),
+            in_ledger: 0,
             relays: (0..RELAYS).map(|_| Default::default()).collect(),
             in_flight: BTreeMap::new(),
             packets: 0,
@@ -289,6 +292,12 @@ impl Fleet {
         if let Some(peer_name) = replica.history.poll_refill(now) {
             let peer = (0..3).find(|peer| server(*peer) == peer_name).unwrap_or(index);
             replica.refill = Some((now + Duration::from_secs(1), peer));
+        }
+        if now.0 / 1_000_000 % 1000 == 50 {
+            let hosts = self.hosts[..self.in_ledger].iter();
+            replica
+                .history
+                .handle_ledger(second, hosts.map(|it| (&it.hello.host, [JOB].into_iter())));
         }
         for (host, order) in replica.history.poll(second) {
             replica.desk.send(&host, None, ToHost::Floor(order));

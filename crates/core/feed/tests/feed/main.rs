@@ -2,6 +2,7 @@
 
 mod ages;
 mod assignments;
+mod coverage;
 mod damage;
 mod fleet;
 mod splits;

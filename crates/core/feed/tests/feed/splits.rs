@@ -62,6 +62,7 @@ fn splits_that_keep_changing_shape_lose_nothing() {
 fn a_split_beyond_retention_takes_bounded_memory_and_shows_in_coverage() {
     let mut fleet = Fleet::new(1, HOSTS);
     steady(&mut fleet, 10);
+    fleet.in_ledger = HOSTS;
     split(&mut fleet);
     steady(&mut fleet, 2000);
     assert!(fleet.hosts.iter().all(|host| host.feed.backlog().0 <= 301));

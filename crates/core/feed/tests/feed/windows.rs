@@ -127,45 +127,6 @@ fn a_restart_of_an_agent_shows_in_the_coverage_of_every_second_that_it_may_have_
 }
 
 #[test]
-fn a_history_that_starts_anew_allows_for_a_host_that_it_has_never_heard() {
-    let mut fleet = Fleet::new(1, 2);
-    let share = |fleet: &Fleet| {
-        let hosts = fleet.hosts.iter().map(|host| &host.hello.host);
-        fleet.replicas[0].history.share_accounted_for(hosts)
-    };
-    steady(&mut fleet, 10);
-    fleet.hosts[0].reachable = false;
-    fleet.replicas = (0..3).map(|_| fleet.new_replica()).collect();
-    steady(&mut fleet, 10);
-    assert_eq!(share(&fleet), 0.5);
-    fleet.hosts[0].reachable = true;
-    steady(&mut fleet, 2);
-    assert_eq!(share(&fleet), 1.0);
-}
-
-#[test]
-fn after_an_outage_of_all_replicas_no_window_is_whole_while_a_backlog_is_on_its_way() {
-    for sound_seconds in [0, 20] {
-        let mut fleet = Fleet::new(1, 2);
-        steady(&mut fleet, sound_seconds);
-        fleet.replicas.iter_mut().for_each(|replica| replica.reachable = false);
-        steady(&mut fleet, 23);
-        fleet.replicas = (0..3).map(|_| fleet.new_replica()).collect();
-        fleet.hosts[1].reachable = false;
-        for second in 0..20 {
-            fleet.hosts[1].reachable = second >= 3;
-            steady(&mut fleet, 1);
-            let history = &fleet.replicas[0].history;
-            let share = history.share_accounted_for(fleet.hosts.iter().map(|one| &one.hello.host));
-            for window in seconds(&fleet, 0, EPOCH + sound_seconds + 19) {
-                let counted = window.sketch.count() as f64 / (2 * PER_HOST) as f64;
-                assert!(window.coverage * share <= counted, "{sound_seconds} s: {}", window.start);
-            }
-        }
-    }
-}
-
-#[test]
 fn each_replica_in_turn_restarts_and_the_history_survives() {
     let mut fleet = Fleet::new(1, HOSTS);
     for replica in 0..3 {

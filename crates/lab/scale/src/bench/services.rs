@@ -214,7 +214,8 @@ mod tests {
 
     #[test]
     fn only_whole_windows_of_replaced_tasks_explain_a_surplus() {
-        let explained = (0..3000).filter(|surplus| is_sum_of_some(*surplus, [781, 789].into_iter()));
+        let explained =
+            (0..3000).filter(|surplus| is_sum_of_some(*surplus, [781, 789].into_iter()));
         assert_eq!(explained.collect::<Vec<_>>(), [781, 789, 1570]);
     }
 }

@@ -132,7 +132,7 @@ impl Guard {
                 intake.record(Clocks { now, wall, fleet: fleet_now }, spans);
                 let service = reading.services.entry(*id).or_default();
                 (service.pieces, service.used.cpu) = (intake.take(), used / elapsed);
-                service.pieces.iter().for_each(|piece| self.deltas.add(*job, piece));
+                service.pieces.iter().for_each(|piece| self.deltas.add(*id, *job, piece));
             } else if !committed {
                 reading.jobs.entry(process.assignment.job).or_default().cpu += used / elapsed;
             }
@@ -146,8 +146,9 @@ impl Guard {
             self.open = open;
         }
         for second in self.open.max(open - MAX_CATCH_UP)..open {
-            let deltas =
-                self.deltas.close(second, self.intakes.values().map(|(job, _)| (*job, 1.0)));
+            let deltas = self
+                .deltas
+                .close(second, self.intakes.iter().map(|(id, (job, _))| (*id, *job, 1.0)));
             feed.push_sketches(now, Some(second), deltas);
         }
         self.open = self.open.max(open);

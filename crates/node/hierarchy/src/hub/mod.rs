@@ -205,9 +205,13 @@ impl Hub {
         self.shared.fullest_windows(WindowQuery { job, from, to, step }).await
     }
 
-    /// See [`History::share_accounted_for`].
-    pub fn share_accounted_for<'a>(&self, hosts: impl Iterator<Item = &'a HostName>) -> f64 {
-        self.shared.history.lock().share_accounted_for(hosts)
+    /// See [`History::handle_ledger`].
+    pub fn expect<'a>(
+        &self,
+        hosts: impl Iterator<Item = (&'a HostName, impl Iterator<Item = JobId>)>,
+    ) {
+        let second = self.shared.second();
+        self.shared.history.lock().handle_ledger(second, hosts);
     }
 
     /// Every job's requests from fleet second `from` up to `to`, which are among the newest.

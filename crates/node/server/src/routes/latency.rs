@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{Latency, LatencyQuery, TargetCount, Window};
-use tailbound_model::{JobName, Quantile, Target, TaskState};
+use tailbound_model::{JobName, Quantile, Target};
 
 use super::find_job;
 use crate::{
@@ -43,13 +43,9 @@ pub async fn read(
         .or(from.map(|from| from as u64))
         .unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
     replica.hub.caught_up().await;
-    let running =
-        ledger.tasks_of(job).filter(|(task, host)| task.state(host) == TaskState::Running);
-    let accounted_for = replica.hub.share_accounted_for(running.map(|(_, host)| host.name()));
     let (job, template) = (job.id, job.spec().template.clone());
-    let mut stored = replica.hub.fullest_latency(job, from.min(to), to, step).await;
+    let stored = replica.hub.fullest_latency(job, from.min(to), to, step).await;
     json_aside(move || {
-        stored.iter_mut().for_each(|window| window.coverage *= accounted_for);
         let targets = template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);
         let next = stored.get(PAGE_WINDOWS).map(|first_left_out| first_left_out.start.to_string());
         let windows = stored.iter().take(PAGE_WINDOWS).map(|stored| window(stored, targets));

@@ -1,0 +1,98 @@
+//! Coverage never claims more than a window holds, even of hosts that a replica has not heard.
+
+use tailbound_feed::JobWindow;
+
+use crate::{
+    fleet::{EPOCH, Fleet, JOB, requests},
+    windows::{PER_HOST, seconds, steady},
+};
+
+/// Runs a fleet of two, and checks every window from `from` on after each second.
+fn watch(fleet: &mut Fleet, length: u64, from: u64) {
+    for _ in 0..length {
+        steady(fleet, 1);
+        for window in seconds(fleet, 0, fleet.second()).iter().filter(|it| it.start >= from) {
+            let counted = window.sketch.count() as f64 / (2 * PER_HOST) as f64;
+            assert!(window.coverage <= counted, "at {}: {window:?}", fleet.second());
+        }
+    }
+}
+
+fn latest(fleet: &Fleet, count: usize) -> Vec<f64> {
+    let windows = seconds(fleet, 0, fleet.second() - 2);
+    let mut coverage: Vec<_> = windows.iter().rev().take(count).map(|it| it.coverage).collect();
+    coverage.dedup();
+    coverage
+}
+
+#[test]
+fn a_host_is_missed_however_long_it_stays_away_after_all_replicas_restart() {
+    for (sound, outage, away) in [(0, 23, 3), (20, 23, 3), (20, 0, 10), (20, 5, 45), (20, 5, 400)] {
+        let mut fleet = Fleet::new(1, 2);
+        steady(&mut fleet, sound);
+        fleet.in_ledger = 2;
+        fleet.replicas.iter_mut().for_each(|replica| replica.reachable = false);
+        fleet.hosts[1].reachable = false;
+        steady(&mut fleet, outage);
+        fleet.replicas = (0..3).map(|_| fleet.new_replica()).collect();
+        watch(&mut fleet, away, EPOCH);
+        fleet.hosts[1].reachable = true;
+        watch(&mut fleet, 70, EPOCH);
+        assert_eq!(latest(&fleet, 60), [1.0], "{sound} {outage} {away}");
+    }
+}
+
+#[test]
+fn a_host_that_was_given_up_is_missed_until_it_is_forgotten() {
+    let mut fleet = Fleet::new(1, 2);
+    steady(&mut fleet, 10);
+    fleet.in_ledger = 2;
+    fleet.hosts[1].reachable = false;
+    watch(&mut fleet, 400, EPOCH);
+    assert_eq!(latest(&fleet, 380), [0.5]);
+
+    fleet.in_ledger = 1;
+    fleet.replicas[0].history.forget(&fleet.hosts[1].hello.host);
+    steady(&mut fleet, 10);
+    assert_eq!(latest(&fleet, 5), [1.0]);
+}
+
+#[test]
+fn a_task_whose_host_falls_silent_before_its_first_window_is_missed() {
+    let mut fleet = Fleet::new(1, 2);
+    fleet.hosts[1].reachable = false;
+    steady(&mut fleet, 40);
+    fleet.in_ledger = 2;
+    let from = fleet.second() + 1;
+    watch(&mut fleet, 20, from);
+    assert_eq!(latest(&fleet, 15), [0.5]);
+}
+
+#[test]
+fn a_late_vouch_counts_only_with_the_spans_that_went_before_it() {
+    let mut fleet = Fleet::new(1, 1);
+    fleet.run(1000);
+    for round in 0..20 {
+        // Each second's spans go up in three deltas, and some of those are lost at first.
+        let second = fleet.second() - 1;
+        let part = |back: u64| JobWindow {
+            job: JOB,
+            second: second - back,
+            sketch: requests(10, 0),
+            tasks: u32::from(back == 0),
+            measured: f32::from(u8::from(back == 2)),
+        };
+        let parts = (0..=round.min(2)).map(part).collect();
+        fleet.hosts[0].reachable = round % 5 != 3;
+        fleet.hosts[0].feed.push_sketches(fleet.now, Some(second), parts);
+        for _ in 0..20 {
+            fleet.run(50);
+            for window in seconds(&fleet, 0, u64::MAX) {
+                assert!(window.coverage == 0.0 || window.sketch.count() == 30, "{window:?}");
+            }
+        }
+    }
+    fleet.run(5000);
+    let coverage: Vec<_> = seconds(&fleet, 0, EPOCH + 18).iter().map(|it| it.coverage).collect();
+    assert_eq!(coverage, [1.0; 18]);
+}
