@@ -116,6 +116,7 @@ impl Service {
 
     pub fn observe(&mut self, now: Mono, elapsed: Duration, grid: Grid, reading: ServiceReading) {
         self.used.blend(reading.used, elapsed.as_secs_f64());
+        self.windows.add_use(grid.window(now - elapsed / 2), reading.used, elapsed.as_secs_f64());
         self.fresh_miss = self.waited(reading.waits) > 1.0;
         if self.waited(reading.waits) > CLOSE_WAIT {
             self.windows.add_close_tick(grid.window(now));
@@ -302,12 +303,18 @@ impl Service {
         } else {
             Tail::Idle
         };
+        let window = self.windows.get(0);
+        let used = self.windows.used().unwrap_or(self.used);
+        let requests = window.map_or(0, |window| window.spans.count() as u32);
+        let mean_span = window.and_then(|window| window.spans.sum().checked_div(requests));
         Resident {
             task,
             job: self.spec.job,
             warming: self.is_warming(now),
-            cpu: Millicores::from_cores(self.used.cpu),
-            requests: self.windows.get(0).map_or(0, |window| window.spans.count() as u32),
+            cpu: Millicores::from_cores(used.cpu),
+            requests,
+            mean_span_us: mean_span.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX),
+            sent_bytes: used.network as u64,
             bad_windows: self.windows.bad(),
             tail,
             recurring: self.recurring,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tailbound_model::{Mono, WINDOW};
 use tailbound_sketch::Summary;
 
-use crate::evidence;
+use crate::{Use, evidence};
 
 /// As many as a digest's bit mask holds.
 const KEPT: i64 = 64;
@@ -61,6 +61,8 @@ impl Window {
 #[derive(Debug, Default)]
 pub(crate) struct Windows {
     all: BTreeMap<i64, Window>,
+    /// From the latest judged window on: the mean use, and the seconds that it covers.
+    used: BTreeMap<i64, (Use, f64)>,
     /// The latest window that has been judged.
     closed: i64,
 }
@@ -68,6 +70,17 @@ pub(crate) struct Windows {
 impl Windows {
     pub fn add_spans(&mut self, window: i64, spans: &Summary) {
         self.all.entry(window).or_default().spans.merge(spans);
+    }
+
+    pub fn add_use(&mut self, window: i64, used: Use, seconds: f64) {
+        let (mean, covered) = self.used.entry(window).or_default();
+        *covered += seconds;
+        mean.blend(used, seconds / covered.max(f64::MIN_POSITIVE));
+    }
+
+    /// The task's use in the latest judged window.
+    pub fn used(&self) -> Option<Use> {
+        self.used.get(&self.closed).map(|(mean, _)| *mean)
     }
 
     /// Notes a tick at which a request had waited too long outside the handler.
@@ -86,6 +99,7 @@ impl Windows {
     /// two bad ones in a row that it had not found before.
     pub fn judge(&mut self, closed: i64) -> bool {
         self.closed = closed;
+        self.used.retain(|window, _| *window >= closed);
         while self.all.first_key_value().is_some_and(|(&first, _)| first <= closed - KEPT) {
             self.all.pop_first();
         }

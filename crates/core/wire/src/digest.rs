@@ -20,6 +20,8 @@ pub struct Digest {
     pub other_cpu: Millicores,
     /// Memory used by all tasks.
     pub memory_used: Memory,
+    /// The bytes a second that its link can send, if the agent shapes it.
+    pub link_rate: Option<u64>,
     /// How far best-effort work is held back.
     pub throttle: Throttle,
     /// The guaranteed tasks.
@@ -39,6 +41,7 @@ impl Digest {
             best_effort_cpu: Millicores(0),
             other_cpu: Millicores(0),
             memory_used: Memory(0),
+            link_rate: None,
             throttle: Throttle::None,
             residents: Vec::new(),
             batch: Vec::new(),
@@ -71,6 +74,10 @@ pub struct Resident {
     pub cpu: Millicores,
     /// Requests in the window.
     pub requests: u32,
+    /// The mean of their spans, in microseconds.
+    pub mean_span_us: u32,
+    /// Bytes sent from its port in the window.
+    pub sent_bytes: u64,
     /// Bit `n` is set if the window `n` seconds before the latest was over a target.
     pub bad_windows: u64,
     /// Its recent tail.

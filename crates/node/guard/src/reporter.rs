@@ -131,6 +131,7 @@ impl Reporter {
             best_effort_cpu,
             other_cpu: all - idle - committed_cpu - best_effort_cpu,
             memory_used: sensors.memory_used(),
+            link_rate: self.isolation.link_rate(),
             throttle: controller.throttle(),
             residents: controller.residents(),
             batch: controller.batch(),

@@ -117,6 +117,11 @@ impl Isolation {
         self.backend.memory_limit().map_or(installed, |limit| limit.min(installed))
     }
 
+    /// The bytes a second that the shaped link can send.
+    pub fn link_rate(&self) -> Option<u64> {
+        self.shaper.as_ref().map(|shaper| shaper.bits_per_second / 8)
+    }
+
     /// The optional knobs that work here.
     pub fn knobs(&self) -> Knobs {
         Knobs { network_rate: self.shaper.is_some(), ..self.backend.knobs() }

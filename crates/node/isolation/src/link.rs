@@ -41,7 +41,7 @@ pub struct Link {
 #[derive(Debug)]
 pub(crate) struct Shaper {
     interface: String,
-    bits_per_second: u64,
+    pub bits_per_second: u64,
     backend: Arc<dyn Backend>,
     /// The class of each job that this process has classified.
     classes: Mutex<BTreeMap<JobId, u64>>,

@@ -23,6 +23,9 @@ const STEP: Duration = Duration::from_millis(250);
 pub struct Program {
     pub cores: f64,
     pub requests: u32,
+    /// The part of `cores` that its spans cover. Above 1, they also wait.
+    pub in_spans: f64,
+    pub reply_bytes: u64,
     pub tail: f32,
     pub worst: f32,
     pub syncs: bool,
@@ -35,6 +38,8 @@ pub struct Program {
 pub const IDLE: Program = Program {
     cores: 0.0,
     requests: 0,
+    in_spans: 1.0,
+    reply_bytes: 0,
     tail: 0.0,
     worst: 0.0,
     syncs: false,
@@ -54,6 +59,8 @@ pub struct World {
     pub crashing: BTreeSet<String>,
     /// The share that a host allows a best-effort job, by their names.
     pub allowed: BTreeMap<(String, String), f32>,
+    /// Bytes a second, on every host.
+    pub link_rate: Option<u64>,
     planner: Planner,
     dispatcher: Dispatcher,
     tenure: Tenure,
@@ -72,6 +79,7 @@ impl World {
             silent: BTreeSet::new(),
             crashing: BTreeSet::new(),
             allowed: BTreeMap::new(),
+            link_rate: None,
             ledger,
             now,
         };
@@ -246,8 +254,10 @@ impl World {
         let assignment = self.ledger.assignment(host);
         let mut digest =
             Digest::idle(host.name().clone(), host.hello.incarnation, assignment.version);
+        digest.link_rate = self.link_rate;
         for (id, task) in assignment.tasks {
-            let Program { cores, requests, tail, worst, syncs, .. } = self.program(&task);
+            let Program { cores, requests, in_spans, reply_bytes, tail, worst, syncs, .. } =
+                self.program(&task);
             let (job, cpu) = (task.job, Millicores::from_cores(cores));
             if task.template.class == Class::BestEffort {
                 let names = (host.name().to_string(), task.job_name.to_string());
@@ -267,6 +277,8 @@ impl World {
                 warming: false,
                 cpu,
                 requests,
+                mean_span_us: (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32,
+                sent_bytes: reply_bytes * u64::from(requests),
                 bad_windows,
                 tail,
                 recurring: None,

@@ -163,6 +163,8 @@ impl Tasks {
                 warming: start < task.warm,
                 cpu: task.cpu,
                 requests: sketch.count() as u32,
+                mean_span_us: 0,
+                sent_bytes: 0,
                 bad_windows: 0,
                 tail: Tail::Measured { recent: TAIL, worst: TAIL },
                 recurring: None,

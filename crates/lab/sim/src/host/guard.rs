@@ -170,6 +170,7 @@ impl Guard {
             best_effort_cpu,
             other_cpu: Millicores(0),
             memory_used: Memory(0),
+            link_rate: None,
             throttle: self.controller.throttle(),
             residents: self.controller.residents(),
             batch: self.controller.batch(),
