@@ -1,4 +1,4 @@
-# Meeting a disk user at low speed
+# Meeting a new job at low speed
 
 ## The problem
 
@@ -17,7 +17,7 @@ rate and double until the job stops pressing on it.
 | Slow start beside any service that touches the disk | Not built. A service that writes an access log would slow every writer. A sync writes a page or more for each request and a log line far less, so the test is 1 kB a request |
 | Slow start until a tail passes 80%, then one step back (3dc7e03) | `fsync`, four runs of 120 s: 3, 1, 0 and 0 bad seconds |
 | **Until 65%, or a steep rise, then three steps back** (4781314) | See [the benchmark](../docs/harvest.md) |
-| Slow start for CPU and caches too | Not built. It would tax every job beside every service, and a program's first second says little about its later use of the cache |
+| Slow start for CPU and caches too | Not by default. It would tax every job beside every service, and a program's first second says little about its later use of the cache. See [below](#a-stream-of-cache-culprits) |
 
 80% was meant to give a job with a clean record the same limit as one that starts at full speed. But on a real disk the tail does
 not follow the rate. It jumps to the length of one burst as soon as bursts fill 1% of the time, and stays there: 3.5 to 4.6 ms
@@ -38,3 +38,32 @@ A cap cannot split a write. Beside a SQLite service, `dd` with 16 MB blocks stil
 the older design had frozen it at its first alarm and had 3 in 240. The slow start made that case worse, in two ways: it went
 on rising while the floor hid the harm, and it left the writer running. Now two bad windows end a trial, and a writer that is held
 to 2% or less is frozen if its victim has two more (285558c).
+
+## A stream of cache culprits
+
+The benchmark's jobs all arrive at once and never end, so each culprit costs one window. A real queue brings new jobs all the time. On the modelled
+host we started a job every few seconds for 20 minutes, three running at a time, and every harmful one broke a window as it came. Each cell is the share
+of bad windows and the share of their work that the harmless jobs kept, as the mean of three seeds.
+
+| Requests a second | A job every | Harmful, and its slowdown | No slow start | After two culprits | **After three** |
+|--:|--:|---|---|---|---|
+| 2,000 | 30 s | 1 in 3, 7 times | 1.3%, 1.00 | 0.5%, 0.99 | 0.5%, 0.99 |
+| 2,000 | 10 s | 1 in 3, 7 times | 3.3%, 0.97 | 0.6%, 0.97 | 0.6%, 0.97 |
+| 2,000 | 10 s | 1 in 3, 21 times | 3.4%, 0.95 | 0.2%, 0.96 | 0.3%, 0.95 |
+| 2,000 | 10 s | 1 in 30, 7 times | 0.4%, 1.00 | 0.2%, 0.98 | 0.3%, 0.98 |
+| 2,000 | 3 s | 1 in 3, 7 times | 11.1%, 0.84 | 0.4%, 0.90 | 0.5%, 0.89 |
+| 2,000 | 1 s | 1 in 10, 7 times | 10.0%, 0.92 | 10.0%, 0.92 | 10.0%, 0.92 |
+| 200 | 10 s | 1 in 3, 7 times | 11.9%, 0.91 | 1.8%, 0.91 | 1.4%, 0.90 |
+| 100 | 10 s | 1 in 3, 21 times | 33.6%, 0.77 | 5.6%, 0.71 | 2.5%, 0.72 |
+| 40 | 10 s | 1 in 3, 7 times | 0%, 0.75 | 0%, 0.69 | 0%, 0.61 |
+| 40 | 3 s | 1 in 10, 21 times | 8.3%, 0.89 | 2.1%, 0.18 | 4.2%, 0.26 |
+
+We expected to pay in harvest. Beside a busy service the slow start is free, since it replaces the freezes that each alarm brought on everyone.
+
+The first version had two faults. It started every job at an eighth of a culprit's cores, which was already too much for the strongest, and gave 9.6% in
+the third row. It now starts at half of what the last culprits were held to. And it compared a newcomer's steps with the service alone, although a capped culprit
+was still running, so harmless jobs were convicted and kept 0.74 in the second row. The comparison is now with the 2 s before the trial.
+
+Three cases stay bad. Jobs that live for 3 s leave before any verdict. A quiet service's windows are long, so the three culprits that teach the host are already over 1% of
+20 minutes. And beside a quiet service, trials take longer than the gap between jobs, so most jobs wait at their first step. This has not been run on a real host,
+since our machines show [little cache interference](benchmark.md#finding-interference-that-is-real).

@@ -137,6 +137,11 @@ impl Cap {
         self.level = self.level.max(level);
     }
 
+    /// Allows at most `level`, likewise.
+    pub fn lower_to(&mut self, level: f64) {
+        self.level = self.level.min(level);
+    }
+
     /// Lifts it and forgets its history.
     pub fn lift(&mut self) {
         *self = Self::free(self.resource, self.full);

@@ -102,14 +102,19 @@ impl Controller {
         service.spec = spec;
     }
 
-    /// Adds a best-effort task, which shares its job's limits. Returns the job's disk cap in bytes a
-    /// second, which must be in force before the task starts.
-    pub fn add_best_effort(&mut self, now: Mono, task: TaskId, id: JobId) -> Option<u64> {
+    /// Adds a best-effort task, which shares its job's limits. Returns the disk cap and the freeze
+    /// that must be in force before the task starts.
+    pub fn add_best_effort(&mut self, now: Mono, task: TaskId, id: JobId) -> Limits {
         let job = self.jobs.entry(id).or_insert_with(|| Job::new(now));
+        let first = !job.is_present();
+        self.search.admit(id, job);
         job.tasks.insert(task, false);
         job.changed = now;
-        self.search.take_precautions(id, job);
-        job.caps.get(&Resource::Disk)?.allowed().map(|rate| rate as u64)
+        // It waits for the next tick to set its other limits, by when it might have done harm, or
+        // be done. The floor has no exceptions.
+        let frozen = self.floor.is_on(self.last_tick) || (first && job.cpu_cap().is_some());
+        let disk_rate = job.allowed(Resource::Disk).map(|rate| rate as u64);
+        Limits { frozen, disk_rate, ..Limits::default() }
     }
 
     /// Lets a best-effort task's job run, within the floor, so that the task can shut down.

@@ -108,6 +108,16 @@ impl Job {
         self.caps.values().filter(|cap| cap.binds()).map(Cap::level).fold(1.0, f64::min)
     }
 
+    /// The rate at which it may use `resource`, if that is limited.
+    pub fn allowed(&self, resource: Resource) -> Option<f64> {
+        self.caps.get(&resource)?.allowed()
+    }
+
+    /// The cores that it may use, if they are limited.
+    pub fn cpu_cap(&self) -> Option<f64> {
+        self.allowed(Resource::Cpu).or(self.allowed(Resource::Cache))
+    }
+
     /// Whether it is a known culprit that has just got past its cap.
     pub fn has_burst(&self) -> bool {
         self.caps.values().any(|cap| cap.strikes > 0 && cap.is_in_debt())
@@ -130,8 +140,7 @@ impl Job {
         let frozen = self.halver.is_in_debt() || (stopped && !stopping);
         self.running = if frozen { 0.0 } else { self.slice.share() };
         let least_disk = if stopping { STOPPING_DISK_RATE } else { 0.0 };
-        let allowed = |resource| self.caps.get(&resource).and_then(Cap::allowed);
-        let cpu = [Resource::Cpu, Resource::Cache].into_iter().filter_map(allowed).reduce(f64::min);
+        let cpu = self.cpu_cap();
         let backstop =
             self.halver.backstop().filter(|&low| !stopping && cpu.is_none_or(|cpu| low < cpu));
         Limits {
@@ -140,8 +149,8 @@ impl Job {
             run_for: (!frozen && self.running < 1.0).then(|| TICK.mul_f64(self.running)),
             cores: cpu.map(|cores| (cores.ceil() as usize).max(1)),
             cpu_quota: cpu.map(Millicores::from_cores),
-            disk_rate: allowed(Resource::Disk).map(|rate| rate.max(least_disk) as u64),
-            network_rate: allowed(Resource::Network).map(|rate| rate as u64),
+            disk_rate: self.allowed(Resource::Disk).map(|rate| rate.max(least_disk) as u64),
+            network_rate: self.allowed(Resource::Network).map(|rate| rate as u64),
         }
     }
 

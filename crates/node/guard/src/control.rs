@@ -12,7 +12,6 @@ use tailbound_hierarchy::{FloorOrder, Uplink};
 use tailbound_isolation::Isolation;
 use tailbound_model::{HostName, Incarnation, JobId, Mono};
 use tailbound_transport::clock;
-use tailbound_wire::Throttle;
 use tokio::sync::broadcast::{self, error::TryRecvError};
 
 use crate::{
@@ -138,13 +137,12 @@ impl Control {
             };
             self.controller.add_guaranteed(key.task, spec);
         } else if !key.committed {
-            let disk_rate = self.controller.add_best_effort(now, key.task, key.job);
+            let limits = self.controller.add_best_effort(now, key.task, key.job);
             let fresh = || Knobs::new(self.isolation.batch_job(key.job), self.adopting);
             let knobs = self.knobs.entry(key.job).or_insert_with(fresh);
             knobs.mark_stale();
-            knobs.cap_disk(disk_rate);
-            // A task might be done before the next tick, and the floor has no exceptions.
-            if self.controller.throttle() == Throttle::Floor {
+            knobs.cap_disk(limits.disk_rate);
+            if limits.frozen {
                 knobs.freeze();
             }
         }

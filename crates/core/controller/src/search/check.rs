@@ -110,7 +110,8 @@ impl Search {
     ) -> bool {
         self.freeze(host, victim, view, |job, other| {
             let came = job.changed + START_UP >= trial.since || other.clue >= Clue::Surge;
-            came && (trial.suspect.is_by_cpu() || other.stands_out())
+            let free = job.cpu_cap().is_none();
+            came && ((trial.suspect.is_by_cpu() && free) || other.stands_out())
         })
     }
 
@@ -306,7 +307,7 @@ fn tell_of_freeze(host: &mut Host, job: JobId, finding: Finding) {
 fn tell_of_hiccup(host: &mut Host, check: &Check) {
     let service = &host.services[&check.victim];
     let text = format!(
-        "best-effort work was frozen for {:.1} s because {}; that passed, and no job is blamed",
+        "best-effort work was frozen for {:.1} s, until this had passed: {}",
         host.now.since(check.cut_at).as_secs_f64(),
         describe(service, &check.alarm)
     );

@@ -151,8 +151,16 @@ impl Search {
         if host.new_window { self.review_caps(host) } else { Vec::new() }
     }
 
+    /// Caps what a job that is about to start a task could harm a service with.
+    pub fn admit(&self, id: JobId, job: &mut Job) {
+        if !job.is_present() {
+            self.precautions.meet(job);
+        }
+        self.take_precautions(id, job);
+    }
+
     /// Caps what the job may turn to, if that could harm a service here.
-    pub fn take_precautions(&self, id: JobId, job: &mut Job) {
+    fn take_precautions(&self, id: JobId, job: &mut Job) {
         let returning = matches!(&self.phase, Phase::Trying(trial)
             if trial.suspect.job == id && trial.purpose == Purpose::Return);
         if !job.held && !returning {

@@ -19,6 +19,8 @@ use crate::{
 const SETTLE: Duration = Duration::from_secs(8);
 /// The same for a cap that has never been tested: long enough to see that the job still wants more.
 const UNTESTED_SETTLE: Duration = Duration::from_millis(600);
+/// The stretch with which the steps of such a cap are compared.
+const JUST_BEFORE: Duration = Duration::from_secs(2);
 const STRIDE: f64 = 1.5;
 /// A cap rises only while each service's usual tail is under this share of what it tolerates.
 const ROOM: f64 = 0.8;
@@ -41,7 +43,14 @@ impl Search {
             Some((cap.settled, trial?))
         });
         let (_, trial) = trials.min_by_key(|(settled, _)| *settled)?;
-        let trial = trial.apply(host)?;
+        let mut trial = trial.apply(host)?;
+        if trial.purpose == Purpose::Explore && trial.suspect.is_by_cpu() {
+            let views = host
+                .services
+                .iter()
+                .map(|(&task, service)| (task, service.view(host.now - JUST_BEFORE, host.now)));
+            trial.before = views.filter(|(_, view)| view.requests > 0).collect();
+        }
         if trial.purpose == Purpose::Meet {
             self.note_undisturbed(host);
         }

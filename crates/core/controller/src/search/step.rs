@@ -68,7 +68,7 @@ impl Search {
                 _ => lessons.tolerable(host.now, cautious),
             };
             let share = tail / tolerable;
-            let quiet = lessons.quiet(host.now);
+            let quiet = trial.before.get(&victim).copied().or(lessons.quiet(host.now));
             let slowed = quiet.is_some_and(|quiet| view.is_slower(&quiet, SAME));
             let worse = slowed || quiet.is_none_or(|quiet| view.mean > quiet.mean * HIGHER_MEAN);
             worst.moved |= worse || quiet.is_none_or(|quiet| tail > quiet.tail * SAME);

@@ -1,8 +1,8 @@
 //! Letting one job run faster, step by step, while watching every service.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_model::{Mono, Resource};
+use tailbound_model::{Mono, Resource, TaskId};
 use tailbound_wire::NoticeKind;
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     cap::{Cap, MEAGRE},
     notices::{Topic, allowance},
-    service::Service,
+    service::{Service, View},
 };
 
 /// What a level is multiplied by: near the limit, usually, and when no service has noticed.
@@ -66,7 +66,8 @@ pub(super) struct Trial {
     pub since: Mono,
     /// The highest level that has passed; 0 if none has.
     pub safe: f64,
-
+    /// How the services did just before, if other capped jobs go on running meanwhile.
+    pub before: BTreeMap<TaskId, View>,
     /// The strain at that level.
     strain: Option<f64>,
     /// Whether an alarm has already been put down to chance.
@@ -77,8 +78,8 @@ pub(super) struct Trial {
 
 impl Trial {
     pub fn new(suspect: Suspect, purpose: Purpose, level: f64, safe: f64) -> Self {
-        let (since, strain) = (Mono(0), None);
-        Self { suspect, purpose, level, since, safe, strain, forgiven: false, upstaged: 0 }
+        let (since, before, strain) = (Mono(0), BTreeMap::new(), None);
+        Self { suspect, purpose, level, since, safe, before, strain, forgiven: false, upstaged: 0 }
     }
 
     pub fn returning(suspect: Suspect) -> Self {

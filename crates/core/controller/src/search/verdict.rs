@@ -182,6 +182,9 @@ impl Search {
         let harm = describe(service, &finding.view);
         let text = format!("held to {held}: {} {harm}", sentence.because);
         if confirmed {
+            if suspect.is_by_cpu() {
+                self.precautions.note_cpu_culprit(now, suspect.job, cap);
+            }
             self.grow_wary(host, suspect);
             report_harm(host, suspect.job, suspect.resource, text);
         } else {

@@ -89,11 +89,17 @@ impl World {
     }
 
     pub fn add(&mut self, appetite: Use, harm: f64) -> JobId {
-        let id = self.jobs.len() as u64 + 1;
+        let id = self.jobs.len() as u64 + 1001;
         self.jobs.insert(JobId(id), Batch { appetite, harm, ..Batch::default() });
-        let disk_rate = self.controller.add_best_effort(self.now, TaskId(id), JobId(id));
-        self.limits.insert(JobId(id), Limits { disk_rate, ..Limits::default() });
+        let limits = self.controller.add_best_effort(self.now, TaskId(id), JobId(id));
+        self.limits.insert(JobId(id), limits);
         JobId(id)
+    }
+
+    /// Ends a job, and returns the seconds of unthrottled work that it did.
+    pub fn finish(&mut self, job: JobId) -> f64 {
+        self.controller.remove(self.now, TaskId(job.0));
+        std::mem::take(self.job(job)).work
     }
 
     pub fn job(&mut self, job: JobId) -> &mut Batch {
