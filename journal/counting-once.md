@@ -153,7 +153,7 @@ The paused hosts had been given up and their tasks replaced, but a hollow task g
 the servers counted each once. **The checker was wrong.** When all hosts are silent none is given up, which is why the harsher run was clean.
 
 The checker now reads which indexes were replaced, and accepts a surplus only if it is exactly a sum of their windows. The replacement
-itself still fails the soak.
+itself still fails the soak. Run again, the same pause gave 92 such readings, each explained to the last request, and no wrong window.
 
 ## Service-wide floors
 

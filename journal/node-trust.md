@@ -67,6 +67,22 @@ A removed server still has the authority's key on its disk, so against a thief i
 change of authority needs two roots on every node, and a way to tell honest nodes from the thief's when both hold valid
 certificates. We built the offline change: one flag on a recovery, after which every node enrols again.
 
+### A relay does not report itself
+
+Hosts learnt of revocations from relays. A stolen relay would keep quiet about its own, make up pulses so that its hosts saw no reason to
+move, and go on handing them tasks to run. The manual warned of it.
+
+| Option | Why not |
+|---|---|
+| Hosts keep revocations on disk | Helps only a host that has heard of it once |
+| Hosts poll the servers' API | A host needs no route to a server once it has enrolled, and a failed poll could not be told from a blocked one |
+| Servers broadcast a signed, dated list | A host's wall clock may be minutes out, and its only other time comes from the relay |
+| Sign every assignment | A diff or an old assignment could still be replayed, and a burst would cost a signature for each host that changes |
+| **A host sends a random challenge, and a server signs it with the list** | Chosen, and the only one built. The lease runs on the host's monotonic clock, from the question |
+
+The challenge travels ahead of the Hello on the same connection, so a start takes no extra round trip. An answer that brings a *new*
+revocation renews nothing: the relay could have put an assignment in the same packet, which would be read before its connection is cut.
+
 ## A rehearsal must be harmless
 
 A restored server used to call the servers in its backup, to stop any that had survived. In a test, a backup restored on

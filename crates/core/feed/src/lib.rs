@@ -22,7 +22,7 @@ pub use attachment::{Attachment, HOST_PATIENCE, Quality, RELAY_PATIENCE};
 pub use bundle::{Bundle, Cell, Contributor, JobWindow, MAX_VOUCH_DELAY, Vouch};
 pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
-pub use host::{HostEvent, HostFeed};
+pub use host::{HostEvent, HostFeed, Lease};
 pub use hub::{
     Desk, DeskEvent, Excerpt, History, HistoryCounts, HistoryPiece, Measured, Request, Snapshot,
     Window, Worst,

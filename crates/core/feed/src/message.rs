@@ -111,7 +111,9 @@ impl Up {
                     FromHost::Hello(hello) => &hello.host,
                     FromHost::Report(report) => &report.host,
                     FromHost::Digest { digest, .. } => &digest.host,
-                    FromHost::Holding { .. } | FromHost::AskTime(_) => host,
+                    FromHost::Holding { .. } | FromHost::AskTime(_) | FromHost::Challenge(_) => {
+                        host
+                    }
                 };
                 host == name && inner == name
             }
@@ -150,6 +152,8 @@ pub enum FromHost {
     },
     /// Sent, with the host's own clock, while beacons are either late or say that time has stepped back.
     AskTime(Mono),
+    /// A random number for a server to sign, by which the host renews its [`crate::Lease`].
+    Challenge(u128),
 }
 
 /// A message towards the hosts.
@@ -187,6 +191,8 @@ pub enum ToHost {
     },
     /// The answer to [`FromHost::AskTime`].
     Time(TimeAnswer),
+    /// A [`FromHost::Challenge`] and its answer, which is for the transport.
+    Attestation(u128, Vec<u8>),
     /// Hold all best-effort work to the floor.
     Floor(FloorOrder),
     /// Asks for a task's output.

@@ -93,7 +93,7 @@ impl Parents {
     async fn next(&self, receiver: &mut Receiver) -> io::Result<Down> {
         loop {
             match receiver.recv().await? {
-                Down::Revoked(nodes) => self.identity.revoke(nodes),
+                Down::Revoked(nodes) => drop(self.identity.revoke(nodes)),
                 down => return Ok(down),
             }
         }

@@ -3,7 +3,10 @@
 use std::{io, time::Duration};
 
 use tailbound_feed::Down;
-use tailbound_transport::{Identity, Role, revocation::Revocations};
+use tailbound_transport::{
+    Identity, Role,
+    revocation::{Revocations, of_role},
+};
 
 use crate::link::{Broken, Outlet};
 
@@ -18,10 +21,11 @@ pub fn announce<'a>(
     outlet: &'a Outlet<Down>,
 ) -> impl Future<Output = Broken> + use<'a> {
     let (mut known, mut told) = (identity.revocations(), Vec::new());
-    let wanted = if child == Role::Agent { format!("{}/", Role::Relay) } else { String::new() };
     let mut tell = move |known: &Revocations| {
-        let list = known.range(wanted.clone()..).take_while(|(node, _)| node.starts_with(&wanted));
-        let list: Vec<_> = list.map(|(node, at)| (node.clone(), *at)).collect();
+        let list = match child {
+            Role::Agent => of_role(known, Role::Relay),
+            _ => known.clone().into_iter().collect(),
+        };
         let weight = 1 + list.len() / 100;
         std::mem::replace(&mut told, list.clone()) == list
             || outlet.push(Down::Revoked(list), weight)

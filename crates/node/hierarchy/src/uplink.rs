@@ -1,11 +1,11 @@
 //! A host's connection to the servers, through whichever of its relays works.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use parking_lot::Mutex;
 use tailbound_feed::{
-    Down, FleetTime, FloorOrder, HOST_PATIENCE, HostEvent, HostFeed, JobWindow, LogChunk, LogQuery,
-    Up,
+    Down, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, HostEvent, HostFeed, JobWindow, Lease,
+    LogChunk, LogQuery, ToHost, Up,
 };
 use tailbound_model::{HostName, Incarnation, Mono};
 use tailbound_transport::{Identity, Role, Sender, clock, revocation};
@@ -55,6 +55,7 @@ pub struct Uplink {
 #[derive(Debug)]
 struct State {
     feed: HostFeed,
+    lease: Lease,
     answers: Vec<Up>,
     heard: Mono,
     attachments: u64,
@@ -62,7 +63,9 @@ struct State {
 
 #[derive(Debug)]
 struct Shared {
+    identity: Identity,
     host: HostName,
+    incarnation: Incarnation,
     state: Mutex<State>,
     changed: Notify,
     assignments: watch::Sender<Option<Arc<Assignment>>>,
@@ -82,8 +85,16 @@ impl Uplink {
         let (host, incarnation) = (hello.host.clone(), hello.incarnation);
         let feed = HostFeed::new(hello, read_clocks().1);
         let shared = Arc::new(Shared {
+            identity: identity.clone(),
             host,
-            state: Mutex::new(State { feed, answers: Vec::new(), heard: Mono(0), attachments: 0 }),
+            incarnation,
+            state: Mutex::new(State {
+                feed,
+                lease: Lease::default(),
+                answers: Vec::new(),
+                heard: Mono(0),
+                attachments: 0,
+            }),
             changed: Notify::new(),
             assignments: watch::Sender::new(None),
             refusal: watch::Sender::new(None),
@@ -178,6 +189,11 @@ impl Shared {
         }
     }
 
+    fn is_genuine(&self, challenge: u128, answer: &[u8]) -> bool {
+        let checked = self.identity.check_attestation(challenge, answer);
+        checked.inspect_err(|error| tracing::debug!("an answer renews no lease: {error}")).is_ok()
+    }
+
     fn ask_for_logs(self: Arc<Self>, replica: Incarnation, number: u64, query: LogQuery) {
         let (reply, answer) = oneshot::channel();
         // If the queue is full, the reply is dropped with the request.
@@ -198,7 +214,14 @@ impl Session for Arc<Shared> {
         let (now, own) = read_clocks();
         let event = self.change(|state| {
             state.heard = now;
-            state.feed.handle_down(now, own, down)
+            match down {
+                Down::Host(.., ToHost::Attestation(challenge, answer)) => {
+                    state.lease.handle_answer(challenge, || self.is_genuine(challenge, &answer));
+                    None
+                }
+                Down::Host(..) if !state.lease.holds(now) => None,
+                down => state.feed.handle_down(now, own, down),
+            }
         });
         match event {
             Some(HostEvent::Assignment(assignment)) => {
@@ -214,16 +237,25 @@ impl Session for Arc<Shared> {
         }
     }
 
-    async fn send(&self, _: &str, sender: &mut Sender) -> Broken {
+    async fn send(&self, relay: &str, sender: &mut Sender) -> Broken {
         self.change(|state| {
             state.attachments += 1;
             state.feed.handle_attached();
+            state.lease.handle_attached(clock::now());
         });
         loop {
             self.changed.notified().await;
             let due = {
-                let mut state = self.state.lock();
-                let mut due = state.feed.poll(clock::now());
+                let (mut state, now) = (self.state.lock(), clock::now());
+                if state.lease.is_withheld(now) {
+                    tracing::warn!("no server answers through the relay at {relay}; leaving it");
+                    return Err(io::Error::other("no server answers through it"));
+                }
+                // It goes first, so that its answer is back before any other.
+                let challenge = state.lease.poll(now, rand::random).map(FromHost::Challenge);
+                let wrap = |challenge| Up::Host(self.host.clone(), self.incarnation, challenge);
+                let mut due = Vec::from_iter(challenge.map(wrap));
+                due.extend(state.feed.poll(now));
                 due.append(&mut state.answers);
                 due
             };

@@ -5,6 +5,7 @@
 //! can [`connect`] to another node's [`Listener`]. Both ends of a [`Connection`] know the other's
 //! role and name from its certificate, so nothing that a peer says about itself needs trusting.
 
+mod attestation;
 mod authority;
 mod certificate;
 pub mod clock;

@@ -17,15 +17,22 @@ use tokio::{
     sync::watch,
 };
 
-use crate::{Identity, Peer, certificate::Facts};
+use crate::{Identity, Peer, Role, certificate::Facts};
 
 /// When each node, named as by [`Peer::path`], was last revoked.
 pub type Revocations = BTreeMap<String, Version>;
 
+/// The revocations of one kind of node.
+pub fn of_role(known: &Revocations, role: Role) -> Vec<(String, Version)> {
+    let prefix = format!("{role}/");
+    let nodes = known.range(prefix.clone()..).take_while(|(node, _)| node.starts_with(&prefix));
+    nodes.map(|(node, at)| (node.clone(), *at)).collect()
+}
+
 impl Identity {
     /// Adds to what this node knows to be revoked. From then on their holders cannot connect, and
-    /// their open connections pass nothing more.
-    pub fn revoke(&self, revocations: impl IntoIterator<Item = (String, Version)>) {
+    /// their open connections pass nothing more. Returns whether any was news.
+    pub fn revoke(&self, revocations: impl IntoIterator<Item = (String, Version)>) -> bool {
         self.0.revocations.send_if_modified(|known| {
             let mut changed = false;
             for (node, at) in revocations {
@@ -34,7 +41,7 @@ impl Identity {
                 *latest = at.max(*latest);
             }
             changed
-        });
+        })
     }
 
     /// Follows what this node knows to be revoked.

@@ -1,5 +1,6 @@
 //! The host's end of the feed.
 
+mod lease;
 pub(crate) mod outbox;
 mod replicas;
 mod reports;
@@ -10,6 +11,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tailbound_model::{Incarnation, Mono};
 use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
 
+pub use self::lease::Lease;
 use self::{outbox::Outbox, replicas::Replicas, reports::Reports};
 use crate::{
     Beacon, Down, FleetClock, FleetTime, FloorOrder, FromHost, JobWindow, LogQuery, ToHost, Up,
@@ -186,6 +188,7 @@ impl HostFeed {
                 self.replicas.each.get_mut(&replica)?.through = through;
             }
             ToHost::Time(answer) => self.clock.handle_answer(answer),
+            ToHost::Attestation(..) => {}
             ToHost::Floor(order) => {
                 let new = self.floors.insert(order);
                 if self.floors.len() > FLOORS_REMEMBERED {

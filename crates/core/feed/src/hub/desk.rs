@@ -109,6 +109,8 @@ impl Desk {
             (FromHost::AskTime(asked), _) => {
                 ToHost::Time(TimeAnswer { replica: self.replica, asked, answered: now })
             }
+            // The hub answers, since it holds the key.
+            (FromHost::Challenge(_), _) => return None,
             (FromHost::Report(report), _) => {
                 return leading.then_some(DeskEvent::Request(Request::Report(report)));
             }

@@ -3,7 +3,9 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use tailbound_feed::{BEACON_INTERVAL, Beacon, DeskEvent, Down, Lane, LinkId, Opening, ToHost, Up};
+use tailbound_feed::{
+    BEACON_INTERVAL, Beacon, DeskEvent, Down, FromHost, Lane, LinkId, Opening, ToHost, Up,
+};
 use tailbound_transport::{Connection, Listener, Receiver, Role, clock};
 use tokio::task::JoinSet;
 
@@ -63,6 +65,13 @@ impl Shared {
         loop {
             match receiver.recv().await? {
                 Up::Host(host, incarnation, message) => {
+                    if let FromHost::Challenge(challenge) = message {
+                        let signed = self.identity.attest(challenge).map_err(io::Error::other)?;
+                        let answer = ToHost::Attestation(challenge, signed);
+                        self.count_drop(
+                            back.push(Down::Host(host.clone(), incarnation, answer), 2),
+                        );
+                    }
                     let (now, sender) = (clock::now(), (host, incarnation));
                     let event = self.at_desk(|desk| desk.handle_host(now, id, sender, message));
                     self.count_drop(match event {

@@ -1,0 +1,61 @@
+//! A host whose only relay is revoked, and does not say so.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tailbound_feed::{Down, FromHost, Opening, ToHost, Up};
+use tailbound_hierarchy::Uplink;
+use tailbound_model::{Incarnation, Resources, Version};
+use tailbound_transport::{Connection, Identity, Listener, Role, testing::TestAuthority};
+use tailbound_wire::{Assignment, Hello};
+
+const START: Incarnation = Incarnation(1);
+
+fn to_host(message: ToHost) -> Down {
+    Down::Host("host".parse().unwrap(), START, message)
+}
+
+/// Plays the relay: has `signer` answer the host's challenge, and sends an assignment right behind.
+/// Returns whether the host took it.
+async fn is_obeyed(authority: &TestAuthority, signer: &Identity) -> bool {
+    let relay = authority.identity(Role::Relay, "relay");
+    let mut port = Listener::bind(([127, 0, 0, 1], 0).into(), &relay, &[Role::Agent]).unwrap();
+    let hello = Hello {
+        host: "host".parse().unwrap(),
+        incarnation: START,
+        address: String::new(),
+        capacity: Resources::default(),
+        labels: BTreeMap::new(),
+        missing_controls: Vec::new(),
+    };
+    let relays = vec![port.local_addr().to_string()];
+    let (host, _logs) = Uplink::start(authority.identity(Role::Agent, "host"), relays, hello);
+    let Connection { mut sender, mut receiver, .. } = port.accept().await;
+    receiver.recv::<Opening>().await.unwrap();
+    sender.send(&Down::Pulse(Vec::new())).await.unwrap();
+    let Up::Host(.., FromHost::Challenge(challenge)) = receiver.recv().await.unwrap() else {
+        panic!("the challenge comes first");
+    };
+    let version = Version { epoch: 0, index: 9 };
+    let assignment = Assignment { version, incarnation: START, tasks: BTreeMap::new() };
+    sender
+        .queue(&to_host(ToHost::Attestation(challenge, signer.attest(challenge).unwrap())))
+        .unwrap();
+    sender.send(&to_host(ToHost::Assignment(Arc::new(assignment)))).await.unwrap();
+
+    // The host reads in order, so it has seen the assignment by the time that it hangs up.
+    let revoked = vec![("relay/relay".into(), Version { epoch: 9, index: 0 })];
+    drop(sender.send(&Down::Revoked(revoked)).await);
+    let hang_up = async { while receiver.recv::<Up>().await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(60), hang_up).await.unwrap();
+    host.assignments().borrow().is_some()
+}
+
+#[tokio::test]
+async fn a_host_obeys_a_relay_only_on_a_servers_word_that_it_is_not_revoked() {
+    let authority = TestAuthority::default();
+    let server = authority.identity(Role::Server, "server");
+    assert!(is_obeyed(&authority, &server).await);
+    assert!(!is_obeyed(&authority, &authority.identity(Role::Relay, "relay")).await);
+    server.revoke([("relay/relay".into(), Version { epoch: 1, index: 0 })]);
+    assert!(!is_obeyed(&authority, &server).await);
+}
