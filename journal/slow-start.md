@@ -64,6 +64,10 @@ The first version had two faults. It started every job at an eighth of a culprit
 the third row. It now starts at half of what the last culprits were held to. And it compared a newcomer's steps with the service alone, although a capped culprit
 was still running, so harmless jobs were convicted and kept 0.74 in the second row. The comparison is now with the 2 s before the trial.
 
+Writers had the same fault. In a stream of them beside a syncing service, the harmless ones kept 0.16 of their work. Comparing with the time just before gave them 0.87, but
+then a harmful writer seemed to change nothing either, took a step of four, and broke 2.1% of windows. So blame is judged against the time just before, and the size of
+a disk step against the service alone: 0.79, with no bad window.
+
 Three cases stay bad. Jobs that live for 3 s leave before any verdict. A quiet service's windows are long, so the three culprits that teach the host are already over 1% of
 20 minutes. And beside a quiet service, trials take longer than the gap between jobs, so most jobs wait at their first step. This has not been run on a real host,
 since our machines show [little cache interference](benchmark.md#finding-interference-that-is-real).

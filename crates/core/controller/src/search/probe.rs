@@ -44,7 +44,7 @@ impl Search {
         });
         let (_, trial) = trials.min_by_key(|(settled, _)| *settled)?;
         let mut trial = trial.apply(host)?;
-        if trial.purpose == Purpose::Explore && trial.suspect.is_by_cpu() {
+        if trial.purpose == Purpose::Explore {
             let views = host
                 .services
                 .iter()

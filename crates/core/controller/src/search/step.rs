@@ -11,7 +11,7 @@ use super::{
     trial::{Purpose, Trial},
     verdict::Finding,
 };
-use crate::service::Service;
+use crate::service::{Service, View};
 
 /// A step lasts until each service has served this many requests, within the bounds below.
 const REQUESTS: f64 = 200.0;
@@ -31,11 +31,11 @@ const HIGHER_MEAN: f64 = 1.1;
 pub(super) struct Strain {
     /// Its tail, as a share of what it tolerates.
     pub share: f64,
-    /// Present if it did measurably worse than with the suspects frozen.
+    /// Present if it did measurably worse than before the trial.
     pub finding: Option<Finding>,
     /// Whether there is no point in watching the step any longer.
     pub lasting: bool,
-    /// Whether any service's tail or mean is higher than with the suspects frozen.
+    /// Whether any service's tail or mean has risen.
     pub moved: bool,
 }
 
@@ -68,10 +68,13 @@ impl Search {
                 _ => lessons.tolerable(host.now, cautious),
             };
             let share = tail / tolerable;
-            let quiet = trial.before.get(&victim).copied().or(lessons.quiet(host.now));
-            let slowed = quiet.is_some_and(|quiet| view.is_slower(&quiet, SAME));
-            let worse = slowed || quiet.is_none_or(|quiet| view.mean > quiet.mean * HIGHER_MEAN);
-            worst.moved |= worse || quiet.is_none_or(|quiet| tail > quiet.tail * SAME);
+            let quiet = lessons.quiet(host.now);
+            let before = trial.before.get(&victim).copied().or(quiet);
+            let slowed = before.is_some_and(|before| view.is_slower(&before, SAME));
+            let worse = is_worse(&view, before);
+            // A disk that is already felt leaves no room for a leap, whoever uses it.
+            let calm = if trial.suspect.is_by_cpu() { before } else { quiet };
+            worst.moved |= is_worse(&view, calm) || calm.is_none_or(|calm| tail > calm.tail * SAME);
             if (exposed || share > 1.0) && (worse, share) > (worst.finding.is_some(), worst.share) {
                 let finding = worse.then_some(Finding { victim, view, slowed });
                 let patience = if trial.purpose == Purpose::Meet { 2 } else { STRAINED_STEPS };
@@ -83,6 +86,10 @@ impl Search {
         }
         Some(worst)
     }
+}
+
+fn is_worse(view: &View, other: Option<View>) -> bool {
+    other.is_none_or(|other| view.is_slower(&other, SAME) || view.mean > other.mean * HIGHER_MEAN)
 }
 
 fn length(trial: &Trial, service: &Service) -> Duration {

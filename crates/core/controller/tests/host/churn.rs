@@ -2,17 +2,17 @@
 
 use std::collections::VecDeque;
 
-use crate::world::{CPU, TARGET, World};
+use tailbound_controller::Use;
 
-/// Starts a job every `gap` seconds for 20 minutes, three at a time, of which one in `one_in` does
+use crate::world::{CPU, DISK, TARGET, World};
+
+/// Starts a job every `gap` seconds for 20 minutes, three at a time, of which one in three does
 /// `harm`. Returns the share of bad windows, and the share of their work that the rest kept.
-fn churn(seed: u64, rate: f64, gap: f64, one_in: u32, harm: f64) -> (f64, f64) {
-    let mut world = World::new(seed, rate);
-    world.service_use.cpu = rate / 1000.0;
+fn churn(mut world: World, gap: f64, appetite: Use, harm: f64) -> (f64, f64) {
     let (mut running, mut kept) = (VecDeque::new(), Vec::new());
     for count in 0..(1200.0 / gap) as u32 {
-        let guilty = count % one_in == 0;
-        running.push_back((world.add(CPU, if guilty { harm } else { 0.0 }), guilty));
+        let guilty = count % 3 == 0;
+        running.push_back((world.add(appetite, if guilty { harm } else { 0.0 }), guilty));
         world.run(gap);
         if running.len() == 3 {
             let (job, guilty) = running.pop_front().unwrap();
@@ -20,15 +20,8 @@ fn churn(seed: u64, rate: f64, gap: f64, one_in: u32, harm: f64) -> (f64, f64) {
             kept.extend((!guilty).then_some(work / (3.0 * gap)));
         }
     }
-    // A quiet service's seconds are pooled until they hold 1,000 requests.
-    let seconds: Vec<_> = world.windows.values().collect();
-    let windows = seconds.chunks_exact((1000.0 / rate).ceil() as usize);
-    let is_bad = |window: &&[&(u64, u64)]| {
-        let (all, late) =
-            window.iter().fold((0, 0), |sum, second| (sum.0 + second.0, sum.1 + second.1));
-        TARGET.quantile.is_over(late, all)
-    };
-    let bad = windows.clone().filter(is_bad).count() as f64 / windows.len() as f64;
+    let bad = world.windows.values().filter(|(all, late)| TARGET.quantile.is_over(*late, *all));
+    let bad = bad.count() as f64 / world.windows.len() as f64;
     let mean = kept.iter().sum::<f64>() / kept.len() as f64;
     (bad, mean)
 }
@@ -36,9 +29,20 @@ fn churn(seed: u64, rate: f64, gap: f64, one_in: u32, harm: f64) -> (f64, f64) {
 #[test]
 fn a_stream_of_harmful_jobs_breaks_under_one_window_in_a_hundred() {
     for (seed, gap, harm) in [(4, 4.0, 6.0), (5, 12.0, 20.0), (6, 25.0, 3.0)] {
-        let (bad, kept) = churn(seed, 1500.0, gap, 3, harm);
+        let mut world = World::new(seed, 1500.0);
+        world.service_use.cpu = 1.5;
+        let (bad, kept) = churn(world, gap, CPU, harm);
         assert!(bad < 0.01 && kept > 0.85, "every {gap} s: {bad} bad, {kept} kept");
     }
+}
+
+#[test]
+fn a_harmless_writer_is_not_blamed_for_a_capped_one_beside_it() {
+    let mut world = World::new(4, 1500.0);
+    world.service_use.disk = 6e6;
+    world.run(3.0);
+    let (bad, kept) = churn(world, 12.0, DISK, 40.0);
+    assert!(bad < 0.001 && kept > 0.7, "{bad} bad, {kept} kept");
 }
 
 #[test]
