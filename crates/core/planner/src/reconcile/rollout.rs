@@ -39,7 +39,7 @@ impl Planner {
                     step(transaction, change);
                 }
             }
-            _ if roster.is_whole() => step(transaction, settle(None)),
+            _ if roster.is_rolled_out(survey) => step(transaction, settle(None)),
             Rollout::Rolling | Rollout::RollingBack => {
                 if let Some(failure) = self.find_failure(survey, transaction, roster) {
                     step(transaction, settle(Some(failure)));

@@ -80,6 +80,10 @@ impl Surplus {
     }
 }
 
+fn stays_ready(survey: &Survey, replica: &Replica) -> bool {
+    replica.is_ready() && survey.since(replica.task.since) >= SETTLE
+}
+
 impl<'a> Roster<'a> {
     pub(super) fn new(survey: &Survey<'a>, job: &'a Job) -> Self {
         let mut keepers = vec![None::<Replica>; job.current.replicas as usize];
@@ -114,6 +118,11 @@ impl<'a> Roster<'a> {
         self.is_staffed() && self.surplus.iter().all(|(_, cause)| *cause == Surplus::Lost)
     }
 
+    /// Whether it is whole, and every replica has outlived a crash at start-up.
+    pub(super) fn is_rolled_out(&self, survey: &Survey) -> bool {
+        self.is_whole() && self.filled().all(|keeper| stays_ready(survey, keeper))
+    }
+
     /// Whether no rollout or move is under way.
     pub(super) fn is_settled(&self) -> bool {
         self.job.rollout == Rollout::Complete
@@ -122,10 +131,10 @@ impl<'a> Roster<'a> {
 
     /// Whether `keeper` has shown that it can take an older replica's traffic.
     pub(super) fn is_proven(&self, survey: &Survey, keeper: &Replica) -> bool {
-        let ready_for = survey.since(keeper.task.since);
-        if !keeper.is_ready() || ready_for < SETTLE {
+        if !stays_ready(survey, keeper) {
             return false;
         }
+        let ready_for = survey.since(keeper.task.since);
         // A version that is being undone, or is already in breach, sets no bar.
         let lenient = self.was_breaching || self.job.rollout == Rollout::RollingBack;
         if keeper.task.class != Class::Guaranteed || lenient {

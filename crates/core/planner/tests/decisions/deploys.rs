@@ -99,6 +99,23 @@ fn a_refused_version_leaves_the_old_one_running() {
 }
 
 #[test]
+fn a_first_version_that_keeps_dying_soon_after_its_start_never_rolls_out() {
+    let mut world = World::new(1, 1.0);
+    world.accept("web v1; class = 'reserved'");
+    for _ in 0..3 {
+        world.crashing.clear();
+        world.run_checking(1, |world| assert_ne!(world.job("web").rollout, Rollout::Complete));
+        assert_eq!(world.ready("web"), ["h1"]);
+        world.crashing.insert("h1".into());
+        world.run(1);
+        assert_eq!(world.job("web").state(), JobState::Failed);
+    }
+    world.crashing.clear();
+    world.run(3);
+    assert_eq!(world.job("web").state(), JobState::Running);
+}
+
+#[test]
 fn a_first_version_that_never_starts_fails_and_its_fix_takes_its_room() {
     let mut world = World::new(1, 1.0);
     world.programs.insert("typo", Program { starts: false, ..IDLE });
@@ -106,7 +123,7 @@ fn a_first_version_that_never_starts_fails_and_its_fix_takes_its_room() {
     world.run(2);
     assert_eq!(world.job("web").state(), JobState::Failed);
     world.accept("web v1; promise");
-    world.run(2);
+    world.run(3);
     assert_eq!(
         (world.job("web").state(), programs(&world)),
         (JobState::Running, vec!["v1".into()])
