@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod deploys;
+mod explanations;
 mod failures;
 mod spans;
 mod support;

@@ -126,3 +126,15 @@ async fn a_plan_shows_the_change_or_the_refusal_and_changes_nothing() {
         false
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_placements_do_not_crowd_a_refusal_out_of_why() {
+    let cluster = hollow_cluster(1, 4).await;
+    let api = Api::of(&cluster, "server-1");
+    let job =
+        |cpu: f64| json!({"command": ["x"], "class": "reserved", "replicas": 100, "cpu": cpu});
+    api.expect(409, "PUT /v1/jobs/web", &job(64.0).to_string()).await;
+    api.expect(200, "PUT /v1/jobs/web", &job(0.1).to_string()).await;
+    let why = api.get("/v1/jobs/web/why").await;
+    assert_eq!(why["events"][0]["kind"], "refused", "{why}");
+}

@@ -1,0 +1,45 @@
+//! `GET /v1/jobs/NAME/why`: a job's standing, with the measurements and decisions behind it.
+
+mod findings;
+mod history;
+
+use std::sync::Arc;
+
+use axum::{Extension, extract::State, response::Response};
+use tailbound_api::{Why, WhyQuery};
+use tailbound_ledger::{EventKind, Refusal};
+use tailbound_model::{HostName, JobName};
+use tailbound_planner::Survey;
+
+use crate::{
+    http::{ApiResult, Cleared, Name, Query, json_aside},
+    replica::Replica,
+};
+
+pub async fn explain(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Name(name): Name<JobName>,
+    Query(query): Query<WhyQuery>,
+) -> ApiResult<Response> {
+    json_aside(move || {
+        replica.measurements.survey(&ledger, |survey| why(&survey, name, query.host.as_ref()))
+    })
+    .await
+}
+
+fn why(survey: &Survey, name: JobName, only: Option<&HostName>) -> ApiResult<Why> {
+    if let Some(host) = only.filter(|host| survey.ledger.host_named(host.as_str()).is_none()) {
+        return Err(Refusal::UnknownHost(host.clone()).into());
+    }
+    let job = survey.ledger.job_named(name.as_str());
+    let events = history::decisions(survey.ledger, &name, only);
+    let refusal = events.iter().rfind(|event| event.kind == EventKind::Refused.name());
+    let summary = match (job, refusal.and_then(|event| event.reason.as_ref())) {
+        (Some(job), _) => findings::summary(survey, job),
+        (None, Some(reason)) => format!("{name} was refused: {reason}"),
+        (None, None) => return Err(Refusal::UnknownJob(name).into()),
+    };
+    let findings = job.map(|job| findings::of(survey, job, only)).unwrap_or_default();
+    Ok(Why { job: name, summary, findings, events })
+}

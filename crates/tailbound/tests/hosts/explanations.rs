@@ -1,0 +1,61 @@
+//! What `why` tells the owners of a throttled job, of the service beside it, and of a bystander.
+
+use tailbound_client::api::{Why, WhyQuery};
+use tailbound_devcluster::Cluster;
+use tailbound_model::TaskState;
+use tailbound_workloads::load::{Client, Plan};
+
+use crate::{
+    common::{self, eventually},
+    support::{Hog, ready_task, task_in},
+};
+
+const SLOW: &str = r#"
+    name = "slow"
+    command = ["tailbound", "lab", "service", "--delay", "30ms"]
+    promise = "p99 under 10 ms at 100 requests per second"
+    cpu = 0.5
+    ready = { http = "/ready" }
+"#;
+
+async fn why(cluster: &Cluster, job: &str) -> Why {
+    cluster.client().why(job, WhyQuery::default()).await.unwrap()
+}
+
+async fn why_finding(cluster: &Cluster, job: &str, text: &str) -> Why {
+    let has_text = |why: &Why| why.findings.iter().any(|finding| finding.message.contains(text));
+    eventually(text, async || Some(why(cluster, job).await).filter(has_text)).await
+}
+
+fn tells_of_the_floor(why: &Why) -> bool {
+    why.events.iter().any(|event| event.kind == "throttled" && event.job.is_none())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_throttle_is_explained_to_those_whom_it_touched_and_to_no_others() {
+    let cluster = common::start(common::small_config(1)).await;
+    common::submit(&cluster, SLOW).await;
+    let address = ready_task(&cluster, "slow").await.address.unwrap().parse().unwrap();
+    let load = Client::start(Plan::steady(50.0, Vec::new()), vec![address]);
+    why_finding(&cluster, "slow", "no best-effort work runs here").await;
+
+    let _hog = Hog::start(&cluster, "tasks = 1\ncpu = 0.01").await;
+    let throttled = why_finding(&cluster, "hog", "the tail of slow is now at").await;
+    assert!(throttled.summary.ends_with("it is throttled on 1 host"), "{throttled:#?}");
+    why_finding(&cluster, "slow", "all best-effort work here is throttled").await;
+    eventually("the event", async || Some(why(&cluster, "hog").await).filter(tells_of_the_floor))
+        .await;
+
+    drop(load);
+    for job in ["slow", "hog"] {
+        cluster.client().stop(job).await.unwrap();
+        task_in(&cluster, job, TaskState::Stopped).await;
+    }
+    let stopped = why(&cluster, "hog").await;
+    assert!(tells_of_the_floor(&stopped), "{stopped:#?}");
+
+    common::submit(&cluster, "name = 'later'\ncommand = ['sleep', '1000']\ncpu = 0.01").await;
+    ready_task(&cluster, "later").await;
+    let later = why(&cluster, "later").await;
+    assert!(!tells_of_the_floor(&later), "{later:#?}");
+}
