@@ -5,9 +5,9 @@ use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap},
 };
 
-use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use rand::{RngExt, rngs::SmallRng};
 use tailbound_ledger::{Change, HostId, Job};
-use tailbound_model::{JobId, Resources, counted};
+use tailbound_model::{JobId, Resources};
 
 use super::{Dispatcher, harm::expected_kept, room::Room, sharing::Sharing, spread::Spread};
 use crate::{
@@ -186,41 +186,4 @@ impl<'a> Round<'a> {
 
 fn rank(room: &Room, size: Resources, kept_thousandths: u32, rng: &mut SmallRng) -> u32 {
     (room.appeal(size, kept_thousandths as f32 / 1000.0) * 1e6) as u32 + rng.random_range(0..1000)
-}
-
-impl Survey<'_> {
-    /// Why the job's queued tasks have no host yet, with the closest host's numbers.
-    pub fn explain_queue(&self, job: &Job) -> Option<String> {
-        let (queued, size) = (job.queued(), job.size());
-        if queued == 0 {
-            return None;
-        }
-        let hosts =
-            eligible_hosts(self.ledger, &job.spec().require, &mut SmallRng::seed_from_u64(0));
-        let suitable = hosts.filter(|host| {
-            self.suits(host, job).and_then(|()| self.port_room(host, job, None)).is_ok()
-        });
-        let rooms: Vec<_> = suitable.map(|host| Room::measure(self, host)).collect();
-        let short = rooms.iter().filter(|room| size.memory > room.memory).count();
-        let open = rooms.iter().filter(|room| room.takes(size, Sharing::of(self, job))).count();
-        let merit = |room: &Room| (size.memory <= room.memory, room.appeal(size, 1.0));
-        let closest =
-            rooms.iter().reduce(|best, room| if merit(room) > merit(best) { room } else { best });
-        let cause =
-            closest.map_or("no open host has the required labels and ports".into(), |room| {
-                format!(
-                    "of {}, {short} lack the memory, {} lack idle CPU, and {open} have room, \
-                 shared in turn by {}; the closest, {}",
-                    counted(rooms.len(), "suitable host"),
-                    rooms.len() - short - open,
-                    counted(self.ledger.waiting().len(), "waiting job"),
-                    room.describe()
-                )
-            });
-        let waited = self.since(job.queued_since).as_secs();
-        Some(format!(
-            "{} of {size} each, queued for up to {waited} s: {cause}",
-            counted(queued, "task")
-        ))
-    }
 }

@@ -2,6 +2,7 @@
 
 mod balance;
 mod dispatch;
+mod explain;
 mod harm;
 mod moves;
 mod relocate;

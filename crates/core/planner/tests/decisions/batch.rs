@@ -27,6 +27,23 @@ fn every_task_completes_once_and_stays_readable_for_ten_minutes() {
 }
 
 #[test]
+fn a_task_that_can_never_be_placed_is_told_what_to_change() {
+    let mut world = World::new(1, 4.0);
+    world.accept("holder x; class = 'reserved'; ports.http = 80");
+    for (fields, expected) in [
+        ("memory = '9GiB'", "the largest, h1, has 8 GiB"),
+        ("require.zone = 'c'", "no host has zone=c"),
+        ("require.host = 'h9'", "no host has host=h9"),
+        ("ports.http = 80", "h1: another task holds port 80"),
+    ] {
+        world.accept(&format!("run x; tasks = 1; {fields}"));
+        world.run(1);
+        let cause = world.survey().explain_queue(world.job("run")).unwrap();
+        assert!(cause.contains(expected), "{cause}");
+    }
+}
+
+#[test]
 fn failures_use_retries_and_evictions_do_not() {
     let mut world = World::new(1, 4.0);
     world.accept("run flaky; tasks = 1; retries = 2; memory = '6GiB'");
@@ -34,7 +51,8 @@ fn failures_use_retries_and_evictions_do_not() {
     let receipt = world.accept("web web; promise; memory = '4GiB'");
     assert_eq!(receipt.displaced.len(), 1);
     world.run(1);
-    assert!(world.survey().explain_queue(world.job("run")).unwrap().contains("1 lack the memory"));
+    let cause = world.survey().explain_queue(world.job("run")).unwrap();
+    assert!(cause.contains("1 host short of memory"), "{cause}");
     world.programs.insert("flaky", Program { exit: Some(false), ..IDLE });
     world.request(Request::Stop { job: "web".parse().unwrap() });
     world.run(5);

@@ -1,0 +1,72 @@
+//! Says why a best-effort job's tasks are still queued.
+
+use rand::{SeedableRng, rngs::SmallRng};
+use tailbound_ledger::{Host, Job};
+use tailbound_model::counted;
+
+use super::{room::Room, sharing::Sharing};
+use crate::{Survey, placement::eligible_hosts};
+
+impl<'a> Survey<'a> {
+    /// Why the job's queued tasks have no host yet, with the closest host's numbers.
+    pub fn explain_queue(&self, job: &'a Job) -> Option<String> {
+        let (queued, size) = (job.queued(), job.size());
+        if queued == 0 {
+            return None;
+        }
+        let require = &job.spec().require;
+        let hosts = eligible_hosts(self.ledger, require, &mut SmallRng::seed_from_u64(0));
+        let (mut suitable, mut obstacle) = (Vec::new(), None);
+        for host in hosts.filter(|host| host.missing_label(require).is_none()) {
+            match self.suits(host, job).and_then(|()| self.port_room(host, job, None)) {
+                Ok(_) => suitable.push(host),
+                Err(miss) => obstacle = Some((host, miss)),
+            }
+        }
+        let cause = self.want_of_room(job, &suitable).unwrap_or_else(|| match obstacle {
+            Some((host, miss)) => {
+                format!("no host is open to it ({}: {})", host.name(), miss.describe(self, size))
+            }
+            None if require.is_empty() => "the cluster has no hosts".into(),
+            None => {
+                let labels: Vec<_> = require.iter().map(|(k, v)| format!("{k}={v}")).collect();
+                format!("no host has {}; change `require`, or label a host", labels.join(" and "))
+            }
+        });
+        let waited = self.since(job.queued_since).as_secs();
+        Some(format!(
+            "{} of {size} each, queued for up to {waited} s: {cause}",
+            counted(queued, "task")
+        ))
+    }
+
+    /// What the hosts that could otherwise run the job are short of, if there are any.
+    fn want_of_room(&self, job: &Job, hosts: &[&'a Host]) -> Option<String> {
+        let size = job.size();
+        let largest = hosts.iter().max_by_key(|host| host.budget.memory)?;
+        if size.memory > largest.budget.memory {
+            return Some(format!(
+                "no host is that large (the largest, {}, has {}); lower `memory`, or add a host",
+                largest.name(),
+                largest.budget.memory
+            ));
+        }
+        let rooms: Vec<_> = hosts.iter().map(|host| Room::measure(self, host)).collect();
+        let short = rooms.iter().filter(|room| size.memory > room.memory).count();
+        let open = rooms.iter().filter(|room| room.takes(size, Sharing::of(self, job))).count();
+        let turns = counted(self.ledger.waiting().len(), "waiting job");
+        let groups = [
+            (short, "short of memory".to_owned()),
+            (rooms.len() - short - open, "short of idle CPU".to_owned()),
+            (open, format!("with room, shared in turn by {turns}")),
+        ];
+        let groups = groups.into_iter().filter(|(hosts, _)| *hosts > 0);
+        let groups: Vec<_> =
+            groups.map(|(hosts, state)| format!("{} {state}", counted(hosts, "host"))).collect();
+        let merit = |room: &Room| (size.memory <= room.memory, room.appeal(size, 1.0));
+        let closest = rooms
+            .iter()
+            .reduce(|best, room| if merit(room) > merit(best) { room } else { best })?;
+        Some(format!("{} (closest: {})", groups.join("; "), closest.describe()))
+    }
+}
