@@ -11,7 +11,9 @@ use tailbound_transport::enrol::NodeArgs;
 
 /// Runs one replica of the scheduler, with the HTTP API
 #[derive(Debug, clap::Args)]
-#[command(group = clap::ArgGroup::new("start").args(["init", "init_only", "join", "restore", "recover", "rescue_token"]))]
+#[command(group = clap::ArgGroup::new("start").args(["init", "init_only", "restore", "recover", "rescue_token"]))]
+// The repairs ignore --join, which an operator's shell may hold in TAILBOUND_JOIN.
+#[command(group = clap::ArgGroup::new("cluster").args(["init", "init_only", "join"]))]
 #[command(group = clap::ArgGroup::new("new_epoch").args(["restore", "recover"]))]
 pub struct Options {
     #[command(flatten)]
@@ -177,6 +179,14 @@ mod tests {
         assert_eq!(api_url("--advertise 10.0.0.5").unwrap(), "https://10.0.0.5:7401");
         assert_eq!(api_url("--advertise fd00::5").unwrap(), "https://[fd00::5]:7401");
         assert_eq!(api_url("--advertise s1.lan --api 0.0.0.0:443").unwrap(), "https://s1.lan:443");
+    }
+
+    #[test]
+    fn repairs_take_the_settings_that_the_server_runs_with() {
+        for repair in ["--recover", "--restore backup", "--rescue-token"] {
+            assert!(api_url(&format!("--join 127.0.0.1:7401 {repair}")).is_ok(), "{repair}");
+            assert!(api_url(&format!("--init {repair}")).is_err(), "{repair}");
+        }
     }
 
     #[test]
