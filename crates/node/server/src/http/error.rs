@@ -44,9 +44,8 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, "invalid_request", format!("{field}: {fix}")).at(field)
     }
 
-    /// There is no `kind` of that name; `list` is the route that shows those that exist.
-    pub fn not_found(kind: &str, name: impl Display, list: &str) -> Self {
-        let message = format!("there is no {kind} named \"{name}\"; GET {list} lists them");
+    /// The request names something that does not exist.
+    pub fn not_found(message: String) -> Self {
         Self::new(StatusCode::NOT_FOUND, "not_found", message)
     }
 

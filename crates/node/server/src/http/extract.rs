@@ -47,7 +47,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
             // The standard library's messages for numbers do not say what was expected.
             let fix = match cause.as_str() {
                 "invalid float literal" => "give a number, such as a time in Unix seconds",
-                "invalid digit found in string" => "give a whole number that is not negative",
+                "invalid digit found in string" => "give a whole number, in digits alone",
                 "number too large to fit in target type" => "give a smaller number",
                 other => other,
             };

@@ -6,7 +6,7 @@ use axum::{
     Extension, Json,
     body::Body,
     extract::State,
-    http::{StatusCode, header},
+    http::header,
     response::{IntoResponse, Response},
 };
 use tailbound_api::{Cluster, Committed, Health, Member};
@@ -74,10 +74,10 @@ pub async fn remove_member(
     let members = replica.consensus.members();
     if !members.iter().any(|seat| seat.member.name == name.as_str()) {
         let message = format!(
-            "there is no server named {name}; GET /v1/cluster lists them. If its removal was cut \
-             short, finish with `tailbound revoke server {name}`"
+            "there is no server named {name}; `tailbound cluster members` lists them. If its \
+             removal was cut short, finish with `tailbound revoke server {name}`"
         );
-        return Err(ApiError::new(StatusCode::NOT_FOUND, "not_found", message));
+        return Err(ApiError::not_found(message));
     }
     // Only a leader can write the revocation, so the gate must take this request to the next one.
     if replica.me.name == name.as_str() && members.iter().filter(|seat| seat.voter).count() > 1 {

@@ -56,6 +56,7 @@ pub async fn read(
 
 fn time(field: &str, given: Option<f64>) -> ApiResult<Option<f64>> {
     match given {
+        Some(..0.0) => Err(ApiError::invalid(field, "give a Unix time, which is not negative")),
         Some(time) if !(0.0..LATEST_TIME).contains(&time) => {
             Err(ApiError::invalid(field, "give a time in Unix seconds, not milliseconds"))
         }

@@ -63,8 +63,11 @@ fn choose(
     let mut chosen: Vec<_> = match only {
         None => all.by_ref().take(MAX_TASKS).collect(),
         Some(only) => vec![all.find(|(task, _)| *task == only).ok_or_else(|| {
-            let list = format!("/v1/jobs/{}", job.name());
-            ApiError::not_found("placed task", only, &list).at("task")
+            let name = job.name();
+            let message = format!(
+                "{name} has no task {only} on a host; `tailbound status {name} --all` lists its tasks"
+            );
+            ApiError::not_found(message).at("task")
         })?],
     };
     chosen.sort_unstable();
