@@ -25,10 +25,10 @@ pub use template::port_variable;
 
 use crate::tree::Node;
 
-/// Reads a job file: JSON if it starts with `{`, else TOML.
+/// Reads a job file: JSON if it starts with `{` or with one of JSON's comments, else TOML.
 pub fn parse(file: impl AsRef<[u8]>) -> Result<JobSpec, Error> {
     let text = syntax::decode(file.as_ref())?;
-    let is_json = text.trim_start().starts_with('{');
+    let is_json = text.trim_start().starts_with(['{', '/']);
     read_text(&text, if is_json { syntax::json } else { syntax::toml }, None)
 }
 

@@ -75,6 +75,8 @@ fn toml_error(text: &str, error: &toml::de::Error) -> Error {
         "replace the curly quotes with straight ones (\")"
     } else if line.contains(['\u{a0}', '\u{200b}', '\u{202f}', '\u{3000}', '\u{feff}']) {
         "the line has a non-breaking or invisible space, as pasted text often does; retype it"
+    } else if line.trim_start().starts_with("```") {
+        "remove the Markdown fence lines around the job"
     } else if error.message().contains("duplicate") {
         "keep only one"
     } else if !line.contains('=') && line.contains(':') {

@@ -74,6 +74,14 @@ fn line_ends_and_byte_order_marks_change_nothing() {
 }
 
 #[test]
+fn a_json_file_may_open_with_a_comment() {
+    let job = r#"{"name": "web", "command": ["serve"]}"#;
+    for comment in ["// exported", "/* exported */"] {
+        assert_eq!(parse(format!("{comment}\n{job}")), Ok(parse(job).unwrap()));
+    }
+}
+
+#[test]
 fn amounts_mean_the_same_however_they_are_spelt() {
     assert_same("cpu", "0.5", &["500m", "0.5", ".5 cores", " 500 millicores ", "0.500", "5.0E-1"]);
     assert_same("memory", "1073741824", &["1Gi", "1024MiB", "1 GiB", "1,024 mib", "1gib"]);
@@ -141,6 +149,7 @@ fn each_mistake_gets_its_field_its_line_and_a_fix() {
         ("ready = { http = \"/a\\r\\nX: y\" }", "ready.http", "no spaces"),
         ("image = \"--privileged\"", "image", "expected an image"),
         ("name = \"again\"", "name", "keep only one"),
+        ("```", "", "Markdown fence"),
     ];
     for (lines, field, fix) in mistakes {
         let error = with(lines).expect_err(lines);
