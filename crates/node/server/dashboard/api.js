@@ -1,6 +1,7 @@
 // Calls the HTTP API with the token of this tab.
 
 export class Unauthorized extends Error {}
+export class NotFound extends Error {}
 
 /** @param {string} token */
 export function setToken(token) {
@@ -23,7 +24,8 @@ export async function get(segments, query = {}) {
   });
   const body = await response.json();
   if (response.ok) return body;
-  throw response.status === 401 ? new Unauthorized(body.error.message) : new Error(body.error.message);
+  if (response.status === 401) throw new Unauthorized(body.error.message);
+  throw response.status === 404 ? new NotFound(body.error.message) : new Error(body.error.message);
 }
 
 /** @returns {Promise<Host[]>} */

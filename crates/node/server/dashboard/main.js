@@ -1,6 +1,6 @@
 // Picks the page from the address, and redraws it every few seconds.
 
-import { setToken, Unauthorized } from "./api.js";
+import { NotFound, setToken, Unauthorized } from "./api.js";
 import { html, note, section } from "./dom.js";
 import { clock } from "./format.js";
 import { hostPage } from "./host.js";
@@ -27,6 +27,12 @@ function page() {
   return overviewPage(searchParams);
 }
 
+/** @type {(error: unknown) => HTMLElement[]} */
+function explainAbsence(error) {
+  if (!(error instanceof NotFound)) throw error;
+  return [section("Not found", note(error.message))];
+}
+
 /** @type {(problem: string) => HTMLElement} */
 function signIn(problem) {
   const input = html("input", { type: "password", "aria-label": "API token", required: "", autocomplete: "off" });
@@ -47,7 +53,7 @@ function signIn(problem) {
 async function draw(navigated) {
   const turn = ++latest;
   try {
-    const parts = await page();
+    const parts = await page().catch(explainAbsence);
     if (turn !== latest) return;
     // A redraw would drop what the user is selecting.
     if (navigated || getSelection()?.type !== "Range") main.replaceChildren(...parts);

@@ -45,6 +45,7 @@ type Host = {
 type JobSummary = {
   name: string;
   class: string;
+  batch: boolean;
   state: string;
   counts: { queued: number; running: number; succeeded: number; failed: number };
 };
@@ -58,7 +59,7 @@ type Task = {
   reason: string | null;
 };
 type Job = JobSummary & { version: number; promise: string | null; promise_state: string | null; tasks: Task[] };
-type Why = { summary: string; findings: { message: string }[] };
+type Why = { summary: string; findings: { host: string | null; message: string }[]; events: ClusterEvent[] };
 type Logs = { logs: { task: number; text: string; error?: string }[] };
 
 type TargetCount = { quantile: number; target_ms: number; measured_ms: number | null };

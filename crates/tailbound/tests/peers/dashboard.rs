@@ -40,6 +40,8 @@ async fn it_shows_promises_hosts_and_refusals_and_keeps_text_as_text() {
     assert!(overview.contains("aria-label=\"301 hosts\"") && overview.contains("short of CPU"));
     assert!(shown("/job/web", "class=\"tail\" d=\"M").await.contains("target of 25 ms"));
     assert!(!shown("/job/noisy", "&lt;img src=x").await.contains("<img"));
+    shown("/job/huge", "huge was refused: 0 of 1").await;
+    shown("/job/unknown", "Not found").await;
     shown("/host/hollow-1", "1 of 32 cores").await;
 
     let refused = render(&cluster, "/", "wrong");
