@@ -98,7 +98,7 @@ fn describe(spec: &JobSpec) -> String {
 
 /// Reads a job from a file, or from standard input for `-`.
 pub fn read_job(path: &Path) -> Outcome<JobSpec> {
-    let name = path.display();
+    let name = if path == "-" { "standard input".into() } else { path.to_string_lossy() };
     let bytes = read_bounded(path)
         .map_err(|cause| Failure::bad_input(format!("cannot read {name}: {cause}")))?;
     tailbound_jobfile::parse(bytes).map_err(|error| {

@@ -5,10 +5,11 @@ mod common;
 use std::{
     io::{BufRead, BufReader, Write},
     process::{Command, Stdio},
+    time::Instant,
 };
 
 use serde_json::Value;
-use tailbound_devcluster::Cluster;
+use tailbound_devcluster::{Cluster, Config};
 
 const WEB: &str = r#"
 name = "web"
@@ -81,8 +82,8 @@ async fn a_service_is_planned_deployed_changed_and_stopped() {
     tailbound("restart web --wait", "").exits(0);
     let after = common::ready_tasks(&cluster, "web", 2).await;
     assert!(after.iter().all(|task| before.iter().all(|old| old.id != task.id)));
-    assert!(!tailbound("status web", "").says("--all").out.contains("stopped"));
-    tailbound("status web --all", "").says("stopped");
+    assert!(!tailbound("status web", "").says("--all").out.contains("  stopped  "));
+    tailbound("status web --all", "").says("  stopped  ");
 
     tailbound("host drain host-1 --wait", "").exits(0).says("host-1 is drained");
     assert_eq!(tailbound("host show host-1 --json", "").json()["tasks"], 0);
@@ -117,6 +118,20 @@ async fn exit_codes_tell_refused_bad_unknown_and_failed_apart() {
     tailbound(&format!("stop endless --key {key}"), "").exits(0);
     cluster.kill("server-1").unwrap();
     run(cluster.command(), "stop web", "").exits(1).says("nothing changed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_service_is_not_averaged_over_the_time_before_it_started() {
+    let cluster = common::start(Config { hollow: 1, ..common::small_config(0) }).await;
+    let submitted = Instant::now();
+    common::submit(&cluster, "name = 'web'\ncommand = ['x']\npromise = 'p99 < 1s at 100 rps'")
+        .await;
+    let seconds: u64 = common::eventually("a measured rate", async || {
+        let status = run(cluster.command(), "status web", "").out;
+        status.split_once("per second over the last ")?.1.split_once(' ')?.0.parse().ok()
+    })
+    .await;
+    assert!(seconds <= submitted.elapsed().as_secs() + 1, "over the last {seconds} s");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -192,12 +207,14 @@ async fn a_restored_backup_has_the_jobs_of_its_time() {
     let backup = cluster.dir().join("backup").display().to_string();
     run(cluster.command(), "apply - --wait", WEB).exits(0);
     run(cluster.command(), &format!("snapshot save {backup}"), "").exits(0);
+    let save = |file: &str| run(cluster.command(), &format!("snapshot save {file}"), "");
+    save(&format!("{backup}s/today")).exits(2).says("there is no folder");
+    std::os::unix::fs::symlink(&backup, format!("{backup}.link")).unwrap();
+    save(&format!("{backup}.link")).exits(2).says("ordinary file");
     run(cluster.command(), "stop web", "").exits(0);
 
     cluster.wipe("server-1").unwrap();
-    let flags =
-        cluster.node("server-1").argv[2..].chunks(2).filter(|flag| !flag[0].starts_with("--join"));
-    let flags = flags.flatten().cloned().collect::<Vec<_>>().join(" ");
+    let flags = cluster.node("server-1").argv[2..].join(" ");
     run(cluster.command(), &format!("snapshot restore {backup} {flags}"), "").exits(0);
     cluster.restart("server-1").unwrap();
     common::ready_tasks(&cluster, "web", 1).await;
@@ -228,8 +245,7 @@ fn the_templates_and_examples_are_valid_and_never_overwritten() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_frozen_server_does_not_turn_a_refusal_into_an_unknown_outcome() {
-    let cluster =
-        common::start(tailbound_devcluster::Config { hosts: 1, ..common::config() }).await;
+    let cluster = common::start(Config { hosts: 1, ..common::config() }).await;
     let frozen =
         if cluster.leader().await.unwrap() == "server-3" { "server-2" } else { "server-3" };
     let frozen_first =

@@ -1,6 +1,11 @@
 //! `cluster` and `snapshot`.
 
-use std::{ffi::OsString, os::unix::process::CommandExt, path::PathBuf, process};
+use std::{
+    ffi::OsString,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process,
+};
 
 use serde_json::json;
 use tailbound_client::api::{Cluster, Health};
@@ -79,7 +84,7 @@ pub enum SnapshotCommand {
         #[command(flatten)]
         reading: Reading,
     },
-    /// Found a cluster from a backup, in an empty data folder
+    /// Make a stopped server's data folder, or an empty one, the only member of a backup's cluster
     Restore {
         /// A file from `snapshot save`
         file: PathBuf,
@@ -93,6 +98,7 @@ impl SnapshotCommand {
     pub async fn run(self) -> Outcome {
         match self {
             Self::Save { file, reading } => {
+                check_destination(&file)?;
                 let session = reading.connect()?;
                 let bytes = session.client.snapshot().await?;
                 tailbound_transport::write_private(&file, &bytes).map_err(|cause| {
@@ -111,4 +117,18 @@ impl SnapshotCommand {
             }
         }
     }
+}
+
+/// A backup replaces whatever is at its path, which must not be a link or a device such as
+/// /dev/stdout. A folder that is missing may be a disk that is not mounted, so it is not made.
+fn check_destination(file: &Path) -> Outcome {
+    let folder = file.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+    let fault = if file == "-" || file.symlink_metadata().is_ok_and(|found| !found.is_file()) {
+        "give the name of an ordinary file".to_owned()
+    } else if !folder.is_dir() {
+        format!("there is no folder {}", folder.display())
+    } else {
+        return Ok(());
+    };
+    Err(Failure::bad_input(format!("cannot write {}: {fault}", file.display())))
 }

@@ -81,11 +81,16 @@ fn interest(task: &Task, batch: bool) -> (u8, u32) {
     (rank, task.index)
 }
 
+/// One window over the last seconds, less any from before the job started, which would lower its rate.
 async fn recent_window(session: &Session, job: &JobName) -> Outcome<Option<Window>> {
     let to = tailbound_transport::clock::wall().0 / 1000 - SETTLING_SECONDS;
-    let (from, to) = (Some((to - RECENT_SECONDS) as f64), Some(to as f64));
-    let query = LatencyQuery { from, to, step: Some(RECENT_SECONDS), page: None };
-    Ok(session.client.latency(job.as_str(), query).await?.into_iter().next())
+    let first_window = async |from: u64, step| {
+        let (from, to) = (Some(from as f64), Some(to as f64));
+        let query = LatencyQuery { from, to, step: Some(step), page: None };
+        session.client.latency(job.as_str(), query).await.map(|list| list.into_iter().next())
+    };
+    let Some(first) = first_window(to - RECENT_SECONDS, 1).await? else { return Ok(None) };
+    Ok(first_window(first.start, to - first.start).await?)
 }
 
 /// "2 of 3 ready", or "10 of 12 succeeded, 2 running".
@@ -160,7 +165,10 @@ fn print_job(job: &Job, recent: Option<Window>, tasks_shown: usize) {
         .print();
     }
     if job.next.is_some() || job.tasks.len() > tasks_shown {
-        say(Text::styled(DIM, "There are more tasks; --all shows them."));
+        let only_stopped = job.next.is_none()
+            && job.tasks.iter().skip(tasks_shown).all(|task| task.state == TaskState::Stopped);
+        let rest = if only_stopped { "stopped" } else { "more" };
+        say(Text::styled(DIM, format!("There are {rest} tasks; --all shows them.")));
     }
 }
 
@@ -177,8 +185,8 @@ fn measured(recent: Option<Window>) -> Text {
             .then(Text::styled(style, format!("{quantile} {}", words::millis(measured))))
             .then(", ");
     }
-    let rate = grouped(window.count.div_ceil(RECENT_SECONDS));
-    text = text.then(format!("{rate} requests per second over the last {RECENT_SECONDS} s"));
+    let (rate, seconds) = (grouped(window.count.div_ceil(window.seconds)), window.seconds);
+    text = text.then(format!("{rate} requests per second over the last {seconds} s"));
     if window.errors > 0 {
         text = text.then(Text::styled(BAD, format!(", {} failed", grouped(window.errors))));
     }

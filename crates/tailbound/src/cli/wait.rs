@@ -6,7 +6,7 @@ use tailbound_client::{
     Error,
     api::{Job, JobState, RolloutState, Task},
 };
-use tailbound_model::{JobName, TaskState};
+use tailbound_model::{JobName, TaskState, grouped};
 
 use super::{Reading, Session, status::progress};
 use crate::{
@@ -123,7 +123,7 @@ pub async fn for_version(session: &Session, job: &JobName, version: Option<u64>)
 pub async fn for_stop(session: &Session, job: &JobName) -> Outcome {
     poll(session, async || match session.client.job_head(job.as_str(), 1).await {
         Ok(Job { summary, .. }) if summary.state == JobState::Stopping => {
-            Ok(Step::Going(format!("{} still running", summary.counts.running)))
+            Ok(Step::Going(format!("{} still running", grouped(summary.counts.running))))
         }
         Ok(Job { summary, .. }) if summary.state != JobState::Stopped => {
             Ok(Step::Failed(format!("{job} was submitted again, as version {}", summary.version)))
