@@ -9,18 +9,22 @@
 //!   suspects, checks that this helped, then lets them back one at a time and step by step. A job
 //!   that brings the harm back keeps a cap on the resource that it hurts through.
 //!
-//! `service` and `windows` turn spans and kernel queues into evidence; `job` and `cap` hold what is
+//! `service` and `windows` turn spans, the requests that `port` times, and kernel queues into
+//! evidence, and `doubt` says where that falls short; `job` and `cap` hold what is
 //! known about each best-effort job; `pacer` enforces a rate by freezing where no knob can.
 
 mod cap;
 mod controller;
 mod deltas;
+mod doubt;
 mod evidence;
 mod floor;
 mod intake;
 mod job;
 mod notices;
 mod pacer;
+mod pieces;
+mod port;
 mod queues;
 mod reading;
 mod recurring;
@@ -34,8 +38,9 @@ use std::time::Duration;
 pub use controller::{Controller, Decision, Health};
 pub use deltas::Deltas;
 pub use intake::{Clocks, Intake, Piece};
+pub use port::{Exchange, Exchanges, Pairing, Segment};
 pub use queues::{AcceptQueue, LinkQueue, reply_wait, run_queue_wait};
-pub use reading::{Guaranteed, Limits, Reading, ServiceReading, Use, Waits};
+pub use reading::{Guaranteed, Limits, PortReading, Reading, ServiceReading, Use, Waits};
 
 /// How often the controller is told the counters and decides.
 pub const TICK: Duration = Duration::from_millis(100);

@@ -70,6 +70,9 @@ pub(crate) fn describe(service: &Service, view: &View) -> String {
         view.missed,
         view.requests
     );
+    if view.late_at_port > view.missed {
+        text += &format!(", and {} between arrival and reply", view.late_at_port);
+    }
     let waits = view.waits;
     for (wait, place) in [
         (waits.socket, "in its sockets"),

@@ -43,6 +43,21 @@ pub struct ServiceReading {
     pub used: Use,
     /// The queues around it.
     pub waits: Waits,
+    /// Its requests as they came and went.
+    pub port: PortReading,
+}
+
+/// What was seen at a task's port. The default is a port with no traffic.
+#[derive(Clone, Debug, Default)]
+pub struct PortReading {
+    /// Requests, from their arrival to their reply. They come a few ticks after their spans.
+    pub timed: Vec<Piece>,
+    /// For how long several connections have waited, with no reply on any.
+    pub stuck_for: Duration,
+    /// Whether it has traffic that cannot be timed.
+    pub untimed: bool,
+    /// If so, the connections that were newly found to have waited past every target for a reply.
+    pub overdue: u64,
 }
 
 /// Rates of use.

@@ -29,7 +29,7 @@ struct Count {
     missed: u64,
 }
 
-/// The worst habit among the latest `warm` windows, in their spans or their queues.
+/// The worst habit among the latest `warm` windows, in their requests or their queues.
 pub(crate) fn find(windows: &Windows, targets: &[Target], warm: i64) -> Option<Recurring> {
     let pool = |quantile: Quantile, count: &dyn Fn(&Window) -> Count| {
         let (mut counts, mut judged) = (Vec::new(), 0);
@@ -44,8 +44,13 @@ pub(crate) fn find(windows: &Windows, targets: &[Target], warm: i64) -> Option<R
     };
     let spans = targets.iter().map(|&target| {
         pool(target.quantile, &|window| {
-            let tally = window.spans.tally(target);
-            tally.map_or_else(Count::default, |t| Count { judged: t.judged, missed: t.missed })
+            // Both are of the same requests.
+            let tallies =
+                [&window.spans, &window.timed].into_iter().filter_map(|s| s.tally(target));
+            tallies.fold(Count::default(), |most, tally| Count {
+                judged: most.judged.max(tally.judged),
+                missed: most.missed.max(tally.missed),
+            })
         })
     });
     // So few samples cannot show a rarer quantile.

@@ -4,12 +4,16 @@ use std::{collections::VecDeque, time::Duration};
 
 use tailbound_model::{Millicores, Mono, Quantile, Target, TaskId, WINDOW};
 use tailbound_sketch::Summary;
-use tailbound_wire::{Recurring, Resident, Tail};
+use tailbound_wire::{Doubt, Recurring, Resident, Tail};
 
 use crate::{
-    Guaranteed, Piece, ServiceReading, Use, Waits, evidence, recurring,
+    Guaranteed, ServiceReading, Use, Waits,
+    doubt::{self, Doubts},
+    evidence::{self, missed},
+    pieces::Pieces,
+    recurring,
     spikes::Spikes,
-    windows::{Grid, Windows},
+    windows::{Grid, Window, Windows},
 };
 
 /// Late requests are counted over each of these, so that a busy service alarms within a window and
@@ -17,9 +21,6 @@ use crate::{
 const HORIZONS: [Duration; 4] =
     [Duration::from_millis(300), Duration::from_secs(1), Duration::from_secs(5), HISTORY];
 const HISTORY: Duration = Duration::from_secs(20);
-
-/// Pieces this close together are of one slice, and differ only by the jitter of reading two clocks.
-const SAME_SLICE: Duration = Duration::from_millis(10);
 
 /// The windows behind a digest's `recent` tail.
 const RECENT_WINDOWS: i64 = 5;
@@ -46,6 +47,8 @@ pub(crate) struct View {
     pub requests: u64,
     /// Those that missed a target.
     pub missed: u64,
+    /// Those that did so between arrival and reply. The last few tenths of a second are not in yet.
+    pub late_at_port: u64,
     /// As a share of the tightest target, with the waits that spans miss.
     pub tail: f64,
     /// The median span in seconds, which shows a slowdown with far less noise than the tail.
@@ -70,8 +73,9 @@ pub(crate) struct Service {
     pub windows: Windows,
     /// Averaged over about a second.
     pub used: Use,
-    /// In order of time.
-    pieces: VecDeque<Piece>,
+    /// Its spans, and the requests that were timed at its port.
+    pieces: Pieces,
+    timed: Pieces,
     waits: VecDeque<(Mono, Waits)>,
     /// The ticks at which a request had waited too long outside the handler.
     queued: VecDeque<Mono>,
@@ -88,6 +92,8 @@ pub(crate) struct Service {
     /// What waits have lately added to its spans' tail, as a share of the tightest target.
     overhead: f64,
     pub recurring: Option<Recurring>,
+    doubts: Doubts,
+    doubt: Option<Doubt>,
     served_windows: i64,
     pub spikes: Spikes,
 }
@@ -98,7 +104,8 @@ impl Service {
             spec,
             windows: Windows::default(),
             used: Use::default(),
-            pieces: VecDeque::new(),
+            pieces: Pieces::default(),
+            timed: Pieces::default(),
             waits: VecDeque::new(),
             queued: VecDeque::new(),
             fresh_miss: false,
@@ -109,6 +116,8 @@ impl Service {
             recent: 0.0,
             overhead: 0.0,
             recurring: None,
+            doubts: Doubts::default(),
+            doubt: None,
             served_windows: 0,
             spikes: Spikes::default(),
         }
@@ -132,27 +141,32 @@ impl Service {
             self.heard_again.get_or_insert(now);
             let timely = now.since(piece.at) <= SPAN_PATIENCE;
             *(if timely { &mut self.last_timely } else { &mut self.last_tardy }) = Some(now);
-            let after = self.pieces.partition_point(|held| held.at <= piece.at + SAME_SLICE);
-            match after.checked_sub(1).map(|before| &mut self.pieces[before]) {
-                Some(held) if piece.at.since(held.at) < SAME_SLICE => {
-                    held.spans.merge(&piece.spans)
-                }
-                _ => self.pieces.insert(after, piece),
-            }
+            self.pieces.add(piece);
         }
-        while self.pieces.pop_front_if(|piece| now.since(piece.at) > HISTORY).is_some() {}
+        self.doubts.observe(now, &reading.port);
+        self.windows.add_overdue(grid.window(now), reading.port.overdue);
+        for piece in reading.port.timed {
+            self.windows.add_timed(grid.window(piece.at), &piece.spans);
+            self.fresh_miss |= missed(&piece.spans) > 0;
+            self.timed.add(piece);
+        }
+        self.pieces.forget_before(now - HISTORY);
+        self.timed.forget_before(now - HISTORY);
         while self.waits.pop_front_if(|(at, _)| now.since(*at) > HISTORY).is_some() {}
         while self.queued.pop_front_if(|at| now.since(*at) > HISTORY).is_some() {}
     }
 
     /// Updates the slower figures, once for each judged window.
     pub fn close_window(&mut self, now: Mono) {
-        let pooled = self.windows.pooled(RECENT_WINDOWS);
+        let pooled = self.windows.pooled(RECENT_WINDOWS, |window| &window.spans);
         self.median = pooled.quantile(Quantile::P50).unwrap_or_default();
         self.overhead = self.typical_wait(now - WINDOW * RECENT_WINDOWS as u32, now);
-        self.recent = (self.recent_spans(&pooled) + self.overhead).max(self.recent_waits(now));
+        self.recent = (self.recent_tail(|window| &window.spans) + self.overhead)
+            .max(self.recent_tail(|window| &window.timed))
+            .max(self.recent_waits(now));
         let warm = now.since(self.spec.started + self.spec.warmup).as_secs();
         self.recurring = recurring::find(&self.windows, &self.spec.targets, warm as i64);
+        self.doubt = self.find_doubt(now, warm as i64);
         let served = self.windows.get(0).is_some_and(|window| !window.spans.is_empty());
         self.served_windows += i64::from(served);
         let cold = self.served_windows < COLD_WINDOWS + RECENT_WINDOWS
@@ -162,16 +176,26 @@ impl Service {
     }
 
     /// Few requests give a noisy tail, which counts only as far as a longer stretch agrees.
-    fn recent_spans(&self, pooled: &Summary) -> f64 {
+    fn recent_tail(&self, part: fn(&Window) -> &Summary) -> f64 {
         let targets = &self.spec.targets;
-        let tail = evidence::tail(pooled, targets);
+        // Silence is no recovery, so the last requests stand until the task counts as idle.
+        let pooled = self.windows.last_served(HISTORY.as_secs() as i64, RECENT_WINDOWS, part);
+        let tail = evidence::tail(&pooled, targets);
         let rarest = targets.iter().map(|target| 1.0 - target.quantile.share()).fold(1.0, f64::min);
         if pooled.count() as f64 * rarest >= 10.0 {
             return tail;
         }
-        let longer = self.windows.pooled(5 * RECENT_WINDOWS);
+        let longer = self.windows.pooled(5 * RECENT_WINDOWS, part);
         let both_over = pooled.is_breach() && longer.is_breach();
         tail.min(evidence::tail(&longer, targets)).max(if both_over { 1.01 } else { 0.0 })
+    }
+
+    fn find_doubt(&self, now: Mono, warm: i64) -> Option<Doubt> {
+        let (limit, rarest) = (self.tightest(), self.spec.targets.last()?.quantile);
+        let since_spans = now.since(self.last_timely.unwrap_or(self.spec.started));
+        (self.doubts.stuck(limit, since_spans))
+            .or_else(|| doubt::overdue(&self.windows, rarest, warm))
+            .or_else(|| self.doubts.too_close(now, self.recent, limit))
     }
 
     /// The queues are sampled so seldom that their tail takes a while to show. It is forgotten
@@ -205,7 +229,7 @@ impl Service {
 
     /// The time up to which its spans have probably all arrived.
     pub fn seen_until(&self, now: Mono) -> Mono {
-        let latest = self.pieces.back().map_or(Mono(0), |piece| piece.at);
+        let latest = self.pieces.latest().unwrap_or(Mono(0));
         latest.clamp(now - Duration::from_millis(600), now)
     }
 
@@ -258,12 +282,17 @@ impl Service {
     }
 
     pub fn view(&self, from: Mono, to: Mono) -> View {
-        let spans: Summary = self.pieces_between(from, to).map(|piece| &piece.spans).collect();
+        let (spans, timed) = (self.pieces.merged(from, to), self.timed.merged(from, to));
+        // The search's thresholds are set for spans, so the port has a say only in a plain breach.
+        let late = evidence::is_late_at_port(&timed, &spans);
+        let at_port = if late { evidence::tail(&timed, &self.spec.targets) } else { 0.0 };
         let waits = self.waits_between(from, to);
         View {
             requests: spans.count(),
             missed: missed(&spans),
+            late_at_port: missed(&timed),
             tail: (evidence::tail(&spans, &self.spec.targets) + self.typical_wait(from, to))
+                .max(at_port)
                 .max(self.waited(waits)),
             median: spans.quantile(Quantile::P50).unwrap_or_default().as_secs_f64(),
             mean: mean(&spans),
@@ -281,10 +310,10 @@ impl Service {
             let looks = self.waits.iter().rev().take_while(|(at, _)| *at > from).count() as u64;
             let queued = self.queued.iter().filter(|at| **at > from).count() as u64;
             let too_many = |target: &Target| {
-                let tallies = self.pieces_between(from, now).filter_map(|p| p.spans.tally(*target));
-                let (judged, missed) =
-                    tallies.fold((0, 0), |(j, m), t| (j + t.judged, m + t.missed));
+                let (judged, missed) = self.pieces.tally(from, now, *target);
+                let (timed, late) = self.timed.tally(from, now, *target);
                 missed >= target.quantile.convincing(judged)
+                    || late >= target.quantile.convincing(judged.max(timed))
                     || queued >= target.quantile.convincing(looks)
             };
             self.spec.targets.iter().any(too_many)
@@ -318,13 +347,9 @@ impl Service {
             bad_windows: self.windows.bad(),
             tail,
             recurring: self.recurring,
+            doubt: self.doubt,
             waits_for_disk: self.waits_for_disk(),
         }
-    }
-
-    fn pieces_between(&self, from: Mono, to: Mono) -> impl Iterator<Item = &Piece> {
-        let first = self.pieces.partition_point(|piece| piece.at <= from);
-        self.pieces.range(first..).take_while(move |piece| piece.at <= to)
     }
 
     /// The samples of its queues, longest first.
@@ -363,8 +388,4 @@ impl Service {
 
 fn mean(spans: &Summary) -> f64 {
     spans.sum().as_secs_f64() / spans.count().max(1) as f64
-}
-
-fn missed(spans: &Summary) -> u64 {
-    spans.tallies().iter().map(|tally| tally.missed).max().unwrap_or(0)
 }

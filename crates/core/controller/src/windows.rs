@@ -45,6 +45,10 @@ impl Grid {
 #[derive(Debug, Default)]
 pub(crate) struct Window {
     pub spans: Summary,
+    /// Most of the same requests, as they were timed at the port.
+    pub timed: Summary,
+    /// Where they cannot be timed, those that were caught waiting past every target.
+    pub overdue: u64,
     queued_ticks: u8,
     /// The ticks at which a request had waited too long, or nearly.
     pub close_ticks: u8,
@@ -54,7 +58,9 @@ pub(crate) struct Window {
 
 impl Window {
     pub fn is_bad(&self) -> bool {
-        evidence::is_breach(&self.spans) || self.queued_ticks >= QUEUED_TICKS
+        evidence::is_breach(&self.spans)
+            || evidence::is_late_at_port(&self.timed, &self.spans)
+            || self.queued_ticks >= QUEUED_TICKS
     }
 }
 
@@ -81,6 +87,14 @@ impl Windows {
     /// The task's use in the latest judged window.
     pub fn used(&self) -> Option<Use> {
         self.used.get(&self.closed).map(|(mean, _)| *mean)
+    }
+
+    pub fn add_timed(&mut self, window: i64, timed: &Summary) {
+        self.all.entry(window).or_default().timed.merge(timed);
+    }
+
+    pub fn add_overdue(&mut self, window: i64, requests: u64) {
+        self.all.entry(window).or_default().overdue += requests;
     }
 
     /// Notes a tick at which a request had waited too long outside the handler.
@@ -123,9 +137,16 @@ impl Windows {
         (0..KEPT).filter(|&n| self.get(n).is_some_and(Window::is_bad)).fold(0, |m, n| m | 1 << n)
     }
 
-    /// The spans of the latest `count` judged windows.
-    pub fn pooled(&self, count: i64) -> Summary {
-        (0..count).filter_map(|back| self.get(back)).map(|window| &window.spans).collect()
+    /// One `part` of each of the latest `count` judged windows, merged.
+    pub fn pooled(&self, count: i64, part: fn(&Window) -> &Summary) -> Summary {
+        (0..count).filter_map(|back| self.get(back)).map(part).collect()
+    }
+
+    /// Likewise, but starting from the latest window that had requests, at most `within` back.
+    pub fn last_served(&self, within: i64, count: i64, part: fn(&Window) -> &Summary) -> Summary {
+        let served = |&back: &i64| self.get(back).is_some_and(|window| !window.spans.is_empty());
+        let stretch = (0..within).find(served).into_iter().flat_map(|back| back..back + count);
+        stretch.filter_map(|back| self.get(back)).map(part).collect()
     }
 }
 

@@ -66,6 +66,13 @@ pub struct Promise {
     pub rate: u64,
 }
 
+impl Promise {
+    /// The latency past which a request misses every target.
+    pub fn loosest(&self) -> Duration {
+        self.targets.iter().map(|target| target.latency).max().unwrap_or(Duration::MAX)
+    }
+}
+
 impl fmt::Display for Quantile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "p{}", f64::from(self.0) / 1e4)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_ledger::Job;
 use tailbound_model::{Promise, PromiseState};
-use tailbound_wire::{Recurring, Tail};
+use tailbound_wire::{Doubt, Recurring, Tail};
 
 use crate::{
     Survey,
@@ -147,9 +147,9 @@ impl<'a> Survey<'a> {
         };
         let shaky = replicas.iter().find(|replica| {
             recurring(replica).is_some()
-                || replica
-                    .measured
-                    .is_some_and(|(resident, _)| !resident.warming && bad_of_last(resident, 5) >= 2)
+                || replica.measured.is_some_and(|(resident, _)| {
+                    !resident.warming && (bad_of_last(resident, 5) >= 2 || resident.doubt.is_some())
+                })
         });
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
         match (shaky, (ready < wanted).then(|| self.hindrance(job)).flatten()) {
@@ -178,10 +178,25 @@ pub(crate) fn describe(replica: &Replica) -> String {
     let tail = replica.tail().map_or("no measured tail".into(), |tail| {
         format!("its latest tail at {:.0}% of its target", tail * 100.0)
     });
+    let doubt = resident.doubt.map_or("", describe_doubt);
     format!(
-        "{place} has {tail} and {} of its last 10 windows over, at {} requests a second on {}",
+        "{place} has {tail} and {} of its last 10 windows over, at {} requests a second on {}{doubt}",
         bad_of_last(resident, 10),
         resident.requests,
         resident.cpu
     )
+}
+
+fn describe_doubt(doubt: Doubt) -> &'static str {
+    match doubt {
+        Doubt::Unanswered => "; requests wait at its port, and it has stopped answering",
+        Doubt::Overdue => {
+            "; connections keep waiting past the target for a reply, and its agent cannot time them \
+             (that needs CAP_NET_RAW, and under 160,000 packets a second)"
+        }
+        Doubt::TooClose => {
+            "; that is within 2 ms of the target, and its agent cannot time what spans miss \
+             (that needs CAP_NET_RAW, and under 160,000 packets a second)"
+        }
+    }
 }

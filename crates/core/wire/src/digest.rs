@@ -84,8 +84,21 @@ pub struct Resident {
     pub tail: Tail,
     /// Present while its misses keep coming, and are near or past what its promise allows.
     pub recurring: Option<Recurring>,
+    /// Present while its host cannot tell whether requests are late outside their spans.
+    pub doubt: Option<Doubt>,
     /// Whether most of its requests go to the disk.
     pub waits_for_disk: bool,
+}
+
+/// Why a task's requests may be late although its spans are not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    /// Data arrives at its port, and neither replies nor spans have followed for seconds.
+    Unanswered,
+    /// Its requests cannot be timed, and connections keep waiting past the target for a reply.
+    Overdue,
+    /// Its requests cannot be timed, and its tail is nearer the target than samples can resolve.
+    TooClose,
 }
 
 /// A task's misses, pooled over enough windows to judge even a quiet service by.

@@ -2,13 +2,13 @@
 //!
 //! ```text
 //!   receiver thread:  OTLP --> spans --> one intake per task
-//!                                            |
-//!   control thread:   kernel counters --> Controller --> knobs
-//!                                            +--> digests, sketches and notices --> uplink
+//!                                              |
+//!   control thread:   packets, counters --> Controller --> knobs
+//!                                              +--> digests, sketches and notices --> uplink
 //! ```
 //!
-//! The control thread takes an intake's contents by swapping them out, so its work does not grow
-//! with the number of spans, and it never waits for the agent or the network. Every decision is made
+//! The control thread takes an intake's contents by swapping them out, and pairs only a bounded
+//! number of spans with packets, so a flood cannot delay it. It never waits for the agent or the network. Every decision is made
 //! in `tailbound-controller`.
 
 mod control;
@@ -19,5 +19,6 @@ mod network;
 mod reporter;
 mod sensors;
 mod spans;
+mod timing;
 
 pub use handle::{Config, Eviction, Guard, Stats, Ticked, Watched};

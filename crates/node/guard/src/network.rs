@@ -6,7 +6,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -21,6 +21,8 @@ const CENSUS_EVERY: Duration = Duration::from_secs(1);
 const CENSUS_THRIFT: u32 = 50;
 /// Data that has lain unread for this long on an accepted connection is not a request in a queue.
 const ABANDONED: Duration = Duration::from_secs(10);
+/// After an overdue request, connections are listed more often for this many ticks.
+const WARY_TICKS: u8 = 100;
 
 /// Every TCP socket at one moment.
 pub(crate) struct Census {
@@ -138,6 +140,9 @@ pub(crate) struct Port {
     accept: AcceptQueue,
     /// Whether the last census found replies still leaving, which the few followed sockets may miss.
     sending: bool,
+    /// The overdue requests that have been counted: each one's connection, and what it had sent.
+    overdue: BTreeSet<(SocketId, u64)>,
+    wary_ticks: u8,
 }
 
 /// What a [`Port`] shows at one tick.
@@ -147,6 +152,10 @@ pub(crate) struct PortSample {
     pub wait: Duration,
     /// If replies are still leaving the machine, the age of the oldest one's request.
     pub reply: Option<Duration>,
+    /// Whether any connection has had data in the last second.
+    pub active: bool,
+    /// Requests that were newly found to have waited past the limit for a reply, read or not.
+    pub overdue: u64,
 }
 
 impl Port {
@@ -162,11 +171,22 @@ impl Port {
         self.unaccepted > 0
     }
 
+    pub fn is_listening(&self) -> bool {
+        !self.listeners.is_empty()
+    }
+
+    /// Whether a request was lately overdue, so that a census should look for more.
+    pub fn was_overdue(&self) -> bool {
+        self.wary_ticks > 0
+    }
+
+    /// Overdue requests are looked for only if there is a `limit`.
     pub fn sample(
         &mut self,
         network: &mut Network,
         port: u16,
         census: Option<&Census>,
+        limit: Option<Duration>,
     ) -> PortSample {
         let at_port = |sockets: &[Socket]| -> Vec<Socket> {
             sockets.iter().filter(|socket| socket.port == port).copied().collect()
@@ -197,6 +217,22 @@ impl Port {
             sent,
             wait: unread.max(unaccepted),
             reply: reply.map(|age| age.saturating_sub(Sockets::resolution() / 2)),
+            active: seen.iter().any(|socket| socket.since_received < CENSUS_EVERY),
+            overdue: self.count_overdue(&seen, census.is_some(), limit),
         }
+    }
+
+    fn count_overdue(&mut self, seen: &[Socket], listed: bool, limit: Option<Duration>) -> u64 {
+        let late =
+            limit.map(|limit| limit + Sockets::resolution()..limit + ABANDONED).unwrap_or_default();
+        let overdue = seen.iter().filter(|s| s.unanswered && late.contains(&s.since_received));
+        let overdue: BTreeSet<_> = overdue.map(|socket| (socket.id, socket.sent)).collect();
+        let new = overdue.difference(&self.overdue).count() as u64;
+        if listed {
+            self.overdue.clear();
+        }
+        self.overdue.extend(overdue);
+        self.wary_ticks = if new > 0 { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
+        new
     }
 }

@@ -2,15 +2,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_controller::{Piece, Reading, ServiceReading, Waits, reply_wait, run_queue_wait};
+use tailbound_controller::{
+    Piece, PortReading, Reading, ServiceReading, Waits, reply_wait, run_queue_wait,
+};
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, Socket, TaskGroup, socket_inodes};
-use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
+use tailbound_model::{JobId, Memory, Millicores, Mono, Promise, TaskId};
 
 use crate::{
     Stats, Watched,
     meters::UseMeter,
     network::{Census, Connections, Network, Port},
     spans::{Review, Spans},
+    timing::Timing,
 };
 
 /// How often the processes and threads of each task are listed again.
@@ -33,12 +36,19 @@ struct Task {
     service: Option<Service>,
 }
 
-#[derive(Default)]
 struct Service {
     port: u16,
+    promise: Promise,
     queues: Port,
     meter: UseMeter,
     run_queue: RunQueueCounter,
+}
+
+impl Service {
+    fn new(port: u16, promise: Promise) -> Self {
+        let (queues, meter, run_queue) = Default::default();
+        Self { port, promise, queues, meter, run_queue }
+    }
 }
 
 struct Job {
@@ -54,6 +64,7 @@ struct Job {
 pub(crate) struct Sensors {
     isolation: Isolation,
     network: Network,
+    timing: Timing,
     tasks: BTreeMap<TaskId, Task>,
     jobs: BTreeMap<JobId, Job>,
     /// Tasks that have ended or been started again, whose last spans are still to be taken.
@@ -66,6 +77,7 @@ impl Sensors {
         Self {
             isolation,
             network: Network::open(),
+            timing: Timing::default(),
             tasks: BTreeMap::new(),
             jobs: BTreeMap::new(),
             retired: Vec::new(),
@@ -74,10 +86,12 @@ impl Sensors {
     }
 
     pub fn add(&mut self, Watched { key, template, port, started, .. }: Watched, spans: Spans) {
-        let service = template.promise.as_ref().map(|_| Service { port, ..Service::default() });
+        let service = template.promise.clone().map(|promise| Service::new(port, promise));
         let task =
             Task { group: self.isolation.task(key), started, spans, pids: Vec::new(), service };
-        self.retired.extend(self.tasks.insert(key.task, task));
+        if let Some(earlier) = self.tasks.insert(key.task, task) {
+            self.retire(earlier);
+        }
         if !key.committed {
             self.jobs.entry(key.job).or_insert_with(|| Job {
                 group: self.isolation.batch_job(key.job),
@@ -96,6 +110,11 @@ impl Sensors {
         if !self.tasks.values().any(|other| other.group.key().job == job) {
             self.jobs.remove(&job);
         }
+        self.retire(task);
+    }
+
+    fn retire(&mut self, task: Task) {
+        task.service.iter().for_each(|service| self.timing.forget(service.port));
         self.retired.push(task);
     }
 
@@ -109,20 +128,31 @@ impl Sensors {
         let since_listed = now.since(self.relisted);
         let newcomer = self.relist(now);
         let (census, link_wait) = self.survey(now, elapsed, newcomer);
+        self.timing.read_packets(now);
         let mut reading = Reading::default();
         for (&id, task) in &mut self.tasks {
             let Some(service) = &mut task.service else { continue };
             let pieces = task.spans.take();
             pieces.iter().for_each(|piece| seen(id, task.group.key().job, piece));
-            let port = service.queues.sample(&mut self.network, service.port, census.as_ref());
+            let limit = (!self.timing.covers(now, service.port)).then(|| service.promise.loosest());
+            let sample =
+                service.queues.sample(&mut self.network, service.port, census.as_ref(), limit);
+            if service.queues.is_listening() {
+                self.timing.watch(service.port, &service.promise);
+            }
+            let port = PortReading {
+                untimed: limit.is_some() && sample.active,
+                overdue: sample.overdue,
+                ..self.timing.settle(service.port, &task.spans)
+            };
             let ready = service.run_queue.take();
             let waits = Waits {
-                socket: port.wait,
+                socket: sample.wait,
                 run_queue: run_queue_wait(ready.waited, ready.waits),
-                link: reply_wait(link_wait, port.reply),
+                link: reply_wait(link_wait, sample.reply),
             };
-            let used = service.meter.take(task.group.cpu_time(), port.sent, elapsed);
-            reading.services.insert(id, ServiceReading { pieces, used, waits });
+            let used = service.meter.take(task.group.cpu_time(), sample.sent, elapsed);
+            reading.services.insert(id, ServiceReading { pieces, used, waits, port });
         }
         for task in self.retired.drain(..) {
             let (key, pieces) = (task.group.key(), task.spans.take());
@@ -186,7 +216,8 @@ impl Sensors {
         let (mut any, mut urgent) = (false, newcomer);
         for service in self.tasks.values_mut().filter_map(|task| task.service.as_mut()) {
             any = true;
-            urgent |= service.queues.has_accept_queue(&mut self.network);
+            urgent |=
+                service.queues.has_accept_queue(&mut self.network) || service.queues.was_overdue();
         }
         if !any {
             return (None, Duration::ZERO);

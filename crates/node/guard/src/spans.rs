@@ -13,10 +13,16 @@ use crate::Watched;
 
 /// Spans recorded under one hold of an intake's lock, which bounds the control thread's wait for it.
 const CHUNK: usize = 1024;
+/// The most spans of one tick whose times are kept, for pairing with the packets of their requests.
+const MAX_TIMES: usize = 8192;
+
+/// The start and end of spans, on the wall clock. `None` while nobody wants them.
+type Times = Option<Vec<(Duration, Duration)>>;
 
 pub(crate) struct Spans {
     registration: Registration,
     intake: Arc<Mutex<Intake>>,
+    times: Arc<Mutex<Times>>,
     /// The receiver's figures at the last review.
     reviewed: Stats,
 }
@@ -37,7 +43,8 @@ impl Spans {
             None => (Vec::new(), SpanFilter { kinds: Vec::new(), ..SpanFilter::default() }),
         };
         let intake = Arc::new(Mutex::new(Intake::new(targets)));
-        let sink = intake.clone();
+        let times = Arc::new(Mutex::new(Times::None));
+        let (sink, time_sink) = (intake.clone(), times.clone());
         let registration = receiver.register(&task.token, filter, move |spans: &[Span]| {
             let (now, wall) = clock::now_and_wall_nanos();
             let wall = Duration::from_nanos(wall);
@@ -48,13 +55,24 @@ impl Spans {
                     .map(|s| (Duration::from_nanos(s.end_unix_nanos), s.duration, s.failed));
                 sink.lock().record(tailbound_controller::Clocks { now, wall, fleet }, spans);
             }
+            if let Some(times) = &mut *time_sink.lock() {
+                times.extend(spans.iter().take(MAX_TIMES - times.len()).map(|span| {
+                    let end = Duration::from_nanos(span.end_unix_nanos);
+                    (end.saturating_sub(span.duration), end)
+                }));
+            }
         });
         registration.expect_sampling(&task.template.env);
-        Self { registration, intake, reviewed: Stats::default() }
+        Self { registration, intake, times, reviewed: Stats::default() }
     }
 
     pub fn take(&self) -> Vec<Piece> {
         self.intake.lock().take()
+    }
+
+    /// The start and end of each span since the last call. None are kept before the first.
+    pub fn take_times(&self) -> Vec<(Duration, Duration)> {
+        self.times.lock().replace(Vec::new()).unwrap_or_default()
     }
 
     /// Also adds the exports since the last review to `totals`.

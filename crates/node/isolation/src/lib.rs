@@ -26,6 +26,7 @@ mod netlink;
 mod process;
 mod qdisc;
 mod sockets;
+mod tap;
 
 pub use counters::{DiskCounter, RunQueue, RunQueueCounter};
 pub use cpuset::CpuSet;
@@ -37,3 +38,4 @@ pub use link::Link;
 pub use qdisc::{Qdisc, Qdiscs};
 pub use rustix::process::Signal;
 pub use sockets::{Socket, SocketId, Sockets, socket_inodes};
+pub use tap::{Packet, Tap};

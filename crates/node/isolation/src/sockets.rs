@@ -40,6 +40,8 @@ pub struct Socket {
     pub unread: u32,
     /// The time since data last arrived, give or take [`Sockets::resolution`].
     pub since_received: Duration,
+    /// Whether data has arrived since any was last sent.
+    pub unanswered: bool,
     /// Whether bytes that were written to it have yet to leave this machine.
     pub sending: bool,
     /// Bytes that the peer has acknowledged.
@@ -99,12 +101,15 @@ fn parse(message: &[u8]) -> Option<Socket> {
     let info = attribute(attributes, INET_DIAG_INFO)?;
     let unsent = u32_at(info, 144)?;
     let in_qdisc = u32_at(attribute(attributes, INET_DIAG_SKMEMINFO)?, 8)?;
+    let (since_sent, since_received) = (u32_at(info, 44)?, u32_at(info, 52)?);
+    let (has_received, has_sent) = (u32_at(info, 152)? > 0, u32_at(info, 156)? > 0);
     Some(Socket {
         id: SocketId { family: message[0], id: *message[4..].first_chunk()? },
         port: u16::from_be(u16_at(message, 4)?),
         unread: u32_at(message, 56)?,
         inode: u32_at(message, 68)?,
-        since_received: Duration::from_millis(u32_at(info, 52)?.into()),
+        since_received: Duration::from_millis(since_received.into()),
+        unanswered: has_received && (!has_sent || since_received < since_sent),
         sent: u64_at(info, 120)?,
         sending: unsent > 0 || in_qdisc > 0,
     })
@@ -147,13 +152,15 @@ mod tests {
         let own = |all: Vec<Socket>| all.into_iter().find(|s| s.port == address.port()).unwrap();
 
         let waiting = own(sockets.connections().unwrap());
-        assert_eq!((waiting.inode, waiting.unread), (0, 5));
+        assert_eq!((waiting.inode, waiting.unread, waiting.unanswered), (0, 5, true));
         let queue = own(sockets.listeners().unwrap());
         assert_eq!(queue.unread, 1);
         assert!(socket_inodes(&[std::process::id()]).contains(&queue.inode));
 
-        let _accepted = listener.accept().unwrap();
+        let (mut accepted, _) = listener.accept().unwrap();
         assert_eq!(sockets.get(queue.id).unwrap().unwrap().unread, 0);
         assert_ne!(sockets.get(waiting.id).unwrap().unwrap().inode, 0);
+        accepted.write_all(b"hi").unwrap();
+        assert!(!sockets.get(waiting.id).unwrap().unwrap().unanswered);
     }
 }

@@ -3,5 +3,6 @@
 mod churn;
 mod floor;
 mod measuring;
+mod port;
 mod search;
 mod world;

@@ -110,3 +110,16 @@ fn a_queue_that_keeps_forming_for_a_moment_is_a_habit() {
     world.run(20.0);
     assert_eq!(world.controller.residents()[0].recurring, None);
 }
+
+#[test]
+fn silence_is_no_recovery() {
+    let mut world = World::new(1, 500.0);
+    world.delay = Duration::from_millis(30);
+    world.run(8.0);
+    (world.rate, world.service_use) = (0.0, Use::default());
+    for _ in 0..30 {
+        world.run(1.0);
+        assert!(!matches!(world.tail(), Tail::Measured { recent, .. } if recent < 1.0));
+    }
+    assert_eq!(world.tail(), Tail::Idle);
+}

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_controller::{
-    Clocks, Controller, Guaranteed, Intake, Limits, Reading, ServiceReading, TICK, Use, Waits,
+    Clocks, Controller, Guaranteed, Intake, Limits, Piece, PortReading, Reading, ServiceReading,
+    TICK, Use, Waits,
 };
 use tailbound_model::{JobId, Mono, Quantile, Target, TaskId};
 use tailbound_wire::{Harm, Notice, NoticeKind, Tail};
@@ -45,8 +46,11 @@ pub struct World {
     pub delay: Duration,
     /// The share of its requests that take twice the target, whatever the neighbours do.
     pub late_share: f64,
+    /// If its requests are timed at the port, the share that wait for twice the target before their spans.
+    pub queued_share: Option<f64>,
     pub service_use: Use,
     pub waits: Waits,
+    pub port: PortReading,
     /// Its spans are exported once in this many ticks.
     pub export_every: u64,
     /// The requests and late requests of each second, as a client sees them.
@@ -69,8 +73,10 @@ impl World {
             median: 1.0,
             delay: Duration::ZERO,
             late_share: 0.0,
+            queued_share: None,
             service_use: Use { cpu: 1.0, ..Use::default() },
             waits: Waits::default(),
+            port: PortReading::default(),
             export_every: 1,
             windows: BTreeMap::new(),
             unexported: Vec::new(),
@@ -150,15 +156,32 @@ impl World {
             let wall = Duration::from_nanos(self.now.0);
             intake.record(Clocks { now: self.now, wall, fleet: wall }, self.unexported.drain(..));
         }
+        let served = self.unexported.len();
         self.serve(slowdown);
         self.now = self.now + TICK;
-        let service =
-            ServiceReading { pieces: intake.take(), used: self.service_use, waits: self.waits };
+        let port = PortReading { timed: self.time_at_port(served), ..self.port.clone() };
+        let service = ServiceReading {
+            pieces: intake.take(),
+            used: self.service_use,
+            waits: self.waits,
+            port,
+        };
         reading.services.insert(SERVICE.0, service);
         let decision = self.controller.tick(self.now, reading);
         self.limits = decision.limits;
         self.notices.extend(decision.notices);
         self.evicted.extend(decision.evictions.into_iter().map(|(task, _)| task));
+    }
+
+    /// The unexported requests from the `first` on, as the port sees them.
+    fn time_at_port(&mut self, first: usize) -> Vec<Piece> {
+        let Some(share) = self.queued_share else { return Vec::new() };
+        let (mut intake, wall) = (Intake::new(vec![TARGET]), Duration::from_nanos(self.now.0));
+        let timed = self.unexported[first..].iter().map(|&(end, latency, failed)| {
+            (end, latency + TARGET.latency * 2 * self.random.random_bool(share).into(), failed)
+        });
+        intake.record(Clocks { now: self.now, wall, fleet: wall }, timed);
+        intake.take()
     }
 
     /// One tick's requests. Their latency is half fixed and half exponential, so p99 is 3.3 medians.

@@ -282,6 +282,7 @@ impl World {
                 bad_windows,
                 tail,
                 recurring: None,
+                doubt: None,
                 waits_for_disk: syncs,
             };
             digest.residents.extend((task.template.class == Class::Guaranteed).then_some(resident));

@@ -168,6 +168,7 @@ impl Tasks {
                 bad_windows: 0,
                 tail: Tail::Measured { recent: TAIL, worst: TAIL },
                 recurring: None,
+                doubt: None,
                 waits_for_disk: false,
             });
             sketches.push(JobWindow { job: task.job, second, sketch, tasks: 1, measured: 1.0 });

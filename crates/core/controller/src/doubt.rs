@@ -1,0 +1,67 @@
+//! Noticing when a task's spans may not be the whole story, and nothing can say for sure.
+//!
+//! A doubt keeps a promise from being shown as holding. It throttles nobody.
+
+use std::time::Duration;
+
+use tailbound_model::{Mono, Quantile};
+use tailbound_wire::Doubt;
+
+use crate::{PortReading, windows::Windows};
+
+/// A port is stuck after this long with neither a reply nor a span, unless its target allows more.
+const STUCK: Duration = Duration::from_secs(2);
+/// What a request may spend outside its span without any sample of the sockets showing it.
+const UNSEEN: Duration = Duration::from_millis(2);
+/// How long it is remembered that a port's traffic could not be timed.
+const UNTIMED: Duration = Duration::from_secs(5);
+
+/// Overdue requests are pooled over this many windows, and must be seen in a few, one of them recent.
+const POOLED: i64 = 30;
+const LEAST_WINDOWS: usize = 3;
+const RECENT: i64 = 15;
+/// Samples catch about this share of the requests that are just late.
+const CAUGHT: f64 = 0.25;
+
+#[derive(Debug, Default)]
+pub(crate) struct Doubts {
+    stuck_for: Duration,
+    last_untimed: Option<Mono>,
+}
+
+impl Doubts {
+    pub fn observe(&mut self, now: Mono, port: &PortReading) {
+        self.stuck_for = port.stuck_for;
+        self.last_untimed = port.untimed.then_some(now).or(self.last_untimed);
+    }
+
+    /// Whether requests have waited at the port for longer than `limit`, and spans for as long.
+    pub fn stuck(&self, limit: Duration, since_spans: Duration) -> Option<Doubt> {
+        (self.stuck_for.min(since_spans) > limit.max(STUCK)).then_some(Doubt::Unanswered)
+    }
+
+    /// Whether a `tail`, as a share of `limit`, leaves less room than can go unseen.
+    pub fn too_close(&self, now: Mono, tail: f64, limit: Duration) -> Option<Doubt> {
+        let untimed = self.last_untimed.is_some_and(|at| now.since(at) <= UNTIMED);
+        (untimed && tail + UNSEEN.div_duration_f64(limit) > 1.0).then_some(Doubt::TooClose)
+    }
+}
+
+/// Whether samples keep finding more overdue requests than slow spans explain, in the latest `warm`
+/// windows. They might be long polls, so this is never more than a doubt.
+pub(crate) fn overdue(windows: &Windows, quantile: Quantile, warm: i64) -> Option<Doubt> {
+    let missed =
+        |back| windows.get(back).map_or(0, |window| crate::evidence::missed(&window.spans));
+    let (mut requests, mut found) = (0, Vec::new());
+    for (back, window) in (0..warm.min(POOLED)).filter_map(|back| Some((back, windows.get(back)?)))
+    {
+        requests += window.spans.count();
+        // A request may end in the window after the one in which it was seen.
+        let unexplained = window.overdue.saturating_sub(missed(back) + missed(back - 1));
+        found.extend((unexplained > 0).then_some((back, unexplained)));
+    }
+    let unexplained: u64 = found.iter().map(|(_, count)| count).sum();
+    let allowed = (1.0 - quantile.share()) * requests as f64;
+    (found.len() >= LEAST_WINDOWS && found[0].0 < RECENT && unexplained as f64 >= CAUGHT * allowed)
+        .then_some(Doubt::Overdue)
+}

@@ -1,0 +1,137 @@
+//! Telling which exchanges at a port were requests that the promise covers.
+//!
+//! Health checks, long polls, handshakes and a websocket's messages are exchanges too, but only a
+//! request has a span. So each exchange must claim a span that started during it. The timely ones
+//! claim first, and a late one counts only if a span is left over. While every span has a timely
+//! exchange, nothing is late, whatever else the port carries.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use super::Exchange;
+
+/// How far a span's start may be off. Some SDKs read the wall clock in whole milliseconds.
+const SKEW: Duration = Duration::from_micros(1500);
+/// By this long after an exchange, its span has usually been exported.
+const EXPORTED: Duration = Duration::from_millis(250);
+/// By this long after a span's end, a timely exchange has had its chance to claim it.
+const LEFT_OVER: Duration = Duration::from_millis(300);
+/// Among many requests at once, the span that is left over is a later one than the late request's own.
+const DRIFT: Duration = Duration::from_secs(1);
+/// How long an exchange waits for a span. A span waits twice as long, for a reply behind a full link.
+const PATIENCE: Duration = Duration::from_millis(2500);
+/// The most spans, and the most exchanges of each kind, that wait. The oldest make way.
+const MAX_WAITING: usize = 1 << 15;
+
+/// With fewer exchanges than this for each span, the spans are not of requests that can be told apart
+/// at the port: they share connections, come from elsewhere, or are made up.
+const LEAST_EXCHANGES: f64 = 0.8;
+/// What one call leaves of the earlier counts. At ten calls a second they fade over about 3 s.
+const FADE: f64 = 0.97;
+
+/// One task's spans and exchanges that have yet to be paired.
+#[derive(Debug)]
+pub struct Pairing {
+    /// An exchange that takes longer than this is late.
+    limit: Duration,
+    /// The end of each span, by its start and a serial number.
+    spans: BTreeMap<(Duration, u32), Duration>,
+    serial: u32,
+    /// In order of their answers: those not tried yet, timely ones that found no span, and late ones.
+    fresh: VecDeque<Exchange>,
+    unpaired: VecDeque<Exchange>,
+    late: VecDeque<Exchange>,
+    /// Fading counts.
+    recent_spans: f64,
+    recent_exchanges: f64,
+}
+
+impl Pairing {
+    /// `limit` is the loosest of the task's targets.
+    pub fn new(limit: Duration) -> Self {
+        Self {
+            limit,
+            spans: BTreeMap::new(),
+            serial: 0,
+            fresh: VecDeque::new(),
+            unpaired: VecDeque::new(),
+            late: VecDeque::new(),
+            recent_spans: 0.0,
+            recent_exchanges: 0.0,
+        }
+    }
+
+    /// Takes an exchange that has just ended.
+    pub fn add(&mut self, exchange: Exchange) {
+        self.recent_exchanges += 1.0;
+        let queue = if exchange.took > self.limit { &mut self.late } else { &mut self.fresh };
+        push_bounded(queue, exchange);
+    }
+
+    /// Takes the start and end of each span that has arrived since the last call, which should be a
+    /// tick ago. Returns the exchanges that have now proved to be requests.
+    pub fn settle(&mut self, now: Duration, spans: &[(Duration, Duration)]) -> Vec<Exchange> {
+        self.recent_spans = self.recent_spans * FADE + spans.len() as f64;
+        let comparable = self.recent_exchanges >= LEAST_EXCHANGES * self.recent_spans;
+        self.recent_exchanges *= FADE;
+        for &(start, end) in spans.iter().filter(|_| comparable) {
+            self.serial = self.serial.wrapping_add(1);
+            self.spans.insert((start, self.serial), end);
+        }
+        self.expire(now);
+
+        let mut requests = Vec::new();
+        let earliest = spans.iter().map(|&(start, _)| start).min().unwrap_or(Duration::MAX);
+        let hopeless = self.unpaired.partition_point(|old| old.answered + SKEW < earliest);
+        let due = self.fresh.partition_point(|fresh| fresh.answered + EXPORTED <= now);
+        for exchange in self.unpaired.split_off(hopeless).into_iter().chain(self.fresh.drain(..due))
+        {
+            if claim(&mut self.spans, &exchange, SKEW, Duration::MAX) {
+                requests.push(exchange);
+            } else {
+                push_bounded(&mut self.unpaired, exchange);
+            }
+        }
+        self.late.retain(|exchange| {
+            let claimed = exchange.answered + EXPORTED <= now
+                && claim(&mut self.spans, exchange, DRIFT, now.saturating_sub(LEFT_OVER));
+            requests.extend(claimed.then_some(*exchange));
+            !claimed
+        });
+        requests
+    }
+
+    /// The wall clock may also have stepped back.
+    fn expire(&mut self, now: Duration) {
+        for queue in [&mut self.fresh, &mut self.unpaired, &mut self.late] {
+            while queue.pop_front_if(|old| now.abs_diff(old.answered) > PATIENCE).is_some() {}
+        }
+        while let Some((_, &end)) = self.spans.first_key_value()
+            && (now.abs_diff(end) > 2 * PATIENCE || self.spans.len() > MAX_WAITING)
+        {
+            self.spans.pop_first();
+        }
+    }
+}
+
+/// Takes the first span that started between the opening of `exchange` and `slack` after its answer,
+/// if it had ended `by` then.
+fn claim(
+    spans: &mut BTreeMap<(Duration, u32), Duration>,
+    exchange: &Exchange,
+    slack: Duration,
+    by: Duration,
+) -> bool {
+    let first = spans.range((exchange.opened.saturating_sub(SKEW), 0)..).next();
+    let fits = first.filter(|((start, _), end)| *start <= exchange.answered + slack && **end <= by);
+    fits.map(|(&key, _)| key).is_some_and(|key| spans.remove(&key).is_some())
+}
+
+fn push_bounded(queue: &mut VecDeque<Exchange>, exchange: Exchange) {
+    if queue.len() == MAX_WAITING {
+        queue.pop_front();
+    }
+    queue.push_back(exchange);
+}

@@ -1,0 +1,132 @@
+//! Which of a port's exchanges count as late requests, and what the controller makes of them.
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tailbound_controller::{Exchange, Pairing, TICK};
+use tailbound_wire::{Doubt, Tail, Throttle};
+
+use crate::world::{CPU, TARGET, World};
+
+const MS: Duration = Duration::from_millis(1);
+const START: Duration = Duration::from_secs(1_800_000_000);
+const LENGTH: Duration = Duration::from_secs(30);
+
+/// A port's traffic, and the start and end of its task's spans.
+struct Traffic {
+    exchanges: Vec<Exchange>,
+    spans: Vec<(Duration, Duration)>,
+    random: SmallRng,
+}
+
+impl Traffic {
+    fn new() -> Self {
+        Self { exchanges: Vec::new(), spans: Vec::new(), random: SmallRng::seed_from_u64(1) }
+    }
+
+    /// Adds exchanges that wait, and are then handled in 2 ms, in a span or not.
+    fn with(mut self, rate: f64, wait: Duration, traced: bool) -> Self {
+        for _ in 0..(rate * LENGTH.as_secs_f64()) as usize {
+            let (opened, took) = (START + LENGTH.mul_f64(self.random.random()), wait + 2 * MS);
+            self.exchanges.push(Exchange { opened, answered: opened + took, took });
+            // As Node.js rounds it.
+            let start = Duration::from_millis((opened + wait).as_millis() as u64);
+            self.spans.extend(traced.then_some((start, start + 2 * MS)));
+        }
+        self
+    }
+
+    /// The late requests that are found in a second, with spans exported once in `export_every` ticks.
+    fn late_rate(mut self, export_every: u32) -> f64 {
+        self.exchanges.sort_by_key(|exchange| exchange.answered);
+        self.spans.sort_by_key(|&(_, end)| end);
+        let (mut pairing, mut late) = (Pairing::new(TARGET.latency), 0);
+        for tick in 0..400 {
+            let now = START + TICK * tick;
+            let ended = self.exchanges.partition_point(|exchange| exchange.answered <= now);
+            self.exchanges.drain(..ended).for_each(|exchange| pairing.add(exchange));
+            let exported = now - TICK * (tick % export_every + 1);
+            let arrived = self.spans.partition_point(|&(_, end)| end <= exported);
+            let requests = pairing.settle(now, self.spans.drain(..arrived).as_slice());
+            late += requests.iter().filter(|request| request.took > TARGET.latency).count();
+        }
+        late as f64 / LENGTH.as_secs_f64()
+    }
+}
+
+/// Timely requests among health checks and many long polls.
+fn mixed(rate: f64) -> Traffic {
+    let requests = Traffic::new().with(rate, Duration::ZERO, true).with(rate / 10.0, 5 * MS, true);
+    requests.with(1.0, Duration::ZERO, false).with(rate / 5.0, 700 * MS, false)
+}
+
+#[test]
+fn exchanges_without_spans_are_never_late_requests() {
+    for rate in [10.0, 200.0, 8000.0] {
+        for export_every in [1, 10] {
+            assert_eq!(mixed(rate).late_rate(export_every), 0.0, "{rate}, {export_every}");
+        }
+    }
+}
+
+#[test]
+fn requests_that_wait_before_their_spans_are_found_among_them() {
+    for rate in [40.0, 200.0, 8000.0] {
+        for export_every in [1, 10] {
+            let late = rate * 0.02;
+            let found = mixed(rate).with(late, 30 * MS, true).late_rate(export_every) / late;
+            assert!((0.9..=1.01).contains(&found), "{rate}, {export_every}: {found}");
+        }
+    }
+}
+
+#[test]
+fn spans_that_are_made_up_do_not_make_a_slow_exchange_a_request() {
+    let mut traffic = Traffic::new().with(500.0, Duration::ZERO, true);
+    traffic.exchanges.clear();
+    assert_eq!(traffic.with(10.0, 50 * MS, false).late_rate(1), 0.0);
+}
+
+#[test]
+fn a_few_requests_that_are_late_at_the_port_show_and_throttle_nobody() {
+    for (seed, rate) in [(1, 40.0), (2, 400.0)] {
+        let mut world = World::new(seed, rate);
+        let job = world.add(CPU, 0.0);
+        world.queued_share = Some(0.002);
+        assert!(world.run(60.0)[&job] > 0.99);
+        assert_eq!(world.controller.residents()[0].recurring, None);
+        world.queued_share = Some(0.02);
+        world.run(60.0);
+        assert!(world.controller.residents()[0].recurring.is_some());
+    }
+}
+
+#[test]
+fn a_plain_breach_at_the_port_sets_off_the_floor() {
+    let mut world = World::new(1, 200.0);
+    world.queued_share = Some(0.2);
+    world.run(3.0);
+    assert_eq!(world.controller.throttle(), Throttle::Floor);
+    world.run(3.0);
+    assert!(matches!(world.tail(), Tail::Measured { recent, .. } if recent > 1.9));
+}
+
+#[test]
+fn what_cannot_be_timed_is_a_doubt_and_throttles_nobody() {
+    let mut world = World::new(1, 200.0);
+    let job = world.add(CPU, 0.0);
+    let doubt_after = |world: &mut World, seconds| {
+        assert!(world.run(seconds)[&job] > 0.99);
+        world.controller.residents()[0].doubt
+    };
+    world.port.untimed = true;
+    assert_eq!(doubt_after(&mut world, 10.0), None);
+    world.port.overdue = 1;
+    assert_eq!(doubt_after(&mut world, 5.0), Some(Doubt::Overdue));
+    (world.port.overdue, world.median, world.delay) = (0, 0.01, 8 * MS + MS / 2);
+    assert_eq!(doubt_after(&mut world, 20.0), Some(Doubt::TooClose));
+    (world.port.untimed, world.port.stuck_for) = (false, 3000 * MS);
+    assert_eq!(doubt_after(&mut world, 7.0), None);
+    world.rate = 0.0;
+    assert_eq!(doubt_after(&mut world, 4.0), Some(Doubt::Unanswered));
+}

@@ -1,0 +1,101 @@
+//! The classic BPF program that picks a tap's packets. It sees each from its IP header on.
+
+use libc::{
+    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JMP,
+    BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM, BPF_MISC, BPF_MSH, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB,
+    BPF_X, sock_filter,
+};
+
+/// `linux/filter.h` has these, and the `libc` crate has not.
+const BPF_A: u32 = 0x10;
+const BPF_TAX: u32 = 0x00;
+const BPF_TXA: u32 = 0x80;
+
+const ETHER_TYPE: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_PROTOCOL) as u32;
+const DIRECTION: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
+const TCP: u32 = libc::IPPROTO_TCP as u32;
+const FRAGMENT_OFFSET: u32 = 0x1fff;
+const FIN_SYN_RST: u32 = 0b111;
+/// As much of a TCP header as ends with its flags.
+const TCP_BYTES: u32 = 14;
+
+/// Scratch words: the length of the TCP header and its data, and how much of the packet to copy.
+const TCP_LENGTH: u32 = 0;
+const COPIED: u32 = 1;
+
+const DROP: sock_filter = step(BPF_RET, 0);
+
+const fn step(code: u32, k: u32) -> sock_filter {
+    sock_filter { code: code as u16, jt: 0, jf: 0, k }
+}
+
+/// Skips `yes` steps if the test holds, and `no` steps if not.
+const fn branch(test: u32, k: u32, yes: u8, no: u8) -> sock_filter {
+    sock_filter { code: (BPF_JMP | test) as u16, jt: yes, jf: no, k }
+}
+
+/// Each of these two leaves the offset of the TCP header in X, and its length with its data in A.
+const IPV4: [sock_filter; 9] = [
+    step(BPF_LD | BPF_B | BPF_ABS, 9),
+    branch(BPF_JEQ, TCP, 0, 2),
+    step(BPF_LD | BPF_H | BPF_ABS, 6),
+    branch(BPF_JSET, FRAGMENT_OFFSET, 0, 1),
+    DROP,
+    step(BPF_LDX | BPF_B | BPF_MSH, 0),
+    step(BPF_LD | BPF_H | BPF_ABS, 2),
+    step(BPF_ALU | BPF_SUB | BPF_X, 0),
+    step(BPF_JMP | BPF_JA, IPV6.len() as u32),
+];
+const IPV6: [sock_filter; 6] = [
+    branch(BPF_JEQ, libc::ETH_P_IPV6 as u32, 0, 2),
+    step(BPF_LD | BPF_B | BPF_ABS, 6),
+    branch(BPF_JEQ, TCP, 1, 0),
+    DROP,
+    step(BPF_LDX | BPF_IMM, 40),
+    step(BPF_LD | BPF_H | BPF_ABS, 4),
+];
+
+/// Leaves this machine's end of the connection in A. Loopback shows each packet in both directions.
+const LOCAL_PORT: [sock_filter; 8] = [
+    step(BPF_ST, TCP_LENGTH),
+    step(BPF_LD | BPF_ABS, DIRECTION),
+    branch(BPF_JEQ, libc::PACKET_OUTGOING as u32, 0, 2),
+    step(BPF_LD | BPF_H | BPF_IND, 0),
+    step(BPF_JMP | BPF_JA, 3),
+    branch(BPF_JEQ, libc::PACKET_HOST as u32, 1, 0),
+    DROP,
+    step(BPF_LD | BPF_H | BPF_IND, 2),
+];
+
+/// Passes the headers, unless the packet is a bare acknowledgement.
+const PASS: [sock_filter; 14] = [
+    step(BPF_MISC | BPF_TXA, 0),
+    step(BPF_ALU | BPF_ADD, TCP_BYTES),
+    step(BPF_ST, COPIED),
+    step(BPF_LD | BPF_B | BPF_IND, 13),
+    branch(BPF_JSET, FIN_SYN_RST, 7, 0),
+    step(BPF_LD | BPF_B | BPF_IND, 12),
+    step(BPF_ALU | BPF_AND, 0xf0),
+    step(BPF_ALU | BPF_RSH, 2),
+    step(BPF_MISC | BPF_TAX, 0),
+    step(BPF_LD | BPF_MEM, TCP_LENGTH),
+    branch(BPF_JEQ | BPF_X, 0, 0, 1),
+    DROP,
+    step(BPF_LD | BPF_MEM, COPIED),
+    step(BPF_RET | BPF_A, 0),
+];
+
+pub(super) fn program(ports: &[u16]) -> Vec<sock_filter> {
+    let family = [
+        step(BPF_LD | BPF_ABS, ETHER_TYPE),
+        branch(BPF_JEQ, libc::ETH_P_IP as u32, 0, IPV4.len() as u8),
+    ];
+    let mut program = [&family[..], &IPV4, &IPV6, &LOCAL_PORT].concat();
+    for (later, &port) in (0..ports.len() as u32).rev().zip(ports) {
+        // A branch reaches only 255 steps, so a jump does the rest.
+        program.extend([branch(BPF_JEQ, port.into(), 0, 1), step(BPF_JMP | BPF_JA, 2 * later + 1)]);
+    }
+    program.push(DROP);
+    program.extend(PASS);
+    program
+}
