@@ -39,7 +39,7 @@ pub use controller::{Controller, Decision, Health};
 pub use deltas::Deltas;
 pub use intake::{Clocks, Intake, Piece};
 pub use port::{Exchange, Exchanges, Pairing, Segment};
-pub use queues::{AcceptQueue, LinkQueue, reply_wait, run_queue_wait};
+pub use queues::{AcceptQueue, CLOSE_WAIT, LinkQueue, reply_wait, run_queue_wait};
 pub use reading::{Guaranteed, Limits, PortReading, Reading, ServiceReading, Use, Waits};
 
 /// How often the controller is told the counters and decides.

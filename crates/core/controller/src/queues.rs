@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+/// A sample shows how long a request has waited so far, and counts about half of those that end up
+/// late. So when samples are pooled, one at this share of the target counts too.
+pub const CLOSE_WAIT: f64 = 0.85;
+
 /// How much of the earlier timings counts towards the wait for each place in an accept queue.
 const FADE: f64 = 0.9;
 /// Ages are coarse, so the first few places that are timed count for less.

@@ -7,7 +7,7 @@ use tailbound_sketch::Summary;
 use tailbound_wire::{Doubt, Recurring, Resident, Tail};
 
 use crate::{
-    Guaranteed, ServiceReading, Use, Waits,
+    CLOSE_WAIT, Guaranteed, ServiceReading, Use, Waits,
     doubt::{self, Doubts},
     evidence::{self, missed},
     pieces::Pieces,
@@ -31,9 +31,6 @@ const COLD_WINDOWS: i64 = 10;
 const SPAN_PATIENCE: Duration = Duration::from_millis(2500);
 /// The longest that an exporter is expected to wait before it tries a lost agent again.
 const EXPORT_BACKOFF: Duration = Duration::from_secs(10);
-/// A sample shows how long a request has waited so far, and counts about half of those that end up
-/// late. So when samples are pooled, one at this share of the target counts too.
-const CLOSE_WAIT: f64 = 0.85;
 /// Bytes a second.
 const DISK_BOUND: f64 = 2e4;
 /// Bytes a request. A sync writes at least a page, and a line in a log far less.

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tailbound_controller::{AcceptQueue, LinkQueue};
+use tailbound_controller::{AcceptQueue, CLOSE_WAIT, LinkQueue};
 use tailbound_isolation::{Qdiscs, Socket, SocketId, Sockets};
 use tailbound_model::Mono;
 
@@ -21,7 +21,8 @@ const CENSUS_EVERY: Duration = Duration::from_secs(1);
 const CENSUS_THRIFT: u32 = 50;
 /// Data that has lain unread for this long on an accepted connection is not a request in a queue.
 const ABANDONED: Duration = Duration::from_secs(10);
-/// After an overdue request, connections are listed more often for this many ticks.
+/// Once a request has waited this share of its limit, connections are listed more often for a while.
+const WARY_WAIT: f64 = 0.5;
 const WARY_TICKS: u8 = 100;
 
 /// Every TCP socket at one moment.
@@ -154,7 +155,7 @@ pub(crate) struct PortSample {
     pub reply: Option<Duration>,
     /// Whether any connection has had data in the last second.
     pub active: bool,
-    /// Requests that were newly found to have waited past the limit for a reply, read or not.
+    /// Requests that were newly found to have waited past the limit, or nearly, for a reply, read or not.
     pub overdue: u64,
 }
 
@@ -175,8 +176,8 @@ impl Port {
         !self.listeners.is_empty()
     }
 
-    /// Whether a request was lately overdue, so that a census should look for more.
-    pub fn was_overdue(&self) -> bool {
+    /// Whether a request was lately slow, so that a census should look for overdue ones.
+    pub fn is_wary(&self) -> bool {
         self.wary_ticks > 0
     }
 
@@ -223,16 +224,23 @@ impl Port {
     }
 
     fn count_overdue(&mut self, seen: &[Socket], listed: bool, limit: Option<Duration>) -> u64 {
-        let late =
-            limit.map(|limit| limit + Sockets::resolution()..limit + ABANDONED).unwrap_or_default();
-        let overdue = seen.iter().filter(|s| s.unanswered && late.contains(&s.since_received));
+        let Some(limit) = limit else {
+            self.wary_ticks = 0;
+            return 0;
+        };
+        let waited = |share| {
+            let ages = limit.mul_f64(share) + Sockets::resolution() / 2..limit + ABANDONED;
+            seen.iter().filter(move |s| s.unanswered && ages.contains(&s.since_received))
+        };
+        let slow = waited(WARY_WAIT).next().is_some();
+        self.wary_ticks = if slow { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
+        let overdue = waited(CLOSE_WAIT);
         let overdue: BTreeSet<_> = overdue.map(|socket| (socket.id, socket.sent)).collect();
         let new = overdue.difference(&self.overdue).count() as u64;
         if listed {
             self.overdue.clear();
         }
         self.overdue.extend(overdue);
-        self.wary_ticks = if new > 0 { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
         new
     }
 }

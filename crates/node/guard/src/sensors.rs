@@ -217,7 +217,7 @@ impl Sensors {
         for service in self.tasks.values_mut().filter_map(|task| task.service.as_mut()) {
             any = true;
             urgent |=
-                service.queues.has_accept_queue(&mut self.network) || service.queues.was_overdue();
+                service.queues.has_accept_queue(&mut self.network) || service.queues.is_wary();
         }
         if !any {
             return (None, Duration::ZERO);

@@ -10,7 +10,7 @@ mod chaos;
 mod containers;
 mod dashboard;
 mod discovery;
-mod gunicorn;
 mod knobs;
 mod otel;
 mod python;
+mod queueing;
