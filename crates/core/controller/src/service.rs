@@ -141,7 +141,9 @@ impl Service {
             self.pieces.add(piece);
         }
         self.doubts.observe(now, &reading.port);
-        self.windows.add_overdue(grid.window(now), reading.port.overdue);
+        if reading.port.overdue > 0 {
+            self.windows.add_overdue(grid.window(now), reading.port.overdue);
+        }
         for piece in reading.port.timed {
             self.windows.add_timed(grid.window(piece.at), &piece.spans);
             self.fresh_miss |= missed(&piece.spans) > 0;
