@@ -73,7 +73,7 @@ impl Snapshot {
         let Self {
             admission,
             rosters,
-            store: Store { slices, rolled_until, blind_until },
+            store: Store { slices, rolled_until, blind_until, .. },
             settled,
         } = self;
         let slices = slices.into_iter().map(|(at, slice)| Piece::Slice(at, slice));

@@ -1,16 +1,16 @@
 //! Every job's cell for one second or one minute.
 //!
-//! Cells that have stopped changing are encoded end to end in one buffer. As values they would take
-//! twice the room, in millions of small allocations whose gaps the allocator could not give back.
+//! Cells that have stopped changing are encoded end to end, which halves their size. They go into
+//! pages of one size, so that the allocator can fill every gap that an old slice leaves.
 
 use std::{borrow::Cow, collections::BTreeMap, sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tailbound_model::{JobId, Quantile};
 
 use crate::Cell;
 
+const PAGE_BYTES: usize = 4096;
 const CHECKED: &str = "cells are checked when they are packed or received";
 
 /// The second of a window with the highest tail.
@@ -67,12 +67,12 @@ impl Slice {
 
     /// In no order.
     pub fn cells(&self) -> impl Iterator<Item = (JobId, Cow<'_, Stored>)> {
-        let packed = self.unchanged().map(|(job, record)| (job, Cow::Owned(cell_of(record))));
+        let packed = self.unchanged().map(|record| (record.job, Cow::Owned(record.stored())));
         packed.chain(self.loose.iter().map(|(job, stored)| (*job, Cow::Borrowed(stored))))
     }
 
-    fn unchanged(&self) -> impl Iterator<Item = (JobId, &[u8])> {
-        self.packed.records().filter(|(job, _)| !self.loose.contains_key(job))
+    fn unchanged(&self) -> impl Iterator<Item = Record<'_>> {
+        self.packed.records().filter(|record| !self.loose.contains_key(&record.job))
     }
 
     pub fn is_packed(&self) -> bool {
@@ -81,29 +81,18 @@ impl Slice {
 
     /// The same cells, all packed.
     pub fn packed(&self) -> Self {
-        let (mut bytes, mut starts) = (Vec::new(), Vec::new());
-        let mut unchanged = self.unchanged().peekable();
-        let mut loose = self.loose.iter().peekable();
-        loop {
-            let start = bytes.len();
-            let next_loose = loose.peek().map(|(job, _)| **job);
-            let comes_first = |job: JobId| next_loose.is_none_or(|next| job < next);
-            if let Some((_, record)) = unchanged.next_if(|(job, _)| comes_first(*job)) {
-                bytes.extend_from_slice(record);
-            } else if let Some(record) = loose.next() {
-                bytes = postcard::to_extend(&record, bytes).expect("a cell can be encoded");
-            } else {
-                break;
-            }
-            starts.push(start);
-        }
-        let packed = Packed { bytes: Bytes::copy_from_slice(&bytes), starts: starts.into() };
-        Self { packed, loose: BTreeMap::new() }
+        let encode = |stored| postcard::to_stdvec(stored).expect("a cell can be encoded");
+        let changed: Vec<_> =
+            self.loose.iter().map(|(job, stored)| (*job, encode(stored))).collect();
+        let changed = changed.iter().map(|(job, cell)| Record { job: *job, cell });
+        let mut records: Vec<_> = self.unchanged().chain(changed).collect();
+        records.sort_by_key(|record| record.job);
+        Self { packed: Packed::of(&records), loose: BTreeMap::new() }
     }
 
     /// The memory that its packed cells take.
     pub fn bytes(&self) -> usize {
-        self.packed.bytes.len() + size_of_val(&*self.packed.starts)
+        self.packed.bytes
     }
 }
 
@@ -113,55 +102,93 @@ impl FromIterator<(JobId, Stored)> for Slice {
     }
 }
 
-/// Records of a job and its cell, in order of job.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "Bytes", into = "Bytes")]
+#[derive(Serialize, Deserialize)]
+struct Record<'a> {
+    job: JobId,
+    #[serde(serialize_with = "as_bytes")]
+    cell: &'a [u8],
+}
+
+/// Without this, serde writes a slice byte by byte.
+fn as_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl Record<'_> {
+    fn stored(&self) -> Stored {
+        postcard::from_bytes(self.cell).expect(CHECKED)
+    }
+}
+
+#[derive(Debug, PartialEq)]
+struct Page {
+    first: JobId,
+    records: Vec<u8>,
+}
+
+impl Page {
+    fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        let mut rest = &self.records[..];
+        std::iter::from_fn(move || {
+            let record;
+            (record, rest) =
+                (!rest.is_empty()).then(|| postcard::take_from_bytes(rest).expect(CHECKED))?;
+            Some(record)
+        })
+    }
+}
+
+/// Records in order of job.
+#[derive(Clone, Debug, Default, PartialEq)]
 struct Packed {
-    bytes: Bytes,
-    starts: Arc<[usize]>,
-}
-
-fn job_of(record: &[u8]) -> JobId {
-    postcard::from_bytes(record).expect(CHECKED)
-}
-
-fn cell_of(record: &[u8]) -> Stored {
-    postcard::from_bytes::<(JobId, Stored)>(record).expect(CHECKED).1
+    pages: Arc<[Page]>,
+    bytes: usize,
 }
 
 impl Packed {
-    fn get(&self, job: JobId) -> Option<Stored> {
-        let at = self.starts.binary_search_by_key(&job, |&start| job_of(&self.bytes[start..]));
-        Some(cell_of(&self.bytes[self.starts[at.ok()?]..]))
-    }
-
-    fn records(&self) -> impl Iterator<Item = (JobId, &[u8])> {
-        let ends = self.starts.iter().copied().skip(1).chain([self.bytes.len()]);
-        let records = self.starts.iter().zip(ends).map(|(&start, end)| &self.bytes[start..end]);
-        records.map(|record| (job_of(record), record))
-    }
-}
-
-impl TryFrom<Bytes> for Packed {
-    type Error = postcard::Error;
-
-    fn try_from(bytes: Bytes) -> postcard::Result<Self> {
-        let (mut rest, mut starts, mut last) = (&bytes[..], Vec::new(), None);
-        while !rest.is_empty() {
-            starts.push(bytes.len() - rest.len());
-            let ((job, _), after): ((JobId, Stored), _) = postcard::take_from_bytes(rest)?;
-            if last.replace(job) >= Some(job) {
-                return Err(postcard::Error::DeserializeBadEncoding);
-            }
-            rest = after;
+    fn of(records: &[Record]) -> Self {
+        let mut pages: Vec<Page> = Vec::new();
+        for record in records {
+            let encoded = postcard::to_stdvec(record).expect("a record can be encoded");
+            let page = match pages.last_mut() {
+                Some(page) if page.records.len() + encoded.len() <= PAGE_BYTES => page,
+                _ => pages.push_mut(Page {
+                    first: record.job,
+                    records: Vec::with_capacity(PAGE_BYTES.max(encoded.len())),
+                }),
+            };
+            page.records.extend(encoded);
         }
-        Ok(Self { bytes, starts: starts.into() })
+        // Or a cluster with a few services would pay for a page a second.
+        if let [only] = &mut pages[..] {
+            only.records.shrink_to_fit();
+        }
+        let bytes = pages.iter().map(|page| size_of::<Page>() + page.records.capacity()).sum();
+        Self { pages: pages.into(), bytes }
+    }
+
+    fn get(&self, job: JobId) -> Option<Stored> {
+        let page = self.pages[..self.pages.partition_point(|page| page.first <= job)].last()?;
+        page.records().find(|record| record.job == job).map(|record| record.stored())
+    }
+
+    fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.pages.iter().flat_map(Page::records)
     }
 }
 
-impl From<Packed> for Bytes {
-    fn from(packed: Packed) -> Self {
-        packed.bytes
+impl Serialize for Packed {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.records().collect::<Vec<_>>().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Packed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let records = Vec::<Record>::deserialize(deserializer)?;
+        let sound = records.is_sorted_by(|a, b| a.job < b.job)
+            && records.iter().all(|record| postcard::from_bytes::<Stored>(record.cell).is_ok());
+        sound.then(|| Self::of(&records)).ok_or_else(|| de::Error::custom("a slice is damaged"))
     }
 }
 
@@ -177,7 +204,8 @@ mod tests {
         let mut random = SmallRng::seed_from_u64(1);
         let (mut slice, mut plain) = (Slice::default(), BTreeMap::<JobId, Stored>::new());
         for _ in 0..1000 {
-            let (job, mut recorder) = (JobId(random.random_range(0..40) * 99), Recorder::default());
+            let (job, mut recorder) =
+                (JobId(random.random_range(0..300) * 99), Recorder::default());
             recorder.record(Duration::from_micros(random.random_range(1..99_999)), false);
             let cell = Cell { sketch: recorder.summary(), tasks: 1, measured: 1000 };
             slice.entry(job).cell.merge(&cell);
@@ -190,18 +218,21 @@ mod tests {
             let mut cells: Vec<_> = slice.cells().collect();
             cells.sort_by_key(|(job, _)| *job);
             assert!(cells.iter().map(|(job, stored)| (job, &**stored)).eq(&plain));
-            let other = JobId(random.random_range(0..80) * 33);
+            let other = JobId(random.random_range(0..999) * 33);
             assert_eq!(slice.get(other).as_deref(), plain.get(&other));
         }
+        assert!(slice.packed.pages.len() > 2);
+        assert!(slice.packed.pages.iter().all(|page| page.records.capacity() == PAGE_BYTES));
     }
 
     #[test]
     fn damaged_cells_are_turned_away_on_arrival() {
-        let record = |job| postcard::to_stdvec(&(JobId(job), Stored::default())).unwrap();
-        let accepts = |parts: &[&[u8]]| Packed::try_from(Bytes::from(parts.concat())).is_ok();
-        assert!(accepts(&[&record(1), &record(2)]));
-        assert!(!accepts(&[&record(2), &record(1)]));
-        assert!(!accepts(&[&record(1), &record(1)]));
-        assert!(!accepts(&[&record(1), &record(2)[..4]]));
+        let cell = &postcard::to_stdvec(&Stored::default()).unwrap()[..];
+        let accepts = |jobs: [u64; 2], cell| {
+            let records = jobs.map(|job| Record { job: JobId(job), cell });
+            postcard::from_bytes::<Packed>(&postcard::to_stdvec(&records[..]).unwrap()).is_ok()
+        };
+        assert!(accepts([1, 2], cell));
+        assert!(!accepts([2, 1], cell) && !accepts([1, 1], cell) && !accepts([1, 2], &cell[..4]));
     }
 }

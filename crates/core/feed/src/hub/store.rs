@@ -3,7 +3,12 @@
 //! Seconds are kept whole for as long as they fit, and then rolled up into minutes that remember
 //! their worst second.
 
-use std::{borrow::Cow, collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, btree_map},
+    ops::Range,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
@@ -22,6 +27,8 @@ const MINUTES_KEPT: u64 = 24 * 3600;
 const MAX_BYTES: usize = 144 << 20;
 /// The newest settled seconds are read often and may still grow, so they are not packed yet.
 const SECONDS_LOOSE: u64 = 10;
+/// More than one, so that a minute is added up before it is due.
+const SECONDS_PREPARED_PER_TRIM: usize = 2;
 
 fn minutes_share(max_bytes: usize) -> usize {
     max_bytes * 3 / 4
@@ -81,6 +88,7 @@ pub(super) struct Store {
     pub slices: BTreeMap<u64, Arc<Slice>>,
     /// A whole minute.
     pub rolled_until: u64,
+    next_minute: Rollup,
     /// Seconds before this one lack an unknown share of their requests.
     pub blind_until: u64,
 }
@@ -127,11 +135,13 @@ impl Store {
     }
 
     fn trim_to(&mut self, max_bytes: usize, settled: u64) {
-        for (_, slice) in self.slices.range_mut(..settled.saturating_sub(SECONDS_LOOSE)) {
+        let packed_until = settled.saturating_sub(SECONDS_LOOSE);
+        for (_, slice) in self.slices.range_mut(..packed_until) {
             if !slice.is_packed() {
                 *slice = Arc::new(slice.packed());
             }
         }
+        self.prepare_roll_up(packed_until);
         let crowded = self.bytes() > max_bytes;
         if let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next()
             && let age = settled.saturating_sub(oldest)
@@ -147,14 +157,18 @@ impl Store {
         }
     }
 
+    /// Adds up a little more of the oldest minute, so that no one call has to do it all.
+    fn prepare_roll_up(&mut self, packed_until: u64) {
+        let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next() else { return };
+        let end = packed_until.clamp(oldest, oldest - oldest % MINUTE + MINUTE);
+        self.next_minute.add(self.slices.range(oldest..end), SECONDS_PREPARED_PER_TRIM);
+    }
+
     fn roll_up(&mut self, minute: u64) {
-        let mut sums: BTreeMap<JobId, Sum> = BTreeMap::new();
-        for (second, slice) in self.slices.extract_if(minute..minute + MINUTE, |_, _| true) {
-            for (job, stored) in slice.cells() {
-                sums.entry(job).or_default().add(&stored, stored.verdicts(second), 0);
-            }
-        }
-        let cells = sums.into_iter().map(|(job, sum)| (job, sum.finish())).collect();
+        let mut rollup = std::mem::take(&mut self.next_minute);
+        rollup.add(self.slices.range(minute..minute + MINUTE), usize::MAX);
+        self.slices.retain(|second, _| !(minute..minute + MINUTE).contains(second));
+        let cells = rollup.sums.into_iter().map(|(job, sum)| (job, sum.finish())).collect();
         self.slices.insert(minute, Arc::new(cells));
         self.rolled_until = minute + MINUTE;
     }
@@ -207,8 +221,33 @@ impl Store {
     }
 }
 
+/// The first seconds of a minute, added up.
+#[derive(Clone, Debug, Default)]
+struct Rollup {
+    /// Holding them makes any later change a copy, which shows.
+    seconds: Vec<Arc<Slice>>,
+    sums: BTreeMap<JobId, Sum>,
+}
+
+impl Rollup {
+    /// Adds up to `most` more of `seconds`, and starts again if one that it has added has changed.
+    fn add(&mut self, seconds: btree_map::Range<u64, Arc<Slice>>, most: usize) {
+        let mut present = seconds.clone();
+        let is_next = |added| present.next().is_some_and(|(_, now)| Arc::ptr_eq(added, now));
+        if !self.seconds.iter().all(is_next) {
+            *self = Self::default();
+        }
+        for (&second, slice) in seconds.skip(self.seconds.len()).take(most) {
+            for (job, stored) in slice.cells() {
+                self.sums.entry(job).or_default().add(&stored, stored.verdicts(second), 0);
+            }
+            self.seconds.push(slice.clone());
+        }
+    }
+}
+
 /// Many cells being merged into one.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 struct Sum {
     requests: Recorder,
     rest: Stored,
@@ -264,15 +303,19 @@ mod tests {
     #[test]
     fn seconds_make_way_for_minutes_within_one_budget() {
         const BUDGET: usize = 30_000;
-        let mut store = Store::default();
+        let (mut store, stored) =
+            (Store::default(), Stored { cell: one_request(), ..Stored::default() });
+        let second_bytes = Slice::from_iter([(JobId(1), stored)]).bytes();
         for second in START..START + 12 * 3600 {
             store.entry(second, JobId(1)).cell.merge(&one_request());
             store.trim_to(BUDGET, second);
-            let least = if second < START + 1200 { 0 } else { BUDGET * 9 / 10 };
+            let least = if second < START + 1200 { 0 } else { BUDGET - 60 * second_bytes };
             assert!((least..=BUDGET).contains(&store.bytes()), "{second}: {}", store.bytes());
         }
         let minutes = store.bytes_in(0..store.rolled_until);
-        assert!((minutes_share(BUDGET) - 100..=minutes_share(BUDGET)).contains(&minutes));
+        assert!(
+            (minutes_share(BUDGET) - 2 * second_bytes..=minutes_share(BUDGET)).contains(&minutes)
+        );
         let windows = store.query(JobId(1), 0..u64::MAX, 1, |_| 0);
         assert!(windows.windows(2).all(|pair| pair[0].start + pair[0].seconds == pair[1].start));
         assert!(windows.iter().all(|window| window.sketch.count() == window.seconds));
@@ -291,5 +334,19 @@ mod tests {
         assert!(store.rolled_until > START);
         let all = store.excerpt(0..u64::MAX);
         assert_eq!([1, 2].map(|job| all.requests(JobId(job)).count()), [600, 600]);
+    }
+
+    #[test]
+    fn a_minute_is_added_up_ahead_and_still_takes_in_late_requests() {
+        let mut store = Store::default();
+        for second in START..START + 120 {
+            store.entry(second, JobId(1)).cell.merge(&one_request());
+            store.trim(second);
+        }
+        assert_eq!(store.next_minute.seconds.len() as u64, MINUTE);
+        store.entry(START + 7, JobId(1)).cell.merge(&one_request());
+        store.trim_to(store.bytes() - 1, START + 120);
+        let first = &store.query(JobId(1), START..START + 1, 1, |_| 0)[0];
+        assert_eq!((first.seconds, first.sketch.count()), (MINUTE, MINUTE + 1));
     }
 }
