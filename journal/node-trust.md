@@ -83,6 +83,26 @@ move, and go on handing them tasks to run. The manual warned of it.
 The challenge travels ahead of the Hello on the same connection, so a start takes no extra round trip. An answer that brings a *new*
 revocation renews nothing: the relay could have put an assignment in the same packet, which would be read before its connection is cut.
 
+## Two servers under one name
+
+A server is known by its name, so that it can return with an empty disk or at a new address. Any caller with the name's certificate moved
+the name to its own address, so a copied folder started beside the original gave one seat two disks. With three servers, each could make a
+majority with a different peer. The manual said never to do it.
+
+| Option | Why not |
+|---|---|
+| A random identifier in the folder | A copy has the same, and an emptied server none |
+| Tie the folder to its machine's identifier | Cloned machines share that too, and moving a disk is legitimate |
+| The newest start wins, by a number in the log | A slip of the operator's would stop a healthy server, and two that are restarted on failure would unseat each other for ever. It also changes the stored format |
+| **The address stands for the process. A peer calls the old address before it lets a name move** | Chosen, and the only one built. A restart at the same address costs one call to itself |
+
+That call cannot tell a dead server from a paused one, so it is not what keeps Raft safe. The gate is: a name moves only to a process that
+has not passed it yet, and the one left behind is refused until it passes again. Acknowledgements on connections that are already open stop
+counting as well. A rejoin commits the new address first, since a follower may hold the rejoin's entry without ever having heard from the newcomer.
+
+A process that stands aside must not count as holding the name, or two could wait for each other. This rule is tested on real sockets,
+but is not part of the gate's exhaustive model.
+
 ## A rehearsal must be harmless
 
 A restored server used to call the servers in its backup, to stop any that had survived. In a test, a backup restored on

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use openraft::storage::RaftLogStorage;
 use tailbound_gate::{Answer, Pass, ServerId, Verdict};
 use tokio::time::{Instant, sleep};
@@ -28,6 +28,7 @@ const ROUND_PAUSE: Duration = Duration::from_millis(100);
 const LONE_START_WAIT: Duration = Duration::from_secs(1);
 /// Servers that start together are often this far apart, which is no cause for a warning.
 const QUIET_WAIT: Duration = Duration::from_secs(2);
+const NAMESAKE_PAUSE: Duration = Duration::from_secs(1);
 const FENCING_PAUSE: Duration = Duration::from_secs(1);
 
 /// One round of a roll call.
@@ -59,8 +60,12 @@ pub(crate) async fn call_roll(replica: &Replica) -> Round {
     // The longest log has the last word on addresses, except that a server knows its own.
     present.sort_by_key(|reply| reply.answer.last);
     let hearsay = present.last().into_iter().flat_map(|reply| &reply.acquaintances);
+    // Once this one runs, a name moves only by the log or by the rules for callers.
+    let gated = replica.running().is_err();
     for member in hearsay.chain(present.iter().map(|reply| &reply.member)) {
-        replica.learn(member.clone());
+        if gated || replica.locate(member.id()).is_none() {
+            replica.learn(member.clone());
+        }
     }
     let leader = present.iter().filter(|reply| reply.leads).max_by_key(|reply| reply.answer.vote);
     let leader = leader.map(|reply| reply.member.clone());
@@ -85,7 +90,17 @@ pub(crate) async fn pass_gate(
     let started = Instant::now();
     let (pass, cluster) = loop {
         let may_be_alone = founded || started.elapsed() >= LONE_START_WAIT;
-        let mut round = call_roll(replica).await;
+        replica.namesake.send_replace(None);
+        let (mut round, ()) = join(call_roll(replica), peers::check_own_address(replica)).await;
+        let namesake = replica.namesake.borrow().clone();
+        if let Some(address) = namesake {
+            replica.set_hold(Some(Hold::NameInUse(address)));
+            sleep(NAMESAKE_PAUSE).await;
+            continue;
+        }
+        if matches!(replica.hold(), Some(Hold::NameInUse(_))) {
+            replica.set_hold(Some(Hold::Starting));
+        }
         let has_company = round.answers.values().any(|answer| answer.last.is_some());
         if !has_company && !may_be_alone {
             sleep(ROUND_PAUSE).await;

@@ -104,7 +104,8 @@ async fn open<S: StateMachine>(
 }
 
 /// openraft stops at the first storage error, and redb must be reopened after one. So a full or
-/// failing disk ends the session, and the next one passes the gate like any other start.
+/// failing disk ends the session, and the next one passes the gate like any other start. So does
+/// the news that another process has taken this one's name.
 async fn run_sessions(
     replica: &Arc<Replica>,
     folder: &Arc<Folder>,
@@ -116,7 +117,7 @@ async fn run_sessions(
         replica.set_session(Some(session.clone()));
         let hold = run_session(replica, &session, machine, std::mem::take(&mut founded)).await;
         end_session(replica, hold.clone()).await;
-        if !matches!(hold, Hold::Storage(_)) {
+        if !matches!(hold, Hold::Storage(_) | Hold::NameInUse(_)) {
             return std::future::pending().await;
         }
         (session, machine) = loop {
@@ -149,7 +150,9 @@ async fn run_session(
         admission::pass_gate(replica, session, founded).await?;
         let raft = session.start_raft(replica, machine).await?;
         replica.set_hold(None);
+        let mut namesake = replica.namesake.subscribe();
         tokio::select! {
+            Ok(at) = namesake.wait_for(Option::is_some) => Ok(Hold::NameInUse(at.clone().unwrap_or_default())),
             error = upkeep::run(replica, session, &raft) => Err(error),
             () = membership::keep_seat(replica, &raft) => Ok(Hold::Removed),
             never = membership::tidy(session, &raft) => match never {},

@@ -124,6 +124,12 @@ pub(crate) async fn seat(
     Standing::Pending
 }
 
+/// Whether the log has `member` at another address.
+pub(crate) fn has_moved(raft: &Raft, member: &Member) -> bool {
+    let listed = metrics(raft).membership_config.get_node(&member.id()).cloned();
+    listed.is_some_and(|listed| listed.peer_address != member.peer_address)
+}
+
 /// Raft's state, if this replica leads a quorum and its latest membership is committed.
 async fn settled(raft: &Raft) -> Option<RaftMetrics<Types>> {
     let index = confirm_as_leader(raft).await?;

@@ -94,6 +94,12 @@ pub enum Hold {
          folder and start it with --join"
     )]
     Superseded,
+    /// Another process has its name, at this address. It keeps retrying.
+    #[error(
+        "another server already runs under this one's name, at {0}; stop one of them, or empty \
+         this one's data folder and start it with a --name and address of its own"
+    )]
+    NameInUse(String),
     /// Its disk failed or filled. It keeps retrying.
     #[error("this server cannot use its data folder, and will rejoin when it can: {0}")]
     Storage(String),

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -23,6 +24,10 @@ use crate::{
 
 pub(crate) struct Replica {
     pub me: Member,
+    /// Tells this process from another with the same name and address.
+    pub process: u64,
+    /// The address of another process with this one's name, once a peer has told of one.
+    pub namesake: watch::Sender<Option<String>>,
     pub identity: Identity,
     pub seeds: Vec<String>,
     pub leader: watch::Sender<Option<Leader>>,
@@ -51,6 +56,8 @@ impl Replica {
         };
         Self {
             me: config.me.clone(),
+            process: rand::random(),
+            namesake: watch::Sender::default(),
             identity: config.identity.clone(),
             seeds: config.seeds.clone(),
             leader: watch::Sender::default(),
@@ -149,6 +156,14 @@ impl Replica {
 
     pub fn locate(&self, id: ServerId) -> Option<Member> {
         self.state.lock().directory.get(&id).cloned()
+    }
+
+    /// Fails if the server is now known elsewhere, so that whoever is at `address` no longer counts.
+    pub fn check_address(&self, id: ServerId, address: &str) -> io::Result<()> {
+        match self.state.lock().directory.get(&id).filter(|known| known.peer_address != address) {
+            Some(known) => Err(io::Error::other(format!("{} has left {address}", known.name))),
+            None => Ok(()),
+        }
     }
 
     /// Every other server that this one has heard of.

@@ -111,7 +111,7 @@ fn close(hosts: &[Uplink], second: u64) {
 }
 
 fn counted(server: &Server) -> u64 {
-    server.hub.latency(JOB, 0, u64::MAX, 1).iter().map(|window| window.sketch.count()).sum()
+    server.hub.excerpt(0, u64::MAX).requests(JOB).count()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -249,7 +249,7 @@ async fn a_server_that_misses_a_host_answers_with_its_peers_count() {
 
     let fullest = async {
         loop {
-            let windows = servers[0].hub.fullest_latency(JOB, second, second + 2, 1).await;
+            let windows = servers[0].hub.latency(JOB, second, second + 2, 1).await;
             if windows.iter().map(|w| (w.sketch.count(), w.coverage)).eq([(100, 1.0); 2]) {
                 return;
             }

@@ -6,14 +6,25 @@ use tailbound_gate::ServerId;
 use tailbound_transport::{Connection, Role, connect};
 use tokio::time::timeout;
 
-use super::{Request, Response, message::Stamped};
+use super::{
+    Request, Response,
+    message::Stamped,
+    namesakes::{Caller, Greeting},
+};
 use crate::{member::server_id, replica::Replica};
 
 /// The limit on connecting, and on a small request. A healed link is back in use after at most two.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A connection to a server. It must be dropped after an error or a cancelled call.
-pub(crate) struct Link(pub(super) Connection);
+pub(crate) struct Link {
+    pub(super) connection: Connection,
+    pub(super) address: String,
+}
+
+pub(super) async fn dial(replica: &Replica, address: &str) -> io::Result<Connection> {
+    timeout(CALL_TIMEOUT, connect(address, &replica.identity, &[Role::Server])).await?
+}
 
 /// Makes one request on a connection of its own.
 pub(crate) async fn call(
@@ -26,10 +37,9 @@ pub(crate) async fn call(
 
 impl Link {
     pub async fn to_address(replica: &Replica, address: &str) -> io::Result<Self> {
-        let connecting = connect(address, &replica.identity, &[Role::Server]);
-        let mut connection = timeout(CALL_TIMEOUT, connecting).await??;
-        connection.sender.queue(&replica.me)?;
-        Ok(Self(connection))
+        let mut connection = dial(replica, address).await?;
+        connection.sender.queue(&Greeting::Call(Caller::of(replica)))?;
+        Ok(Self { connection, address: address.into() })
     }
 
     /// Checks who answers, so that a reused address cannot make one server count as two.
@@ -38,14 +48,14 @@ impl Link {
             replica.locate(id).ok_or_else(|| io::Error::other("its address is unknown"))?;
         let link = Self::to_address(replica, &member.peer_address).await?;
         if link.server() != id {
-            let (address, found) = (member.peer_address, &link.0.peer.name);
+            let (address, found) = (member.peer_address, &link.connection.peer.name);
             return Err(io::Error::other(format!("{address} is {found}, not {}", member.name)));
         }
         Ok(link)
     }
 
     pub fn server(&self) -> ServerId {
-        server_id(self.0.peer.name.as_str())
+        server_id(self.connection.peer.name.as_str())
     }
 
     pub async fn call(&mut self, replica: &Replica, request: &Request) -> io::Result<Response> {
@@ -59,9 +69,12 @@ impl Link {
         limit: Duration,
     ) -> io::Result<Response> {
         timeout(limit, async {
-            self.0.send(&(replica.cluster(), request)).await?;
-            let (cluster, response): Stamped<Response> = self.0.recv().await?;
+            self.connection.send(&(replica.cluster(), request)).await?;
+            let (cluster, response): Stamped<Response> = self.connection.recv().await?;
             replica.meet(cluster);
+            if let Response::NameInUse(address) = &response {
+                replica.namesake.send_replace(Some(address.clone()));
+            }
             Ok(response)
         })
         .await?

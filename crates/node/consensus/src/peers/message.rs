@@ -54,6 +54,8 @@ pub(crate) enum Response {
     Removal(Result<(), ProposeError>),
     Held(Hold),
     Declined(String),
+    /// The caller's name belongs to the process at this address.
+    NameInUse(String),
 }
 
 /// A server's answer to a roll call.
@@ -110,6 +112,7 @@ impl Response {
         std::io::Error::other(match self {
             Self::Held(hold) => hold.to_string(),
             Self::Declined(reason) => reason,
+            Self::NameInUse(address) => Hold::NameInUse(address).to_string(),
             _ => "the response does not match the request".into(),
         })
     }

@@ -1,15 +1,17 @@
 //! Talking to other servers. Both ends of every connection hold a server's certificate.
 //!
-//! A connection starts with the caller's [`crate::Member`]. Requests then get one response each,
+//! A connection starts with the caller's greeting. Requests then get one response each,
 //! in order, and both carry their sender's cluster. A response can only reach the start of the
 //! replica that asked, so nothing said to an earlier start is ever mistaken for news.
 
 mod link;
 mod message;
+mod namesakes;
 mod network;
 mod service;
 
 pub(crate) use link::{Link, call};
 pub(crate) use message::{Request, Response};
+pub(crate) use namesakes::check_own_address;
 pub(crate) use network::Network;
 pub(crate) use service::serve;

@@ -235,8 +235,8 @@ struct Pipeline<'a, Batches> {
 impl<Batches: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, Batches> {
     /// The next acknowledgement, or `None` once every batch has had one.
     async fn next(&mut self) -> io::Result<Option<AppendResult<Types>>> {
-        let Channel { replica, patience, .. } = &*self.channel;
-        let Connection { sender, receiver, .. } = &mut self.link.0;
+        let Channel { replica, patience, target, .. } = &*self.channel;
+        let Connection { sender, receiver, .. } = &mut self.link.connection;
         while !self.exhausted || self.in_flight > 0 || self.unflushed {
             tokio::select! {
                 biased;
@@ -247,6 +247,7 @@ impl<Batches: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, B
                 received = receiver.recv::<Stamped<Response>>() => {
                     let (cluster, response) = received?;
                     replica.meet(cluster);
+                    replica.check_address(*target, &self.link.address)?;
                     let Response::Append(appended) = response else { return Err(response.unexpected()) };
                     self.in_flight = self.in_flight.saturating_sub(1);
                     self.deadline = Instant::now() + *patience;

@@ -15,6 +15,7 @@ use tracing::Instrument;
 use super::{
     Request, Response,
     message::{Present, Stamped},
+    namesakes::{self, Greeting, Occupant},
 };
 use crate::{
     Member,
@@ -41,7 +42,10 @@ pub(crate) async fn serve(replica: Arc<Replica>, mut listener: Listener) {
 }
 
 async fn converse(replica: &Replica, mut connection: Connection) -> io::Result<()> {
-    let caller: Member = connection.recv().await?;
+    let Greeting::Call(greeting) = connection.recv().await? else {
+        return connection.send(&Occupant::of(replica)).await;
+    };
+    let caller = &greeting.member;
     if caller.name != connection.peer.name.as_str() {
         return Err(io::Error::other("it gave a name that is not in its certificate"));
     }
@@ -50,17 +54,21 @@ async fn converse(replica: &Replica, mut connection: Connection) -> io::Result<(
         let (cluster, request): Stamped<Request> = connection.recv().await?;
         replica.meet(cluster);
         // A server of a replaced cluster may share its name with one of ours.
-        if cluster.is_none() || cluster >= replica.cluster() {
+        if cluster > replica.cluster() {
             replica.learn(caller.clone());
+        } else if (cluster.is_none() || cluster == replica.cluster())
+            && let Err(address) = namesakes::vet(replica, &greeting).await
+        {
+            return connection.send(&(replica.cluster(), Response::NameInUse(address))).await;
         }
         let response = match (admit(replica, cluster, &request), request) {
             (_, Request::RollCall) => present(replica).await,
             (Err(refusal), _) => *refusal,
             (Ok((_, raft)), Request::Append(first)) => {
-                return append_all(cluster, raft, first, connection).await;
+                return append_all(replica, caller, raft, first, connection).await;
             }
             (Ok((session, raft)), request) => {
-                respond(replica, &session, &raft, &caller, request, &mut snapshot)
+                respond(replica, &session, &raft, caller, request, &mut snapshot)
                     .await
                     .unwrap_or_else(|error| Response::Declined(error.to_string()))
             }
@@ -124,6 +132,11 @@ async fn respond(
         Request::PreVote(_) | Request::Vote(_) | Request::TransferLeader(_) => {
             return Err("it is still catching up after a restart".into());
         }
+        // Whoever holds the entry that lets it in must know which process has the name.
+        Request::Rejoin(_) if membership::has_moved(raft, caller) => {
+            membership::seat(replica, session, raft, caller.clone(), true).await;
+            return Err("its new address comes first".into());
+        }
         Request::Rejoin(_) => Response::Rejoined(position(&raft.write_blank().await?.log_id)),
         Request::SnapshotPiece(piece) => {
             snapshot.extend_from_slice(&piece);
@@ -152,11 +165,13 @@ async fn install(raft: &Raft, vote: Vote, bytes: Bytes) -> io::Result<Response> 
 
 /// Feeds Raft each batch as it arrives, and acknowledges each once it is on the disk.
 async fn append_all(
-    cluster: Option<ClusterId>,
+    replica: &Replica,
+    caller: &Member,
     raft: Raft,
     first: AppendEntriesRequest<Types>,
     connection: Connection,
 ) -> io::Result<()> {
+    let (cluster, id) = (replica.cluster(), caller.id());
     let (mut sender, receiver) = connection.split();
     let rest = stream::unfold(receiver, async |mut receiver: Receiver| {
         match receiver.recv::<Stamped<Request>>().await {
@@ -166,6 +181,7 @@ async fn append_all(
     });
     let mut results = pin!(raft.stream_append(stream::iter([first]).chain(rest)));
     while let Some(result) = results.next().await {
+        replica.check_address(id, &caller.peer_address)?;
         sender.send(&(cluster, Response::Append(result.map_err(io::Error::other)?.into()))).await?;
     }
     Ok(())

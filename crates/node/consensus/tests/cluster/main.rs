@@ -3,6 +3,7 @@
 mod bad_disks;
 mod harness;
 mod members;
+mod namesakes;
 mod replication;
 mod restores;
 mod storm;

@@ -194,14 +194,9 @@ impl Hub {
     }
 
     /// A job's windows of `step` seconds, from fleet second `from` up to but not including `to`.
-    /// Windows in which the job had no tasks are left out.
-    pub fn latency(&self, job: JobId, from: u64, to: u64, step: u64) -> Vec<Window> {
-        self.shared.history.lock().latency(job, from..to, step)
-    }
-
-    /// As [`Hub::latency`], but where this server lacks some hosts' spans it gives the fullest window
-    /// that any peer in reach has.
-    pub async fn fullest_latency(&self, job: JobId, from: u64, to: u64, step: u64) -> Vec<Window> {
+    /// Windows in which the job had no tasks are left out. Where this server lacks some hosts' spans,
+    /// it gives the fullest window that any peer in reach has.
+    pub async fn latency(&self, job: JobId, from: u64, to: u64, step: u64) -> Vec<Window> {
         self.shared.fullest_windows(WindowQuery { job, from, to, step }).await
     }
 

@@ -44,7 +44,7 @@ pub async fn read(
         .unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
     replica.hub.caught_up().await;
     let (job, template) = (job.id, job.spec().template.clone());
-    let stored = replica.hub.fullest_latency(job, from.min(to), to, step).await;
+    let stored = replica.hub.latency(job, from.min(to), to, step).await;
     json_aside(move || {
         let targets = template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);
         let next = stored.get(PAGE_WINDOWS).map(|first_left_out| first_left_out.start.to_string());
