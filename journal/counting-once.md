@@ -58,6 +58,20 @@ Until resends or a copy have caught up, a server still holds short windows that 
 would stall them for as long as one link is down, so the server asks its peers and takes the highest count of each window. That is
 safe because no history ever counts a span twice.
 
+### Splits of over five minutes
+
+Five minutes was a guess at what hosts could afford, and a longer split lost its beginning for good.
+
+| Option | Outcome |
+|---|---|
+| Hosts merge old deltas into minutes | Not built. It would reach a day for any host. But each server has its own subset of a minute's deltas, and must refuse the whole minute if it has one. A server also holds those hours as seconds, and has nowhere to put a minute |
+| Spill to the agent's disk | Not built. It is the disk that batch jobs stall, and a restart would have to restore the numbering too |
+| **Keep the same deltas encoded, within 16 MiB and 24 hours** | Chosen. Nothing changes on the wire. In a test a sketch of 1,000 spread-out requests took 213 bytes so |
+
+Only the newest five minutes are sent for merging after a break. The rest go as paced resends, or a tenth of the fleet would return with
+an hour's sketches in under a minute. In the simulated fleet, all three servers are exact within 7 minutes of a split of 50. While any server is down, each host
+now fills up to 16 MiB where it held 2. Hollow hosts keep 1 MiB.
+
 ## Resends that fed an overload
 
 A soak of 20,000 hollow hosts on a starved machine never recovered. One relay had passed on 2.9 million resent deltas, and the servers

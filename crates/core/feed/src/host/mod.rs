@@ -87,10 +87,11 @@ impl HostFeed {
         }
     }
 
-    /// Keeps deltas for a silent server for half a minute, and not for all of their retention. For
+    /// Keeps deltas for a silent server for half a minute, and few of them for any. For
     /// hosts that share one process by the thousand, and so are never on two sides of a split.
     pub fn skip_silent_servers(&mut self) {
         self.replicas.skip_silent = true;
+        self.outbox.max_bytes = Some(outbox::FEW_BYTES);
     }
 
     /// Whether every request that was handed over has reached at least one replica.

@@ -10,25 +10,48 @@ use super::{
 };
 use crate::{Bundle, Cell, Contributor, JobWindow, Up, Vouch};
 
-/// How long a host keeps its windows for a server that lacks them. After that, coverage says so.
-pub(crate) const RETENTION: Duration = Duration::from_secs(300);
-/// About 8 MiB: the whole retention for a host with 60 services.
-const MAX_CELLS: usize = 20_000;
+/// How long a host keeps its windows for a server that lacks them: as long as a server would.
+pub(crate) const RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// Beyond this the oldest go sooner, and coverage says so.
+const MAX_BYTES: usize = 16 << 20;
+/// The same for a host that shares its process with thousands.
+pub(super) const FEW_BYTES: usize = 1 << 20;
+/// Older deltas go up only as resends, which are paced by what each replica can take.
+const MERGEABLE: Duration = Duration::from_secs(300);
 /// A replica that is silent for longer is sent nothing of its own.
 const LISTENING: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct Delta {
-    name: Contributor,
-    bundle: Bundle,
+    sequence: u64,
+    /// Its bundle, which takes about half the room when it is encoded.
+    encoded: Box<[u8]>,
     made: Mono,
     sent: Option<Mono>,
+}
+
+impl Delta {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.encoded.len()
+    }
+
+    fn bundle(&self) -> Bundle {
+        postcard::from_bytes(&self.encoded).expect("a bundle decodes as it was encoded")
+    }
+
+    fn is_overdue(&self, now: Mono) -> bool {
+        now >= self.sent.unwrap_or(self.made + MERGEABLE) + RESEND_AFTER
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     deltas: VecDeque<Delta>,
-    cells: usize,
+    /// The newest delta until it is sent, so that a sound host decodes nothing.
+    newest: Option<Bundle>,
+    bytes: usize,
+    /// A lower limit in place of [`MAX_BYTES`].
+    pub max_bytes: Option<usize>,
     last_sequence: u64,
     had_tasks: bool,
     /// The sequence up to which at least one replica has the deltas.
@@ -90,9 +113,12 @@ impl Outbox {
             bad: bad.map(|(key, _)| *key).collect(),
             vouches,
         };
-        self.cells += bundle.cells.len();
-        self.deltas.push_back(Delta { name, bundle, made: now, sent: None });
-        while self.cells > MAX_CELLS
+        bundle.contributors.push(name);
+        let encoded = postcard::to_stdvec(&bundle).expect("a bundle can be encoded").into();
+        let delta = Delta { sequence: self.last_sequence, encoded, made: now, sent: None };
+        (self.bytes, self.newest) = (self.bytes + delta.bytes(), Some(bundle));
+        self.deltas.push_back(delta);
+        while self.bytes > self.max_bytes.unwrap_or(MAX_BYTES)
             || self.deltas.front().is_some_and(|oldest| now.since(oldest.made) > RETENTION)
         {
             self.pop();
@@ -101,40 +127,40 @@ impl Outbox {
 
     fn pop(&mut self) {
         let Some(delta) = self.deltas.pop_front() else { return };
-        self.cells -= delta.bundle.cells.len();
-        self.dropped += u64::from(delta.name.sequence > self.delivered);
+        self.bytes -= delta.bytes();
+        self.dropped += u64::from(delta.sequence > self.delivered);
     }
 
     /// Sends each delta once for merging, and again, alone, to each replica that lacks it.
     pub fn poll(&mut self, now: Mono, replicas: &mut Replicas, out: &mut Vec<Up>) {
         self.delivered = self.delivered.max(replicas.counted_by_any());
         let counted = replicas.counted_by_all();
-        while self.deltas.front().is_some_and(|delta| delta.name.sequence <= counted) {
+        while self.deltas.front().is_some_and(|delta| delta.sequence <= counted) {
             self.pop();
         }
-        let Some(kept_from) = self.deltas.front().map(|delta| delta.name.sequence) else { return };
-        let wrap = |delta: &Delta| Bundle {
-            contributors: vec![Contributor { kept_from, ..delta.name.clone() }],
-            cells: delta.bundle.cells.clone(),
+        let Some(kept_from) = self.deltas.front().map(|delta| delta.sequence) else { return };
+        let stamp = |mut bundle: Bundle| {
+            bundle.contributors.iter_mut().for_each(|name| name.kept_from = kept_from);
+            bundle
         };
 
         // Newest first: after an outage the present matters most.
-        let unsent = self.deltas.iter_mut().rev().filter(|delta| delta.sent.is_none());
-        for delta in unsent.take(FULL_BURST) {
+        let recent = self.deltas.iter_mut().rev().take_while(|it| now.since(it.made) < MERGEABLE);
+        for delta in recent.filter(|delta| delta.sent.is_none()).take(FULL_BURST) {
             delta.sent = Some(now);
-            out.push(Up::Bundle(wrap(delta)));
+            out.push(Up::Bundle(stamp(self.newest.take().unwrap_or_else(|| delta.bundle()))));
         }
         for (&id, replica) in &mut replicas.each {
             if replica.filling || now.since(replica.heard) > LISTENING {
                 continue;
             }
-            let lacking = self.deltas.iter().filter(|delta| delta.name.sequence > replica.through);
-            let overdue = |delta: &&Delta| delta.sent.is_some_and(|at| now >= at + RESEND_AFTER);
-            let overdue = lacking.take_while(overdue);
+            let counted = self.deltas.partition_point(|delta| delta.sequence <= replica.through);
+            let overdue =
+                self.deltas.range(counted..).take(FULL_BURST).take_while(|it| it.is_overdue(now));
             let first = kept_from.max(replica.through.saturating_add(1));
             let sequences = first..first + overdue.clone().count() as u64;
             let count = replica.resends.poll(now, replica.through, sequences);
-            out.extend(overdue.take(count).map(|delta| Up::Resent(id, wrap(delta))));
+            out.extend(overdue.take(count).map(|delta| Up::Resent(id, stamp(delta.bundle()))));
         }
     }
 }

@@ -8,10 +8,10 @@ use tailbound_model::{HostName, Incarnation};
 use crate::{Contributor, MAX_VOUCH_DELAY, Vouch, host::outbox::RETENTION};
 
 /// No host resends a delta this old, so it can only be a copy that was stuck on the way.
-const OLDEST_SECONDS: u64 = 3 * RETENTION.as_secs();
+const OLDEST_SECONDS: u64 = RETENTION.as_secs() + 3600;
 /// A start of a host is forgotten once all its deltas would be refused for their age.
-const MEMORY_SECONDS: u64 = 2 * OLDEST_SECONDS;
-/// Far more than a host keeps, so only a faulty one can reach it.
+const MEMORY_SECONDS: u64 = OLDEST_SECONDS + 3600;
+/// Nine hours of deltas beyond a gap. Any more are refused until it closes, and are then sent again.
 const MAX_OUT_OF_ORDER: usize = 32_768;
 
 /// The deltas of one start of one host that are counted, or never will be.

@@ -128,7 +128,7 @@ impl History {
         }
         for Vouch { second, job, measured } in vouches.into_iter().filter(|it| it.second <= horizon)
         {
-            self.state.store.entry(second, job).cell.merge(&Cell { measured, ..Cell::default() });
+            self.add(second, job, &Cell { measured, ..Cell::default() });
         }
         for ((second, job), cell) in cells {
             if second > horizon {
@@ -136,7 +136,7 @@ impl History {
                 *misdated = misdated.saturating_add(cell.sketch.count());
                 continue;
             }
-            self.state.store.entry(second, job).cell.merge(&cell);
+            self.add(second, job, &cell);
             if second <= self.totalled && !(repeated && second <= self.totalled_from_replaced) {
                 let (total, last) = self.totals.entry(job).or_default();
                 total.merge(&cell.sketch);
@@ -144,6 +144,12 @@ impl History {
             }
         }
         receipts
+    }
+
+    fn add(&mut self, second: u64, job: JobId, cell: &Cell) {
+        if !self.state.store.has_dropped(second) {
+            self.state.store.entry(second, job).cell.merge(cell);
+        }
     }
 
     /// Takes each host that the ledger has, with the job of every measured task that runs there, so

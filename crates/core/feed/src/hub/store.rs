@@ -99,6 +99,11 @@ impl Store {
         Arc::make_mut(self.slices.entry(key).or_default()).entry(job)
     }
 
+    /// Whether the second's minute has been dropped. A late host's part of it would look whole.
+    pub fn has_dropped(&self, second: u64) -> bool {
+        second < self.rolled_until && self.slices.range(..=second).next().is_none()
+    }
+
     pub fn get(&self, second: u64, job: JobId) -> Option<Cow<'_, Stored>> {
         self.slices.get(&second)?.get(job)
     }

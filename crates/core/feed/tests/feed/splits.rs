@@ -1,9 +1,14 @@
 //! Splits that leave some hosts with some of the replicas, and the rest with the others.
 
+use std::time::Duration;
+
 use rand::RngExt;
+use tailbound_feed::JobWindow;
+use tailbound_model::JobId;
+use tailbound_sketch::{Recorder, Summary};
 
 use crate::{
-    fleet::Fleet,
+    fleet::{Fleet, TARGET},
     windows::{HOSTS, PER_HOST, assert_exact, seconds, steady},
 };
 
@@ -18,7 +23,7 @@ fn heal(fleet: &mut Fleet) {
 }
 
 #[test]
-fn every_replica_is_exact_within_a_minute_of_a_split_of_any_length_within_retention() {
+fn every_replica_is_exact_within_a_minute_of_a_split_of_up_to_five_minutes() {
     for (seed, length) in (0..).zip((5..=290).step_by(15)) {
         let mut fleet = Fleet::new(seed, HOSTS);
         steady(&mut fleet, 10);
@@ -59,30 +64,73 @@ fn splits_that_keep_changing_shape_lose_nothing() {
 }
 
 #[test]
-fn a_split_beyond_retention_takes_bounded_memory_and_shows_in_coverage() {
+fn a_split_of_most_of_an_hour_loses_nothing() {
     let mut fleet = Fleet::new(1, HOSTS);
     steady(&mut fleet, 10);
     fleet.in_ledger = HOSTS;
     split(&mut fleet);
-    steady(&mut fleet, 2000);
-    assert!(fleet.hosts.iter().all(|host| host.feed.backlog().0 <= 301));
-    heal(&mut fleet);
+    steady(&mut fleet, 3000);
+    for _ in 0..7 {
+        heal(&mut fleet);
+        assert_coverage_is_the_share_counted(&fleet);
+    }
+    assert_exact(&fleet, fleet.second() - 2, "seven minutes after healing");
+    assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)));
+}
+
+fn assert_coverage_is_the_share_counted(fleet: &Fleet) {
     for replica in 0..3 {
-        let windows = seconds(&fleet, replica, fleet.second() - 2);
-        for window in &windows {
+        for window in seconds(fleet, replica, fleet.second() - 2) {
             let share = window.sketch.count() as f64 / (HOSTS as u64 * PER_HOST) as f64;
             assert_eq!(window.coverage, share, "replica {replica} at {}", window.start);
         }
-        assert!(windows.iter().rev().take(340).all(|window| window.coverage == 1.0));
     }
 }
 
 #[test]
-fn a_dead_replica_costs_a_host_bounded_memory_and_no_loss() {
+fn a_split_beyond_what_hosts_can_hold_takes_bounded_memory_and_shows_in_coverage() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    steady(&mut fleet, 10);
+    fleet.in_ledger = HOSTS;
+    split(&mut fleet);
+    let bulky = |job, second| JobWindow {
+        job: JobId(job),
+        second,
+        sketch: spread(),
+        tasks: 1,
+        measured: 1.0,
+    };
+    let others: Vec<_> = (2..200).map(|job| bulky(job, 0)).collect();
+    for _ in 0..600 {
+        steady(&mut fleet, 1);
+        let second = fleet.second() - 1;
+        for host in &mut fleet.hosts[..2] {
+            let windows = others.iter().map(|it| JobWindow { second, ..it.clone() }).collect();
+            host.feed.push_sketches(fleet.now, None, windows);
+        }
+    }
+    let kept = fleet.hosts[0].feed.backlog().0 / 2;
+    assert!((100..500).contains(&kept), "{kept} s");
+    (0..3).for_each(|_| heal(&mut fleet));
+    assert_coverage_is_the_share_counted(&fleet);
+    let windows = seconds(&fleet, 1, fleet.second() - 2);
+    assert!(windows.iter().any(|window| window.coverage < 1.0));
+    assert!(windows.iter().rev().take(170 + kept).all(|window| window.coverage == 1.0));
+}
+
+/// Requests that fill as many buckets as a real service's.
+fn spread() -> Summary {
+    let mut recorder = Recorder::new(&[TARGET]);
+    (1..1000).for_each(|n| recorder.record(Duration::from_micros(500 + n * n / 50), false));
+    recorder.summary()
+}
+
+#[test]
+fn a_dead_replica_costs_no_loss_and_its_return_frees_the_hosts_memory() {
     let mut fleet = Fleet::new(1, HOSTS);
     fleet.replicas[2].reachable = false;
     steady(&mut fleet, 400);
-    assert!(fleet.hosts.iter().all(|host| matches!(host.feed.backlog(), (..=301, 0))));
+    assert!(fleet.hosts.iter().all(|host| matches!(host.feed.backlog(), (..=400, 0))));
     fleet.replicas[2] = fleet.new_replica();
     steady(&mut fleet, 15);
     assert_exact(&fleet, fleet.second() - 2, "after its return");

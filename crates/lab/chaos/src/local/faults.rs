@@ -28,7 +28,7 @@ const ONE_REPORT: Range<f64> = 1.1..1.3;
 const LAG: Range<f64> = 2.0..4.0;
 /// Holds at least one whole staged breach.
 const OUTAGE: Range<f64> = 22.0..24.0;
-/// Many times what a server takes to settle a window, and well inside the hosts' 5 minutes.
+/// Many times what a server takes to settle a window, and well inside what hosts keep.
 const LONG_SPLIT: Range<f64> = 45.0..60.0;
 const CLOCK_ERROR_SECONDS: Range<i32> = 120..600;
 
