@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use tailbound_ledger::{Draft, Outcome, Receipt, Refusal, RequestKey};
+use tailbound_ledger::{Command, Draft, Ledger, Outcome, Receipt, Refusal, RequestKey};
 use tailbound_model::JobId;
-use tailbound_planner::{Planner, Request, Survey, Tenure};
+use tailbound_planner::{Effort, Planner, Prepared, Request, Survey, Tenure};
 
 use crate::{Outlook, Turn, begin_draft};
 
@@ -27,6 +27,32 @@ pub struct Write<Client> {
     pub key: Option<RequestKey>,
     /// Who gets the answer.
     pub client: Client,
+    prepared: Option<Box<Prepared>>,
+}
+
+impl<Client> Write<Client> {
+    /// A write that is not yet planned.
+    pub fn new(
+        request: Request,
+        if_version: Option<u32>,
+        key: Option<RequestKey>,
+        client: Client,
+    ) -> Self {
+        Self { request, if_version, key, client, prepared: None }
+    }
+
+    /// Chooses its hosts now, on any thread, which leaves its turn in the lane little to do.
+    pub fn prepare(&mut self, outlook: &impl Outlook, seed: u64) {
+        let ledger = outlook.ledger();
+        if self.key.is_some_and(|key| ledger.recall(key).is_some()) {
+            return;
+        }
+        let draft =
+            Tenure::begin(&ledger, outlook.now()).draft(ledger, outlook.now(), outlook.wall());
+        let survey = Survey { ledger: draft.ledger(), fleet: &outlook.fleet(), now: outlook.now() };
+        let prepared = Planner::new(seed).prepare(survey, &self.request, self.if_version, self.key);
+        self.prepared = prepared.map(Box::new);
+    }
 }
 
 /// A committed outcome, and whom to tell.
@@ -62,14 +88,18 @@ impl<Client> AdmissionLane<Client> {
     ) -> Turn<Write<Client>, Answer<Client>> {
         let (began, mut draft) = (outlook.now(), begin_draft(self.tenure, outlook));
         let (committed, mut waiting, mut replies) = (draft.ledger().clone(), vec![], vec![]);
-        while let Some(write) = self.unplanned.pop_front().or_else(|| arrived.next()) {
+        while let Some(mut write) = self.unplanned.pop_front().or_else(|| arrived.next()) {
             if let Some(first_outcome) = write.key.and_then(|key| committed.recall(key)) {
                 replies.extend(self.settle_one(write, first_outcome));
             } else {
-                let (fleet, now) = (&outlook.fleet(), outlook.now());
-                let survey = Survey { ledger: draft.ledger(), fleet, now };
-                draft.push(self.planner.admit(survey, &write.request, write.if_version, write.key));
+                let effort = write.request.effort(draft.ledger());
+                let command = self.command(outlook, draft.ledger(), &mut write);
                 waiting.push(write);
+                if effort == Effort::Large {
+                    draft.push_last(command);
+                    return Turn { draft: Some(draft), waiting, replies };
+                }
+                draft.push(command);
             }
             if outlook.now().since(began) >= PLANNING_SLICE {
                 break;
@@ -77,6 +107,20 @@ impl<Client> AdmissionLane<Client> {
         }
         self.tend(outlook, &mut draft, needy);
         Turn { draft: (!draft.is_empty()).then_some(draft), waiting, replies }
+    }
+
+    /// The write's prepared plan if that still holds, or else a new one.
+    fn command(
+        &mut self,
+        outlook: &impl Outlook,
+        ledger: &Ledger,
+        write: &mut Write<Client>,
+    ) -> Command {
+        let survey = Survey { ledger, fleet: &outlook.fleet(), now: outlook.now() };
+        let adopted = write.prepared.take().and_then(|prepared| prepared.adopt(survey));
+        adopted.unwrap_or_else(|| {
+            self.planner.admit(survey, &write.request, write.if_version, write.key)
+        })
     }
 
     fn tend(

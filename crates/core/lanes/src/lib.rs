@@ -4,9 +4,10 @@
 //! [`BatchLane`] for churn. The server and the simulator drive them in the same way:
 //!
 //! 1. `begin` a lane for each term, once everything from earlier terms has been applied.
-//! 2. `plan` a [`Turn`] from what has arrived, and send its `replies`.
-//! 3. Propose its draft, if it has one. What arrives meanwhile shares the next turn.
-//! 4. Once the entry has been applied, `settle` its outcomes and send those replies too.
+//! 2. `prepare` each client's [`Write`] as it arrives, beside the lanes.
+//! 3. `plan` a [`Turn`] from what has arrived, and send its `replies`.
+//! 4. Propose its draft, if it has one. What arrives meanwhile shares the next turn.
+//! 5. Once the entry has been applied, `settle` its outcomes and send those replies too.
 //!
 //! The two lanes' entries may clash, and so may an entry that was given up on with the next one.
 //! The ledger then answers with a conflict, and that command is planned again.

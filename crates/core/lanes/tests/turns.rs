@@ -47,12 +47,7 @@ impl Leader {
 
 fn write(client: u128) -> Write<u128> {
     let request = Request::Access(AccessChange::SetSecret("name".into(), Secret::new("value")));
-    Write {
-        request,
-        if_version: None,
-        key: Some(RequestKey { id: client, fingerprint: 0 }),
-        client,
-    }
+    Write::new(request, None, Some(RequestKey { id: client, fingerprint: 0 }), client)
 }
 
 fn clients(writes: &[Write<u128>]) -> Vec<u128> {

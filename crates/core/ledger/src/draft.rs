@@ -37,11 +37,14 @@ impl Draft {
 
     /// Adds a command, and returns the outcome that it has if nothing else is committed first.
     pub fn push(&mut self, command: impl Into<Command>) -> Outcome {
-        let mut command = command.into();
+        self.push_last(command.into());
+        self.ledger.apply_command(&self.commands[self.commands.len() - 1], true)
+    }
+
+    /// Adds a command without the cost of trying it. No other may follow, as it would not see this one.
+    pub fn push_last(&mut self, mut command: Command) {
         command.changes.splice(..0, self.foreseen(&command.changes));
-        let outcome = self.ledger.apply_command(&command, true);
         self.commands.push(command);
-        outcome
     }
 
     /// A check for each job and task that `changes` name and that this draft has created.

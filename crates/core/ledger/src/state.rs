@@ -123,6 +123,11 @@ impl Ledger {
         self.job(*self.job_ids.get(name)?)
     }
 
+    /// The id that the next new job gets.
+    pub fn next_job_id(&self) -> JobId {
+        JobId(self.last_job + 1)
+    }
+
     /// How many jobs are kept, ended ones included.
     pub fn job_count(&self) -> usize {
         self.jobs.len()

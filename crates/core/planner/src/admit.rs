@@ -44,7 +44,7 @@ pub enum Request {
 }
 
 impl Request {
-    fn job(&self) -> Option<&JobName> {
+    pub(crate) fn job(&self) -> Option<&JobName> {
         match self {
             Self::Submit { spec } | Self::Run { spec } => Some(&spec.name),
             Self::Scale { job, .. } | Self::Restart { job } => Some(job),

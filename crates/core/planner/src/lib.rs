@@ -14,6 +14,7 @@ mod batch;
 mod census;
 mod measured;
 mod placement;
+mod prepared;
 mod reconcile;
 mod tenure;
 mod twins;
@@ -23,6 +24,7 @@ pub use assess::Assessment;
 pub use batch::Dispatcher;
 pub use census::Census;
 pub use measured::{Fleet, Survey};
+pub use prepared::{Effort, Prepared};
 pub use tenure::Tenure;
 
 use rand::{SeedableRng, rngs::SmallRng};

@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use crate::{
     folder::Folder,
     http::{ApiError, ApiResult, Forwarder},
-    lanes::Admission,
+    lanes::{Admission, Planners},
     measurements::Measurements,
     metrics::Metrics,
 };
@@ -42,6 +42,7 @@ pub struct Replica {
     pub consensus: Consensus<Replicated>,
     pub hub: Hub,
     pub admission: Admission,
+    pub planners: Planners,
     pub measurements: Measurements,
     pub metrics: Metrics,
     pub forwarder: Forwarder,

@@ -73,6 +73,7 @@ pub async fn run(options: Options, feed: &Handle) -> Result<()> {
         consensus,
         hub,
         admission,
+        planners: Default::default(),
         measurements: Default::default(),
         metrics: Default::default(),
         established_term: Default::default(),

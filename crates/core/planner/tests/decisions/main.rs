@@ -5,6 +5,7 @@ mod batch;
 mod books;
 mod deploys;
 mod hosts;
+mod prepared;
 mod random;
 mod sizing;
 mod world;

@@ -31,7 +31,7 @@ pub struct Lanes {
     admission: AdmissionLane<Client>,
     batch: BatchLane,
     scout: Scout,
-    from_clients: VecDeque<Client>,
+    from_clients: VecDeque<Write<Client>>,
     needy: VecDeque<JobId>,
     /// Each lane's entry in flight, and who waits for its first outcomes.
     admitting: Option<(usize, Vec<Write<Client>>)>,
@@ -78,14 +78,18 @@ impl Lanes {
         }
     }
 
-    pub fn submit(&mut self, now: Time, attempt: Attempt) {
-        self.from_clients.push_back((now, attempt));
+    pub fn submit(&mut self, io: &mut Io, view: &View, attempt: Attempt) {
+        let (request, key) = (attempt.request.clone(), Some(attempt.key));
+        let mut write = Write::new(request, None, key, (io.now, attempt));
+        write.prepare(&Instant(view, io.now), io.random.random());
+        self.from_clients.push_back(write);
     }
 
     /// Refuses the writes that arrived before `limit` and are in no log, or met a conflict there.
     pub fn refuse_unplanned(&mut self, io: &mut Io, limit: Time) {
         let is_late = |(arrived, _): &Client| *arrived < limit;
-        let queued = from_fn(|| self.from_clients.pop_front_if(|client| is_late(client)));
+        let queued = from_fn(|| self.from_clients.pop_front_if(|write| is_late(&write.client)));
+        let queued = queued.map(|write| write.client);
         for (_, attempt) in self.admission.withdraw(is_late).into_iter().chain(queued) {
             io.oracle.reply(&attempt, Reply::Unavailable);
         }
@@ -120,8 +124,9 @@ impl Lanes {
         view: &View,
         (confirmed, most): (Time, usize),
     ) {
-        let cleared = from_fn(|| self.from_clients.pop_front_if(|client| client.0 <= confirmed));
-        let arrived: Vec<_> = cleared.take(most).map(write).collect();
+        let cleared =
+            from_fn(|| self.from_clients.pop_front_if(|write| write.client.0 <= confirmed));
+        let arrived: Vec<_> = cleared.take(most).collect();
         // Best-effort writes travel alone where they can, so that the oracle can see their effects.
         let for_best_effort = !self.admission.has_backlog()
             && !arrived.is_empty()
@@ -158,10 +163,6 @@ impl Lanes {
             tell(io, view, replies);
         }
     }
-}
-
-fn write(client: Client) -> Write<Client> {
-    Write { request: client.1.request.clone(), if_version: None, key: Some(client.1.key), client }
 }
 
 fn propose(

@@ -79,7 +79,7 @@ impl Server {
 
     pub fn request(&mut self, io: &mut Io, attempt: Attempt) {
         match &mut self.lanes {
-            Some(lanes) => lanes.submit(io.now, attempt),
+            Some(lanes) => lanes.submit(io, &self.view, attempt),
             None => io.oracle.reply(&attempt, Reply::Unavailable),
         }
     }

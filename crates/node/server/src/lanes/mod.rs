@@ -2,6 +2,7 @@
 
 mod admission;
 mod batch;
+mod prepare;
 mod scout;
 mod submission;
 
@@ -10,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use prepare::Planners;
 pub use submission::{Admission, Submissions, queue};
 use tailbound_consensus::ProposeError;
 use tailbound_hierarchy::Request;

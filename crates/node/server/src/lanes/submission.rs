@@ -16,13 +16,19 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::http::{ApiError, ApiResult};
+use crate::{
+    http::{ApiError, ApiResult},
+    replica::Replica,
+};
 
 /// About a second of admissions.
 const MAX_QUEUED: usize = 4_096;
 
 /// How long a client waits, past its deadline, for a write that may have been proposed.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A write whose planning has used up its time still gets this long to be taken by the lane.
+const LEAST_WAIT: Duration = Duration::from_millis(250);
 
 /// The routes' end of the queue.
 pub struct Admission(mpsc::Sender<Submission>);
@@ -46,8 +52,8 @@ pub fn queue() -> (Admission, Submissions) {
     (Admission(sender), receiver)
 }
 
-impl Admission {
-    /// Call it after confirming the quorum. A write still queued at `deadline` is withdrawn.
+impl Replica {
+    /// Call it after confirming the quorum. A write that still waits at `deadline` is withdrawn.
     pub async fn submit(
         &self,
         request: Request,
@@ -55,8 +61,23 @@ impl Admission {
         key: Option<RequestKey>,
         deadline: Instant,
     ) -> ApiResult<Receipt> {
-        let (taken, (reply, mut outcome)) = (Arc::<AtomicBool>::default(), oneshot::channel());
-        let write = Write { request, if_version, key, client: Client(reply) };
+        let (reply, outcome) = oneshot::channel();
+        let mut write = Write::new(request, if_version, key, Client(reply));
+        let turn = timeout_at(deadline, self.prepare(&mut write)).await;
+        let _turn =
+            turn.map_err(|_| ApiError::no_quorum("the leader is planning other deploys"))?;
+        self.admission.enqueue(write, outcome, deadline.max(Instant::now() + LEAST_WAIT)).await
+    }
+}
+
+impl Admission {
+    async fn enqueue(
+        &self,
+        write: Write<Client>,
+        mut outcome: oneshot::Receiver<ApiResult<Receipt>>,
+        deadline: Instant,
+    ) -> ApiResult<Receipt> {
+        let taken = Arc::<AtomicBool>::default();
         self.0
             .try_send(Submission { write, taken: taken.clone() })
             .map_err(|_| ApiError::overloaded("writes waiting", MAX_QUEUED))?;
@@ -97,7 +118,9 @@ mod tests {
     async fn submit(admission: &Admission) -> StatusCode {
         let request = Request::Stop { job: "web".parse().unwrap() };
         let deadline = Instant::now() + Duration::from_secs(4);
-        admission.submit(request, None, None, deadline).await.unwrap_err().status
+        let (reply, outcome) = oneshot::channel();
+        let write = Write::new(request, None, None, Client(reply));
+        admission.enqueue(write, outcome, deadline).await.unwrap_err().status
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,0 +1,100 @@
+//! Plans that are made ahead of their turn, while other decisions commit.
+
+use std::time::Duration;
+
+use tailbound_ledger::{Outcome, Receipt};
+use tailbound_planner::{Planner, Prepared, Request};
+
+use crate::world::{HEALTHY, Program, World, submit};
+
+const SMALL: &str = "web serve; promise; cpu = 1";
+const LARGE: &str = "web serve; promise; cpu = 0.1; memory = '16MiB'; replicas = 80";
+
+fn prepare(world: &World, request: &Request) -> Prepared {
+    Planner::new(7).prepare(world.survey(), request, None, None).unwrap()
+}
+
+/// `None` if the plan is given up.
+fn adopt(world: &mut World, prepared: Prepared) -> Option<Receipt> {
+    let command = prepared.adopt(world.survey())?;
+    let Outcome::Accepted(receipt) = world.commit(command) else { panic!("it was not applied") };
+    Some(receipt)
+}
+
+#[test]
+fn a_plan_outlives_new_jobs_elsewhere_and_its_ages_grow() {
+    let mut world = World::new(2, 4.0);
+    let prepared = prepare(&world, &submit("web serve; promise; require = { host = 'h1' }"));
+    world.accept("other serve; promise; require = { host = 'h2' }");
+    world.accept("chores work; tasks = 1");
+    world.now = world.now + Duration::from_millis(2900);
+    let receipt = adopt(&mut world, prepared).unwrap();
+    assert_eq!(receipt.placements[0].measurement_age_ms, 2900);
+    assert_eq!([world.tasks("web").len(), world.tasks("other").len()], [1, 1]);
+}
+
+#[test]
+fn no_plan_is_adopted_on_measurements_over_three_seconds_old() {
+    for job in [SMALL, LARGE] {
+        let mut world = World::new(4, 8.0);
+        let prepared = prepare(&world, &submit(job));
+        world.now = world.now + Duration::from_millis(3001);
+        assert_eq!(adopt(&mut world, prepared), None);
+    }
+}
+
+#[test]
+fn a_small_plan_is_given_up_if_its_host_has_changed() {
+    let mut world = World::new(1, 8.0);
+    let prepared = prepare(&world, &submit(SMALL));
+    world.accept("other serve; promise");
+    assert_eq!(adopt(&mut world, prepared), None);
+}
+
+#[test]
+fn a_plan_is_given_up_if_its_job_has_changed() {
+    let mut world = World::new(4, 8.0);
+    world.accept(LARGE);
+    world.run(5);
+    let prepared = prepare(&world, &Request::Restart { job: "web".parse().unwrap() });
+    world.request(Request::Stop { job: "web".parse().unwrap() });
+    assert_eq!(adopt(&mut world, prepared), None);
+}
+
+#[test]
+fn a_large_deploy_outlives_admissions_on_its_hosts_that_leave_it_room() {
+    let mut world = World::new(4, 8.0);
+    world.accept(LARGE);
+    world.run(5);
+    let prepared = prepare(&world, &Request::Restart { job: "web".parse().unwrap() });
+    world.accept("other serve; promise; replicas = 4");
+    assert_eq!(adopt(&mut world, prepared).unwrap().placements.len(), 80);
+}
+
+#[test]
+fn a_large_plan_is_given_up_if_measured_room_has_gone_though_the_budget_has_it() {
+    let mut world = World::new(4, 4.0);
+    world.programs.insert("hog", Program { cores: 7.0, ..HEALTHY });
+    let prepared = prepare(&world, &submit(LARGE));
+    assert!(prepare(&world, &submit(LARGE)).adopt(world.survey()).is_some());
+    world.accept("hog serve; class = 'reserved'; cpu = 1");
+    world.run(2);
+    assert_eq!(adopt(&mut world, prepared), None);
+}
+
+#[test]
+fn a_large_plan_is_given_up_if_one_of_its_hosts_is_drained() {
+    let mut world = World::new(4, 8.0);
+    let prepared = prepare(&world, &submit(LARGE));
+    world.request(Request::Drain { host: "h1".parse().unwrap() });
+    assert_eq!(adopt(&mut world, prepared), None);
+}
+
+#[test]
+fn a_plan_is_given_up_if_batch_work_has_taken_its_port() {
+    let mut world = World::new(1, 8.0);
+    let prepared = prepare(&world, &submit("web serve; promise; ports = { admin = 9000 }"));
+    world.accept("chores work; tasks = 1; ports = { admin = 9000 }");
+    world.run_batch_lane();
+    assert_eq!(adopt(&mut world, prepared), None);
+}
