@@ -27,9 +27,13 @@ mod routes;
 mod startup;
 mod views;
 
-use std::process::ExitCode;
+use std::{process::ExitCode, thread::available_parallelism};
 
 use tokio::runtime;
+
+/// For requests, and as many for the feed. The largest cell keeps about one of each busy, and each
+/// further one is woken in turn, with cold caches, to compete with the thread that a write waits for.
+const MAX_THREADS: usize = 4;
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
@@ -40,7 +44,11 @@ pub enum Command {
 
 /// Runs one of this crate's subcommands.
 pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
-    let start = |name| runtime::Builder::new_multi_thread().thread_name(name).enable_all().build();
+    let threads = available_parallelism()?.get().min(MAX_THREADS);
+    let start = |name| {
+        let mut builder = runtime::Builder::new_multi_thread();
+        builder.worker_threads(threads).thread_name(name).enable_all().build()
+    };
     // The feed works for milliseconds at a stretch, which no request should have to wait out.
     let (api, feed) = (start("api")?, start("feed")?);
     let result = api.block_on(startup::run(options, feed.handle()));
