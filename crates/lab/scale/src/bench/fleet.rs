@@ -18,6 +18,9 @@ pub(super) struct FleetArgs {
     /// Relays between those and the servers
     #[arg(long, default_value_t = 2)]
     top_relays: usize,
+    /// Keep this many CPUs for the servers and their clients [default: all nodes share all]
+    #[arg(long, value_name = "COUNT")]
+    server_cpus: Option<usize>,
     /// The program that the cluster's nodes run [default: this one]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -41,7 +44,11 @@ impl FleetArgs {
             hollow: self.hosts,
             ..Config::new(program)
         };
-        Cluster::start(config).await
+        let cluster = Cluster::start(config).await?;
+        if let Some(count) = self.server_cpus {
+            super::cpus::set_apart(&cluster, count)?;
+        }
+        Ok(cluster)
     }
 
     /// A generator for one part of the load, independent of the other parts'.

@@ -3,6 +3,7 @@
 
 mod api;
 mod burst;
+mod cpus;
 mod faults;
 mod findings;
 mod fleet;

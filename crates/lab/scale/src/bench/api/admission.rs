@@ -59,6 +59,14 @@ impl<'a> Admissions<'a> {
         Ok(Self { clients, random: random.into(), sent: Cell::new(0), timing: "".into(), findings })
     }
 
+    /// Has each client find its server and connect, which its first request would otherwise do.
+    pub async fn connect(&self) -> Result<()> {
+        for client in &self.clients {
+            client.health().await?;
+        }
+        Ok(())
+    }
+
     /// Names the timing of the jobs that are sent from now on.
     pub fn time_as(&self, timing: &'static str) {
         self.timing.set(timing);

@@ -53,7 +53,7 @@ pub struct Args {
     /// How many leaders to kill, and as many to pause, under the busy phase's load
     #[arg(long, default_value_t = 0)]
     failovers: usize,
-    /// End by timing a rollback, a drain, and the removal of a host and two servers
+    /// End by timing a restart and a rollback under that load, a drain, and the removal of a host and two servers
     #[arg(long)]
     operations: bool,
 }
@@ -68,6 +68,8 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let (client, mut meter) = (cluster.client().clone(), Meter::default());
     sleep(SETTLING).await;
 
+    admissions.send("admit_unconnected", LIGHT_RATE, length / 2).await;
+    admissions.connect().await?;
     meter.read(cluster.nodes());
     admissions.send("admit_light", LIGHT_RATE, length).await;
     findings.progress(json!({"phase": "light", "nodes": meter.read(cluster.nodes())}));
@@ -87,7 +89,14 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
             () = admissions.send("admit_failing_over", args.rate, Duration::MAX) => {}
         }
         services.check_tasks(&client, findings).await?;
-        if args.operations { operations::time_all(&cluster, findings).await } else { Ok(()) }
+        if !args.operations {
+            return Ok(());
+        }
+        tokio::select! {
+            result = operations::time_deploys(&cluster, findings) => result?,
+            () = admissions.send("admit_during_deploys", args.rate, Duration::MAX) => {}
+        }
+        operations::time_removals(&cluster, findings).await
     };
     // With a rate of zero the churn ends at once.
     let churn = churn(&writer, batch_rate, Duration::MAX, fleet.random(3), findings);

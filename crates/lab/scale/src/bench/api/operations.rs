@@ -14,14 +14,19 @@ use crate::bench::{Findings, writer::wait_for};
 const LARGEST_SERVICE: &str = "service-0";
 const PATIENCE: Duration = Duration::from_secs(180);
 
-/// Asks a follower, as for the other routes. It leaves one server, so nothing can follow it.
-pub(super) async fn time_all(cluster: &Cluster, findings: &Findings) -> Result<()> {
+/// The names of the leader and of its two followers.
+async fn servers(cluster: &Cluster) -> Result<[String; 3]> {
     let leader = cluster.leader().await?;
     let members = cluster.client().cluster().await?.members;
-    let followers: Vec<_> = members.iter().filter(|member| member.name != leader).collect();
-    let [asked, other] = followers[..] else { anyhow::bail!("there are not three servers") };
-    let client = &cluster.client_of(&asked.name);
+    let mut names: Vec<_> = members.into_iter().map(|member| member.name).collect();
+    names.sort_by_key(|name| *name != leader);
+    names.try_into().ok().context("there are not three servers")
+}
 
+/// Restarts the largest service and rolls it back. It asks a follower, as for the other routes.
+pub(super) async fn time_deploys(cluster: &Cluster, findings: &Findings) -> Result<()> {
+    let [_, asked, _] = servers(cluster).await?;
+    let client = &cluster.client_of(&asked);
     let rolled_out = async || {
         let rollout = client.job_head(LARGEST_SERVICE, 1).await.ok()?.rollout?;
         (rollout.state == RolloutState::Complete).then_some(())
@@ -29,8 +34,13 @@ pub(super) async fn time_all(cluster: &Cluster, findings: &Findings) -> Result<(
     time(findings, ["restart", "restart_done"], client.restart(LARGEST_SERVICE), rolled_out)
         .await?;
     time(findings, ["rollback", "rollback_done"], client.rollback(LARGEST_SERVICE), rolled_out)
-        .await?;
+        .await
+}
 
+/// Removes hosts and servers. It leaves one server, so nothing can follow it.
+pub(super) async fn time_removals(cluster: &Cluster, findings: &Findings) -> Result<()> {
+    let [leader, asked, other] = servers(cluster).await?;
+    let client = &cluster.client_of(&asked);
     let drained =
         async || (client.host("hollow-1").await.ok()?.state == HostState::Drained).then_some(());
     time(findings, ["drain", "drain_done"], client.drain("hollow-1"), drained).await?;
@@ -38,7 +48,7 @@ pub(super) async fn time_all(cluster: &Cluster, findings: &Findings) -> Result<(
     let replaced = async || are_services_whole(client).await?.then_some(());
     time(findings, ["forget", "forget_done"], client.forget("hollow-2"), replaced).await?;
 
-    for (timing, name) in [("remove_follower", &other.name), ("remove_leader", &leader)] {
+    for (timing, name) in [("remove_follower", &other), ("remove_leader", &leader)] {
         let began = Instant::now();
         client.remove_member(name).await.context(timing)?;
         findings.time(timing, began.elapsed());
