@@ -49,7 +49,7 @@ proptest! {
 
         let log: EventLog = postcard::from_bytes(&postcard::to_stdvec(&log).unwrap()).unwrap();
         let wanted = written.into_iter().filter(|event| event.sequence >= first && event.job.is_some());
-        prop_assert!(log.read(first, |event| event.job.is_some()).eq(wanted));
+        prop_assert!(log.read(&[], first, |event| event.job.is_some()).eq(wanted));
     }
 
     #[test]

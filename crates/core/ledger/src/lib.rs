@@ -30,7 +30,7 @@ mod time;
 pub use access::{Access, AccessChange, Revocation, Role, Token};
 pub use change::{Cause, Change, Command, Declaration, Entry, Foreseen, Grant, TaskRef};
 pub use draft::{Draft, Transaction};
-pub use events::{Event, EventKind, EventRef, KEPT_EVENTS};
+pub use events::{Event, EventKind, EventRef, KEPT_EVENTS, Topic};
 pub use history::{FINISHED_RETENTION, Finished, Listed};
 pub use host::{Host, HostId, Standing};
 pub use job::{FailedVersion, Job, JobState, KnownHarm, Release, Rollout};

@@ -8,7 +8,7 @@ use tailbound_model::{HostName, JobId, JobName, Secret, Version};
 
 use crate::{
     Access, Event, EventRef, Host, HostId, Job, Outcome, RequestKey, Stamp, Standing, Steady, Task,
-    TaskRef, events::EventLog, history::History, keys::Keys,
+    TaskRef, Topic, events::EventLog, history::History, keys::Keys,
 };
 
 /// An epoch is named by the Unix millisecond of its restore, and numbers jobs and tasks from this
@@ -206,6 +206,17 @@ impl Ledger {
         first: u64,
         wanted: impl Fn(&EventRef) -> bool + Copy,
     ) -> impl DoubleEndedIterator<Item = Event> {
-        self.events.read(first, wanted)
+        self.events_about(&[], first, wanted)
+    }
+
+    /// As [`Self::events_from`], and far quicker, if each wanted event has one of the `topics`.
+    /// An empty list rules nothing out.
+    pub fn events_about(
+        &self,
+        topics: &[Topic],
+        first: u64,
+        wanted: impl Fn(&EventRef) -> bool + Copy,
+    ) -> impl DoubleEndedIterator<Item = Event> {
+        self.events.read(topics, first, wanted)
     }
 }

@@ -3,7 +3,11 @@
 //! An event takes about 200 bytes as a value, and a twentieth of that in a block, since its
 //! neighbours repeat its names, times and reasons.
 
-use std::{io::Read, ops::Range, sync::Arc};
+use std::{
+    io::Read,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use flate2::{
@@ -13,7 +17,10 @@ use flate2::{
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
-use super::{Event, EventRef};
+use super::{
+    Event, EventRef,
+    topics::{Topic, Topics},
+};
 
 /// At least this many are kept: enough to hold the placement of every service task in the largest cell.
 pub const KEPT_EVENTS: u64 = 500_000;
@@ -21,8 +28,21 @@ pub const KEPT_EVENTS: u64 = 500_000;
 const BLOCK_EVENTS: u64 = 512;
 
 /// Consecutive events without their sequence numbers, encoded end to end and deflated.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Block(Bytes);
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Block {
+    deflated: Bytes,
+    /// Not stored, so a block from a snapshot gets them at its first search.
+    #[serde(skip)]
+    topics: Arc<OnceLock<Topics>>,
+}
+
+impl PartialEq for Block {
+    fn eq(&self, other: &Self) -> bool {
+        self.deflated == other.deflated
+    }
+}
+
+const SEALED: &str = "a block holds what `seal` wrote";
 
 impl Block {
     fn seal(events: &Vector<Arc<Event>>) -> Self {
@@ -34,14 +54,32 @@ impl Block {
         DeflateEncoder::new(&plain[..], Compression::new(2))
             .read_to_end(&mut deflated)
             .expect("memory can be read");
-        Self(Bytes::copy_from_slice(&deflated))
+        let topics = Topics::of(events.iter().map(|event| event.borrowed()));
+        Self { deflated: Bytes::copy_from_slice(&deflated), topics: Arc::new(topics.into()) }
+    }
+
+    fn inflate(&self) -> Vec<u8> {
+        let mut plain = Vec::with_capacity(self.deflated.len() * 8);
+        DeflateDecoder::new(&self.deflated[..]).read_to_end(&mut plain).expect(SEALED);
+        plain
+    }
+
+    fn may_hold(&self, topic: Topic) -> bool {
+        let topics = self.topics.get_or_init(|| {
+            let plain = self.inflate();
+            let mut rest = &plain[..];
+            Topics::of((0..BLOCK_EVENTS).map(|_| {
+                let event;
+                (event, rest) = postcard::take_from_bytes(rest).expect(SEALED);
+                event
+            }))
+        });
+        topics.may_include(topic)
     }
 
     /// Only the events that are `wanted` cost an allocation.
     fn open(&self, first: u64, wanted: impl Fn(&EventRef) -> bool) -> Vec<Event> {
-        const SEALED: &str = "a block holds what `seal` wrote";
-        let mut plain = Vec::with_capacity(self.0.len() * 8);
-        DeflateDecoder::new(&self.0[..]).read_to_end(&mut plain).expect(SEALED);
+        let plain = self.inflate();
         let (mut rest, mut found) = (&plain[..], Vec::new());
         for sequence in first..first + BLOCK_EVENTS {
             let (event, after) = postcard::take_from_bytes(rest).expect(SEALED);
@@ -87,6 +125,7 @@ impl EventLog {
     /// The kept events from `first` on that are `wanted`, oldest first.
     pub(crate) fn read(
         &self,
+        topics: &[Topic],
         first: u64,
         wanted: impl Fn(&EventRef) -> bool + Copy,
     ) -> impl DoubleEndedIterator<Item = Event> {
@@ -94,7 +133,8 @@ impl EventLog {
         let first_block = (first.saturating_sub(1) / BLOCK_EVENTS).max(self.dropped_blocks);
         let sealed = (first_block..self.sealed_blocks()).flat_map(move |number| {
             let block = &self.blocks[(number - self.dropped_blocks) as usize];
-            block.open(number * BLOCK_EVENTS + 1, wanted)
+            let is_likely = topics.is_empty() || topics.iter().any(|&topic| block.may_hold(topic));
+            if is_likely { block.open(number * BLOCK_EVENTS + 1, wanted) } else { Vec::new() }
         });
         let newest = self.newest.iter().filter(move |event| wanted(&event.borrowed()));
         sealed.chain(newest.map(|event| Event::clone(event)))
@@ -128,9 +168,27 @@ mod tests {
         let log = log_of(2 * BLOCK_EVENTS + 9);
         for first in [0, 1, 2, 512, 513, 514, 1024, 1025, 1026, 1033, 1034, u64::MAX] {
             let written = || (first.max(1)..1034).map(event);
-            assert!(log.read(first, |_| true).eq(written()), "from {first}");
-            let of_one_job = log.read(first, |event| event.job == Some("job-7")).rev();
+            assert!(log.read(&[], first, |_| true).eq(written()), "from {first}");
+            let of_one_job =
+                log.read(&[Topic::Job("job-7")], first, |event| event.job == Some("job-7")).rev();
             assert!(of_one_job.eq(written().filter(|event| event.sequence / 70 == 7).rev()));
+        }
+    }
+
+    #[test]
+    fn a_search_by_topic_finds_every_event_and_opens_few_blocks() {
+        let written = log_of(100 * BLOCK_EVENTS);
+        let restored = postcard::from_bytes(&postcard::to_stdvec(&written).unwrap()).unwrap();
+        for log in [written, restored] {
+            let seen = std::cell::Cell::new(0);
+            let on_host = |event: &EventRef| {
+                seen.set(seen.get() + 1);
+                event.host == Some("host-7")
+            };
+            let found: Vec<_> = log.read(&[Topic::Host("host-7")], 0, on_host).collect();
+            assert!(seen.get() <= 13 * BLOCK_EVENTS, "it looked at {} events", seen.get());
+            assert_eq!(found.len(), 12);
+            assert!(log.read(&[], 0, on_host).eq(found));
         }
     }
 
@@ -144,6 +202,6 @@ mod tests {
         let Range { start, end } = log.kept();
         assert_eq!(end, last + 1);
         assert!((KEPT_EVENTS..KEPT_EVENTS + 2 * BLOCK_EVENTS).contains(&(end - start)));
-        assert_eq!(log.read(0, |_| true).next(), Some(event(start)));
+        assert_eq!(log.read(&[], 0, |_| true).next(), Some(event(start)));
     }
 }

@@ -1,6 +1,7 @@
 //! The record of decisions, in log order.
 
 mod log;
+mod topics;
 
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobName, Resources, TaskId, UnixMillis};
 
 pub(crate) use self::log::EventLog;
-pub use self::log::KEPT_EVENTS;
+pub use self::{log::KEPT_EVENTS, topics::Topic};
 
 /// Reasons quote users' programs and hosts, so their size needs a bound here.
 const MAX_REASON_BYTES: usize = 2000;
@@ -42,7 +43,7 @@ pub type EventRef<'a> = Event<&'a str, &'a str, &'a str>;
 macro_rules! kinds {
     ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
         /// The kinds of [`Event`]. The first four replay every host's budget and commitments.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
         pub enum EventKind {
             $($(#[$doc])* $variant,)*
         }

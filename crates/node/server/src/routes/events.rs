@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Extension, Json, extract::State, http::StatusCode};
 use tailbound_api::{EventList, EventQuery};
-use tailbound_ledger::{EventRef, Ledger};
+use tailbound_ledger::{EventRef, Ledger, Topic};
 
 use super::watch::{Watch, patience};
 use crate::{
@@ -40,8 +40,15 @@ fn is_wanted(query: &EventQuery, event: &EventRef) -> bool {
         && query.host.as_ref().is_none_or(|host| event.host == Some(host.as_str()))
 }
 
+/// What every wanted event is about. A host has fewer events than a large job.
+fn topic(query: &EventQuery) -> Option<Topic<'_>> {
+    let host = query.host.as_ref().map(|host| Topic::Host(host.as_str()));
+    host.or(query.job.as_ref().map(|job| Topic::Job(job.as_str())))
+}
+
 fn newest(ledger: &Ledger, query: &EventQuery) -> ApiResult<EventList> {
-    let wanted = ledger.events_from(0, |event| is_wanted(query, event)).rev();
+    let topic = topic(query);
+    let wanted = ledger.events_about(topic.as_slice(), 0, |event| is_wanted(query, event)).rev();
     let mut events: Vec<_> =
         wanted.take(paging::size("last", query.last)?).map(views::event).collect();
     events.reverse();
@@ -59,7 +66,10 @@ fn following(ledger: &Ledger, query: &EventQuery, after: Option<u64>) -> ApiResu
         );
         return Err(ApiError::new(StatusCode::GONE, "cursor_expired", message).at("after"));
     }
-    let wanted = ledger.events_from(first, |event| is_wanted(query, event)).map(views::event);
+    let topic = topic(query);
+    let wanted = ledger
+        .events_about(topic.as_slice(), first, |event| is_wanted(query, event))
+        .map(views::event);
     let size = paging::size("limit", query.limit)?;
     let (events, next) = paging::cut(wanted, size, |event| event.sequence);
     let cursor = events.last().filter(|_| next.is_some()).map_or(latest, |event| event.sequence);

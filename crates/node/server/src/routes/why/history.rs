@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::HashMap};
 
 use tailbound_api::Event;
-use tailbound_ledger::{EventKind, EventRef, Job, Ledger};
+use tailbound_ledger::{EventKind, EventRef, Job, Ledger, Topic};
 use tailbound_model::{Class, HostName, JobName};
 
 use crate::views;
@@ -48,7 +48,10 @@ pub fn decisions(ledger: &Ledger, name: &JobName, only: Option<&HostName>) -> Ve
     let has_room = |kind: EventKind| counts.borrow().get(kind.name()) < Some(&MAX_OF_A_KIND);
     let wanted =
         |event: &EventRef| concerns_it(event) && is_asked_for(event) && has_room(event.kind);
-    let newest = ledger.events_from(0, wanted).rev().filter(|event| has_room(event.kind));
+    let cuts = [EventKind::Throttled, EventKind::Restored, EventKind::NotBatch].map(Topic::Kind);
+    let cuts = cuts.into_iter().filter(|_| !stays.is_empty());
+    let topics: Vec<_> = cuts.chain([Topic::Job(name.as_str())]).collect();
+    let newest = ledger.events_about(&topics, 0, wanted).rev().filter(|event| has_room(event.kind));
     let counted =
         newest.inspect(|event| *counts.borrow_mut().entry(event.kind.name()).or_default() += 1);
     let mut events: Vec<_> = counted.take(MAX_EVENTS).map(views::event).collect();
