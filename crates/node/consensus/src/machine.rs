@@ -76,7 +76,10 @@ impl<S: StateMachine> Replicated for Watched<S> {
     fn publish(&self, version: Version) {
         // Storage that is reopened after a failure replays entries that watchers have seen.
         if version > self.watchers.borrow().version {
-            self.watchers.send_replace(Applied { version, state: self.state.clone() });
+            tailbound_transport::trial::discard(
+                self.watchers.send_replace(Applied { version, state: self.state.clone() }),
+            );
+            tailbound_transport::trial::mark("published", version.index);
         }
     }
 
@@ -151,7 +154,15 @@ impl RaftStateMachine<Types> for Machine {
     {
         let mut replies = Vec::new();
         while let Some((entry, responder)) = entries.try_next().await? {
+            let index = entry.log_id.index;
+            tailbound_transport::trial::mark_at(
+                tailbound_transport::clock::now().0,
+                "apply",
+                index,
+                entry_bytes(&entry) as u64,
+            );
             let output = self.apply_entry(entry)?;
+            tailbound_transport::trial::mark("applied", index);
             replies.extend(responder.map(|responder| (responder, output)));
             // A long replay must not keep heartbeats from this thread.
             tokio::task::consume_budget().await;
@@ -201,7 +212,11 @@ impl RaftSnapshotBuilder<Types> for Machine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let Self { state, epoch, meta, snapshots } = self.duplicate();
         spawn_blocking(move || {
-            Ok(Snapshot { snapshot: state.save(&snapshots, epoch, meta.clone())?, meta })
+            let save = move || {
+                tailbound_transport::trial::patient();
+                Ok(Snapshot { snapshot: state.save(&snapshots, epoch, meta.clone())?, meta })
+            };
+            std::thread::spawn(save).join().unwrap()
         })
         .await?
     }
