@@ -69,11 +69,8 @@ pub(crate) async fn spawn<S: StateMachine>(
         end_session(&replica, Hold::Stopped).await;
     };
     let mut builder = runtime::Builder::new_multi_thread();
-    let runtime = builder
-        .worker_threads(tailbound_transport::trial::switch("raft").unwrap_or(WORKER_THREADS))
-        .thread_name("raft")
-        .enable_all()
-        .build()?;
+    let runtime =
+        builder.worker_threads(WORKER_THREADS).thread_name("raft").enable_all().build()?;
     thread::Builder::new().name("raft-main".into()).spawn(move || {
         runtime.block_on(run.instrument(span));
         drop((runtime, alive));

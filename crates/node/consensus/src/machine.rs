@@ -76,10 +76,7 @@ impl<S: StateMachine> Replicated for Watched<S> {
     fn publish(&self, version: Version) {
         // Storage that is reopened after a failure replays entries that watchers have seen.
         if version > self.watchers.borrow().version {
-            tailbound_transport::trial::discard(
-                self.watchers.send_replace(Applied { version, state: self.state.clone() }),
-            );
-            tailbound_transport::trial::mark("published", version.index);
+            self.watchers.send_replace(Applied { version, state: self.state.clone() });
         }
     }
 
@@ -154,15 +151,7 @@ impl RaftStateMachine<Types> for Machine {
     {
         let mut replies = Vec::new();
         while let Some((entry, responder)) = entries.try_next().await? {
-            let index = entry.log_id.index;
-            tailbound_transport::trial::mark_at(
-                tailbound_transport::clock::now().0,
-                "apply",
-                index,
-                entry_bytes(&entry) as u64,
-            );
             let output = self.apply_entry(entry)?;
-            tailbound_transport::trial::mark("applied", index);
             replies.extend(responder.map(|responder| (responder, output)));
             // A long replay must not keep heartbeats from this thread.
             tokio::task::consume_budget().await;
@@ -212,11 +201,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let Self { state, epoch, meta, snapshots } = self.duplicate();
         spawn_blocking(move || {
-            let save = move || {
-                tailbound_transport::trial::patient();
-                Ok(Snapshot { snapshot: state.save(&snapshots, epoch, meta.clone())?, meta })
-            };
-            std::thread::spawn(save).join().unwrap()
+            Ok(Snapshot { snapshot: state.save(&snapshots, epoch, meta.clone())?, meta })
         })
         .await?
     }

@@ -44,15 +44,9 @@ pub enum Command {
 
 /// Runs one of this crate's subcommands.
 pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
-    tailbound_transport::trial::urgent();
     let threads = available_parallelism()?.get().min(MAX_THREADS);
     let start = |name| {
         let mut builder = runtime::Builder::new_multi_thread();
-        builder.on_thread_start(if name == "feed" {
-            tailbound_transport::trial::patient
-        } else {
-            tailbound_transport::trial::urgent
-        });
         builder.worker_threads(threads).thread_name(name).enable_all().build()
     };
     // The feed works for milliseconds at a stretch, which no request should have to wait out.

@@ -20,7 +20,6 @@ mod listener;
 mod peer;
 pub mod revocation;
 pub mod testing;
-pub mod trial;
 mod trust;
 
 pub use authority::Authority;

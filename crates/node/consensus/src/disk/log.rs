@@ -152,20 +152,12 @@ impl Shared {
             let mut batch: Vec<_> = std::iter::once(first).chain(writes.try_iter()).collect();
             let marks = batch[batch.len() - 1].marks;
             let edits: Vec<_> = batch.iter_mut().filter_map(|write| write.edit.take()).collect();
-            let began = tailbound_transport::clock::now().0;
             outcome = outcome.and_then(|()| {
                 let database = self.database.read();
                 let database = database.as_ref().ok_or_else(|| closed().to_string())?;
                 let only_copy = self.only_copy.load(Ordering::Relaxed);
                 database.write(&edits, &marks, only_copy).map_err(|error| error.to_string())
             });
-            for edit in &edits {
-                let Edit::Append(entries) = edit else { continue };
-                for entry in entries {
-                    tailbound_transport::trial::mark_at(began, "sync", entry.log_id.index, 0);
-                    tailbound_transport::trial::mark("synced", entry.log_id.index);
-                }
-            }
             for write in batch {
                 (write.done)(outcome.clone().map_err(io::Error::other));
             }
@@ -280,9 +272,6 @@ impl RaftLogStorage<Types> for Log {
     {
         let entries: Vec<_> = entries.into_iter().collect();
         let bytes: usize = entries.iter().map(entry_bytes).sum();
-        entries
-            .iter()
-            .for_each(|entry| tailbound_transport::trial::mark("append", entry.log_id.index));
         let change = |cache: &mut Cache| {
             cache.marks.last = Some(entries.last()?.log_id);
             cache.entries.extend(entries.iter().cloned());

@@ -23,7 +23,6 @@ static READERS: LazyLock<ThreadPool> = LazyLock::new(|| {
     ThreadPoolBuilder::new()
         .num_threads(half.min(MAX_THREADS))
         .thread_name(|_| "reader".into())
-        .start_handler(|_| tailbound_transport::trial::patient())
         // A panic has been printed by now, and fails its own request alone.
         .panic_handler(drop)
         .build()

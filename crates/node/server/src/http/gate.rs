@@ -62,21 +62,13 @@ pub struct Gate {
 /// Runs one request through its route's gate.
 pub async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
     let arrived = Instant::now();
-    let (id, forwarded) =
-        (trial_id(request.method(), request.uri()), request.headers().contains_key(FORWARDED));
-    tailbound_transport::trial::mark(if forwarded { "in2" } else { "in" }, id);
     let answer = match gate.replica.request_slots.try_acquire() {
         Ok(_slot) => gate.answer(request, next, arrived).await,
         Err(_) => Err(ApiError::overloaded("requests in progress", MAX_REQUESTS)),
     };
     let response = answer.into_response();
     gate.meter.record(response.status(), arrived.elapsed());
-    tailbound_transport::trial::mark(if forwarded { "out2" } else { "out" }, id);
     response
-}
-
-fn trial_id(method: &axum::http::Method, uri: &axum::http::Uri) -> u64 {
-    if method == "PUT" { tailbound_transport::trial::job(uri.path()) } else { u64::MAX }
 }
 
 impl Gate {
@@ -166,9 +158,6 @@ impl Gate {
         let (forwarded, deadline) =
             (parts.headers.contains_key(FORWARDED), deadline(&parts.headers));
         let mut cleared = self.clear_write(&parts.headers, role, deadline).await?;
-        if !forwarded {
-            tailbound_transport::trial::mark("confirmed", trial_id(&parts.method, &parts.uri));
-        }
         let body = read_body(body).await?;
         loop {
             let response = match self.replica.forward(&parts, &body).await {

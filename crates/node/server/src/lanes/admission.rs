@@ -101,9 +101,7 @@ async fn take_turn(
         lane.plan(replica, first.write.into_iter().chain(queued), needy);
     replies.into_iter().for_each(answer);
     let Some(draft) = draft else { return };
-    let ids: Vec<_> =
-        waiting.iter().map(|write| super::submission::trial_id(&write.request)).collect();
-    match replica.commit(draft, meter, &ids).await {
+    match replica.commit(draft, meter).await {
         Ok(outcomes) => lane.settle(waiting, outcomes).into_iter().for_each(answer),
         Err(error) => {
             let error = ApiError::from(error);

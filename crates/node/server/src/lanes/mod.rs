@@ -36,17 +36,11 @@ pub fn spawn(
 ) {
     let (found, needy) = mpsc::channel(scout::MAX_FOUND);
     let scout = scout::run(replica.clone(), found);
-    parts.spawn_blocking(|| {
-        tailbound_transport::trial::patient();
-        Handle::current().block_on(scout)
-    });
+    parts.spawn_blocking(|| Handle::current().block_on(scout));
     let admission = admission::run(replica.clone(), submissions, needy);
     parts.spawn_blocking(|| Handle::current().block_on(admission));
     let batch = batch::run(replica.clone(), requests);
-    parts.spawn_blocking(|| {
-        tailbound_transport::trial::patient();
-        Handle::current().block_on(batch)
-    });
+    parts.spawn_blocking(|| Handle::current().block_on(batch));
 }
 
 /// One loop during one term as leader.
@@ -98,20 +92,9 @@ impl Outlook for Replica {
 
 impl Replica {
     /// Returns once the next draft would see this one's effects.
-    async fn commit(
-        &self,
-        draft: Draft,
-        meter: &LaneMeter,
-        ids: &[u64],
-    ) -> Result<Vec<Outcome>, ProposeError> {
+    async fn commit(&self, draft: Draft, meter: &LaneMeter) -> Result<Vec<Outcome>, ProposeError> {
         let began = Instant::now();
-        let planned = clock::now().0;
-        tailbound_transport::trial::discard(draft.ledger().clone());
         let committed = self.consensus.propose(&draft.finish()).await?;
-        for &id in ids {
-            tailbound_transport::trial::mark_at(planned, "planned", id, committed.index);
-            tailbound_transport::trial::mark("settled", id);
-        }
         let mut applied = self.consensus.applied();
         applied.wait_for(|applied| applied.version.index >= committed.index).await.ok();
         meter.record(&committed.output, began.elapsed());

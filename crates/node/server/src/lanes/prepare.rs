@@ -33,7 +33,6 @@ impl Replica {
     ) -> Option<SemaphorePermit<'_>> {
         let effort = write.request.effort(&self.applied());
         let turn = match effort {
-            _ if tailbound_transport::trial::switch("inline").is_some() => return None,
             Effort::Trivial => return None,
             Effort::Small => self.planners.small.acquire().await.ok(),
             Effort::Large => self.planners.large.acquire().await.ok(),

@@ -77,7 +77,6 @@ impl Admission {
         mut outcome: oneshot::Receiver<ApiResult<Receipt>>,
         deadline: Instant,
     ) -> ApiResult<Receipt> {
-        tailbound_transport::trial::mark("queued", trial_id(&write.request));
         let taken = Arc::<AtomicBool>::default();
         self.0
             .try_send(Submission { write, taken: taken.clone() })
@@ -93,17 +92,9 @@ impl Admission {
     }
 }
 
-pub fn trial_id(request: &Request) -> u64 {
-    match request {
-        Request::Submit { spec } => tailbound_transport::trial::job(spec.name.as_str()),
-        _ => u64::MAX,
-    }
-}
-
 impl Submission {
     /// Takes it for planning, unless its client has been told that it will never be applied.
     pub fn claim(self) -> Option<Write<Client>> {
-        tailbound_transport::trial::mark("claimed", trial_id(&self.write.request));
         (!self.taken.swap(true, Ordering::SeqCst)).then_some(self.write)
     }
 }

@@ -97,19 +97,7 @@ impl<'a> Admissions<'a> {
 
     async fn admit(&self, timing: &'static str, client: &Client, spec: &JobSpec) {
         let (findings, sent) = (self.findings, Instant::now());
-        let id = tailbound_transport::trial::job(spec.name.as_str());
-        let phase = ["admit_light", "admit_busy", "admit_during_deploys"]
-            .iter()
-            .position(|name| *name == timing);
-        tailbound_transport::trial::mark_at(
-            tailbound_transport::clock::now().0,
-            "sent",
-            id,
-            phase.unwrap_or(3) as u64,
-        );
-        let answer = client.apply(spec, None).await;
-        tailbound_transport::trial::mark("answered", id);
-        match answer {
+        match client.apply(spec, None).await {
             Ok(applied) if is_right(&applied, spec) => findings.time(timing, sent.elapsed()),
             Ok(applied) => findings.wrong("bad_placements", format_args!("{applied:?}")),
             Err(error) if error.status() == Some(409) => {

@@ -66,7 +66,6 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let services = Services::start(&writer, tasks, fleet.random(1), findings).await?;
     let admissions = Admissions::new(cluster.target(), args.clients, fleet.random(2), findings)?;
     let (client, mut meter) = (cluster.client().clone(), Meter::default());
-    tailbound_transport::trial::urgent();
     sleep(SETTLING).await;
 
     admissions.send("admit_unconnected", LIGHT_RATE, length / 2).await;
