@@ -27,13 +27,9 @@ mod routes;
 mod startup;
 mod views;
 
-use std::{process::ExitCode, thread::available_parallelism};
+use std::process::ExitCode;
 
-use tokio::runtime;
-
-/// For requests, and as many for the feed. The largest cell keeps about one of each busy, and each
-/// further one is woken in turn, with cold caches, to compete with the thread that a write waits for.
-const MAX_THREADS: usize = 4;
+use tailbound_transport::daemon;
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
@@ -44,13 +40,8 @@ pub enum Command {
 
 /// Runs one of this crate's subcommands.
 pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
-    let threads = available_parallelism()?.get().min(MAX_THREADS);
-    let start = |name| {
-        let mut builder = runtime::Builder::new_multi_thread();
-        builder.worker_threads(threads).thread_name(name).enable_all().build()
-    };
     // The feed works for milliseconds at a stretch, which no request should have to wait out.
-    let (api, feed) = (start("api")?, start("feed")?);
+    let (api, feed) = (daemon::runtime("api")?, daemon::runtime("feed")?);
     let result = api.block_on(startup::run(options, feed.handle()));
     // The lanes' threads never end, and hold nothing that is not in the log.
     api.shutdown_background();

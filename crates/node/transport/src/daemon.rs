@@ -1,6 +1,6 @@
 //! What every long-running process needs besides its connections.
 
-use std::{io, net::SocketAddr, os::fd::RawFd};
+use std::{io, net::SocketAddr, os::fd::RawFd, thread};
 
 use anyhow::Context;
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
@@ -10,6 +10,7 @@ use rustix::{
 };
 use tokio::{
     net::TcpListener,
+    runtime::{self, Runtime},
     signal::unix::{SignalKind, signal},
 };
 
@@ -18,6 +19,21 @@ pub const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// Covers a server's or a relay's connections, in 256 KiB of the kernel's memory.
 const DESCRIPTORS_FORESEEN: u64 = 32_768;
+
+/// The largest cell keeps one or two busy in each runtime. A further one is woken in turn, with cold
+/// caches, to compete with the thread that a write waits for. It also slowly fills pages of its own
+/// in the allocator, which looks like a leak.
+const MAX_WORKERS: usize = 4;
+
+/// A runtime whose threads have this name.
+pub fn runtime(name: &str) -> io::Result<Runtime> {
+    let workers = thread::available_parallelism()?.get().min(MAX_WORKERS);
+    runtime::Builder::new_multi_thread()
+        .worker_threads(workers)
+        .thread_name(name)
+        .enable_all()
+        .build()
+}
 
 /// Lifts the limit on open files to its ceiling: the usual 1,024 is too few for a fleet's sockets.
 ///

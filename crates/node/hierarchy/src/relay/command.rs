@@ -37,14 +37,15 @@ pub struct Args {
     metrics_listen: Option<SocketAddr>,
 }
 
-#[tokio::main]
-pub(crate) async fn run(args: Args) -> Result<()> {
+pub(crate) fn run(args: Args) -> Result<()> {
     daemon::raise_file_limit()?;
-    let stop = daemon::stop_signal()?;
-    tokio::select! {
-        result = serve(args) => result,
-        () = stop => Ok(()),
-    }
+    daemon::runtime("relay")?.block_on(async {
+        let stop = daemon::stop_signal()?;
+        tokio::select! {
+            result = serve(args) => result,
+            () = stop => Ok(()),
+        }
+    })
 }
 
 async fn serve(args: Args) -> Result<()> {
