@@ -1,18 +1,15 @@
-//! `token`, `join-token`, `revoke` and `secret`.
+//! `token`, `join-token` and `revoke`: who is let in.
 
-use std::{
-    io::{self, IsTerminal, Read},
-    time::Duration,
-};
+use std::time::Duration;
 
 use clap::ValueEnum;
 use tailbound_client::api::{IssuedToken, NewJoinToken, NewRevocation, NewToken, NodeRole, Role};
-use tailbound_jobfile::{limits::MAX_ENV_BYTES, parse_duration};
-use tailbound_model::{JobName, Secret};
+use tailbound_jobfile::parse_duration;
+use tailbound_model::JobName;
 
 use super::{Reading, Session, Writing};
 use crate::{
-    failure::{Failure, Outcome},
+    failure::Outcome,
     row,
     terminal::{BOLD, Table, Text, note, say, words},
 };
@@ -162,66 +159,4 @@ fn hand_over(session: &Session, issued: IssuedToken, what: &str) {
         words::or_blank(issued.expires.map(|at| format!(", valid until {},", words::time(at))));
     note(session.receipt(format!("Issued {what}{until}")));
     session.show(issued, |issued| say(issued.token));
-}
-
-#[derive(clap::Subcommand)]
-pub enum SecretCommand {
-    /// Store a secret, read from standard input. One final newline is dropped
-    Set {
-        /// The name that job files use
-        name: JobName,
-        #[command(flatten)]
-        writing: Writing,
-    },
-    /// List the secrets' names. No command shows a value
-    List(Reading),
-    /// Delete a secret
-    Delete {
-        /// Its name
-        name: JobName,
-        #[command(flatten)]
-        writing: Writing,
-    },
-}
-
-impl SecretCommand {
-    pub async fn run(self) -> Outcome {
-        match self {
-            Self::Set { name, writing } => {
-                let session = writing.connect()?;
-                let committed = session.client.set_secret(name.as_str(), read_secret()?).await?;
-                session
-                    .confirm(&committed, Text::styled(BOLD, format!("Stored the secret {name}")));
-            }
-            Self::List(reading) => {
-                let session = reading.connect()?;
-                let list = session.client.secrets().await?;
-                session.show(list, |list| list.secrets.into_iter().for_each(|it| say(it.name)));
-            }
-            Self::Delete { name, writing } => {
-                let session = writing.connect()?;
-                let committed = session.client.delete_secret(name.as_str()).await?;
-                session
-                    .confirm(&committed, Text::styled(BOLD, format!("Deleted the secret {name}")));
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Never from an argument or the keyboard, where the process list or the screen would show it.
-fn read_secret() -> Outcome<Secret> {
-    const FIX: &str = "pipe the value in: tailbound secret set NAME < FILE";
-    if io::stdin().is_terminal() {
-        return Err(Failure::bad_input(FIX));
-    }
-    let text = io::read_to_string(io::stdin().take(MAX_ENV_BYTES as u64 + 1))
-        .map_err(|cause| Failure::bad_input(format!("cannot read the secret: {cause}")))?;
-    match text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(&text) {
-        "" => Err(Failure::bad_input(format!("the secret is empty; {FIX}"))),
-        _ if text.len() > MAX_ENV_BYTES => {
-            Err(Failure::bad_input(format!("a secret has at most {MAX_ENV_BYTES} bytes")))
-        }
-        value => Ok(Secret::new(value)),
-    }
 }

@@ -2,13 +2,18 @@
 
 mod access;
 mod changes;
+mod events;
+mod follow;
 mod hosts;
+mod logs;
+mod secrets;
 mod servers;
 mod session;
+mod snapshot;
 mod status;
-mod streams;
 mod top;
 mod wait;
+mod why;
 
 use std::path::PathBuf;
 
@@ -57,9 +62,9 @@ pub enum Command {
         reading: Reading,
     },
     /// Print the output of a job's tasks
-    Logs(streams::Logs),
+    Logs(logs::Logs),
     /// Print the cluster's history
-    Events(streams::Events),
+    Events(events::Events),
     /// Watch the promises and the fleet, worst first
     Top(Reading),
     /// Stop a job
@@ -118,10 +123,10 @@ pub enum Command {
     Host(hosts::Command),
     /// List or remove servers
     #[command(subcommand)]
-    Cluster(servers::ClusterCommand),
+    Cluster(servers::Command),
     /// Back the cluster up, or restore it
     #[command(subcommand)]
-    Snapshot(servers::SnapshotCommand),
+    Snapshot(snapshot::Command),
     /// Manage API tokens
     #[command(subcommand)]
     Token(access::TokenCommand),
@@ -131,7 +136,7 @@ pub enum Command {
     Revoke(access::Revoke),
     /// Manage the secrets that jobs name
     #[command(subcommand)]
-    Secret(access::SecretCommand),
+    Secret(secrets::Command),
 }
 
 pub async fn run(command: Command) -> Outcome {
@@ -168,7 +173,7 @@ pub async fn run(command: Command) -> Outcome {
         }
         Command::Plan { file, reading } => changes::plan(&file, reading).await,
         Command::Status(command) => command.run().await,
-        Command::Why { job, host, reading } => status::why(&reading.connect()?, &job, host).await,
+        Command::Why { job, host, reading } => why::run(&reading.connect()?, &job, host).await,
         Command::Logs(command) => command.run().await,
         Command::Events(command) => command.run().await,
         Command::Top(reading) => top::run(&reading.connect()?).await,

@@ -1,25 +1,17 @@
-//! `cluster` and `snapshot`.
+//! `cluster`: the servers.
 
-use std::{
-    ffi::OsString,
-    os::unix::process::CommandExt,
-    path::{Path, PathBuf},
-    process,
-};
-
-use serde_json::json;
 use tailbound_client::api::{Cluster, Health};
-use tailbound_model::{HostName, Memory};
+use tailbound_model::HostName;
 
 use super::{Reading, Session, Writing};
 use crate::{
-    failure::{Failure, Outcome},
+    failure::Outcome,
     row,
     terminal::{BAD, BOLD, GOOD, Table, Text, WARN},
 };
 
 #[derive(clap::Subcommand)]
-pub enum ClusterCommand {
+pub enum Command {
     /// List the servers, and whether each is up. A server adds itself when it joins
     Members(Reading),
     /// Remove a server, so that it no longer counts towards the quorum
@@ -31,7 +23,7 @@ pub enum ClusterCommand {
     },
 }
 
-impl ClusterCommand {
+impl Command {
     pub async fn run(self) -> Outcome {
         match self {
             Self::Members(reading) => {
@@ -73,62 +65,4 @@ fn print_members(cluster: Cluster, conditions: Vec<Text>) {
         row![&member.name, role, &member.address, condition]
     });
     Table::new(&["SERVER", "ROLE", "ADDRESS", "STATE"], rows).print();
-}
-
-#[derive(clap::Subcommand)]
-pub enum SnapshotCommand {
-    /// Save the cluster's state to a file. It holds the cluster's keys and secrets
-    Save {
-        /// The file to write
-        file: PathBuf,
-        #[command(flatten)]
-        reading: Reading,
-    },
-    /// Make a stopped server's data folder, or an empty one, the only member of a backup's cluster
-    Restore {
-        /// A file from `snapshot save`
-        file: PathBuf,
-        /// The flags that the server will run with, such as --data-dir and --advertise
-        #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
-        server_flags: Vec<OsString>,
-    },
-}
-
-impl SnapshotCommand {
-    pub async fn run(self) -> Outcome {
-        match self {
-            Self::Save { file, reading } => {
-                check_destination(&file)?;
-                let session = reading.connect()?;
-                let bytes = session.client.snapshot().await?;
-                tailbound_transport::write_private(&file, &bytes).map_err(|cause| {
-                    Failure::bad_input(format!("cannot write {}: {cause:#}", file.display()))
-                })?;
-                let (file, size) = (file.display().to_string(), Memory(bytes.len() as u64));
-                let saved = format!("Saved {size} to {file}, from {}", session.place());
-                session.show(json!({"file": file, "bytes": size.0}), drop);
-                session.remark(saved);
-                Ok(())
-            }
-            Self::Restore { file, server_flags } => {
-                let mut server = process::Command::new("/proc/self/exe");
-                server.arg0("tailbound").args(["server", "--restore"]).arg(file).args(server_flags);
-                Err(Failure::bad_input(format!("cannot run the server: {}", server.exec())))
-            }
-        }
-    }
-}
-
-/// A backup replaces whatever is at its path, which must not be a link or a device such as
-/// /dev/stdout. A folder that is missing may be a disk that is not mounted, so it is not made.
-fn check_destination(file: &Path) -> Outcome {
-    let folder = file.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
-    let fault = if file == "-" || file.symlink_metadata().is_ok_and(|found| !found.is_file()) {
-        "give the name of an ordinary file".to_owned()
-    } else if !folder.is_dir() {
-        format!("there is no folder {}", folder.display())
-    } else {
-        return Ok(());
-    };
-    Err(Failure::bad_input(format!("cannot write {}: {fault}", file.display())))
 }

@@ -1,11 +1,9 @@
-//! `status` and `why`.
+//! `status`.
 
-use tailbound_client::api::{
-    Job, JobList, JobSummary, LatencyQuery, RolloutState, Task, Why, WhyQuery, Window,
-};
-use tailbound_model::{HostName, JobName, Memory, TaskState};
+use tailbound_client::api::{Job, JobList, JobSummary, LatencyQuery, RolloutState, Task, Window};
+use tailbound_model::{JobName, Memory, TaskState};
 
-use super::{Reading, Session, streams::event_line};
+use super::{Reading, Session};
 use crate::{
     failure::Outcome,
     row,
@@ -217,26 +215,4 @@ fn task_row(task: &Task, batch: bool) -> Vec<Text> {
         or_blank((task.restarts > 0).then_some(task.restarts)),
         or_blank(task.reason.as_ref()),
     ]
-}
-
-pub async fn why(session: &Session, job: &JobName, host: Option<HostName>) -> Outcome {
-    session.show(session.client.why(job.as_str(), WhyQuery { host }).await?, print_why);
-    Ok(())
-}
-
-fn print_why(why: Why) {
-    say(Text::styled(BOLD, why.summary));
-    if !why.findings.is_empty() {
-        say(Text::styled(DIM, "\nNow"));
-    }
-    for finding in why.findings {
-        let host = finding.host.filter(|host| !finding.message.contains(host.as_str()));
-        say(format!("  {}{}", or_blank(host.map(|host| format!("{host}: "))), finding.message));
-    }
-    if !why.events.is_empty() {
-        say(Text::styled(DIM, "\nRecently"));
-    }
-    for event in &why.events {
-        say(Text::from("  ").then(event_line(event)));
-    }
 }

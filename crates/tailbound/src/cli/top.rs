@@ -8,7 +8,7 @@ use tailbound_client::{
 };
 use tailbound_model::Memory;
 
-use super::{Session, streams::event_line};
+use super::{Session, events::event_line};
 use crate::{
     failure::Outcome,
     row,
