@@ -91,6 +91,7 @@ async fn a_service_is_planned_deployed_changed_and_stopped() {
     tailbound("top", "").exits(0).says("2 running");
     tailbound("stop web --wait", "").exits(0).says("web has stopped");
     tailbound("events --job web", "").exits(0).says("job_stopped");
+    tailbound("events --job wbe", "").exits(0).says("No such events");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -215,7 +216,9 @@ async fn a_restored_backup_has_the_jobs_of_its_time() {
 
     cluster.wipe("server-1").unwrap();
     let flags = cluster.node("server-1").argv[2..].join(" ");
-    run(cluster.command(), &format!("snapshot restore {backup} {flags}"), "").exits(0);
+    run(cluster.command(), &format!("snapshot restore {backup} {flags}"), "")
+        .exits(0)
+        .says("1 job and 1 host.");
     cluster.restart("server-1").unwrap();
     common::ready_tasks(&cluster, "web", 1).await;
 }

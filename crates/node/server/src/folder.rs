@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use tailbound_api::Health;
 use tailbound_consensus::{Consensus, OldServers, Source};
 use tailbound_ledger::{AccessChange, Change, Command, Entry, Stamp, Token};
-use tailbound_model::Secret;
+use tailbound_model::{Secret, counted};
 use tailbound_transport::{
     Authority, DataDir, Identity, Peer, Role, clock, enrol::JoinUrl, https, write_private,
 };
@@ -168,11 +168,11 @@ impl Folder {
             .store(&self.dir)?;
         write_private(&self.seeds_path(), b"")?;
         println!(
-            "{name} is now the only server of epoch {}, with {} jobs and {} hosts. Start it, then \
-             join the other servers to it with emptied data folders.",
+            "{name} is now the only server of epoch {}, with {} and {}. Start it, then join \
+             the other servers to it with emptied data folders.",
             restored.version.epoch,
-            ledger.job_count(),
-            ledger.hosts_after("").count(),
+            counted(ledger.job_count(), "job"),
+            counted(ledger.hosts_after("").count(), "host"),
         );
         Ok(())
     }
