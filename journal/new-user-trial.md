@@ -1,7 +1,11 @@
-# A new user's trial
+# New users' trials
+
+Both trials were model-run, not a person's.
+
+## Moving a real service
 
 The question was whether someone who knows Nomad or Kubernetes can move a real service onto Tailbound from the manual
-alone. The trial was model-run, not a person's. It started from the README, `docs/`, `examples/` and `--help`, and opened
+alone. The trial started from the README, `docs/`, `examples/` and `--help`, and opened
 the source only to explain or fix something that it had seen.
 
 It had three parts: the steps that became [the walk-through](../docs/walkthrough.md), first in network namespaces and
@@ -9,7 +13,7 @@ then on six virtual machines; the demo on idle machines; and the API and command
 machines had no systemd or package registry. The package was installed with `dpkg`, each unit's command was run with its
 `.env` file, and memcached and the Python packages were copied in.
 
-## What tripped it
+### What tripped it
 
 | What happened | Cause | Change |
 |---|---|---|
@@ -28,7 +32,7 @@ The first row mattered most. Every deploy test passed, because each counted read
 were. The first guess was that a busy machine had made the other hosts stale. The second occurrence prompted a
 planner test, which showed it with no stale host.
 
-## What held
+### What held
 
 - No request failed, of 32,609, through batch work, three rollouts, a drain and a server replacement.
 - Each kind of node rejoined from its `argv` with its folder emptied or deleted, and no task restarted. With two of three
@@ -45,11 +49,56 @@ The demo ran once on each of six idle two-core machines, at 4,000 requests a sec
 Each run showed a breach and a recovery. Without cgroups the writer can only be stopped and continued, so it gets almost
 nothing done.
 
-## What it left open
+### What it left open
 
 - Beside the disk writer, the client's p99 was 52 ms against a target of 50, while the state read `holding`. The spans'
   p99 was 45 ms in mid-run, and the first throttle came after 17 s. Each replica had only 75 requests a second, and its
   tail stayed near the target. The run was not repeated.
-- Replicas that a drain has crowded onto one host are not spread again until a deploy.
+- Replicas that a drain had crowded onto one host were not spread again until a deploy. They [now are](../docs/admission.md#which-host-is-picked).
 - A cache that its clients name by address cannot be drained.
 - Traefik polls one server, so it needs a load balancer in front of the API to outlive that server.
+
+## Asking whether the answers are true
+
+The second trial assumed that the usual path works, and set each answer against what had really happened. It ran
+`tailbound dev` as root and as an ordinary user, 1,500 hollow hosts, and three servers started by hand on loopback. The
+machine was busy, so nothing was timed. The source was opened only after the findings, and the scripts were not kept.
+
+### Wrong answers
+
+| What it said | What was true | Change |
+|---|---|---|
+| `apply --wait`: "rolled out", exit 0 | The program died 0.3 to 1.5 s after every start | A first version must stay ready for 2 s, as later ones already had to |
+| `why`: a batch job was throttled at 17:58 | It was submitted at 17:59. A stopped job, in turn, showed none of the throttles that it had run under | Whole-host throttles are matched to the job's time on that host |
+| `why`: 29 placements and a rollout | With 3,000 replicas, no earlier refusal or throttle could have fitted the 30 lines | At most 8 events of a kind |
+| `why`: a task waits for room, "shared in turn" | It asked for 1 TiB, and no host had over 114 GiB | It names the largest host, or the missing label, or the taken port |
+| `status`: 96,338 requests a second | `top` said 289,013. The service had run for 3 of the 10 s | It divides by the seconds that the service ran |
+| `snapshot save`: "Saved" | The folder was a typo, and was created. A disk that is not mounted would look the same | It refuses a missing folder, and a link or a device |
+| `--recover` "cannot be used with `--join`" | Nobody typed it: `TAILBOUND_JOIN` was in the shell | The repair commands ignore it |
+| The manual's restore command | Its user could not read the backup, which only its owner can | The manual hands the file over first |
+| `holding` | All 8 of its windows were over target, and then the traffic stopped. Another service had been late with about 13% of its requests, in one spike | See [the blind spot](blind-spot.md) |
+
+The first row was found by accident: a crash loop, submitted to try the dashboard's escaping, was `running` half a minute
+later. Every test of a crashing version used a program that never became ready, or a second version, whose older replicas
+wait for proof. A first version has no older replica, so nothing waited. The fix makes each first `apply --wait` 2 s longer,
+and a program that dies after 3 s still passes; a `ready` check is the answer to that.
+
+The two ways to match throttles to a job were to log one event for each job on the host, or to compare times when asked.
+The first is exact, but multiplies the log's busiest events by the number of jobs on a host, so it was not built. The second
+lacks a finished task's start, and takes the start of the job's version. A job that queued for long can therefore be
+shown a throttle from before it reached that host.
+
+Smaller faults: a throttle did not name the service that it protected; the dashboard's link from a refusal led to an empty
+page; a JSON job file that opened with a comment was read as TOML; and a negative time was blamed on milliseconds.
+
+### What held
+
+- Latency windows matched an independent calculation from known spans of two replicas, for steps from 1 s to a day. Counts
+  and `over` were exact, also for spans exactly at a target, and quantiles were within 1.1%. One span lasted an hour.
+- Of 51 machine-made variants of two job files, none was silently misread. Only the opening comment was wrongly refused.
+- Closed pipes, a full disk and Ctrl-C gave the documented exit codes, except that `lab load` panicked on a closed pipe.
+- Express with OpenTelemetry's automatic instrumentation over gRPC, and Flask under gunicorn, were measured unchanged.
+- Replacing a server, recovering from a lost quorum and restoring a backup each left the services running.
+- Markup in a task's output stayed text in Chromium.
+
+It did not try TLS on the API, systemd, cgroup v2, Traefik, or the Go and Java SDKs.
