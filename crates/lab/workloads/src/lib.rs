@@ -6,6 +6,7 @@
 
 pub mod batch;
 mod flags;
+mod http;
 pub mod load;
 mod otlp;
 pub mod service;

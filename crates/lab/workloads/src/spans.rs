@@ -3,10 +3,20 @@
 //! The spans that end in a given Unix second depend only on the seed, the rate and that second, so
 //! [`expected`] can work out any total without hearing from the source.
 
-use std::{ops::Range, thread, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
 
 use anyhow::Context;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::SIGTERM;
 use tailbound_model::Target;
 use tailbound_sketch::{Recorder, Summary};
 
@@ -74,6 +84,24 @@ impl Source {
     }
 }
 
+/// Which seconds a source sends. It prints this as a line of JSON when it starts, and when it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sent {
+    /// `--seed`.
+    pub seed: u64,
+    /// The first Unix second.
+    pub from: u64,
+    /// The second after the last, once the receiver has taken every span.
+    pub to: Option<u64>,
+}
+
+impl Sent {
+    /// The latest that a source has said in its `log`.
+    pub fn last_in(log: &str) -> Option<Self> {
+        log.lines().rev().find_map(|line| serde_json::from_str(line).ok())
+    }
+}
+
 /// Exactly what `source` sends for these Unix seconds.
 pub fn expected(source: Source, seconds: Range<u64>, targets: &[Target]) -> Summary {
     let mut recorder = Recorder::new(targets);
@@ -83,15 +111,22 @@ pub fn expected(source: Source, seconds: Range<u64>, targets: &[Target]) -> Summ
     recorder.summary()
 }
 
-/// Sends every span, late if need be. An export that fails for good ends the run.
+/// Sends every span, late if need be. An export that fails for good ends the run, and SIGTERM does
+/// so once the second is complete.
 pub(crate) fn run(options: &Options) -> anyhow::Result<()> {
-    let mut exporter = Exporter::from_env().context("OTEL_EXPORTER_OTLP_ENDPOINT is not set")?;
+    let mut exporter = Exporter::from_env()?.context("OTEL_EXPORTER_OTLP_ENDPOINT is not set")?;
     let source = Source { seed: options.seed, rate: options.rate, typical: options.typical };
     let from = options.from.unwrap_or(unix_now().as_secs() + 1);
     let to = from.saturating_add(options.seconds.unwrap_or(u64::MAX));
     let delay = Duration::from_millis(options.delay_ms);
 
-    let mut spans = (from..to).flat_map(|second| source.spans(second)).peekable();
+    let stop = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(SIGTERM, stop.clone())?;
+    let sent = Sent { seed: source.seed, from, to: None };
+    println!("{}", serde_json::to_string(&sent)?);
+
+    let seconds = (from..to).take_while(|_| !stop.load(Relaxed)).fuse();
+    let mut spans = seconds.flat_map(|second| source.spans(second)).peekable();
     let mut batch = Vec::new();
     while let Some(first) = spans.next() {
         batch.clear();
@@ -99,9 +134,11 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<()> {
         let waiting = std::iter::from_fn(|| spans.next_if(|span| span.end < first.end + delay));
         batch.extend(waiting.take(options.batch as usize - 1));
         thread::sleep(batch[batch.len() - 1].end.saturating_sub(unix_now()));
-        exporter.export(&batch)?;
+        exporter.begin(&batch)?;
     }
-    println!("sent {} spans from {from} to {to}", (to - from) * u64::from(options.rate));
+    exporter.finish()?;
+    let to = Some(batch.last().map_or(from, |last| last.end.as_secs() + 1));
+    println!("{}", serde_json::to_string(&Sent { to, ..sent })?);
     Ok(())
 }
 

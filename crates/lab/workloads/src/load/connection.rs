@@ -11,11 +11,7 @@ use rustix::{
     net::{self, AddressFamily, SocketFlags, SocketType},
 };
 
-/// How an exchange ended.
-pub(super) struct Answer {
-    pub(super) succeeded: bool,
-    pub(super) keep_alive: bool,
-}
+use crate::http::{Answer, parse_head};
 
 pub(super) struct Connection {
     stream: TcpStream,
@@ -87,24 +83,4 @@ impl Connection {
         self.reused |= answer.is_some();
         Ok(answer)
     }
-}
-
-fn parse_head(received: &[u8]) -> io::Result<Option<(Answer, usize)>> {
-    let mut headers = [httparse::EMPTY_HEADER; 32];
-    let mut response = httparse::Response::new(&mut headers);
-    let httparse::Status::Complete(used) = response.parse(received).map_err(io::Error::other)?
-    else {
-        return Ok(None);
-    };
-    let header = |name: &str| {
-        let found = response.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
-        str::from_utf8(found?.value).ok()
-    };
-    let length = header("content-length").and_then(|length| length.parse::<usize>().ok());
-    // Without a length the answer counts from its head, and the connection cannot be used again.
-    let keep_alive = length.is_some()
-        && response.version == Some(1)
-        && !header("connection").is_some_and(|value| value.eq_ignore_ascii_case("close"));
-    let answer = Answer { succeeded: response.code.is_some_and(|code| code < 400), keep_alive };
-    Ok(Some((answer, length.unwrap_or(0).saturating_sub(received.len() - used))))
 }

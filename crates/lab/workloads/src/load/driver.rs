@@ -132,7 +132,7 @@ impl<'a> Driver<'a> {
         match outcome {
             Ok(answer) => {
                 pool.idle.extend(answer.keep_alive.then_some(connection));
-                self.judge(request, !answer.succeeded);
+                self.judge(request, answer.status >= 400);
             }
             Err(_) if connection.may_be_stale() => pool.waiting.push_front(request),
             Err(_) => self.judge(request, true),

@@ -1,17 +1,16 @@
 //! The protobuf form of a batch of server spans.
 //!
-//! What all spans have in common is encoded once and copied, which protobuf allows since fields
-//! may come in any order.
+//! Every span has the same layout, with what varies in front, which protobuf allows since fields may
+//! come in any order. So a batch is made by overwriting a few bytes of each span in the last one.
 
 use std::time::Duration;
 
-use prost::encoding::{
-    WireType, bytes, encode_key, encode_varint, encoded_len_varint, fixed64, int32,
-};
+use prost::encoding::{WireType, bytes, encode_key, encode_varint, encoded_len_varint, int32};
 use rand::{RngExt, rngs::SmallRng};
 
 const KIND_SERVER: i32 = 2;
-const STATUS_ERROR: i32 = 2;
+const STATUS_UNSET: u8 = 0;
+const STATUS_ERROR: u8 = 2;
 
 /// What HTTP server instrumentation usually attaches.
 const ATTRIBUTES: [(&str, &str); 8] = [
@@ -37,57 +36,76 @@ pub(crate) struct Span {
 /// Encodes `ExportTraceServiceRequest`s.
 pub(crate) struct Encoder {
     resource: Vec<u8>,
-    common: Vec<u8>,
-    failure: Vec<u8>,
+    /// One span, and where its trace id, span id, start, end and status code go.
+    blank: Vec<u8>,
+    places: [usize; 5],
     ids: SmallRng,
-    scope_spans: Vec<u8>,
-    request: Vec<u8>,
+    /// The request up to its spans.
+    prefix: Vec<u8>,
+    /// As many as the largest batch had, of which the request has the first `length` bytes.
+    spans: Vec<u8>,
+    length: usize,
 }
 
 impl Encoder {
     pub(crate) fn new(service: &str) -> Self {
-        let mut common = field(5, b"GET /key/{key}");
-        int32::encode(6, &KIND_SERVER, &mut common);
-        ATTRIBUTES.iter().for_each(|(key, value)| common.extend(attribute(9, key, value)));
+        let fixed64 = |tag| {
+            let mut out = Vec::new();
+            prost::encoding::fixed64::encode(tag, &0, &mut out);
+            (out, 8)
+        };
         let mut status = Vec::new();
-        int32::encode(3, &STATUS_ERROR, &mut status);
+        int32::encode(3, &STATUS_UNSET.into(), &mut status);
+        let (trace_id, span_id) = ((field(1, &[0; 16]), 16), (field(2, &[0; 8]), 8));
+        let mut span = Vec::new();
+        let places = [trace_id, span_id, fixed64(7), fixed64(8), (field(15, &status), 1)].map(
+            |(field, value_bytes)| {
+                span.extend(field);
+                span.len() - value_bytes
+            },
+        );
+        span.extend(field(5, b"GET /key/{key}"));
+        int32::encode(6, &KIND_SERVER, &mut span);
+        ATTRIBUTES.iter().for_each(|(key, value)| span.extend(attribute(9, key, value)));
+        let blank = field(2, &span);
         Self {
             resource: field(1, &attribute(1, "service.name", service)),
-            common,
-            failure: field(15, &status),
+            places: places.map(|place| place + blank.len() - span.len()),
+            blank,
             ids: rand::make_rng(),
-            scope_spans: Vec::new(),
-            request: Vec::new(),
+            prefix: Vec::new(),
+            spans: Vec::new(),
+            length: 0,
         }
     }
 
-    pub(crate) fn encode(&mut self, spans: &[Span]) -> &[u8] {
-        self.scope_spans.clear();
-        let mut one = Vec::new();
-        for span in spans {
-            one.clear();
-            begin_field(1, 16, &mut one);
-            one.extend(self.ids.random::<u128>().to_le_bytes());
-            begin_field(2, 8, &mut one);
-            one.extend(self.ids.random::<u64>().to_le_bytes());
-            one.extend(&self.common);
-            let start = span.end.saturating_sub(span.duration);
-            fixed64::encode(7, &(start.as_nanos() as u64), &mut one);
-            fixed64::encode(8, &(span.end.as_nanos() as u64), &mut one);
-            if span.failed {
-                one.extend(&self.failure);
-            }
-            begin_field(2, one.len(), &mut self.scope_spans);
-            self.scope_spans.extend(&one);
+    pub(crate) fn encode(&mut self, spans: &[Span]) {
+        self.length = spans.len() * self.blank.len();
+        while self.spans.len() < self.length {
+            self.spans.extend(&self.blank);
         }
-        self.request.clear();
-        let length = self.scope_spans.len();
-        let framed = 1 + encoded_len_varint(length as u64) + length;
-        begin_field(1, self.resource.len() + framed, &mut self.request);
-        self.request.extend(&self.resource);
-        begin_field(2, length, &mut self.request);
-        self.request.extend(&self.scope_spans);
-        &self.request
+        let [trace_id, span_id, start, end, status] = self.places;
+        for (span, out) in spans.iter().zip(self.spans.chunks_exact_mut(self.blank.len())) {
+            let mut put = |at: usize, value: u64| {
+                out[at..at + 8].copy_from_slice(&value.to_le_bytes());
+            };
+            for at in [trace_id, trace_id + 8, span_id] {
+                put(at, self.ids.random());
+            }
+            put(start, span.end.saturating_sub(span.duration).as_nanos() as u64);
+            put(end, span.end.as_nanos() as u64);
+            out[status] = if span.failed { STATUS_ERROR } else { STATUS_UNSET };
+        }
+        self.prefix.clear();
+        let framed = 1 + encoded_len_varint(self.length as u64) + self.length;
+        begin_field(1, self.resource.len() + framed, &mut self.prefix);
+        self.prefix.extend(&self.resource);
+        begin_field(2, self.length, &mut self.prefix);
+    }
+
+    /// The batch that was encoded last, in two parts.
+    pub(crate) fn request(&self) -> [&[u8]; 2] {
+        [&self.prefix, &self.spans[..self.length]]
     }
 }
 
@@ -121,14 +139,16 @@ mod tests {
         let end = Duration::from_secs(1_800_000_000);
         let spans =
             [false, true].map(|failed| Span { end, duration: Duration::from_millis(7), failed });
-        let request =
-            ExportTraceServiceRequest::decode(Encoder::new("shop").encode(&spans)).unwrap();
+        let mut encoder = Encoder::new("shop");
+        encoder.encode(&[spans[1]; 3]);
+        encoder.encode(&spans);
+        let request = ExportTraceServiceRequest::decode(&*encoder.request().concat()).unwrap();
 
         let resource = &request.resource_spans[0];
         assert_eq!(resource.resource.as_ref().unwrap().attributes[0].key, "service.name");
         let [good, bad] = &resource.scope_spans[0].spans[..] else { panic!("not two spans") };
         assert_eq!(good.end_time_unix_nano - good.start_time_unix_nano, 7_000_000);
-        assert_eq!((good.kind(), &good.status), (SpanKind::Server, &None));
+        assert_eq!((good.kind(), &good.status), (SpanKind::Server, &Some(Default::default())));
         assert_eq!((good.trace_id.len(), good.attributes.len()), (16, ATTRIBUTES.len()));
         assert_eq!(bad.status.as_ref().unwrap().code(), StatusCode::Error);
         assert_ne!(good.span_id, bad.span_id);

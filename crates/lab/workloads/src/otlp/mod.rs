@@ -1,9 +1,10 @@
 //! Span export over OTLP/HTTP, set up from the standard `OTEL_*` variables alone.
 
 mod encode;
+mod post;
 
 use std::{
-    env, mem,
+    env, io, mem,
     sync::Arc,
     thread::{self, JoinHandle},
     time::Duration,
@@ -13,6 +14,7 @@ use anyhow::{Context, bail};
 pub(crate) use encode::{Encoder, Span};
 use parking_lot::{Condvar, Mutex};
 use percent_encoding::percent_decode_str;
+use post::Poster;
 
 /// The answers that the OTLP specification says to retry.
 const RETRYABLE: [u16; 4] = [429, 502, 503, 504];
@@ -21,59 +23,59 @@ const TRIES: u32 = 7;
 
 /// Sends batches of spans, one at a time.
 pub(crate) struct Exporter {
-    http: ureq::Agent,
     url: String,
-    headers: Vec<(String, String)>,
+    poster: Poster,
     encoder: Encoder,
+    /// How the sending went of a batch whose answer has not been read.
+    pending: Option<io::Result<()>>,
 }
 
 impl Exporter {
     /// `None` if no endpoint is set.
-    pub(crate) fn from_env() -> Option<Self> {
+    pub(crate) fn from_env() -> anyhow::Result<Option<Self>> {
         let base = env::var("OTEL_EXPORTER_OTLP_ENDPOINT");
-        let url = env::var("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")
+        let Ok(url) = env::var("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")
             .or(base.map(|base| format!("{}/v1/traces", base.trim_end_matches('/'))))
-            .ok()?;
+        else {
+            return Ok(None);
+        };
         let decode = |text: &str| percent_decode_str(text.trim()).decode_utf8_lossy().into_owned();
         let headers = env::var("OTEL_EXPORTER_OTLP_HEADERS").unwrap_or_default();
         let headers = headers.split(',').filter_map(|header| header.split_once('='));
+        let headers: String = headers
+            .map(|(name, value)| format!("{}: {}\r\n", decode(name), decode(value)))
+            .chain(["content-type: application/x-protobuf\r\n".into()])
+            .collect();
+        let timeout = Duration::from_millis(number("OTEL_EXPORTER_OTLP_TIMEOUT", 10_000));
         let service = env::var("OTEL_SERVICE_NAME").unwrap_or_else(|_| "unknown_service".into());
-        Some(Self {
-            http: http_client(Duration::from_millis(number("OTEL_EXPORTER_OTLP_TIMEOUT", 10_000))),
-            url,
-            headers: headers.map(|(name, value)| (decode(name), decode(value))).collect(),
-            encoder: Encoder::new(&service),
-        })
+        let poster = Poster::new(&url, &headers, timeout)?;
+        Ok(Some(Self { url, poster, encoder: Encoder::new(&service), pending: None }))
     }
 
-    /// Sends `spans`, repeating the same bytes while the failure is one to retry.
-    pub(crate) fn export(&mut self, spans: &[Span]) -> anyhow::Result<()> {
-        let body = self.encoder.encode(spans);
-        let mut tries = 0;
+    /// Finishes the batch before, and sends `spans` without waiting for the answer.
+    pub(crate) fn begin(&mut self, spans: &[Span]) -> anyhow::Result<()> {
+        self.finish()?;
+        self.encoder.encode(spans);
+        self.pending = Some(self.poster.send(self.encoder.request()));
+        Ok(())
+    }
+
+    /// Reads the last batch's answer, repeating the same bytes while the failure is one to retry.
+    pub(crate) fn finish(&mut self) -> anyhow::Result<()> {
+        let Some(mut sent) = self.pending.take() else { return Ok(()) };
+        let mut tries = 1;
         loop {
-            let mut request = self.http.post(&self.url).content_type("application/x-protobuf");
-            for (name, value) in &self.headers {
-                request = request.header(name, value);
-            }
-            tries += 1;
-            match request.send(body).and_then(|mut answer| answer.body_mut().read_to_vec()) {
-                Ok(_) => return Ok(()),
-                Err(ureq::Error::StatusCode(status)) if !RETRYABLE.contains(&status) => {
+            match sent.and_then(|()| self.poster.status()) {
+                Ok(..400) => return Ok(()),
+                Ok(status) if tries == TRIES || !RETRYABLE.contains(&status) => {
                     bail!("{} refused the spans with status {status}", self.url)
                 }
                 Err(error) if tries == TRIES => return Err(error).context(self.url.clone()),
-                Err(_) => thread::sleep(Duration::from_millis(50 << tries)),
+                Ok(_) | Err(_) => thread::sleep(Duration::from_millis(50 << tries)),
             }
+            (tries, sent) = (tries + 1, self.poster.send(self.encoder.request()));
         }
     }
-}
-
-/// A client for plain HTTP that goes through no proxy.
-pub(crate) fn http_client(timeout: Duration) -> ureq::Agent {
-    // A limit on the whole call would cost a resolver thread for every request.
-    let config = ureq::Agent::config_builder().proxy(None).timeout_connect(Some(timeout));
-    let config = config.timeout_send_body(Some(timeout)).timeout_recv_response(Some(timeout));
-    config.timeout_recv_body(Some(timeout)).build().into()
 }
 
 fn number(variable: &str, default: u64) -> u64 {
@@ -108,7 +110,7 @@ impl SpanQueue {
         let thread = thread::spawn(move || {
             while let Some(spans) = source.next(delay) {
                 for batch in spans.chunks(source.batch) {
-                    if let Err(error) = exporter.export(batch) {
+                    if let Err(error) = exporter.begin(batch).and_then(|()| exporter.finish()) {
                         tracing::warn!("dropped {} spans: {error:#}", batch.len());
                     }
                 }

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use anyhow::Context;
 
-use crate::{flags, otlp::http_client};
+use crate::flags;
 
 /// Which requests are delayed, and by how much.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -60,6 +60,8 @@ pub fn set_delay(
 ) -> anyhow::Result<()> {
     let limit = lasting.map(|time| format!("&for_ms={}", time.as_millis())).unwrap_or_default();
     let url = format!("http://{service}/delay?ms={}{limit}", delay.as_millis());
-    http_client(Duration::from_secs(10)).post(&url).send_empty().context(url)?;
+    let config = ureq::Agent::config_builder().proxy(None);
+    let http: ureq::Agent = config.timeout_global(Some(Duration::from_secs(10))).build().into();
+    http.post(&url).send_empty().context(url)?;
     Ok(())
 }

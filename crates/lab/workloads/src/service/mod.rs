@@ -83,7 +83,7 @@ pub(crate) fn run(options: Options) -> anyhow::Result<()> {
     stalls::set_huge_pages(false)?;
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     let address = SocketAddr::new(options.bind, options.port);
-    let (spans, export) = Exporter::from_env().map(SpanQueue::start).unzip();
+    let (spans, export) = Exporter::from_env()?.map(SpanQueue::start).unzip();
     let handler = Arc::new(handler::Handler::new(options, spans.clone())?);
     let listener = TcpListener::bind(address).with_context(|| format!("listening on {address}"))?;
     println!("listening on {}", listener.local_addr()?);
