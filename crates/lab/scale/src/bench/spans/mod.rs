@@ -1,12 +1,14 @@
 //! `lab scale spans`.
 
 mod audit;
+mod instances;
+mod local;
 mod truth;
 mod watch;
 
 use std::{
     cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -15,13 +17,20 @@ use std::{
 use anyhow::{Context, Result};
 use serde_json::json;
 use tailbound_client::{ADDRESS_VARIABLE, Client, Target};
-use tailbound_devcluster::{Cluster, Config};
+use tailbound_devcluster::Cluster;
 use tailbound_model::{HostName, JobSpec, Memory, Millicores, TaskId};
 use tailbound_transport::clock;
 use tokio::time::sleep;
 
-use self::{audit::Audit, truth::Kind, watch::Outage};
-use super::{Findings, hosts::Servers, mix, services::admit_all, usage::Meter, writer::Writer};
+use self::{audit::Audit, instances::Instances, truth::Kind, watch::Outage};
+use super::{
+    Findings,
+    hosts::Servers,
+    mix,
+    services::admit_all,
+    usage::Meter,
+    writer::{Writer, wait_for},
+};
 
 /// What a span source needs.
 const SMALL: (Millicores, Memory) = (Millicores(10), Memory::mib(32));
@@ -31,6 +40,11 @@ const KINDS: [(f64, u64); 3] = [(1.0, 2), (0.4, 5), (1.6, 1)];
 const TARGET_FACTOR: u32 = 100;
 /// Windows are audited in runs of this many seconds.
 const AUDIT_SECONDS: u64 = 20;
+/// The last windows are read at this age at most, so that the fleet need not run on for a whole lag.
+const LAST_LAG: u64 = 10;
+/// The hosts that have this label must be cut off during the run, and no others may be given up.
+const CUT_OFF_LABEL: &str = "cut-off";
+const START_PATIENCE: Duration = Duration::from_secs(60);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The flags of `lab scale spans`.
@@ -40,6 +54,11 @@ pub struct Args {
     /// Without it, the cluster in TAILBOUND_ADDR is used, and the jobs are left running there
     #[arg(long, value_name = "HOSTS")]
     local: Option<usize>,
+    /// A third of the way in, kill the local cluster's leader and a relay and cut off a tenth of its
+    /// hosts, for this long. With another cluster, give the label cut-off to the hosts that you will
+    /// cut off
+    #[arg(long, value_name = "SECONDS", requires = "local")]
+    faults: Option<u64>,
     /// Tasks that send spans, in services of very uneven size
     #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u32).range(1..))]
     tasks: u32,
@@ -124,13 +143,24 @@ async fn start_services(
     Ok(specs.into_iter().zip(kinds).zip(placed).map(service).collect())
 }
 
+async fn report(cluster: Option<&RefCell<Cluster>>, first: u64, findings: &Findings) {
+    let mut meter = Meter::default();
+    loop {
+        let nodes = cluster.map(|cluster| meter.read(cluster.borrow().nodes()));
+        let (at, exact) =
+            ((clock::wall().0 / 1000).saturating_sub(first), findings.counted("windows_exact"));
+        findings.progress(json!({"at": at, "nodes": nodes, "windows_exact": exact}));
+        sleep(REPORT_INTERVAL).await;
+    }
+}
+
 pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let program = args.program.clone().map_or_else(std::env::current_exe, Ok)?;
     let (cluster, target) = match args.local {
         Some(hosts) => {
-            let cluster = Cluster::start(Config { hosts, ..Config::new(&program) }).await?;
+            let cluster = local::start(&program, hosts, args.faults.is_some()).await?;
             let target = cluster.target().clone();
-            (Some(cluster), target)
+            (Some(RefCell::new(cluster)), target)
         }
         None => (
             None,
@@ -139,15 +169,25 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         ),
     };
     let (writer, servers) = (Writer::new(&target, findings)?, Servers::new(&target)?);
-    let (client, services) =
-        (Client::new(target)?, start_services(&args, &program, &writer, findings).await?);
+    let client = Client::new(target)?;
+    let hosts = client.hosts().await?.hosts.into_iter();
+    let cut_off: BTreeSet<_> = hosts
+        .filter(|host| host.labels.contains_key(CUT_OFF_LABEL))
+        .map(|host| host.name)
+        .collect();
+    let mut instances = Instances::new(&client, cut_off.clone()).await?;
+    let services = start_services(&args, &program, &writer, findings).await?;
     if let Some(tasks) = args.flood {
         writer
             .apply("admit_service", &flood(&program, tasks))
             .await
             .context("the flood is refused")?;
     }
-    let first = clock::wall().0 / 1000 + 3;
+    let all_sending = async || {
+        instances.follow(&client, &services, findings).await.ok()?;
+        instances.all_sending()
+    };
+    let first = wait_for(START_PATIENCE, all_sending).await.context("some tasks never send")?;
     println!("{}", json!({"audits_from": first}));
 
     let (outage, acknowledged) = (RefCell::new(Outage::default()), RefCell::new(Vec::new()));
@@ -156,37 +196,34 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         let end = first + args.seconds;
         for from in (first..end).step_by(AUDIT_SECONDS as usize) {
             let seconds = from..end.min(from + AUDIT_SECONDS);
-            sleep(Duration::from_millis(
-                ((seconds.end + args.lag) * 1000).saturating_sub(clock::wall().0),
-            ))
-            .await;
-            let doubled = |service: &Service, second| outage.borrow().doubled(service, second);
-            audit.check((&servers, &services), seconds, doubled, findings).await?;
+            let due = (seconds.end + args.lag).min(end + LAST_LAG);
+            sleep(Duration::from_millis((due * 1000).saturating_sub(clock::wall().0))).await;
+            instances.follow(&client, &services, findings).await?;
+            audit.check(&servers, (&services, &instances), seconds, findings).await?;
         }
         anyhow::Ok(())
     };
-    let reports = async {
-        let (mut meter, nodes) =
-            (Meter::default(), cluster.as_ref().map_or(&[][..], Cluster::nodes));
-        meter.read(nodes);
-        loop {
-            sleep(REPORT_INTERVAL).await;
-            let (at, exact) =
-                ((clock::wall().0 / 1000).saturating_sub(first), findings.counted("windows_exact"));
-            findings
-                .progress(json!({"at": at, "nodes": meter.read(nodes), "windows_exact": exact}));
+    let faults = async {
+        if let Some((cluster, seconds)) = cluster.as_ref().zip(args.faults) {
+            let delay = Duration::from_secs(args.seconds / 3);
+            local::inject(cluster, delay, Duration::from_secs(seconds)).await?;
         }
+        std::future::pending::<Result<()>>().await
     };
     tokio::select! {
         audited = audits => audited?,
-        () = reports => {}
+        failed = faults => failed?,
+        () = report(cluster.as_ref(), first, findings) => {}
         () = watch::hosts(&servers, &client, &outage, findings) => {}
         () = watch::admissions(&writer, &acknowledged), if args.probe => {}
         () = watch::throttles(&writer, &program, &outage, findings), if args.probe => {}
     }
     audit.conclude(findings);
+    outage.into_inner().conclude(cut_off.len(), findings);
 
-    watch::check_tasks(&client, &services, &outage.into_inner(), findings).await?;
+    instances.follow(&client, &services, findings).await?;
+    instances.check_history(findings);
+    instances.check_places(&client, findings).await?;
     let listed = client.jobs().await?;
     for spec in acknowledged.into_inner() {
         if !listed.iter().any(|job| job.name == spec.name && job.wanted == 1) {

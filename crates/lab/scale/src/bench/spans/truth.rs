@@ -1,10 +1,6 @@
 //! What the span sources sent, worked out with no sketch.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, BinaryHeap},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
 use tailbound_model::Quantile;
 use tailbound_workloads::spans::Source;
@@ -27,15 +23,42 @@ pub(super) struct Truth {
     pub p999: Duration,
 }
 
+/// The sources of one service in one second: one for each seed below `run`, and the `others`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Senders {
+    pub run: u64,
+    pub others: Vec<u64>,
+}
+
+impl Senders {
+    /// `seeds` is in order.
+    pub fn of(seeds: &[u64]) -> Self {
+        let mut senders = Self { run: 0, others: Vec::new() };
+        for &seed in seeds {
+            if seed == senders.run { senders.run += 1 } else { senders.others.push(seed) }
+        }
+        senders
+    }
+
+    fn count(&self) -> usize {
+        self.run as usize + self.others.len()
+    }
+}
+
+/// The totals of some sources, with enough of their slowest requests to find the p99.9.
+#[derive(Clone, Default)]
+struct Tally {
+    truth: Truth,
+    slowest: BinaryHeap<Reverse<Duration>>,
+}
+
 impl Kind {
-    /// One second, for each of several sizes of service, in one pass over the largest.
-    pub fn truths(self, second: u64, sizes: &BTreeSet<u32>) -> BTreeMap<u32, Truth> {
-        let largest = sizes.last().copied().unwrap_or(0);
-        let kept = largest as usize * self.rate as usize / 1000 + 1;
-        let (mut slowest, mut truth, mut truths) =
-            (BinaryHeap::new(), Truth::default(), BTreeMap::new());
-        for index in 0..largest {
-            let source = Source { seed: index.into(), rate: self.rate, typical: self.typical };
+    /// One second of several services. The seeds that they share are gone through once.
+    pub fn truths(self, second: u64, services: &[Senders]) -> Vec<Truth> {
+        let most = services.iter().map(Senders::count).max().unwrap_or(0);
+        let kept = most * self.rate as usize / 1000 + 1;
+        let add = |Tally { truth, slowest }: &mut Tally, seed| {
+            let source = Source { seed, rate: self.rate, typical: self.typical };
             for (duration, failed) in source.requests(second) {
                 truth.count += 1;
                 truth.errors += u64::from(failed);
@@ -48,11 +71,19 @@ impl Kind {
                     least.0 = duration;
                 }
             }
-            if sizes.contains(&(index + 1)) {
-                let slower = (truth.count - Quantile::P999.rank(truth.count)) as usize;
-                let p999 = slowest.clone().into_vec().select_nth_unstable(slower).1.0;
-                truths.insert(index + 1, Truth { p999, ..truth });
-            }
+        };
+        let mut truths = vec![Truth::default(); services.len()];
+        let mut by_run: Vec<_> = services.iter().zip(&mut truths).collect();
+        by_run.sort_by_key(|(senders, _)| senders.run);
+        let (mut shared, mut done) = (Tally::default(), 0);
+        for (senders, truth) in by_run.into_iter().filter(|(senders, _)| senders.count() > 0) {
+            (done..senders.run).for_each(|seed| add(&mut shared, seed));
+            done = senders.run;
+            let mut own = shared.clone();
+            senders.others.iter().for_each(|&seed| add(&mut own, seed));
+            let slower = (own.truth.count - Quantile::P999.rank(own.truth.count)) as usize;
+            let p999 = own.slowest.into_vec().select_nth_unstable(slower).1.0;
+            *truth = Truth { p999, ..own.truth };
         }
         truths
     }
@@ -66,11 +97,14 @@ mod tests {
     fn the_one_pass_agrees_with_a_full_sort() {
         let (typical, target) = (Duration::from_millis(2), Duration::from_millis(9));
         let kind = Kind { rate: 700, typical, target };
-        for (size, truth) in kind.truths(5, &BTreeSet::from([1, 3, 40])) {
-            let sources = (0..size.into()).map(|seed| Source { seed, rate: 700, typical });
+        let services = [Vec::from_iter(0..40), vec![0], vec![0, 1, 1, 2], vec![0, 2, 3, 3]];
+        let senders = services.each_ref().map(|seeds| Senders::of(seeds));
+        for (seeds, truth) in services.iter().zip(kind.truths(5, &senders)) {
+            let sources = seeds.iter().map(|&seed| Source { seed, rate: 700, typical });
             let mut all: Vec<_> =
                 sources.flat_map(|one| one.requests(5)).map(|one| one.0).collect();
             all.sort();
+            assert_eq!(truth.count as usize, all.len());
             assert_eq!(truth.p999, all[(all.len() * 999).div_ceil(1000) - 1]);
             assert_eq!(truth.over as usize, all.len() - all.partition_point(|one| *one <= target));
         }

@@ -1,21 +1,17 @@
 //! Watches the cluster's promises while the spans flow and faults are injected from outside.
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
-    path::Path,
-    time::Duration,
-};
+use std::{cell::RefCell, collections::BTreeMap, path::Path, time::Duration};
 
-use anyhow::Result;
 use futures::StreamExt;
-use serde_json::json;
-use tailbound_client::{Client, api::HostState};
-use tailbound_model::{HostName, JobSpec, Millicores, TaskState};
+use tailbound_client::{
+    Client,
+    api::{HostState, LatencyQuery},
+};
+use tailbound_model::{HostName, JobSpec, Millicores};
 use tailbound_transport::clock;
 use tokio::time::sleep;
 
-use super::{SMALL, Service, spans_command, truth::Kind};
+use super::{CUT_OFF_LABEL, SMALL, spans_command, truth::Kind};
 use crate::bench::{
     Findings,
     findings::round,
@@ -26,6 +22,7 @@ use crate::bench::{
 
 /// A host whose data is older is out of touch. It counts as cut off once the cluster calls it lost.
 const SILENT_MILLIS: u64 = 8000;
+const REPLACEMENT_SECONDS: f64 = 30.0;
 const THROTTLE_DEADLINE: Duration = Duration::from_secs(5);
 const BREACH_SECONDS: u64 = 10;
 
@@ -33,20 +30,24 @@ const BREACH_SECONDS: u64 = 10;
 #[derive(Default)]
 pub(super) struct Outage {
     /// With the Unix second of each one's last measurement.
-    pub hosts: BTreeMap<HostName, f64>,
-    replaced: bool,
-    healed: bool,
+    hosts: BTreeMap<HostName, f64>,
+    replaced_after: Option<f64>,
+    healed: Option<f64>,
+    covered: bool,
 }
 
 impl Outage {
-    /// How many of a service's first tasks were on hosts that had been cut off by `second`.
-    pub fn doubled(&self, service: &Service, second: u64) -> u64 {
-        let was_cut = |host| self.hosts.get(host).is_some_and(|since| *since <= second as f64);
-        service.placed.values().filter(|host| was_cut(*host)).count() as u64
+    /// If hosts were meant to be cut off, all of them were, and their tasks soon ran elsewhere.
+    pub fn conclude(&self, meant: usize, findings: &Findings) {
+        if self.hosts.len() < meant {
+            findings.wrong("hosts_not_cut_off", meant - self.hosts.len());
+        } else if meant > 0 && self.replaced_after.is_none_or(|after| after > REPLACEMENT_SECONDS) {
+            findings.wrong("replaced_late", format_args!("{:?} s", self.replaced_after));
+        }
     }
 }
 
-/// Samples ages and budgets, and times the replacement of the tasks of hosts that fall silent.
+/// Samples ages and budgets, and times the way back from the loss of the hosts that are cut off.
 pub(super) async fn hosts(
     servers: &Servers,
     client: &Client,
@@ -57,12 +58,13 @@ pub(super) async fn hosts(
         sleep(Duration::from_millis(rand::random_range(300..1300))).await;
         let Some(hosts) = servers.sample_hosts("age", findings).await else { continue };
         let (now, mut silent) = (clock::wall().seconds(), Vec::new());
-        for host in hosts {
-            if let Some(age) = host.measurement_age_ms.filter(|age| *age > SILENT_MILLIS) {
-                if host.state == HostState::Lost {
-                    outage.borrow_mut().hosts.entry(host.name).or_insert(now - age as f64 / 1000.0);
-                }
+        for host in hosts.into_iter().filter(|host| host.labels.contains_key(CUT_OFF_LABEL)) {
+            // A new leader may never have heard from it.
+            if host.measurement_age_ms.is_none_or(|age| age > SILENT_MILLIS) {
                 silent.push(host.state);
+            }
+            if let (HostState::Lost, Some(age)) = (host.state, host.measurement_age_ms) {
+                outage.borrow_mut().hosts.entry(host.name).or_insert(now - age as f64 / 1000.0);
             }
         }
         let Some(began) = outage.borrow().hosts.values().copied().reduce(f64::min) else {
@@ -70,24 +72,37 @@ pub(super) async fn hosts(
         };
         findings.figure("hosts_cut_off", outage.borrow().hosts.len());
         findings.figure("cut_off_at", round(began));
-        if silent.is_empty() && !std::mem::replace(&mut outage.borrow_mut().healed, true) {
-            findings.figure("heard_again_at", round(now));
-        }
         let all_lost = !silent.is_empty() && silent.iter().all(|state| *state == HostState::Lost);
-        if all_lost
-            && !outage.borrow().replaced
-            && let Ok(jobs) = client.jobs().await
-        {
-            let services = jobs.iter().filter(|job| job.name.as_str().starts_with("spans-"));
-            let missing: u64 =
-                services.map(|job| u64::from(job.wanted).saturating_sub(job.counts.running)).sum();
-            println!("{}", json!({"since_cut_off": round(now - began), "tasks_missing": missing}));
-            if missing == 0 {
-                outage.borrow_mut().replaced = true;
-                findings.figure("replaced_after_s", round(clock::wall().seconds() - began));
+        if all_lost && outage.borrow().replaced_after.is_none() && all_run(client).await {
+            let after = round(clock::wall().seconds() - began);
+            outage.borrow_mut().replaced_after = Some(after);
+            findings.figure("replaced_after_s", after);
+        }
+        if silent.is_empty() && !outage.borrow().covered {
+            let healed = *outage.borrow_mut().healed.get_or_insert(now);
+            findings.figure("heard_again_at", round(healed));
+            if is_covered(servers, began, healed).await {
+                outage.borrow_mut().covered = true;
+                findings.figure("covered_again_at", round(clock::wall().seconds()));
             }
         }
     }
+}
+
+async fn all_run(client: &Client) -> bool {
+    let Ok(jobs) = client.jobs().await else { return false };
+    let mut services = jobs.iter().filter(|job| job.name.as_str().starts_with("spans-"));
+    services.all(|job| job.counts.running >= job.wanted.into())
+}
+
+/// Whether every server has all measurements of the largest service between these Unix times.
+async fn is_covered(servers: &Servers, from: f64, to: f64) -> bool {
+    let has_all = async |server: &Client| {
+        let query = LatencyQuery { from: Some(from), to: Some(to), step: Some(1), page: None };
+        let windows = server.latency("spans-0", query).await;
+        windows.is_ok_and(|windows| windows.iter().all(|window| window.coverage >= 1.0))
+    };
+    futures::stream::iter(&servers.0).all(has_all).await
 }
 
 /// Admits a small guaranteed job every second, and notes those that are acknowledged.
@@ -164,31 +179,4 @@ async fn breach(
     writer.stop(&service).await;
     writer.stop(&batch).await;
     after.is_none_or(|after| after > THROTTLE_DEADLINE).then_some(host)
-}
-
-/// Each service has its replicas, and no task on a host that stayed in touch was stopped or restarted.
-pub(super) async fn check_tasks(
-    client: &Client,
-    services: &[Service],
-    outage: &Outage,
-    findings: &Findings,
-) -> Result<()> {
-    for Service { spec, placed, .. } in services {
-        let job = client.job(spec.name.as_str()).await?;
-        let running =
-            job.tasks.iter().filter(|task| task.state == TaskState::Running && task.restarts == 0);
-        let running: BTreeSet<_> = running.map(|task| task.id).collect();
-        if running.len() != placed.len() {
-            findings.wrong("replica_count", format_args!("{:?}", job.summary));
-        }
-        for (task, host) in placed {
-            if !running.contains(task) && !outage.hosts.contains_key(host) {
-                findings.wrong(
-                    "task_disturbed",
-                    format_args!("task {task} of {} on {host}", spec.name),
-                );
-            }
-        }
-    }
-    Ok(())
 }
