@@ -66,11 +66,15 @@ impl Intake {
         let Clocks { now, wall, fleet } = clocks;
         let fleet = in_phase(fleet, wall);
         let believable = wall.saturating_sub(MAX_BEHIND)..=wall + MAX_AHEAD;
-        for (end, duration, failed) in spans {
-            let end =
-                if believable.contains(&end) { (end + fleet).saturating_sub(wall) } else { fleet };
+        let mut spans = spans.peekable();
+        while let Some((own_end, duration, failed)) = spans.next() {
+            let believed = believable.contains(&own_end);
+            let end = if believed { (own_end + fleet).saturating_sub(wall) } else { fleet };
             let slice = SLICE.as_nanos() as u32;
             let mut start = Duration::new(end.as_secs(), end.subsec_nanos() / slice * slice);
+            // Spans come nearly in order, so those that follow are mostly of the same slice.
+            let slice_ends = (own_end + (start + SLICE - end)).min(*believable.end());
+            let alike = if believed { own_end..slice_ends } else { own_end..own_end };
             if self.slices.len() >= MAX_SLICES && !self.slices.contains_key(&start) {
                 start = Duration::from_secs(end.as_secs());
             }
@@ -80,6 +84,9 @@ impl Intake {
                 (at, Recorder::new(&self.targets))
             });
             recorder.record(duration, failed);
+            while let Some((_, duration, failed)) = spans.next_if(|span| alike.contains(&span.0)) {
+                recorder.record(duration, failed);
+            }
         }
     }
 
