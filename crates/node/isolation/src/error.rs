@@ -49,8 +49,11 @@ pub(crate) fn write(path: impl AsRef<Path>, value: impl Display) -> Result<()> {
         .map_err(|cause| Error::new(format!("write {value:?} to {}", path.display()), cause))
 }
 
+/// Also looks the folder up. The first to do so needs its parent's lock, which the `mkdir` of a
+/// sibling holds while it waits for the lock on all cgroups. That must not fall to the guard.
 pub(crate) fn make_dir(path: &Path) -> Result<()> {
     fs::create_dir_all(path)
+        .and_then(|()| fs::metadata(path).map(drop))
         .map_err(|cause| Error::new(format!("create {}", path.display()), cause))
 }
 

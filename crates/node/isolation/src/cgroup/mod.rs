@@ -5,6 +5,7 @@ mod mounts;
 mod setup;
 #[cfg(test)]
 mod tests;
+mod usage;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -70,6 +71,7 @@ pub(crate) struct Cgroups {
     cpus: CpuSet,
     bases: BTreeMap<Controller, mounts::Base>,
     has_idle: bool,
+    usage: usage::Usage,
 }
 
 impl Cgroups {
@@ -232,6 +234,7 @@ impl Backend for Cgroups {
             let failed = |cause| Error::new(format!("remove {}", dir.display()), cause);
             unless_gone(fs::remove_dir(&dir).map_err(failed))?;
         }
+        self.usage.close(node);
         match node.parent() {
             Some(job @ Node::Job { committed: true, .. }) => unless_gone(self.weigh_job(job)),
             _ => Ok(()),
@@ -239,14 +242,7 @@ impl Backend for Cgroups {
     }
 
     fn cpu_time(&self, node: Node) -> Result<Duration> {
-        let base = &self.bases[&Controller::Usage];
-        let dir = node.path(&base.dir, &self.key);
-        let time = if base.v2 {
-            field(&read(dir.join("cpu.stat"))?, "usage_usec").map(Duration::from_micros)
-        } else {
-            read(dir.join("cpuacct.usage"))?.trim().parse().ok().map(Duration::from_nanos)
-        };
-        time.ok_or_else(|| Error::other(format!("read CPU time in {}", dir.display()), "no figure"))
+        self.usage.read(&self.bases[&Controller::Usage], &self.key, node)
     }
 
     fn memory_used(&self, task: TaskKey) -> Result<Memory> {
@@ -279,7 +275,13 @@ impl Backend for Cgroups {
     fn set_frozen(&self, job: Option<JobId>, frozen: bool) -> Result<()> {
         let dir = self.members(job.map_or(Node::BATCH, batch_job));
         if self.bases[&Controller::Members].v2 {
-            write(dir.join("cgroup.freeze"), u8::from(frozen))
+            let (file, wanted) = (dir.join("cgroup.freeze"), if frozen { "1" } else { "0" });
+            // The class is mostly thawed just in case. Unlike a write, a read waits for no lock.
+            if job.is_none() && read(&file)?.trim() == wanted {
+                Ok(())
+            } else {
+                write(file, wanted)
+            }
         } else {
             write(dir.join("freezer.state"), if frozen { "FROZEN" } else { "THAWED" })
         }

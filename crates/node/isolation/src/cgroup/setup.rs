@@ -41,7 +41,13 @@ impl Cgroups {
                 return Err(Error::other("use cgroups", format!("no writable {name} controller")));
             }
         }
-        let mut cgroups = Self { key: key.to_owned(), cpus: cpus.clone(), bases, has_idle: false };
+        let mut cgroups = Self {
+            key: key.to_owned(),
+            cpus: cpus.clone(),
+            bases,
+            has_idle: false,
+            usage: Default::default(),
+        };
         if let Some(base) = &unified {
             cgroups.delegate(base)?;
         }

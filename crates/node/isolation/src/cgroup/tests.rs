@@ -20,7 +20,13 @@ fn a_job_weighs_what_its_replicas_do_together() {
     let dir = tempfile::tempdir().unwrap();
     let base = mounts::Base { dir: dir.path().into(), depth: 0, v2: true };
     let bases = [Controller::Members, Controller::Cpu].map(|it| (it, base.clone())).into();
-    let cgroups = Cgroups { key: "k".into(), cpus: "0".parse().unwrap(), bases, has_idle: true };
+    let cgroups = Cgroups {
+        key: "k".into(),
+        cpus: "0".parse().unwrap(),
+        bases,
+        has_idle: true,
+        usage: Default::default(),
+    };
     let tasks = [1, 2].map(|id| TaskKey { task: TaskId(id), job: JobId(1), committed: true });
     let job = Node::Job { committed: true, job: JobId(1) };
     for node in tasks.map(Node::Task).into_iter().chain([job]) {
