@@ -31,7 +31,6 @@ use std::{path::PathBuf, process::ExitCode};
 use folder::Folder;
 pub use options::Options;
 use tailbound_model::HostName;
-pub use teardown::teardown;
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
@@ -43,9 +42,9 @@ pub enum Command {
     Agent(Box<Options>),
     /// Kill a stopped agent's tasks, and remove their cgroups, working folders and logs
     AgentTeardown {
-        /// The host's name
+        /// The host's name [default: the machine's host name]
         #[arg(long, env = "TAILBOUND_NAME")]
-        name: HostName,
+        name: Option<HostName>,
         /// The agent's --data-dir, which need not exist any more
         #[arg(long, value_name = "DIR", env = "TAILBOUND_DATA_DIR")]
         data_dir: PathBuf,
@@ -66,7 +65,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Agent(options) => startup::run(*options),
         Command::AgentTeardown { name, data_dir, task_dir } => {
-            teardown::remove_host(&Folder::locate(task_dir.as_deref(), &name, &data_dir)?)
+            teardown::run(name, data_dir, task_dir.as_deref())
         }
         Command::AgentKeeper { folder } => keeper::run(Folder::at(folder)),
     }?;

@@ -1,10 +1,11 @@
 //! Removes a host from its machine: tasks, keeper, groups, working folders and logs.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tailbound_isolation::{Config, Home, Isolation};
 use tailbound_model::HostName;
+use tailbound_transport::enrol::NodeArgs;
 
 use crate::{
     container,
@@ -12,10 +13,28 @@ use crate::{
     keeper,
 };
 
-/// Tears down a host whose agent has ended and used the default `--task-dir`. It works with the data
-/// folder emptied or deleted, leaves that folder alone, and may be repeated.
-pub fn teardown(data_dir: &Path, name: &HostName) -> anyhow::Result<()> {
-    remove_host(&Folder::locate(None, name, data_dir)?)
+/// The command. It works with the data folder emptied or deleted, leaves that folder alone, and may
+/// be repeated.
+pub fn run(
+    name: Option<HostName>,
+    data_dir: PathBuf,
+    task_dir: Option<&Path>,
+) -> anyhow::Result<()> {
+    let node = NodeArgs { name, data_dir, join: Vec::new(), join_token_file: None };
+    let name = node.name_or_host_name()?;
+    let folder = Folder::locate(task_dir, &name, &node.data_dir)?;
+    let found = folder.root().exists();
+    // Its cgroups may have outlived the folder.
+    remove_host(&folder)?;
+    match found {
+        true => println!("removed {name} and its tasks"),
+        false => println!(
+            "found no host {name} at {}; if it still has tasks, give the agent's own --name, \
+             --data-dir and --task-dir",
+            folder.root().display()
+        ),
+    }
+    Ok(())
 }
 
 pub fn remove_host(folder: &Folder) -> anyhow::Result<()> {
