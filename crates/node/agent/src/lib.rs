@@ -25,6 +25,7 @@ mod residents;
 mod startup;
 mod supervisor;
 mod teardown;
+mod uplink;
 
 use std::{path::PathBuf, process::ExitCode};
 

@@ -4,7 +4,7 @@ use std::{cell::OnceCell, fs::File, net::Ipv4Addr};
 
 use anyhow::Context;
 use tailbound_guard::Guard;
-use tailbound_hierarchy::{LogChunk, LogRequest, Uplink};
+use tailbound_hierarchy::{LogChunk, LogRequest};
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{Incarnation, Memory, Resources};
@@ -23,7 +23,7 @@ use crate::{
     probe::Prober,
     residents::Residents,
     supervisor::{self, Parts},
-    teardown,
+    teardown, uplink,
 };
 
 /// The most that one log query returns.
@@ -81,7 +81,7 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
     let hello = hello(&options, &launcher, &isolation);
     let lifecycle = Lifecycle::new(hello.capacity.memory, options.drain_delay);
     let (host, incarnation) = (hello.host.clone(), hello.incarnation);
-    let (uplink, queries) = Uplink::start(identity, options.relays.clone(), hello);
+    let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello)?;
     tokio::spawn(answer_log_queries(folder.clone(), queries));
 
     let listen = (Ipv4Addr::LOCALHOST, otlp.port).into();

@@ -187,6 +187,27 @@ async fn the_keeper_holds_batch_work_to_the_floor_while_the_agent_is_paused_or_d
     assert!(is_alive(service.pid.unwrap()));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_that_waits_for_its_disk_is_still_heard() {
+    let (cluster, scratch, service, _) = busy_host().await;
+    // A restart begins by writing this file, and opening a FIFO waits for a reader.
+    let task_folder = work_folder(&service).ancestors().nth(2).unwrap().to_owned();
+    let draft = task_folder.join(format!("private/tasks/{}/record.new", service.id));
+    assert!(std::process::Command::new("mkfifo").arg(&draft).status().unwrap().success());
+    kill(service.pid.unwrap()).await;
+
+    let killed = Instant::now();
+    eventually("a measurement from well into the wait", async || {
+        let since = killed.elapsed().as_millis() as u64;
+        let age = cluster.client().host(HOST).await.ok()?.measurement_age_ms?;
+        (since > age + 4000).then_some(())
+    })
+    .await;
+    assert_eq!(scratch.lines("service").len(), 1, "the agent never waited");
+    fs::read(draft).unwrap();
+    task_where(&cluster, "service", |task| task.ready && task.restarts == 1).await;
+}
+
 /// Cuts off the host of a one-replica service, and waits for the replacement on the other host.
 async fn lose_a_host() -> (Cluster, Task, Task) {
     let mut cluster = common::start(small_config(2)).await;
