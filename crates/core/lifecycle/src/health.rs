@@ -116,6 +116,10 @@ impl Health {
         self.ready
     }
 
+    pub fn has_checks(&self) -> bool {
+        self.readiness.is_some() || self.liveness.is_some()
+    }
+
     pub fn was_ever_ready(&self) -> bool {
         self.ever_ready
     }

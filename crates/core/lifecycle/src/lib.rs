@@ -195,7 +195,13 @@ impl Lifecycle {
         }
     }
 
-    /// Returns what is due at `now`. Call it after each input, and ten times a second.
+    /// Whether nothing can become due before the next input.
+    pub fn is_at_rest(&self) -> bool {
+        self.tasks.values().all(Task::is_at_rest)
+    }
+
+    /// Returns what is due at `now`. Call it after each input, and ten times a second unless the host
+    /// [is at rest](Self::is_at_rest).
     pub fn advance(&mut self, now: Mono, host: &impl Conditions) -> Vec<(TaskId, Action)> {
         if let Some(assignment) = &self.assignment {
             for (id, assigned) in &assignment.tasks {

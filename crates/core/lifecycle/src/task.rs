@@ -123,6 +123,14 @@ impl Task {
         }
     }
 
+    pub fn is_at_rest(&self) -> bool {
+        match &self.stage {
+            Stage::Running { health, .. } => !health.has_checks(),
+            Stage::Ended => true,
+            Stage::Waiting { .. } | Stage::Launching { .. } | Stage::Exiting(_) => false,
+        }
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.memo.verdict.is_some() && !self.has_ended()
     }

@@ -327,3 +327,19 @@ fn an_id_that_was_given_to_other_work_starts_only_once_the_old_task_is_gone() {
     assert_eq!(host.exited(1, Exit::Code(0), false), "1 forget");
     assert_eq!(host.wait(0), "1 launch");
 }
+
+#[test]
+fn a_host_is_at_rest_only_while_time_alone_can_make_nothing_due() {
+    let plain = task(Class::Reserved, false);
+    let mut host = Host::running(&plain);
+    assert!(host.life.is_at_rest());
+    assert_eq!(host.wait(3_600_000), "");
+    host.exited(1, Exit::Code(1), false);
+    assert!(!host.life.is_at_rest(), "a restart is to come");
+
+    let mut host = Host::running(&plain);
+    host.assign(&[&stopped(&plain)]);
+    assert!(!host.life.is_at_rest(), "a signal is to come");
+    assert!(!Host::running(&with_check(plain, Purpose::Live)).life.is_at_rest());
+    assert!(!Host::running(&task(Class::Guaranteed, false)).life.is_at_rest());
+}

@@ -4,13 +4,10 @@ use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use tailbound_model::{Memory, TaskId};
 
-/// How often the free space is read.
-pub const INTERVAL: Duration = Duration::from_secs(1);
 /// The disk is nearly full with less than a twentieth of it free, up to this much.
 const MAX_RESERVE: u64 = 4 << 30;
 /// Ending a task with a smaller folder would not help.

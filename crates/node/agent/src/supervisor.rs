@@ -15,7 +15,7 @@ use futures::{
 use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
 use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
-use tailbound_model::{Mono, TaskId, Version};
+use tailbound_model::{TaskId, Version};
 use tailbound_transport::clock;
 use tokio::{sync::mpsc, task::JoinHandle, time::MissedTickBehavior};
 
@@ -28,9 +28,11 @@ use crate::{
     residents::Residents,
 };
 
+/// How often the lifecycle is asked what is due, unless it is at rest.
 const TICK: Duration = Duration::from_millis(100);
-/// How often committed tasks' use is compared with their reservations.
-const WEIGH_INTERVAL: Duration = Duration::from_millis(500);
+/// How often committed tasks' use is compared with their reservations. The other chores share these
+/// wake-ups, which are most of what a quiet host costs.
+const CHORE_INTERVAL: Duration = Client::HEARTBEAT.checked_div(2).unwrap();
 
 /// The parts that the loop joins.
 pub struct Parts {
@@ -46,7 +48,7 @@ pub struct Parts {
 struct Supervisor {
     parts: Parts,
     keeper: Client,
-    last_heartbeat: Mono,
+    chores: u64,
     /// The last assignment that the guard was told of.
     applied: Version,
     probes: FuturesUnordered<LocalBoxFuture<'static, (TaskId, u32, Answer)>>,
@@ -82,9 +84,8 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
         parts.lifecycle.adopt(task, memo.clone());
     }
     let (keeper, runs) = Client::connect(&parts.folder).await?;
-    let (last_heartbeat, applied, probes, pulls, pulling, survey) = Default::default();
-    let mut this =
-        Supervisor { parts, keeper, last_heartbeat, applied, probes, pulls, pulling, survey };
+    let (chores, applied, probes, pulls, pulling, survey) = Default::default();
+    let mut this = Supervisor { parts, keeper, chores, applied, probes, pulls, pulling, survey };
     this.handle_update(runs);
     this.parts.guard.adopted_all();
 
@@ -92,17 +93,14 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     assignments.mark_changed();
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut disk_ticks = tokio::time::interval(disk::INTERVAL);
-    disk_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut weigh_ticks = tokio::time::interval(WEIGH_INTERVAL);
-    weigh_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut chore_ticks = tokio::time::interval(CHORE_INTERVAL);
+    chore_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         // While a stray lives, no task is started or reported gone: it could be that very task.
         let clear = this.parts.residents.clear_strays();
         tokio::select! {
-            _ = ticks.tick() => this.tick(),
-            _ = weigh_ticks.tick() => this.parts.residents.weigh(clock::now()),
-            _ = disk_ticks.tick(), if this.survey.is_empty() => this.check_disk(),
+            _ = ticks.tick(), if !(clear && this.parts.lifecycle.is_at_rest()) => {}
+            _ = chore_ticks.tick() => this.do_chores(),
             Some(found) = this.survey.next() => if let Ok(Some((task, reason))) = found {
                 this.parts.lifecycle.handle_overflow(clock::now(), task, reason);
             },
@@ -132,17 +130,20 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
 }
 
 impl Supervisor {
-    fn tick(&mut self) {
-        let now = clock::now();
-        if now.since(self.last_heartbeat) >= Client::HEARTBEAT {
-            self.last_heartbeat = now;
+    fn do_chores(&mut self) {
+        self.parts.residents.weigh(clock::now());
+        self.chores += 1;
+        if self.chores.is_multiple_of(2) {
             self.keeper.send(Request::Heartbeat);
+            self.parts.residents.expire_logs(clock::now());
+            self.check_disk();
         }
-        self.parts.residents.expire_logs(now);
     }
 
     fn check_disk(&mut self) {
-        if let Some(free) = disk::shortage(self.parts.folder.root()) {
+        if self.survey.is_empty()
+            && let Some(free) = disk::shortage(self.parts.folder.root())
+        {
             let folders = self.parts.residents.best_effort_folders();
             self.survey.push(tokio::task::spawn_blocking(move || disk::culprit(folders, free)));
         }

@@ -32,7 +32,7 @@ pub struct Client {
 
 impl Client {
     /// The interval between heartbeats.
-    pub const HEARTBEAT: Duration = Duration::from_millis(400);
+    pub const HEARTBEAT: Duration = Duration::from_secs(1);
 
     /// Connects to the host's keeper, and returns its first update. A keeper that does not answer,
     /// or speaks another format, is replaced; its tasks carry on.

@@ -1,9 +1,10 @@
 //! The keeper's floor, and the lease by which a working guard keeps it off.
 //!
-//! After each tick the guard says by when it will have ticked again. It does so from its own thread
+//! Between ticks the guard says by when it will have ticked again. It does so from its own thread
 //! and over a socket of its own, so an agent that waits for the disk does not look dead.
 
 use std::{
+    cell::Cell,
     io,
     os::unix::net::UnixDatagram,
     sync::mpsc::{self, RecvTimeoutError},
@@ -21,6 +22,8 @@ use crate::folder::{self, Folder};
 /// A breach that begins as the guard stops takes two windows to count, so the floor is in place by
 /// then.
 pub const LEASE: Duration = Duration::from_secs(2);
+/// A lease is not renewed for less than this, since each renewal wakes the keeper.
+const LEAST_RENEWAL: Duration = Duration::from_millis(450);
 /// A guard that holds the floor may stop with a job thawed, so it may not miss even one tick.
 const LEASE_AT_THE_FLOOR: Duration = Duration::from_millis(200);
 
@@ -33,10 +36,14 @@ const THAWED: Duration = Duration::from_millis(60);
 pub fn lease_renewal(folder: &Folder) -> io::Result<impl Fn(Throttle) + Send + use<>> {
     let (socket, address) = (UnixDatagram::unbound()?, folder.lease_socket()?);
     socket.set_nonblocking(true)?;
+    let told = Cell::new(Mono(0));
     Ok(move |throttle| {
-        let (_private, path) = &address;
-        let lease = if throttle == Throttle::Floor { LEASE_AT_THE_FLOOR } else { LEASE };
-        let _no_keeper_now = socket.send_to(&folder::encode(&(clock::now() + lease)), path);
+        let ((_private, path), floored) = (&address, throttle == Throttle::Floor);
+        let ends = clock::now() + if floored { LEASE_AT_THE_FLOOR } else { LEASE };
+        let is_due = floored || ends.since(told.get()) >= LEAST_RENEWAL;
+        if is_due && socket.send_to(&folder::encode(&ends), path).is_ok() {
+            told.set(ends);
+        }
     })
 }
 

@@ -37,7 +37,8 @@ use crate::folder::{self, Folder, Setup};
 /// With its agent silent this long and the data folder deleted, a host was thrown away. Its tasks
 /// have long been replaced, and nobody else would ever end them.
 const ABANDONED: Duration = Duration::from_secs(300);
-const TICK: Duration = Duration::from_millis(250);
+const TICK: Duration = Duration::from_secs(1);
+const FLOOR_RETRY: Duration = Duration::from_millis(250);
 /// The soft limit on open files, for the keeper and for tasks.
 const OPEN_FILES: u64 = 65_536;
 
@@ -182,7 +183,7 @@ impl Keeper {
             Ok(floor) => self.floor = Some(floor),
             Err(error) => {
                 tracing::warn!(%error, "cannot apply the floor");
-                self.lease_ends = clock::now() + TICK;
+                self.lease_ends = clock::now() + FLOOR_RETRY;
             }
         }
     }
