@@ -76,7 +76,7 @@ machine was busy, so nothing was timed. The source was opened only after the fin
 | `snapshot save`: "Saved" | The folder was a typo, and was created. A disk that is not mounted would look the same | It refuses a missing folder, and a link or a device |
 | `--recover` "cannot be used with `--join`" | Nobody typed it: `TAILBOUND_JOIN` was in the shell | The repair commands ignore it |
 | The manual's restore command | Its user could not read the backup, which only its owner can | The manual hands the file over first |
-| `holding` | All 8 of its windows were over target, and then the traffic stopped. Another service had been late with about 13% of its requests, in one spike | See [the blind spot](blind-spot.md) |
+| `holding` | A service was over target in all 8 s of its traffic, which then stopped. Another had been late for 4 s of its 31 | None in this trial. [Protection](../docs/protection.md) says how a state is judged now |
 
 The first row was found by accident: a crash loop, submitted to try the dashboard's escaping, was `running` half a minute
 later. Every test of a crashing version used a program that never became ready, or a second version, whose older replicas
