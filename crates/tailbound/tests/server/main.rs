@@ -4,6 +4,7 @@
 mod common;
 
 mod access;
+mod coverage;
 mod failover;
 mod freshness;
 mod http;
