@@ -166,8 +166,8 @@ In the five that were logged, the surplus began 18 s into the pause and was one 
 The paused hosts had been given up and their tasks replaced, but a hollow task goes on "serving" until it is told to stop. Both really sent, and
 the servers counted each once. **The checker was wrong.** When all hosts are silent none is given up, which is why the harsher run was clean.
 
-The checker now reads which indexes were replaced, and accepts a surplus only if it is exactly a sum of their windows. The replacement
-itself still fails the soak. Run again, the same pause gave 92 such readings, each explained to the last request, and no wrong window.
+The checker now reads which indexes were replaced, and tells a surplus that is exactly a sum of their windows from a wrong count. Either
+still fails the soak, under its own name. Run again, the same pause gave 92 such readings, each explained to the last request, and no wrong window.
 
 ## Service-wide floors
 

@@ -82,6 +82,7 @@ move, and go on handing them tasks to run. The manual warned of it.
 
 The challenge travels ahead of the Hello on the same connection, so a start takes no extra round trip. An answer that brings a *new*
 revocation renews nothing: the relay could have put an assignment in the same packet, which would be read before its connection is cut.
+A server signs without a quorum, and so perhaps an old list. Otherwise a lost quorum would also stop receipts and service-wide floors.
 
 ## Two servers under one name
 

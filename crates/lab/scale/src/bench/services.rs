@@ -141,13 +141,13 @@ impl Services {
                         || (window.count >= sent.count() && !matches(window, &sent)) =>
                 {
                     if replaced.is_none() {
-                        replaced = Some(replaced_indexes(server, spec).await?);
+                        replaced = Some(replaced_indexes(server, spec).await.unwrap_or_default());
                     }
                     let doubled = replaced.iter().flatten();
                     let doubled = doubled.map(|index| traffic.window(*index, second).count());
                     let expected = sent.count();
                     if is_sum_of_some(window.count.saturating_sub(expected), doubled) {
-                        findings.count("windows_with_replacements", 1);
+                        findings.wrong("window_with_replaced_task", &spec.name);
                         continue;
                     }
                     findings.wrong(
@@ -182,7 +182,7 @@ impl Services {
 }
 
 /// A silent host's tasks go on serving beside their replacements, so their indexes really do send
-/// twice. This lists an index once for each replacement. [`Services::check_tasks`] reports them.
+/// twice. This lists an index once for each replacement.
 async fn replaced_indexes(server: &Client, spec: &JobSpec) -> Option<Vec<u32>> {
     let (job, mut seen) = (server.job(spec.name.as_str()).await.ok()?, BTreeSet::new());
     Some(job.tasks.iter().map(|task| task.index).filter(|index| !seen.insert(*index)).collect())
