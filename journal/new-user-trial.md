@@ -76,7 +76,8 @@ machine was busy, so nothing was timed. The source was opened only after the fin
 | `snapshot save`: "Saved" | The folder was a typo, and was created. A disk that is not mounted would look the same | It refuses a missing folder, and a link or a device |
 | `--recover` "cannot be used with `--join`" | Nobody typed it: `TAILBOUND_JOIN` was in the shell | The repair commands ignore it |
 | The manual's restore command | Its user could not read the backup, which only its owner can | The manual hands the file over first |
-| `holding` | A service was over target in all 8 s of its traffic, which then stopped. Another had been late for 4 s of its 31 | None in this trial. [Protection](../docs/protection.md) says how a state is judged now |
+| `holding` | The service was over target in all 8 s of its traffic, which then stopped | On 4fddee0 it goes from `broken` to `at_risk` to `unmeasured` |
+| `holding` | The service was late for 4 s in every 20 | None in this trial. On 4fddee0 it still read `holding` between spikes, in 7 of 13 samples |
 
 The first row was found by accident: a crash loop, submitted to try the dashboard's escaping, was `running` half a minute
 later. Every test of a crashing version used a program that never became ready, or a second version, whose older replicas
