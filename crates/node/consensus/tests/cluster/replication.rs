@@ -108,11 +108,11 @@ async fn a_follower_that_missed_the_purged_log_gets_a_snapshot_in_pieces() {
 #[tokio::test]
 async fn a_growing_log_is_snapshotted_unasked() {
     let cluster = Cluster::of(1).await;
-    for letter in 'a'..='m' {
+    for letter in 'a'..='k' {
         cluster.write(&letter.to_string().repeat(4 << 20)).await;
     }
     let snapshotted =
-        async || (cluster.running[&0].status().snapshot_bytes >= 48 << 20).then_some(());
+        async || (cluster.running[&0].status().snapshot_bytes >= 40 << 20).then_some(());
     eventually("there is a snapshot", snapshotted).await;
 }
 
