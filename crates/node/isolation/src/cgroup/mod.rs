@@ -109,15 +109,28 @@ impl Cgroups {
         }
     }
 
-    /// Makes a committed job weigh what its tasks, which may differ in size, do together.
-    fn weigh_job(&self, job: Node) -> Result<()> {
+    /// Makes a committed job weigh what its tasks, which may differ in size, do together. One that
+    /// is to come `last` among committed work is marked idle too, unless another of its tasks has
+    /// weight. With a low weight alone it would keep whole CPUs while others queue on the rest.
+    fn weigh_job(&self, job: Node, last: bool) -> Result<()> {
         let base = &self.bases[&Controller::Cpu];
         let (file, per_core) = if base.v2 { ("cpu.weight", 100.0) } else { ("cpu.shares", 1024.0) };
         let weight = |task| {
             let text = read(Node::Task(task).path(&base.dir, &self.key).join(file)).ok()?;
             text.trim().parse::<f64>().ok()
         };
-        self.set_weight(job, self.tasks(job).into_iter().filter_map(weight).sum::<f64>() / per_core)
+        let weights: Vec<_> = self.tasks(job).into_iter().filter_map(weight).collect();
+        let idle = job.path(&base.dir, &self.key).join("cpu.idle");
+        if self.has_idle {
+            // An idle group takes no weight.
+            write(&idle, 0)?;
+        }
+        self.set_weight(job, weights.iter().sum::<f64>() / per_core)?;
+        let least = if base.v2 { 1.0 } else { 2.0 };
+        if self.has_idle && last && weights.iter().all(|weight| *weight <= least) {
+            write(&idle, 1)?;
+        }
+        Ok(())
     }
 
     fn limit_memory(&self, node: Node, limit: Memory) -> Result<()> {
@@ -178,7 +191,7 @@ impl Backend for Cgroups {
             return Ok(());
         }
         self.set_weight(Node::Task(task), cpu.cores())?;
-        self.weigh_job(Node::Job { committed: true, job: task.job })
+        self.weigh_job(Node::Job { committed: true, job: task.job }, cpu <= Millicores(1))
     }
 
     fn joiner(&self, task: TaskKey) -> Result<Joiner> {
@@ -236,7 +249,9 @@ impl Backend for Cgroups {
         }
         self.usage.close(node);
         match node.parent() {
-            Some(job @ Node::Job { committed: true, .. }) => unless_gone(self.weigh_job(job)),
+            Some(job @ Node::Job { committed: true, .. }) => {
+                unless_gone(self.weigh_job(job, false))
+            }
             _ => Ok(()),
         }
     }

@@ -16,7 +16,7 @@ fn a_quota_is_read_in_both_layouts_and_none_is_no_limit() {
 }
 
 #[test]
-fn a_job_weighs_what_its_replicas_do_together() {
+fn a_job_weighs_what_its_replicas_do_together_and_is_idle_only_if_all_are_cut_to_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let base = mounts::Base { dir: dir.path().into(), depth: 0, v2: true };
     let bases = [Controller::Members, Controller::Cpu].map(|it| (it, base.clone())).into();
@@ -31,8 +31,15 @@ fn a_job_weighs_what_its_replicas_do_together() {
     let job = Node::Job { committed: true, job: JobId(1) };
     for node in tasks.map(Node::Task).into_iter().chain([job]) {
         fs::create_dir_all(cgroups.members(node)).unwrap();
-        fs::write(cgroups.members(node).join("cpu.weight"), "100").unwrap();
+        fs::write(cgroups.members(node).join("cpu.weight"), "").unwrap();
     }
-    cgroups.resize(tasks[0], Millicores(3000)).unwrap();
-    assert_eq!(read(cgroups.members(job).join("cpu.weight")).unwrap(), "400");
+    let file = |name: &str| cgroups.members(job).join(name);
+    for (task, cpu, weight, idle) in [(0, 1, "1", "1"), (1, 3000, "301", "0"), (0, 1, "301", "0")] {
+        ["cpu.weight", "cpu.idle"].iter().for_each(|name| fs::write(file(name), "").unwrap());
+        cgroups.resize(tasks[task], Millicores(cpu)).unwrap();
+        assert_eq!(
+            ["cpu.weight", "cpu.idle"].map(|name| read(file(name)).unwrap()),
+            [weight, idle]
+        );
+    }
 }
