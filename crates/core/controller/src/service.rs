@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tailbound_model::{Millicores, Mono, Quantile, Target, TaskId, WINDOW};
 use tailbound_sketch::Summary;
-use tailbound_wire::{Doubt, Recurring, Resident, Tail};
+use tailbound_wire::{Doubt, Recurring, Resident, Tail, Work};
 
 use crate::{
     CLOSE_WAIT, Guaranteed, ServiceReading, Use, Waits,
@@ -91,6 +91,7 @@ pub(crate) struct Service {
     pub recurring: Option<Recurring>,
     doubts: Doubts,
     doubt: Option<Doubt>,
+    work: Option<Work>,
     served_windows: i64,
     pub spikes: Spikes,
 }
@@ -115,6 +116,7 @@ impl Service {
             recurring: None,
             doubts: Doubts::default(),
             doubt: None,
+            work: None,
             served_windows: 0,
             spikes: Spikes::default(),
         }
@@ -166,6 +168,8 @@ impl Service {
         let warm = now.since(self.spec.started + self.spec.warmup).as_secs();
         self.recurring = recurring::find(&self.windows, &self.spec.targets, warm as i64);
         self.doubt = self.find_doubt(now, warm as i64);
+        let exporting = self.last_timely.is_some_and(|at| now.since(at) <= SPAN_PATIENCE);
+        self.work = self.windows.take_work(exporting || self.used.cpu >= BUSY.cpu);
         let served = self.windows.get(0).is_some_and(|window| !window.spans.is_empty());
         self.served_windows += i64::from(served);
         let cold = self.served_windows < COLD_WINDOWS + RECENT_WINDOWS
@@ -331,18 +335,13 @@ impl Service {
         } else {
             Tail::Idle
         };
-        let window = self.windows.get(0);
-        let used = self.windows.used().unwrap_or(self.used);
-        let requests = window.map_or(0, |window| window.spans.count() as u32);
-        let mean_span = window.and_then(|window| window.spans.sum().checked_div(requests));
         Resident {
             task,
             job: self.spec.job,
             warming: self.is_warming(now),
-            cpu: Millicores::from_cores(used.cpu),
-            requests,
-            mean_span_us: mean_span.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX),
-            sent_bytes: used.network as u64,
+            cpu: Millicores::from_cores(self.used.cpu),
+            requests: self.windows.get(0).map_or(0, |window| window.spans.count() as u32),
+            work: self.work,
             bad_windows: self.windows.bad(),
             tail,
             recurring: self.recurring,

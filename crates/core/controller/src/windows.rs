@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_model::{Mono, WINDOW};
+use tailbound_model::{Millicores, Mono, WINDOW};
 use tailbound_sketch::Summary;
+use tailbound_wire::Work;
 
 use crate::{Use, evidence};
 
@@ -13,6 +14,9 @@ const KEPT: i64 = 64;
 /// Late spans still trigger the floor for windows this far back. It covers an SDK that exports
 /// every 5 s and retries once.
 const FLOOR_HORIZON: i64 = 12;
+
+/// Spans that lag by more windows than this are not matched with the CPU that they took.
+const WORK_HORIZON: i64 = 3;
 
 /// A window is bad if its queues held a late request at this many of its ten ticks.
 const QUEUED_TICKS: u8 = 3;
@@ -67,7 +71,7 @@ impl Window {
 #[derive(Debug, Default)]
 pub(crate) struct Windows {
     all: BTreeMap<i64, Window>,
-    /// From the latest judged window on: the mean use, and the seconds that it covers.
+    /// For the latest windows: the mean use, and the seconds that it covers.
     used: BTreeMap<i64, (Use, f64)>,
     /// The latest window that has been judged.
     closed: i64,
@@ -84,9 +88,21 @@ impl Windows {
         mean.blend(used, seconds / covered.max(f64::MIN_POSITIVE));
     }
 
-    /// The task's use in the latest judged window.
-    pub fn used(&self) -> Option<Use> {
-        self.used.get(&self.closed).map(|(mean, _)| *mean)
+    /// The latest judged window. If spans may be `on_their_way`, the latest that they have passed:
+    /// too low a count would make each request look dear. No window is given twice.
+    pub fn take_work(&mut self, on_their_way: bool) -> Option<Work> {
+        let passed = || Some(self.all.iter().rfind(|(_, window)| !window.spans.is_empty())?.0 - 1);
+        let number = if on_their_way { passed()?.min(self.closed) } else { self.closed };
+        let (used, _) = self.used.remove(&number)?;
+        let spans = self.all.get(&number).map(|window| &window.spans);
+        let requests = spans.map_or(0, |spans| spans.count() as u32);
+        let mean_span = spans.and_then(|spans| spans.sum().checked_div(requests));
+        Some(Work {
+            requests,
+            cpu: Millicores::from_cores(used.cpu),
+            mean_span_us: mean_span.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX),
+            sent_bytes: used.network as u64,
+        })
     }
 
     pub fn add_timed(&mut self, window: i64, timed: &Summary) {
@@ -113,7 +129,7 @@ impl Windows {
     /// two bad ones in a row that it had not found before.
     pub fn judge(&mut self, closed: i64) -> bool {
         self.closed = closed;
-        self.used.retain(|window, _| *window >= closed);
+        self.used.retain(|window, _| *window >= closed - WORK_HORIZON);
         while self.all.first_key_value().is_some_and(|(&first, _)| first <= closed - KEPT) {
             self.all.pop_first();
         }
@@ -155,6 +171,23 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn cpu_is_matched_only_with_a_window_whose_spans_have_all_come() {
+        let (mut windows, mut recorder) =
+            (Windows::default(), tailbound_sketch::Recorder::new(&[]));
+        recorder.record(Duration::from_millis(2), false);
+        let spans = recorder.take();
+        for window in 1..=3 {
+            windows.add_use(window, Use { cpu: window as f64, ..Use::default() }, 1.0);
+        }
+        [1, 1, 2].into_iter().for_each(|window| windows.add_spans(window, &spans));
+        windows.judge(3);
+        let work = Work { requests: 2, cpu: Millicores(1000), mean_span_us: 2000, sent_bytes: 0 };
+        assert_eq!(windows.take_work(true), Some(work));
+        assert_eq!(windows.take_work(true), None);
+        assert_eq!(windows.take_work(false).unwrap().cpu, Millicores(3000));
+    }
 
     #[test]
     fn a_step_of_the_fleet_clock_keeps_the_numbering() {

@@ -250,12 +250,14 @@ fn resize_kept(survey: &Survey, transaction: &mut Transaction, job: &Job) -> Vec
         job.is_current(task) && host.missing_label(&job.spec().require).is_none()
     });
     let kept = kept.map(|(task, _)| task).filter(|task| task.size.cpu != job.current.cpu);
-    kept.filter(|task| !resize(survey, transaction, job, task, job.current.cpu, &reason))
-        .map(|task| Opening::moving(task, format!("{reason}, more than its host can give")))
-        .collect()
+    kept.filter_map(|task| {
+        let obstacle = resize(survey, transaction, job, task, job.current.cpu, &reason).err()?;
+        Some(Opening::moving(task, format!("{reason}; {obstacle}")))
+    })
+    .collect()
 }
 
-/// Changes one replica's reservation in place, if its host can give that much.
+/// Changes one replica's reservation in place, or says why its host cannot give that much.
 pub(crate) fn resize(
     survey: &Survey,
     transaction: &mut Transaction,
@@ -263,21 +265,23 @@ pub(crate) fn resize(
     task: &tailbound_ledger::Task,
     cpu: Millicores,
     reason: &str,
-) -> bool {
+) -> Result<(), String> {
     let survey = survey.of(transaction.ledger());
+    let host = survey.ledger.host(task.host);
+    let name = host.name().clone();
+    let cannot = |obstacle: String| format!("{name} cannot give {cpu}: {obstacle}");
     let extra = Resources { cpu: cpu - task.size.cpu, ..Resources::default() };
     let measurement_age_ms = if extra.cpu.0 == 0 {
         // A shrink needs no measurement, but is a growth if an earlier one in its entry is not applied.
-        survey.fresh(survey.ledger.host(task.host)).map_or(u32::MAX, |(_, age)| age)
-    } else if let Ok(fit) = survey.fit(survey.ledger.host(task.host), job, extra, Urgency::Owed) {
-        fit.measurement_age_ms
+        survey.fresh(host).map_or(u32::MAX, |(_, age)| age)
     } else {
-        return false;
+        let fit = survey.fit(host, job, extra, Urgency::Owed);
+        fit.map_err(|miss| cannot(miss.describe(&survey, extra)))?.measurement_age_ms
     };
     let reason = reason.to_owned();
     transaction
         .push(Change::Resize { task: task.reference(), cpu, measurement_age_ms, reason })
-        .is_ok()
+        .map_err(|_| cannot("the task is being replaced".into()))
 }
 
 /// Refuses a tighter target for the same program, if no replica comes near it today.

@@ -5,7 +5,7 @@
 use std::fmt;
 
 use tailbound_ledger::{Change, Job};
-use tailbound_model::{JobSpec, Millicores};
+use tailbound_model::{JobSpec, Millicores, Template};
 
 use crate::{Survey, measured::even_rate};
 
@@ -34,13 +34,20 @@ impl fmt::Display for Lesson<'_> {
     }
 }
 
+pub(crate) fn is_same_program(ours: &Template, theirs: &Template) -> bool {
+    (&theirs.command, &theirs.image) == (&ours.command, &ours.image)
+        && (&theirs.env, &theirs.secrets) == (&ours.env, &ours.secrets)
+}
+
+/// The twins of `ours` that do not reserve what they declared, oldest first.
+pub(crate) fn resized<'a>(survey: &Survey<'a>, ours: &Template) -> impl Iterator<Item = &'a Job> {
+    let same_command = survey.ledger.resized(&ours.command).take(MAX_TWINS);
+    same_command.filter(|twin| is_same_program(ours, &twin.spec().template))
+}
+
 /// The median of what the twins of `spec` teach, if that is not what it declares.
 pub(crate) fn lesson<'a>(survey: &Survey<'a>, spec: &JobSpec) -> Option<Lesson<'a>> {
-    let ours = &spec.template;
-    let twins = survey.ledger.resized(&ours.command).take(MAX_TWINS).filter(|twin| {
-        let theirs = &twin.spec().template;
-        (&theirs.image, &theirs.env, &theirs.secrets) == (&ours.image, &ours.env, &ours.secrets)
-    });
+    let twins = resized(survey, &spec.template);
     let lessons = twins.filter_map(|twin| Some(Lesson { cpu: need_going_by(twin, spec)?, twin }));
     let lessons: Vec<_> = lessons.collect();
     let mut sizes: Vec<_> = lessons.iter().map(|lesson| lesson.cpu).collect();

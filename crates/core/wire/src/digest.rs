@@ -74,10 +74,8 @@ pub struct Resident {
     pub cpu: Millicores,
     /// Requests in the window.
     pub requests: u32,
-    /// The mean of their spans, in microseconds.
-    pub mean_span_us: u32,
-    /// Bytes sent from its port in the window.
-    pub sent_bytes: u64,
+    /// The latest window whose spans have all come, unless it is old or was sent before.
+    pub work: Option<Work>,
     /// Bit `n` is set if the window `n` seconds before the latest was over a target.
     pub bad_windows: u64,
     /// Its recent tail.
@@ -99,6 +97,19 @@ pub enum Doubt {
     Overdue,
     /// Its requests cannot be timed, and its tail is nearer the target than samples can resolve.
     TooClose,
+}
+
+/// What a task did in one window, and what that took.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Work {
+    /// Requests answered.
+    pub requests: u32,
+    /// CPU used.
+    pub cpu: Millicores,
+    /// The mean span, in microseconds.
+    pub mean_span_us: u32,
+    /// Bytes sent from its port.
+    pub sent_bytes: u64,
 }
 
 /// A task's misses, pooled over enough windows to judge even a quiet service by.

@@ -9,5 +9,5 @@ mod digest;
 mod report;
 
 pub use assignment::{Assignment, Desired, TaskAssignment};
-pub use digest::{BatchUse, Digest, Doubt, Recurring, Resident, Tail, Throttle};
+pub use digest::{BatchUse, Digest, Doubt, Recurring, Resident, Tail, Throttle, Work};
 pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};

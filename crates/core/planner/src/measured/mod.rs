@@ -8,3 +8,4 @@ pub use fleet::Fleet;
 pub(crate) use fleet::HostView;
 pub use survey::Survey;
 pub(crate) use survey::{Replica, bad_of_last, even_rate};
+pub(crate) use usage::WARMED_WINDOWS;

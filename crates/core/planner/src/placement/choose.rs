@@ -200,7 +200,7 @@ impl<'a> Misses<'a> {
             "make room for a new replica beside the old ones, or stop the job first"
         } else if self.0.is_empty() {
             "add a host"
-        } else if self.0.contains_key(&Obstacle::Labels)
+        } else if !job.spec().require.is_empty()
             && self
                 .0
                 .keys()

@@ -6,14 +6,17 @@ use tailbound_ledger::{Host, Job, Obstacle, Standing};
 use tailbound_model::{Class, JobId, Memory, Millicores, Resources};
 use tailbound_wire::Tail;
 
+use super::link::LINK_USE;
 use crate::measured::{HostView, Survey};
 
 /// A resident whose tail is above this share of its target has no slack for a newcomer.
 const MAX_RESIDENT_TAIL: f32 = 0.9;
 /// Use up to this multiple of a reservation is noise, and is not held against the host.
-const USE_TOLERANCE: f32 = 1.1;
+pub(crate) const USE_TOLERANCE: f32 = 1.1;
 /// So is this much more, since a host's counters are not all read at the same instant.
 const USE_NOISE_CORES: f32 = 0.03;
+/// A task may compute for this long after it starts or becomes ready, and yet have had no request.
+const START_UP: Duration = Duration::from_secs(8);
 
 /// How much a placement is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,14 +43,29 @@ pub(crate) enum Miss<'a> {
     Label(&'a str, &'a str),
     Leaving,
     Stale(Option<Duration>),
-    Cpu { free: Millicores },
-    Memory { free: Memory },
+    Cpu {
+        free: Millicores,
+    },
+    Memory {
+        free: Memory,
+    },
     Port(u16),
     Unmeasured(JobId),
     Tail(JobId, f32),
     Spike(JobId, f32),
-    Load { free: Millicores },
-    Headroom { free: Millicores, kept: Millicores },
+    Load {
+        free: Millicores,
+    },
+    Headroom {
+        free: Millicores,
+        kept: Millicores,
+    },
+    /// In bytes a second.
+    Link {
+        link: f32,
+        taken: f32,
+        need: f32,
+    },
 }
 
 impl Miss<'_> {
@@ -62,7 +80,7 @@ impl Miss<'_> {
             Self::Unmeasured(_) => Obstacle::Unmeasured,
             Self::Tail(..) => Obstacle::Tail,
             Self::Spike(..) => Obstacle::Spike,
-            Self::Load { .. } | Self::Headroom { .. } => Obstacle::Load,
+            Self::Load { .. } | Self::Headroom { .. } | Self::Link { .. } => Obstacle::Load,
         }
     }
 
@@ -72,6 +90,7 @@ impl Miss<'_> {
             Self::Stale(age) => age.map_or(f64::MAX, |age| age.as_secs_f64()),
             Self::Cpu { free } | Self::Load { free } | Self::Headroom { free, .. } => -free.cores(),
             Self::Memory { free } => -(free.0 as f64),
+            Self::Link { link, taken, need } => ((taken + need) / link).into(),
             Self::Tail(_, share) | Self::Spike(_, share) => share.into(),
             Self::Label(..) | Self::Leaving | Self::Port(_) | Self::Unmeasured(_) => 0.0,
         }
@@ -106,6 +125,14 @@ impl Miss<'_> {
             }
             Self::Load { free } => {
                 format!("{free} left once its tasks run at their promised rates, with bursts")
+            }
+            Self::Link { link, taken, need } => {
+                let [link, taken, need] = [link, taken, need].map(|bytes| bytes * 8.0 / 1e6);
+                format!(
+                    "at the promised rates its services send {taken:.0} Mbit/s and a replica {need:.0}, \
+                     and the limit is {:.0}% of its {link:.0} Mbit/s link",
+                    LINK_USE * 100.0
+                )
             }
         }
     }
@@ -170,7 +197,7 @@ impl<'a> Survey<'a> {
         if need.memory > free.memory {
             return Err(Miss::Memory { free: free.memory });
         }
-        let worst_tail = residents_allow(host, view, job.id, urgency)?;
+        let worst_tail = residents_allow(self, host, view, job.id, urgency)?;
         let measured_free = free.cpu - self.overuse(host, view, job.id);
         if need.cpu > measured_free {
             return Err(Miss::Load { free: measured_free });
@@ -187,16 +214,22 @@ impl<'a> Survey<'a> {
             by_cpu = (1..=by_cpu).rfind(fits).ok_or(Miss::Headroom { free, kept: headroom(1) })?;
         }
         let by_memory = free.memory.0.checked_div(need.memory.0).unwrap_or(u64::MAX);
+        // An accepted promise is better off on a full link than nowhere.
+        let (by_link, link_is_full) = match (self.link_room(host, view, job), urgency) {
+            (room, Urgency::New) => (room?, false),
+            (room, Urgency::Owed) => (u32::MAX, room.is_err()),
+        };
         let taken =
             host.budget.cpu - measured_free + Millicores::from_cores(view.foreign_cores.into());
         let harmful = view.digest.batch.iter().any(|batch| {
             self.ledger.job(batch.job).is_some_and(|batch| batch.harms.contains_key(&job.id))
         });
         Ok(Fit {
-            replicas: u64::from(by_cpu).min(by_memory) as u32,
+            replicas: u64::from(by_cpu.min(by_link)).min(by_memory) as u32,
             pressure: (taken.cores() / host.budget.cpu.cores().max(0.001)) as f32
                 + 0.25 * worst_tail.min(2.0)
                 + self.lag(host)
+                + if link_is_full { 1.0 } else { 0.0 }
                 + if harmful { 0.25 } else { 0.0 },
             measurement_age_ms,
         })
@@ -214,7 +247,7 @@ impl<'a> Survey<'a> {
         for (resident, usage) in view.residents().filter(|(resident, _)| resident.job != except) {
             let Some(task) = host.tasks.get(&resident.task) else { continue };
             let predicted = self.use_at_promised_rate(task, usage).unwrap_or(0.0);
-            cores += beyond(usage.cores.max(predicted), task.size.cpu);
+            cores += beyond(usage.recent.cores.max(predicted), task.size.cpu);
         }
         Millicores::from_cores(cores.into())
     }
@@ -223,12 +256,15 @@ impl<'a> Survey<'a> {
 /// Checks that the host's services have slack, and returns the worst of their recent tails. A job's
 /// own replicas never bar it, or a broken service could not be mended.
 fn residents_allow<'a>(
+    survey: &Survey,
     host: &Host,
     view: &HostView,
     job: JobId,
     urgency: Urgency,
 ) -> Result<f32, Miss<'a>> {
     let staying = |task| host.tasks.get(task).is_some_and(|task| !task.is_stopping());
+    let starting =
+        |task| host.tasks.get(task).is_some_and(|task| survey.since(task.since) < START_UP);
     let mut worst_tail = 0.0_f32;
     for resident in &view.digest.residents {
         if resident.job == job || resident.warming || !staying(&resident.task) {
@@ -236,6 +272,7 @@ fn residents_allow<'a>(
         }
         match resident.tail {
             Tail::Idle => {}
+            Tail::Unmeasured if starting(&resident.task) => {}
             Tail::Unmeasured => return Err(Miss::Unmeasured(resident.job)),
             Tail::Measured { recent, .. } if recent > MAX_RESIDENT_TAIL => {
                 return Err(Miss::Tail(resident.job, recent));

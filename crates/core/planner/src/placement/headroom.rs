@@ -17,12 +17,17 @@ const BASE_SHARE: f32 = 0.08;
 const QUEUE_CORES: f32 = 6.0;
 /// Requests that compute for more of their target than this can hardly queue at all.
 const HEAVIEST: f32 = 0.25;
+/// A declaration that has requests compute for more of their target than this is not the bare use.
+const PLAUSIBLE: f32 = 0.5;
 /// A host keeps no more than this share of its services' use. The largest is left out, so that one
 /// service may take a whole host.
 const MAX_SHARE: f32 = 0.6;
 /// A declaration can make requests look far heavier than they are. On its word alone, a host keeps
 /// no more than this times the square root of the declared cores, again without the largest.
 const MAX_GUESS_FACTOR: f32 = 0.45;
+/// The `cpu` of a job that names none. Two such services may fill a host, or one of two cores would
+/// take only a single service with default settings.
+const DEFAULT_CPU: f32 = 1.0;
 
 /// Services that share a host's CPUs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,8 +54,6 @@ pub(super) struct Bursts {
     known: Pool,
     /// Those that may use all that they declared.
     guessed: Pool,
-    /// The use of those that declared whole cores.
-    rounded: f32,
     /// Cores that are reserved beyond the expected use.
     slack: f32,
 }
@@ -69,24 +72,23 @@ impl Bursts {
         let held = cpu.cores() as f32;
         let known =
             measured.or(job.is_resized().then(|| job.current.cpu.cores() as f32 * TARGET_USE));
-        // Nobody's bare use is a whole number of cores: that is a CPU set which is thought to hold.
-        let rounded = cpu.0.is_multiple_of(1000).then_some(held * TARGET_USE);
-        let cores = known.or(rounded).unwrap_or(held).min(held);
         let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
-        let heaviness = cores / even_rate(promise, job.current.replicas) / target.as_secs_f32();
-        match (known, rounded) {
-            (Some(_), _) => self.known.add(cores, count, heaviness),
-            (None, Some(_)) => self.rounded += cores * count as f32,
-            (None, None) => self.guessed.add(cores, count, heaviness),
-        }
+        // The cores that it would use if each request computed for its whole target.
+        let utmost = even_rate(promise, job.current.replicas) * target.as_secs_f32();
+        let cores = known.unwrap_or(PLAUSIBLE * utmost).min(held);
+        let pool = if known.is_some() { &mut self.known } else { &mut self.guessed };
+        pool.add(cores, count, cores / utmost);
         self.slack += (held - cores) * count as f32;
         self
     }
 
     /// What must stay free in the budget.
     pub(super) fn headroom(self) -> Millicores {
-        let Self { known, guessed, rounded, slack } = self;
-        let used = known.sum + guessed.sum + rounded;
+        let Self { known, guessed, slack } = self;
+        let used = known.sum + guessed.sum;
+        if (used, guessed.sum, guessed.largest) == (2.0 * DEFAULT_CPU, used, DEFAULT_CPU) {
+            return Millicores(0);
+        }
         let wanted = |pool: Pool| BASE_SHARE * used + QUEUE_CORES * pool.heaviest;
         let for_known = wanted(known).min(MAX_SHARE * (known.sum - known.largest));
         let for_guessed =
@@ -96,6 +98,11 @@ impl Bursts {
 }
 
 impl Survey<'_> {
+    /// What must stay free in the host's budget for the services that it has.
+    pub(crate) fn headroom(&self, host: &Host, view: &HostView) -> Millicores {
+        self.bursts(host, view).headroom()
+    }
+
     pub(super) fn bursts(&self, host: &Host, view: &HostView) -> Bursts {
         let staying =
             host.tasks.values().filter(|task| task.class.is_committed() && !task.is_stopping());

@@ -3,11 +3,12 @@
 mod choose;
 mod fit;
 mod headroom;
+mod link;
 mod staff;
 mod walk;
 
 pub(crate) use choose::{Search, choose_hosts, zone_of};
-pub(crate) use fit::{Urgency, fixed_ports};
+pub(crate) use fit::{USE_TOLERANCE, Urgency, fixed_ports};
 pub(crate) use headroom::TARGET_USE;
 pub(crate) use staff::{Opening, grant_on, grant_openings, staff_version};
 pub(crate) use walk::eligible_hosts;

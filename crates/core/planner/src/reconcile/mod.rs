@@ -3,6 +3,7 @@
 //! Each step compares what a job has with what it should have, so a step that is lost to a failover
 //! or a conflict is simply drafted again.
 
+mod precedence;
 mod replace;
 mod respread;
 mod rollout;

@@ -6,9 +6,10 @@ use tailbound_ledger::{Change, Job, Transaction};
 use tailbound_model::{Millicores, Shape, counted};
 
 use super::{
+    precedence::{is_set_aside, take_precedence},
     roster::Roster,
     step,
-    wish::{Wish, wish},
+    wish::wish,
 };
 use crate::{
     Planner, Survey,
@@ -25,7 +26,8 @@ const SATURATED_CORES: f32 = 0.7;
 const CHANGE_INTERVAL: Duration = Duration::from_secs(20);
 
 impl Planner {
-    /// Resizes replicas in place, else moves one, else adds one. Says so if none of that is possible.
+    /// Resizes replicas in place, else moves one, else adds one, else takes the room of newer
+    /// services. Says so if none of that is possible.
     pub(super) fn size(
         &mut self,
         survey: &Survey,
@@ -38,7 +40,8 @@ impl Planner {
         if !transaction.is_empty() {
             return Ok(());
         }
-        let rate_of = |replica: &Replica| replica.measured.map_or(0.0, |(_, usage)| usage.rate);
+        let rate_of =
+            |replica: &Replica| replica.measured.map_or(0.0, |(_, usage)| usage.recent.rate);
         let measured = roster.filled().filter(|replica| rate_of(replica) > 0.0).count();
         let mean_rate = roster.filled().map(rate_of).sum::<f32>() / measured.max(1) as f32;
         let even_share = even_rate(promise, job.current.replicas);
@@ -47,8 +50,10 @@ impl Planner {
             wish(survey, job, replica, even_share * (rate_of(replica) / mean_rate).max(1.0))
         });
         let unmet: Vec<_> = wishes
-            .filter(|wish| {
-                !resize(survey, transaction, job, wish.replica.task, wish.cpu, &wish.reason)
+            .filter_map(|wish| {
+                let resized =
+                    resize(survey, transaction, job, wish.replica.task, wish.cpu, &wish.reason);
+                Some((resized.err()?, wish))
             })
             .collect();
         if !transaction.is_empty() {
@@ -60,23 +65,50 @@ impl Planner {
 
         let quiet =
             roster.filled().all(|replica| survey.since(replica.task.assigned) >= CHANGE_INTERVAL);
-        let pressing = unmet.into_iter().filter(|wish| wish.worth_a_move);
-        if let Some(Wish { replica, cpu, reason, .. }) = pressing.max_by_key(|wish| wish.cpu) {
-            let reason = format!("{reason}; {} cannot give {cpu}", replica.host.name());
-            let moved = Opening::moving(replica.task, reason.clone());
-            let met = quiet
-                && (self.grow(survey, transaction, job, (cpu, job.current.replicas), moved)
-                    || self.add_replica(survey, transaction, job, &reason));
-            return if met { Ok(()) } else { Err(reason) };
+        let pressing = unmet.iter().filter(|(_, wish)| wish.worth_a_move);
+        if let Some((obstacle, wish)) = pressing.max_by_key(|(_, wish)| wish.cpu) {
+            let reason = format!("{}; {obstacle}", wish.reason);
+            let moved = Opening::moving(wish.replica.task, reason.clone());
+            if quiet
+                && (self.grow(survey, transaction, job, (wish.cpu, job.current.replicas), moved)
+                    || self.add_replica_for(survey, transaction, job, wish.cpu, &reason))
+            {
+                return Ok(());
+            }
+            let mut outgrown = unmet.iter().filter(|(_, wish)| wish.outgrown);
+            if outgrown.any(|(_, wish)| take_precedence(survey, transaction, job, wish)) {
+                follow_replicas(transaction, job);
+                return Ok(());
+            }
+            return Err(reason);
         }
         let saturated = roster.filled().find(|replica| {
             replica.is_breaching()
-                && replica.measured.is_some_and(|(_, used)| used.cores >= SATURATED_CORES)
+                && replica.measured.is_some_and(|(_, used)| used.recent.cores >= SATURATED_CORES)
         });
         if let Some(replica) = saturated.filter(|_| quiet) {
-            self.add_replica(survey, transaction, job, &describe(replica));
+            self.add_replica(survey, transaction, job, job.current.cpu, &describe(replica));
         }
         Ok(())
+    }
+
+    /// Adds a replica to a job whose present ones `need` more than they can have. It is sized for its
+    /// part of the traffic, or failing that for its part once the job has all the replicas that it may.
+    fn add_replica_for(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        job: &Job,
+        need: Millicores,
+        reason: &str,
+    ) -> bool {
+        let Shape::Service { max_replicas, .. } = job.spec().shape else { return false };
+        let replicas = job.current.replicas;
+        [replicas + 1, max_replicas].into_iter().any(|count| {
+            let part =
+                Millicores::from_cores(need.cores() * f64::from(replicas) / f64::from(count));
+            self.add_replica(survey, transaction, job, part.max(job.spec().cpu), reason)
+        })
     }
 
     fn add_replica(
@@ -84,12 +116,13 @@ impl Planner {
         survey: &Survey,
         transaction: &mut Transaction,
         job: &Job,
+        cpu: Millicores,
         reason: &str,
     ) -> bool {
         let index = job.current.replicas;
         let opening = Opening { index, replaces: None, reason: Some(reason.into()) };
         matches!(job.spec().shape, Shape::Service { max_replicas, .. } if index < max_replicas)
-            && self.grow(survey, transaction, job, (job.current.cpu, index + 1), opening)
+            && self.grow(survey, transaction, job, (cpu, index + 1), opening)
     }
 
     /// Changes the job's size and fills `opening` at that size, or does neither.
@@ -131,7 +164,8 @@ fn follow_twins(survey: &Survey, transaction: &mut Transaction, roster: &Roster)
 /// Lets new replicas start at the median of the present ones' reservations.
 fn follow_replicas(transaction: &mut Transaction, job: &Job) {
     let Some(resized) = transaction.ledger().job(job.id) else { return };
-    let tasks = transaction.ledger().tasks_of(resized).filter(|(task, _)| job.is_current(task));
+    let tasks = transaction.ledger().tasks_of(resized);
+    let tasks = tasks.filter(|(task, _)| job.is_current(task) && !is_set_aside(job, task));
     let mut sizes: Vec<_> = tasks.map(|(task, _)| task.size.cpu).collect();
     sizes.sort_unstable();
     if let Some(&cpu) = sizes.get(sizes.len() / 2).filter(|cpu| **cpu != job.current.cpu) {

@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use tailbound_ledger::Job;
-use tailbound_model::Millicores;
+use tailbound_model::{Millicores, WINDOW};
 use tailbound_wire::{Tail, Throttle};
 
-use super::separate::{JUDGED_WINDOWS, LASTING_WINDOWS, MOVE_INTERVAL};
+use super::{
+    precedence::{SUFFERING_WINDOWS, has_set_aside, is_set_aside},
+    separate::{JUDGED_WINDOWS, LASTING_WINDOWS, MOVE_INTERVAL},
+};
 use crate::{
     Survey,
-    measured::{Replica, bad_of_last},
+    measured::{Replica, WARMED_WINDOWS, bad_of_last},
     placement::TARGET_USE,
+    twins,
 };
 
 /// A reservation grows when it would be fuller than this at the promised rate, and shrinks when
@@ -32,6 +36,8 @@ const TROUBLE_MEMORY: Duration = Duration::from_secs(900);
 /// Too little room breaks a promise and too much only wastes it, so shrinking takes more evidence.
 const GROW_WINDOWS: u32 = 8;
 const SHRINK_WINDOWS: u32 = 45;
+/// A size that has stood for this many windows of its traffic is no longer a guess.
+const CONFIRMED_WINDOWS: u32 = 180;
 /// A resize stands for this long unless the reservation is overrun. CPU per request drifts with
 /// the neighbours' use of the caches, and the means take a while to follow.
 const RESIZE_INTERVAL: Duration = Duration::from_secs(60);
@@ -43,6 +49,8 @@ pub(super) struct Wish<'a> {
     pub(super) replica: &'a Replica<'a>,
     pub(super) cpu: Millicores,
     pub(super) reason: String,
+    /// Whether its promised rate takes more than its reservation is meant to give.
+    pub(super) outgrown: bool,
     /// Whether to look elsewhere if its host cannot give that much.
     pub(super) worth_a_move: bool,
 }
@@ -60,62 +68,90 @@ pub(super) fn wish<'a>(
     let Some(cores) = usage.at(rate) else { return wish_untried(job, replica) };
     let fullness = cores / held.cores() as f32;
     let resized_within = |time| task.resized.is_some_and(|at| survey.since(at) < time);
-    if fullness <= 1.0 && resized_within(RESIZE_INTERVAL) {
+    let is_guess = match task.resized {
+        None => held == job.spec().cpu,
+        // A size is as rough if it was set before the task had warmed to its present traffic.
+        Some(_) => {
+            (WARMED_WINDOWS..CONFIRMED_WINDOWS).contains(&usage.level_windows)
+                && !resized_within(WINDOW * (usage.level_windows - WARMED_WINDOWS))
+        }
+    };
+    let may_shrink = usage.windows.min(usage.level_windows) >= SHRINK_WINDOWS;
+    // A size that was set during an overload is corrected at once if others wait for the room.
+    let hoarding = fullness < SHRINK_GUESS_BELOW
+        && (SUFFERING_WINDOWS..WARMED_WINDOWS).contains(&usage.samples)
+        && bad_of_last(resident, SUFFERING_WINDOWS) == 0
+        && held > job.spec().cpu
+        && has_set_aside(survey, replica.host);
+    if fullness <= 1.0 && resized_within(RESIZE_INTERVAL) && !(hoarding || is_guess && may_shrink) {
         return None;
     }
     let moved_within = |time| job.moved.is_some_and(|moved| survey.since(moved) < time);
     let unsettled = moved_within(TROUBLE_MEMORY)
-        || resized_within(TROUBLE_MEMORY)
+        || !is_guess && resized_within(TROUBLE_MEMORY)
         || matches!(resident.tail, Tail::Measured { worst, .. } if worst > 1.0);
-    let is_guess = task.resized.is_none() && held == job.spec().cpu;
     let shrink_below = match (unsettled, is_guess) {
         (true, _) => SHRINK_ROOMY_BELOW,
         (false, true) => SHRINK_GUESS_BELOW,
         (false, false) => SHRINK_BELOW,
     };
-    let spare = held.cores() as f32 - cores / TARGET_USE;
-    let oversized = fullness < shrink_below && (is_guess || spare >= SMALLEST_SHRINK);
+    // Shrinking to less than it needed a while ago would only be undone.
+    let most = cores * usage.peak();
+    let spare = held.cores() as f32 - most / TARGET_USE;
+    let oversized =
+        most / (held.cores() as f32) < shrink_below && (is_guess || spare >= SMALLEST_SHRINK);
     let calm = bad_of_last(resident, SHRINK_WINDOWS) <= 2 && digest.throttle != Throttle::Floor;
     let bad = bad_of_last(resident, JUDGED_WINDOWS);
     // More room helps only against committed neighbours, and only if it uses the room that it has.
     let cramped = usage.windows >= JUDGED_WINDOWS
         && bad >= SHAKY_WINDOWS
         && replica.is_crowded(digest)
-        && fullness.min(usage.cores / held.cores() as f32) > SHRINK_BELOW;
-    let outgrown = usage.windows >= GROW_WINDOWS && fullness > GROW_ABOVE;
-    let (target, finding) = if outgrown {
-        (TARGET_USE, String::new())
+        && fullness.min(usage.recent.cores / held.cores() as f32) > SHRINK_BELOW;
+    let patience = if bad >= SUFFERING_WINDOWS { SUFFERING_WINDOWS } else { GROW_WINDOWS };
+    let outgrown = usage.samples >= patience && fullness > GROW_ABOVE;
+    let (need, finding) = if outgrown {
+        (cores / TARGET_USE, String::new())
     } else if cramped {
         (
-            ROOMY_USE,
+            cores / ROOMY_USE,
             format!(", and {bad} of its last {JUDGED_WINDOWS} were over target on a crowded host"),
         )
-    } else if usage.windows >= SHRINK_WINDOWS && oversized && calm {
-        (TARGET_USE, String::new())
+    } else if hoarding || may_shrink && oversized && calm {
+        (most / TARGET_USE, String::new())
     } else {
         return None;
     };
-    let cpu = Millicores(((cores / target * 100.0).round() as u32).saturating_mul(10));
-    let cpu = cpu.max(SMALLEST.min(job.spec().cpu));
+    let cpu = Millicores(((need * 100.0).round() as u32).saturating_mul(10));
+    let mut cpu = cpu.max(SMALLEST.min(job.spec().cpu));
+    // One that was set aside has only been seen overloaded, when its requests look dearer than they are.
+    let lesson = is_set_aside(job, task).then(|| twins::lesson(survey, job.spec())).flatten();
+    let mut or_less = String::new();
+    if let Some(lesson) = lesson.filter(|lesson| (job.spec().cpu..cpu).contains(&lesson.cpu)) {
+        (cpu, or_less) = (lesson.cpu, format!(", but {lesson}"));
+    }
+    let basis = usage.basis(rate);
     (cpu != held).then(|| Wish {
         replica,
         cpu,
+        outgrown,
         reason: format!(
-            "task {} used {:.2} cores for {:.0} requests a second over {} windows{finding}; its \
-             {rate:.0} promised take {cores:.2}, so it needs {cpu} in place of {held}",
-            task.id, usage.cores, usage.rate, usage.windows
+            "task {} used {:.2} cores for {:.0} requests a second over {} windows{finding}; the \
+             {rate:.0} promised to it would take {cores:.2} cores{or_less}, so it needs {cpu} in place of {held}",
+            task.id, basis.cores, basis.rate, usage.samples
         ),
         // In a lasting breach it is the host's newest task that moves.
         worth_a_move: outgrown || bad < LASTING_WINDOWS && !moved_within(MOVE_INTERVAL),
     })
 }
 
-/// A replica that still has its declared size, and too little traffic to tell by, follows its job.
+/// A replica that has its declared size or was set aside, and has too little traffic to tell by, follows its job.
 fn wish_untried<'a>(job: &Job, replica: &'a Replica<'a>) -> Option<Wish<'a>> {
     let (task, cpu) = (replica.task, job.current.cpu);
-    (task.size.cpu == job.spec().cpu && task.size.cpu != cpu).then(|| Wish {
+    let follows = task.size.cpu == job.spec().cpu || is_set_aside(job, task);
+    (follows && task.size.cpu != cpu).then(|| Wish {
         replica,
         cpu,
+        outgrown: false,
         reason: format!(
             "task {} has had too little traffic to be sized, and measured replicas of its program \
              need {cpu} in place of {}",

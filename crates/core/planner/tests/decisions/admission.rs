@@ -32,7 +32,7 @@ fn a_refusal_grants_nothing_and_says_what_would_fit() {
     assert_eq!(
         refusal.to_string(),
         "2 of 4 replicas fit, at 3 cores and 512 MiB each: 2 hosts short of CPU (closest is h1: \
-         1 core free, 2 cores short). Try replicas = 2 at 50 requests per second, or cpu = 1.7; or add \
+         1 core free, 2 cores short). Try replicas = 2 at 50 requests per second, or cpu = 2; or add \
          hosts, or stop other committed work."
     );
     assert!(world.ledger.job_named("web").is_none());
@@ -43,7 +43,7 @@ fn a_refusal_grants_nothing_and_says_what_would_fit() {
 fn the_size_that_a_refusal_suggests_is_admitted() {
     for (asked, suggested) in [
         ("replicas = 3; cpu = 64", "cpu = 2"),
-        ("replicas = 5; cpu = 64", "cpu = 1.1"),
+        ("replicas = 5; cpu = 64", "cpu = 1.3"),
         ("replicas = 2; memory = '9TiB'", "memory = "),
         ("cpu = 64; memory = '9TiB'", "cpu = 4 with memory = "),
     ] {
@@ -98,6 +98,17 @@ fn residents_without_slack_bar_newcomers_but_not_their_own_fix() {
 }
 
 #[test]
+fn a_busy_service_without_spans_bars_newcomers_but_not_while_it_starts() {
+    let mut world = World::new(1, 8.0);
+    world.programs.insert("python", Program { cores: 1.0, requests: 0, ..HEALTHY });
+    world.accept("first python; promise");
+    world.run(4);
+    world.accept("second other; promise");
+    world.run(6);
+    assert_eq!(world.refuse("third other; promise").exclusions[0].obstacle, Obstacle::Unmeasured);
+}
+
+#[test]
 fn a_quiet_service_counts_at_its_promised_rate() {
     let mut world = World::new(1, 3.0);
     world.programs.insert("web", Program { cores: 0.9, requests: 30, ..HEALTHY });
@@ -120,7 +131,7 @@ fn a_burst_between_two_digests_spreads_evenly_and_fills_every_host() {
 #[test]
 fn unmeasured_services_leave_headroom_until_they_are_measured() {
     let mut world = World::new(1, 3.0);
-    world.accept("web web; promise; cpu = 0.3; replicas = 7");
+    world.accept("web web; promise = 'p99 under 100 ms at 100 rps'; cpu = 0.3; replicas = 7");
     assert_eq!(
         world.refuse("eighth web; promise; cpu = 0.3").exclusions[0].obstacle,
         Obstacle::Load
@@ -138,14 +149,50 @@ fn packed(world: &mut World, fields: &str) -> usize {
 }
 
 #[test]
-fn headroom_follows_the_weight_of_a_request_and_whole_cores_need_none() {
+fn headroom_follows_the_weight_of_a_request_whether_or_not_cores_are_whole() {
     for (fields, admitted) in [
         ("cpu = 0.5; promise = 'p99 under 25 ms at 800 rps'", 7),
         ("cpu = 0.5; promise = 'p99 under 25 ms at 200 rps'", 6),
-        ("cpu = 1; promise", 4),
+        ("cpu = 1; promise = 'p99 under 25 ms at 8000 rps'", 3),
+        ("cpu = 2; promise = 'p99 under 25 ms at 8000 rps'", 1),
+        // Each request would have to compute for four times its target.
+        ("cpu = 1; promise = 'p99 under 25 ms at 10 rps'", 4),
     ] {
         assert_eq!(packed(&mut World::new(1, 4.0), fields), admitted, "{fields}");
     }
+}
+
+#[test]
+fn a_host_of_two_cores_takes_two_services_of_the_default_size() {
+    assert_eq!(packed(&mut World::new(1, 2.0), "promise"), 2);
+}
+
+#[test]
+fn replies_at_the_promised_rates_must_fit_a_link_whose_rate_is_known() {
+    for (link_rate, admitted) in [(Some(12_500_000), 3), (None, 15)] {
+        let mut world = World::new(1, 32.0);
+        world.link_rate = link_rate;
+        let trickle = Program { cores: 0.085, requests: 10, reply_bytes: 25_000, ..HEALTHY };
+        world.programs.insert("pilot", trickle);
+        world.accept("pilot web; promise");
+        world.run(6);
+        assert_eq!(packed(&mut world, "promise"), admitted);
+    }
+}
+
+#[test]
+fn a_refusal_for_the_link_gives_its_figures_and_bars_no_replacement() {
+    let mut world = World::new(1, 8.0);
+    world.link_rate = Some(12_500_000);
+    world.programs.insert("web", Program { reply_bytes: 60_000, ..HEALTHY });
+    world.accept("web web; promise");
+    world.run(3);
+    assert_eq!(
+        world.refuse("twin web; promise").exclusions[0].detail,
+        "at the promised rates its services send 48 Mbit/s and a replica 48, and the limit is 80% of \
+         its 100 Mbit/s link"
+    );
+    world.accept("web web; promise; memory = '1GiB'");
 }
 
 #[test]

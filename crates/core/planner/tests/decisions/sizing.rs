@@ -1,9 +1,9 @@
 //! Reservations and replicas that follow the promised rate.
 
-use tailbound_model::{Millicores, PromiseState};
+use tailbound_model::Millicores;
 use tailbound_planner::Request;
 
-use crate::world::{HEALTHY, IDLE, Program, World};
+use crate::world::{HEALTHY, Program, World};
 
 #[test]
 fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
@@ -36,6 +36,40 @@ fn a_size_does_not_swing_with_neighbours_that_come_and_go() {
 }
 
 #[test]
+fn a_size_settles_however_long_the_spells_of_dearer_requests_are() {
+    for spell in [100, 400, 1000] {
+        let mut world = World::new(1, 8.0);
+        world.accept("web web; promise; cpu = 0.1");
+        for cores in [1.7, 0.9].repeat(2) {
+            world.programs.insert("web", Program { cores, ..HEALTHY });
+            world.run(spell);
+            assert_eq!(world.tasks("web")[0].size.cpu, Millicores(2000), "{spell} s");
+        }
+    }
+}
+
+#[test]
+fn a_size_that_a_cold_start_inflated_is_corrected_within_a_minute() {
+    let mut world = World::new(1, 8.0);
+    world.accept("web web; promise; cpu = 0.1");
+    for (cores, seconds, sizes) in [(1.275, 9, 1500..=1500), (0.85, 40, 1000..=1120)] {
+        world.programs.insert("web", Program { cores, ..HEALTHY });
+        world.run(seconds);
+        assert!(sizes.contains(&world.tasks("web")[0].size.cpu.0));
+    }
+}
+
+#[test]
+fn an_added_replica_starts_at_what_its_part_of_the_traffic_takes() {
+    let mut world = World::new(2, 2.0);
+    world.programs.insert("web", Program { cores: 0.85, requests: 34, ..HEALTHY });
+    world.accept("web web; promise; cpu = 0.25; max_replicas = 2");
+    world.run(20);
+    let tasks = world.tasks("web");
+    assert_eq!(tasks[1].size.cpu, Millicores(1485));
+}
+
+#[test]
 fn a_second_service_of_the_same_program_starts_at_the_size_that_the_first_needed() {
     let mut world = World::new(1, 3.0);
     world.programs.insert("web", Program { cores: 1.7, ..HEALTHY });
@@ -49,7 +83,7 @@ fn a_second_service_of_the_same_program_starts_at_the_size_that_the_first_needed
 
 #[test]
 fn a_guess_that_was_too_large_is_cut_only_for_a_twin_that_makes_the_same_one() {
-    let mut world = World::new(1, 8.0);
+    let mut world = World::new(1, 9.0);
     world.programs.insert("web", Program { cores: 0.425, ..HEALTHY });
     world.accept("first web; promise; cpu = 2");
     world.run(50);
@@ -84,18 +118,6 @@ fn idle_twins_grow_or_move_before_their_traffic_comes() {
 }
 
 #[test]
-fn services_that_all_outgrow_their_only_host_are_broken_with_evidence_and_bar_others() {
-    let mut world = World::new(1, 4.0);
-    (0..8).for_each(|number| drop(world.accept(&format!("s{number} web; promise; cpu = 0.4"))));
-    world.programs.insert("web", Program { cores: 0.5, requests: 60, tail: 9.0, ..HEALTHY });
-    world.run(30);
-    let job = world.job("s7");
-    assert_eq!(world.survey().assess(job).state, Some(PromiseState::Broken));
-    assert!(job.blocked.as_ref().unwrap().contains("its 100 promised take 0.83"));
-    world.refuse("late other; promise; cpu = 0.1");
-}
-
-#[test]
 fn a_tail_over_target_on_a_crowded_host_earns_more_room_which_it_keeps_for_a_while() {
     for (neighbour, sized) in [(2.0, 1370), (0.2, 1000)] {
         let mut world = World::new(1, 4.0);
@@ -123,21 +145,6 @@ fn a_nearly_idle_service_keeps_what_it_declared() {
 }
 
 #[test]
-fn a_trickle_sizes_a_service_only_if_it_was_seen_idle_and_not_just_starting() {
-    for (before, sized) in [([0.002, 0.002, 0.002], 950), ([1.0, 1.0, 0.04], 4000)] {
-        let mut world = World::new(1, 8.0);
-        world.accept("web web; promise; cpu = 4");
-        for cores in before {
-            world.programs.insert("web", Program { cores, ..IDLE });
-            world.run(1);
-        }
-        world.programs.insert("web", Program { cores: 0.043, requests: 5, ..HEALTHY });
-        world.run(60);
-        assert_eq!(world.tasks("web")[0].size.cpu, Millicores(sized));
-    }
-}
-
-#[test]
 fn a_replica_that_outgrows_its_host_moves_replacement_first() {
     let mut world = World::new(2, 4.0);
     world.accept("away a; class = 'reserved'; cpu = 4; require = { host = 'h2' }");
@@ -145,7 +152,14 @@ fn a_replica_that_outgrows_its_host_moves_replacement_first() {
     world.programs.insert("web", Program { cores: 1.7, ..HEALTHY });
     world.accept("web web; promise");
     world.run(25);
-    assert!(world.job("web").blocked.as_ref().unwrap().contains("h1 cannot give 2 cores"));
+    assert!(
+        world
+            .job("web")
+            .blocked
+            .as_ref()
+            .unwrap()
+            .ends_with("h1 cannot give 2 cores: 0 cores free, 1 core short")
+    );
     world.request(tailbound_planner::Request::Stop { job: "away".parse().unwrap() });
     world.run_checking(10, |world| assert!(!world.ready("web").is_empty()));
     assert_eq!((world.ready("web"), world.job("web").blocked.clone()), (vec!["h2".into()], None));

@@ -13,7 +13,7 @@ use tailbound_model::{Class, Incarnation, Memory, Millicores, Mono, Resources, U
 use tailbound_planner::{Dispatcher, Fleet, Planner, Request, Survey, Tenure};
 use tailbound_wire::{
     BatchUse, Desired, Digest, Ending, Hello, Notice, Phase, Report, Resident, Tail,
-    TaskAssignment, TaskStatus, Throttle,
+    TaskAssignment, TaskStatus, Throttle, Work,
 };
 
 const STEP: Duration = Duration::from_millis(250);
@@ -28,6 +28,8 @@ pub struct Program {
     pub reply_bytes: u64,
     pub tail: f32,
     pub worst: f32,
+    /// Its bad windows, if its tail is not over target now.
+    pub earlier_bad: u64,
     pub syncs: bool,
     pub starts: bool,
     /// Whether its host ever reports it running.
@@ -42,6 +44,7 @@ pub const IDLE: Program = Program {
     reply_bytes: 0,
     tail: 0.0,
     worst: 0.0,
+    earlier_bad: 0,
     syncs: false,
     starts: true,
     heard: true,
@@ -256,8 +259,17 @@ impl World {
             Digest::idle(host.name().clone(), host.hello.incarnation, assignment.version);
         digest.link_rate = self.link_rate;
         for (id, task) in assignment.tasks {
-            let Program { cores, requests, in_spans, reply_bytes, tail, worst, syncs, .. } =
-                self.program(&task);
+            let Program {
+                earlier_bad,
+                cores,
+                requests,
+                in_spans,
+                reply_bytes,
+                tail,
+                worst,
+                syncs,
+                ..
+            } = self.program(&task);
             let (job, cpu) = (task.job, Millicores::from_cores(cores));
             if task.template.class == Class::BestEffort {
                 let names = (host.name().to_string(), task.job_name.to_string());
@@ -268,17 +280,24 @@ impl World {
                 continue;
             }
             digest.committed_cpu += cpu;
-            let bad_windows = if tail > 1.0 { u64::MAX } else { 0 };
-            let tail =
-                if requests == 0 { Tail::Idle } else { Tail::Measured { recent: tail, worst } };
+            let bad_windows = if tail > 1.0 { u64::MAX } else { earlier_bad };
+            let tail = match requests {
+                0 if cores > 0.5 => Tail::Unmeasured,
+                0 => Tail::Idle,
+                _ => Tail::Measured { recent: tail, worst },
+            };
             let resident = Resident {
                 task: id,
                 job,
                 warming: false,
                 cpu,
                 requests,
-                mean_span_us: (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32,
-                sent_bytes: reply_bytes * u64::from(requests),
+                work: Some(Work {
+                    requests,
+                    cpu,
+                    mean_span_us: (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32,
+                    sent_bytes: reply_bytes * u64::from(requests),
+                }),
                 bad_windows,
                 tail,
                 recurring: None,

@@ -12,7 +12,7 @@ use tailbound_model::{
 };
 use tailbound_wire::{
     Assignment, BatchUse, Desired, Digest, Ending, Phase, Resident, Tail, TaskAssignment,
-    TaskStatus,
+    TaskStatus, Work,
 };
 
 use super::traffic::{Catalogue, TAIL, Traffic};
@@ -157,14 +157,14 @@ impl Tasks {
             digest.committed_cpu += task.cpu;
             let Some(traffic) = &task.traffic else { continue };
             let sketch = traffic.window(task.index, second).clone();
+            let requests = sketch.count() as u32;
             digest.residents.push(Resident {
                 task: id,
                 job: task.job,
                 warming: start < task.warm,
                 cpu: task.cpu,
-                requests: sketch.count() as u32,
-                mean_span_us: 0,
-                sent_bytes: 0,
+                requests,
+                work: Some(Work { requests, cpu: task.cpu, ..Work::default() }),
                 bad_windows: 0,
                 tail: Tail::Measured { recent: TAIL, worst: TAIL },
                 recurring: None,

@@ -1,0 +1,90 @@
+//! Lets older promises hold on a host that took on more than it can serve.
+//!
+//! Services that declared too little are admitted in too great a number while they are idle. With a
+//! fair share each, all of them break when their traffic comes. So the newest give their reservations
+//! to the older ones. They keep running, uncapped, on the CPU that those leave, and still come before
+//! best-effort work. A service that declared enough never gives anything up.
+
+use tailbound_ledger::{Change, Host, Job, Task, Transaction};
+use tailbound_model::Millicores;
+
+use super::wish::Wish;
+use crate::{Survey, measured::bad_of_last, placement::USE_TOLERANCE};
+
+/// What a task that was set aside still reserves. Its host then lets it come last among committed work.
+const ASIDE: Millicores = Millicores(1);
+/// A replica takes room from others once this many of its latest windows were over target, bar one.
+pub(super) const SUFFERING_WINDOWS: u32 = 4;
+
+/// Whether the task has given its reservation to an older promise.
+pub(super) fn is_set_aside(job: &Job, task: &Task) -> bool {
+    task.size.cpu == ASIDE && job.spec().cpu > ASIDE
+}
+
+/// Whether any task on the host has.
+pub(super) fn has_set_aside(survey: &Survey, host: &Host) -> bool {
+    let aside =
+        |task: &Task| survey.ledger.job(task.job).is_some_and(|job| is_set_aside(job, task));
+    host.tasks.values().any(|task| task.size.cpu == ASIDE && aside(task))
+}
+
+/// Grows a replica that is missing its target with the room of newer services, if they have enough.
+pub(super) fn take_precedence(
+    survey: &Survey,
+    transaction: &mut Transaction,
+    job: &Job,
+    wish: &Wish,
+) -> bool {
+    let trial = with_precedence(survey, transaction.clone(), job, wish);
+    trial.map(|trial| *transaction = trial).is_some()
+}
+
+fn with_precedence(
+    survey: &Survey,
+    mut trial: Transaction,
+    job: &Job,
+    wish: &Wish,
+) -> Option<Transaction> {
+    let (replica, host) = (wish.replica, wish.replica.host);
+    let (view, measurement_age_ms) = survey.fresh(host)?;
+    let bad = bad_of_last(replica.measured?.0, SUFFERING_WINDOWS);
+    if bad + 1 < SUFFERING_WINDOWS || !replica.is_crowded(&view.digest) {
+        return None;
+    }
+    let resize = |task: &Task, cpu, reason| Change::Resize {
+        task: task.reference(),
+        cpu,
+        measurement_age_ms,
+        reason,
+    };
+    let newer = host.tasks.values().filter(|task| task.job > job.id && task.size.cpu > ASIDE);
+    let mut donors: Vec<_> = newer
+        .filter(|task| host.can_bequeath(task))
+        .filter_map(|task| {
+            let declared = survey.ledger.job(task.job)?.spec().cpu;
+            let cores = survey.use_at_promised_rate(task, view.resident(task.id)?.1)?;
+            (cores > USE_TOLERANCE * declared.cores() as f32).then_some((task, declared, cores))
+        })
+        .collect();
+    donors.sort_by_key(|(task, ..)| (task.job, task.id));
+    loop {
+        let mut grown = trial.clone();
+        if grown.push(resize(replica.task, wish.cpu, wish.reason.clone())).is_ok() {
+            let host = grown.ledger().host(host.id);
+            if survey.of(grown.ledger()).headroom(host, view) <= host.free().cpu {
+                return Some(grown);
+            }
+        }
+        let (task, declared, cores) = donors.pop()?;
+        let reason = format!(
+            "set aside: task {} declared {declared} and takes {cores:.2} at its promised rate, and {} \
+             cannot serve all its promises. Its room goes to the older {}, which was over target in \
+             {bad} of its last {SUFFERING_WINDOWS} windows. It runs on what is left until there is \
+             room for it: add a host, or stop other committed work",
+            task.id,
+            host.name(),
+            job.name(),
+        );
+        trial.push(resize(task, ASIDE, reason)).ok()?;
+    }
+}

@@ -1,0 +1,103 @@
+//! A host that admitted too many idle services, once their traffic comes.
+
+use tailbound_model::PromiseState;
+use tailbound_planner::Request;
+
+use crate::world::{HEALTHY, Program, World};
+
+/// Gets three fifths of the CPU that its traffic needs.
+const STARVED: Program = Program { cores: 0.48, requests: 60, tail: 9.0, ..HEALTHY };
+const NAMES: [&str; 8] = ["s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7"];
+
+/// Eight services on four cores. Each declares half of the 0.8 cores that it needs.
+fn overpacked() -> World {
+    let mut world = World::new(1, 4.0);
+    for name in NAMES {
+        world.accept(&format!("{name} {name}; promise = 'p99 under 500 ms at 100 rps'; cpu = 0.4"));
+        world.programs.insert(name, STARVED);
+    }
+    world
+}
+
+fn sizes(world: &World) -> Vec<u32> {
+    NAMES.iter().flat_map(|name| world.tasks(name)).map(|task| task.size.cpu.0).collect()
+}
+
+#[test]
+fn the_oldest_get_the_room_and_the_newest_are_broken_with_evidence_and_bar_others() {
+    let mut world = overpacked();
+    world.run(5);
+    world.run_checking(60, |world| assert_eq!(sizes(world), [950, 950, 950, 950, 1, 1, 1, 1]));
+    let job = world.job("s7");
+    assert_eq!(world.survey().assess(job).state, Some(PromiseState::Broken));
+    assert!(job.blocked.as_ref().unwrap().contains("the 100 promised to it would take 0.80 cores"));
+    world.refuse("late other; promise; cpu = 0.1");
+}
+
+#[test]
+fn a_service_that_declared_enough_keeps_its_room_however_new() {
+    let mut world = overpacked();
+    world.programs.insert("s7", Program { cores: 0.35, ..HEALTHY });
+    world.run(10);
+    assert_eq!(sizes(&world), [950, 950, 950, 400, 1, 1, 1, 400]);
+}
+
+#[test]
+fn a_size_that_the_overload_inflated_is_soon_given_back() {
+    let mut world = overpacked();
+    world.programs.insert("s0", Program { requests: 25, ..STARVED });
+    world.run(6);
+    assert_eq!(sizes(&world)[..3], [2340, 950, 400]);
+    world
+        .programs
+        .insert("s0", Program { cores: 0.8, worst: 9.0, earlier_bad: 0b11_1111 << 4, ..HEALTHY });
+    world.run(6);
+    assert_eq!(sizes(&world), [940, 950, 940, 940, 1, 1, 1, 1]);
+}
+
+#[test]
+fn nothing_is_taken_while_every_target_is_met() {
+    let mut world = overpacked();
+    world.programs.extend(NAMES.map(|name| (name, Program { tail: 0.5, ..STARVED })));
+    world.run(30);
+    assert!(sizes(&world).iter().all(|size| *size >= 400));
+}
+
+#[test]
+fn room_that_comes_free_goes_to_the_oldest_that_was_set_aside() {
+    let mut world = overpacked();
+    world.run(10);
+    world.request(Request::Stop { job: "s0".parse().unwrap() });
+    world.run(3);
+    assert_eq!(sizes(&world), [950, 950, 950, 940, 1, 1, 1]);
+}
+
+#[test]
+fn one_that_was_set_aside_asks_for_no_more_than_its_twins_need() {
+    let mut world = World::new(1, 2.0);
+    for name in &NAMES[..3] {
+        world.accept(&format!("{name} web; promise = 'p99 under 500 ms at 100 rps'; cpu = 0.4"));
+    }
+    world.programs.insert("web", Program { cores: 0.64, requests: 80, ..STARVED });
+    world.run(6);
+    world.programs.insert("s2", Program { requests: 10, ..STARVED });
+    world.run(30);
+    assert!(
+        world
+            .job("s2")
+            .blocked
+            .as_ref()
+            .unwrap()
+            .contains("so it needs 0.94 cores in place of 0.001")
+    );
+}
+
+#[test]
+fn those_set_aside_move_to_a_new_host_at_their_measured_size() {
+    let mut world = overpacked();
+    world.run(25);
+    world.register(2, 8.0, 1);
+    world.run(10);
+    assert_eq!(sizes(&world)[4..], [940; 4]);
+    assert_eq!(world.ready("s7"), ["h2"]);
+}
