@@ -10,6 +10,7 @@ mod usage;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -374,6 +375,10 @@ fn cpu_quota(dir: &Path, v2: bool) -> Option<Millicores> {
 
 /// `dir` and the cgroups beneath it, which a container runtime may have made.
 fn leaves_first(dir: &Path) -> Vec<PathBuf> {
+    // Two links mean no subfolders. A listing would wait for whoever is changing the cgroup tree.
+    if fs::metadata(dir).is_ok_and(|folder| folder.nlink() == 2) {
+        return vec![dir.to_owned()];
+    }
     let entries = fs::read_dir(dir).into_iter().flatten().flatten();
     let children = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
     children.flat_map(|child| leaves_first(&child.path())).chain([dir.to_owned()]).collect()
