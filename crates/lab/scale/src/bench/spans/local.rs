@@ -12,7 +12,7 @@ use tailbound_devcluster::{Cluster, Config, NodeOptions};
 use tailbound_transport::clock;
 use tokio::time::sleep;
 
-use super::{CUT_OFF_LABEL, START_PATIENCE};
+use super::{CUT_OFF_LABEL, PATIENCE};
 use crate::bench::writer::wait_for;
 
 /// The hosts pretend to be on this many machines, one of which is cut off.
@@ -47,7 +47,7 @@ pub(super) async fn start(program: &Path, hosts: usize, faults: bool) -> Result<
         let is_back = |age: u64| u128::from(age) < limit;
         hosts.iter().all(|host| host.measurement_age_ms.is_some_and(is_back)).then_some(())
     };
-    wait_for(START_PATIENCE, all_back).await.context("some hosts never report")?;
+    wait_for(PATIENCE, all_back).await.context("some hosts never report")?;
     Ok(cluster)
 }
 

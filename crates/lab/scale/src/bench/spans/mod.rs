@@ -44,7 +44,7 @@ const AUDIT_SECONDS: u64 = 20;
 const LAST_LAG: u64 = 10;
 /// The hosts that have this label must be cut off during the run, and no others may be given up.
 const CUT_OFF_LABEL: &str = "cut-off";
-const START_PATIENCE: Duration = Duration::from_secs(60);
+const PATIENCE: Duration = Duration::from_secs(60);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The flags of `lab scale spans`.
@@ -187,7 +187,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         instances.follow(&client, &services, findings).await.ok()?;
         instances.all_sending()
     };
-    let first = wait_for(START_PATIENCE, all_sending).await.context("some tasks never send")?;
+    let first = wait_for(PATIENCE, all_sending).await.context("some tasks never send")?;
     println!("{}", json!({"audits_from": first}));
 
     let (outage, acknowledged) = (RefCell::new(Outage::default()), RefCell::new(Vec::new()));
@@ -198,7 +198,8 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
             let seconds = from..end.min(from + AUDIT_SECONDS);
             let due = (seconds.end + args.lag).min(end + LAST_LAG);
             sleep(Duration::from_millis((due * 1000).saturating_sub(clock::wall().0))).await;
-            instances.follow(&client, &services, findings).await?;
+            let followed = async || instances.follow(&client, &services, findings).await.ok();
+            wait_for(PATIENCE, followed).await.context("the events cannot be read")?;
             audit.check(&servers, (&services, &instances), seconds, findings).await?;
         }
         anyhow::Ok(())
@@ -214,7 +215,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         audited = audits => audited?,
         failed = faults => failed?,
         () = report(cluster.as_ref(), first, findings) => {}
-        () = watch::hosts(&servers, &client, &outage, findings) => {}
+        () = watch::hosts(&servers, (&client, &services), &outage, findings) => {}
         () = watch::admissions(&writer, &acknowledged), if args.probe => {}
         () = watch::throttles(&writer, &program, &outage, findings), if args.probe => {}
     }

@@ -1,6 +1,6 @@
 //! Watches the cluster's promises while the spans flow and faults are injected from outside.
 
-use std::{cell::RefCell, collections::BTreeMap, path::Path, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, ops::Range, path::Path, time::Duration};
 
 use futures::StreamExt;
 use tailbound_client::{
@@ -11,7 +11,7 @@ use tailbound_model::{HostName, JobSpec, Millicores};
 use tailbound_transport::clock;
 use tokio::time::sleep;
 
-use super::{CUT_OFF_LABEL, SMALL, spans_command, truth::Kind};
+use super::{CUT_OFF_LABEL, SMALL, Service, spans_command, truth::Kind};
 use crate::bench::{
     Findings,
     findings::round,
@@ -23,6 +23,7 @@ use crate::bench::{
 /// A host whose data is older is out of touch. It counts as cut off once the cluster calls it lost.
 const SILENT_MILLIS: u64 = 8000;
 const REPLACEMENT_SECONDS: f64 = 30.0;
+const RECOVERY_SECONDS: f64 = 60.0;
 const THROTTLE_DEADLINE: Duration = Duration::from_secs(5);
 const BREACH_SECONDS: u64 = 10;
 
@@ -33,16 +34,23 @@ pub(super) struct Outage {
     hosts: BTreeMap<HostName, f64>,
     replaced_after: Option<f64>,
     healed: Option<f64>,
-    covered: bool,
+    covered_after: Option<f64>,
 }
 
 impl Outage {
-    /// If hosts were meant to be cut off, all of them were, and their tasks soon ran elsewhere.
+    /// If hosts were meant to be cut off, all of them were, their tasks soon ran elsewhere, and their
+    /// measurements soon followed their return.
     pub fn conclude(&self, meant: usize, findings: &Findings) {
         if self.hosts.len() < meant {
             findings.wrong("hosts_not_cut_off", meant - self.hosts.len());
-        } else if meant > 0 && self.replaced_after.is_none_or(|after| after > REPLACEMENT_SECONDS) {
-            findings.wrong("replaced_late", format_args!("{:?} s", self.replaced_after));
+        }
+        for (kind, after, limit) in [
+            ("replaced_late", self.replaced_after, REPLACEMENT_SECONDS),
+            ("covered_late", self.covered_after, RECOVERY_SECONDS),
+        ] {
+            if meant > 0 && after.is_none_or(|after| after > limit) {
+                findings.wrong(kind, format_args!("{after:?} s"));
+            }
         }
     }
 }
@@ -50,7 +58,7 @@ impl Outage {
 /// Samples ages and budgets, and times the way back from the loss of the hosts that are cut off.
 pub(super) async fn hosts(
     servers: &Servers,
-    client: &Client,
+    (client, services): (&Client, &[Service]),
     outage: &RefCell<Outage>,
     findings: &Findings,
 ) {
@@ -78,11 +86,11 @@ pub(super) async fn hosts(
             outage.borrow_mut().replaced_after = Some(after);
             findings.figure("replaced_after_s", after);
         }
-        if silent.is_empty() && !outage.borrow().covered {
+        if silent.is_empty() && outage.borrow().covered_after.is_none() {
             let healed = *outage.borrow_mut().healed.get_or_insert(now);
             findings.figure("heard_again_at", round(healed));
-            if is_covered(servers, began, healed).await {
-                outage.borrow_mut().covered = true;
+            if is_covered(servers, services, began as u64..healed as u64).await {
+                outage.borrow_mut().covered_after = Some(clock::wall().seconds() - healed);
                 findings.figure("covered_again_at", round(clock::wall().seconds()));
             }
         }
@@ -95,14 +103,20 @@ async fn all_run(client: &Client) -> bool {
     services.all(|job| job.counts.running >= job.wanted.into())
 }
 
-/// Whether every server has all measurements of the largest service between these Unix times.
-async fn is_covered(servers: &Servers, from: f64, to: f64) -> bool {
-    let has_all = async |server: &Client| {
-        let query = LatencyQuery { from: Some(from), to: Some(to), step: Some(1), page: None };
-        let windows = server.latency("spans-0", query).await;
-        windows.is_ok_and(|windows| windows.iter().all(|window| window.coverage >= 1.0))
-    };
-    futures::stream::iter(&servers.0).all(has_all).await
+/// Whether every server has all measurements of every service in these seconds.
+async fn is_covered(servers: &Servers, services: &[Service], seconds: Range<u64>) -> bool {
+    let (from, to) = (Some(seconds.start as f64), Some(seconds.end as f64));
+    for Service { spec, .. } in services {
+        for server in &servers.0 {
+            let query = LatencyQuery { from, to, step: Some(1), page: None };
+            let windows = server.latency(spec.name.as_str(), query).await.unwrap_or_default();
+            let whole = windows.iter().filter(|window| window.coverage >= 1.0);
+            if !whole.map(|window| window.start).eq(seconds.clone()) {
+                return false;
+            }
+        }
+    }
+    true
 }
 
 /// Admits a small guaranteed job every second, and notes those that are acknowledged.
