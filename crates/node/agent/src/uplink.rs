@@ -12,7 +12,7 @@ use tokio::{runtime, sync::mpsc, time};
 
 /// A supervisor that is blocked for this long restarts nothing and reports no exit. The host then
 /// does fall silent, so that its tasks are replaced.
-const STUCK: Duration = Duration::from_secs(60);
+const STUCK: Duration = Duration::from_secs(30);
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Like [`Uplink::start`]. Call it on the supervisor's runtime.
