@@ -7,7 +7,11 @@ use std::time::Duration;
 use tailbound_model::{Mono, Quantile};
 use tailbound_wire::Doubt;
 
-use crate::{PortReading, windows::Windows};
+use crate::{
+    PortReading, evidence,
+    recurring::{self, Count},
+    windows::Windows,
+};
 
 /// A port is stuck after this long with neither a reply nor a span, unless its target allows more.
 const STUCK: Duration = Duration::from_secs(2);
@@ -16,12 +20,8 @@ const UNSEEN: Duration = Duration::from_millis(2);
 /// How long it is remembered that a port's traffic could not be timed.
 const UNTIMED: Duration = Duration::from_secs(5);
 
-/// Overdue requests are pooled over this many windows, and must be seen in a few, one of them recent.
-const POOLED: i64 = 30;
-const LEAST_WINDOWS: usize = 3;
-const RECENT: i64 = 15;
-/// Samples catch about this share of the requests that are just late.
-const CAUGHT: f64 = 0.25;
+/// Samples catch about one in this many of the requests that are just late.
+const CAUGHT_ONE_IN: u64 = 5;
 
 #[derive(Debug, Default)]
 pub(crate) struct Doubts {
@@ -50,18 +50,12 @@ impl Doubts {
 /// Whether samples keep finding more overdue requests than slow spans explain, in the latest `warm`
 /// windows. They might be long polls, so this is never more than a doubt.
 pub(crate) fn overdue(windows: &Windows, quantile: Quantile, warm: i64) -> Option<Doubt> {
-    let missed =
-        |back| windows.get(back).map_or(0, |window| crate::evidence::missed(&window.spans));
-    let (mut requests, mut found) = (0, Vec::new());
-    for (back, window) in (0..warm.min(POOLED)).filter_map(|back| Some((back, windows.get(back)?)))
-    {
-        requests += window.spans.count();
+    let missed = |back| windows.get(back).map_or(0, |window| evidence::missed(&window.spans));
+    let count = |back| {
+        let window = windows.get(back)?;
         // A request may end in the window after the one in which it was seen.
         let unexplained = window.overdue.saturating_sub(missed(back) + missed(back - 1));
-        found.extend((unexplained > 0).then_some((back, unexplained)));
-    }
-    let unexplained: u64 = found.iter().map(|(_, count)| count).sum();
-    let allowed = (1.0 - quantile.share()) * requests as f64;
-    (found.len() >= LEAST_WINDOWS && found[0].0 < RECENT && unexplained as f64 >= CAUGHT * allowed)
-        .then_some(Doubt::Overdue)
+        Some(Count { judged: window.spans.count(), missed: unexplained * CAUGHT_ONE_IN })
+    };
+    recurring::pool(quantile, warm, count).map(|_| Doubt::Overdue)
 }

@@ -6,7 +6,7 @@
 use tailbound_model::{Quantile, Target};
 use tailbound_wire::Recurring;
 
-use crate::windows::{Window, Windows};
+use crate::windows::Windows;
 
 /// The fewest and most windows that are pooled.
 const POOLED: (i64, i64) = (10, 60);
@@ -24,40 +24,49 @@ const SAMPLES: u64 = 10;
 
 /// One window's requests, or samples of its queues.
 #[derive(Clone, Copy, Default)]
-struct Count {
-    judged: u64,
-    missed: u64,
+pub(crate) struct Count {
+    pub judged: u64,
+    pub missed: u64,
 }
 
 /// The worst habit among the latest `warm` windows, in their requests or their queues.
 pub(crate) fn find(windows: &Windows, targets: &[Target], warm: i64) -> Option<Recurring> {
-    let pool = |quantile: Quantile, count: &dyn Fn(&Window) -> Count| {
-        let (mut counts, mut judged) = (Vec::new(), 0);
-        for back in 0..warm.min(POOLED.1) {
-            if back >= POOLED.0 && allowed(quantile, judged) >= ALLOWED {
-                break;
-            }
-            counts.push(windows.get(back).map(count).unwrap_or_default());
-            judged += counts[back as usize].judged;
-        }
-        judge(&counts, quantile)
-    };
     let spans = targets.iter().map(|&target| {
-        pool(target.quantile, &|window| {
+        pool(target.quantile, warm, |back| {
+            let window = windows.get(back)?;
             // Both are of the same requests.
             let tallies =
                 [&window.spans, &window.timed].into_iter().filter_map(|s| s.tally(target));
-            tallies.fold(Count::default(), |most, tally| Count {
+            Some(tallies.fold(Count::default(), |most, tally| Count {
                 judged: most.judged.max(tally.judged),
                 missed: most.missed.max(tally.missed),
-            })
+            }))
         })
     });
     // So few samples cannot show a rarer quantile.
     let rarest = targets.iter().map(|target| target.quantile).max()?.min(Quantile::P99);
-    let queues = pool(rarest, &|w| Count { judged: SAMPLES, missed: w.close_ticks.into() });
+    let queues = pool(rarest, warm, |back| {
+        Some(Count { judged: SAMPLES, missed: windows.get(back)?.close_ticks.into() })
+    });
     let found = spans.chain([queues]).flatten();
     found.max_by(|a, b| a.sure.cmp(&b.sure).then(a.late_share.total_cmp(&b.late_share)))
+}
+
+/// The habit in what `count` gives for each of the latest `warm` windows, by how far back it is.
+pub(crate) fn pool(
+    quantile: Quantile,
+    warm: i64,
+    count: impl Fn(i64) -> Option<Count>,
+) -> Option<Recurring> {
+    let (mut counts, mut judged) = (Vec::new(), 0);
+    for back in 0..warm.min(POOLED.1) {
+        if back >= POOLED.0 && allowed(quantile, judged) >= ALLOWED {
+            break;
+        }
+        counts.push(count(back).unwrap_or_default());
+        judged += counts[back as usize].judged;
+    }
+    judge(&counts, quantile)
 }
 
 fn allowed(quantile: Quantile, judged: u64) -> f64 {

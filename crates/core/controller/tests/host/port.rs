@@ -122,7 +122,7 @@ fn what_cannot_be_timed_is_a_doubt_and_throttles_nobody() {
     world.port.untimed = true;
     assert_eq!(doubt_after(&mut world, 10.0), None);
     world.port.overdue = 1;
-    assert_eq!(doubt_after(&mut world, 5.0), Some(Doubt::Overdue));
+    assert_eq!(doubt_after(&mut world, 10.0), Some(Doubt::Overdue));
     (world.port.overdue, world.median, world.delay) = (0, 0.01, 8 * MS + MS / 2);
     assert_eq!(doubt_after(&mut world, 20.0), Some(Doubt::TooClose));
     (world.port.untimed, world.port.stuck_for) = (false, 3000 * MS);
