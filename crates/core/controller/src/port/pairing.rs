@@ -25,11 +25,27 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// The most spans, and the most exchanges of each kind, that wait. The oldest make way.
 const MAX_WAITING: usize = 1 << 15;
 
-/// With fewer exchanges than this for each span, the spans are not of requests that can be told apart
-/// at the port: they share connections, come from elsewhere, or are made up.
-const LEAST_EXCHANGES: f64 = 0.8;
-/// What one call leaves of the earlier counts. At ten calls a second they fade over about 3 s.
-const FADE: f64 = 0.97;
+/// Unless this share of spans have an exchange, they are not of requests that can be told apart at
+/// the port: they share connections, come from elsewhere, or are made up.
+const LEAST_PAIRED: f64 = 0.8;
+/// What one call leaves of the earlier counts. At ten calls a second they fade over about 5 s.
+const FADE: f64 = 0.98;
+
+/// Fading counts of the spans that have an exchange, and of all spans.
+#[derive(Debug, Default)]
+struct Share {
+    paired: f64,
+    spans: f64,
+}
+
+impl Share {
+    /// Adds one tick's counts, and says whether enough are paired.
+    fn is_enough_with(&mut self, paired: usize, spans: usize) -> bool {
+        self.paired = self.paired * FADE + paired as f64;
+        self.spans = self.spans * FADE + spans as f64;
+        self.paired >= LEAST_PAIRED * self.spans
+    }
+}
 
 /// One task's spans and exchanges that have yet to be paired.
 #[derive(Debug)]
@@ -43,9 +59,11 @@ pub struct Pairing {
     fresh: VecDeque<Exchange>,
     unpaired: VecDeque<Exchange>,
     late: VecDeque<Exchange>,
-    /// Fading counts.
-    recent_spans: f64,
-    recent_exchanges: f64,
+    /// The exchanges since the last tick.
+    added: usize,
+    /// The most that could be paired, which is known at once, and what was, which takes seconds.
+    possible: Share,
+    achieved: Share,
 }
 
 impl Pairing {
@@ -58,14 +76,15 @@ impl Pairing {
             fresh: VecDeque::new(),
             unpaired: VecDeque::new(),
             late: VecDeque::new(),
-            recent_spans: 0.0,
-            recent_exchanges: 0.0,
+            added: 0,
+            possible: Share::default(),
+            achieved: Share::default(),
         }
     }
 
     /// Takes an exchange that has just ended.
     pub fn add(&mut self, exchange: Exchange) {
-        self.recent_exchanges += 1.0;
+        self.added += 1;
         let queue = if exchange.took > self.limit { &mut self.late } else { &mut self.fresh };
         push_bounded(queue, exchange);
     }
@@ -73,14 +92,12 @@ impl Pairing {
     /// Takes the start and end of each span that has arrived since the last call, which should be a
     /// tick ago. Returns the exchanges that have now proved to be requests.
     pub fn settle(&mut self, now: Duration, spans: &[(Duration, Duration)]) -> Vec<Exchange> {
-        self.recent_spans = self.recent_spans * FADE + spans.len() as f64;
-        let comparable = self.recent_exchanges >= LEAST_EXCHANGES * self.recent_spans;
-        self.recent_exchanges *= FADE;
-        for &(start, end) in spans.iter().filter(|_| comparable) {
+        let possible = self.possible.is_enough_with(std::mem::take(&mut self.added), spans.len());
+        for &(start, end) in spans.iter().filter(|_| possible) {
             self.serial = self.serial.wrapping_add(1);
             self.spans.insert((start, self.serial), end);
         }
-        self.expire(now);
+        let unclaimed = self.expire(now);
 
         let mut requests = Vec::new();
         let earliest = spans.iter().map(|&(start, _)| start).min().unwrap_or(Duration::MAX);
@@ -100,11 +117,15 @@ impl Pairing {
             requests.extend(claimed.then_some(*exchange));
             !claimed
         });
+        if !self.achieved.is_enough_with(requests.len(), requests.len() + unclaimed) {
+            requests.clear();
+        }
         requests
     }
 
-    /// The wall clock may also have stepped back.
-    fn expire(&mut self, now: Duration) {
+    /// Returns how many spans it gave up on. The wall clock may also have stepped back.
+    fn expire(&mut self, now: Duration) -> usize {
+        let held = self.spans.len();
         for queue in [&mut self.fresh, &mut self.unpaired, &mut self.late] {
             while queue.pop_front_if(|old| now.abs_diff(old.answered) > PATIENCE).is_some() {}
         }
@@ -113,6 +134,7 @@ impl Pairing {
         {
             self.spans.pop_first();
         }
+        held - self.spans.len()
     }
 }
 

@@ -88,6 +88,16 @@ fn spans_that_are_made_up_do_not_make_a_slow_exchange_a_request() {
 }
 
 #[test]
+fn spans_of_other_work_do_not_make_a_slow_scrape_a_request() {
+    let mut consumer = Traffic::new().with(10.0, Duration::ZERO, true);
+    consumer.exchanges.clear();
+    let mut traffic = consumer.with(10.0, Duration::ZERO, false).with(1.0, 200 * MS, false);
+    // It takes this long to give up on the first spans.
+    traffic.exchanges.retain(|it| it.took < TARGET.latency || it.opened > START + 6000 * MS);
+    assert_eq!(traffic.late_rate(1), 0.0);
+}
+
+#[test]
 fn a_few_requests_that_are_late_at_the_port_show_and_throttle_nobody() {
     for (seed, rate) in [(1, 40.0), (2, 400.0)] {
         let mut world = World::new(seed, rate);

@@ -1,6 +1,7 @@
 //! `lab load`.
 
 use std::{
+    io::{self, Write},
     net::{SocketAddr, ToSocketAddrs},
     sync::mpsc,
     time::Duration,
@@ -73,11 +74,11 @@ pub(crate) fn run(options: Options) -> anyhow::Result<()> {
             client.set_endpoints(endpoints);
         }
         for window in client.windows_from(printed) {
-            print(&json!(printed), &window);
+            print(&json!(printed), &window)?;
             printed += 1;
         }
     }
-    print(&json!("all"), &client.finish().iter().collect());
+    print(&json!("all"), &client.finish().iter().collect())?;
     Ok(())
 }
 
@@ -97,7 +98,7 @@ fn addresses(endpoints: &[Endpoint]) -> Vec<SocketAddr> {
         .collect()
 }
 
-fn print(second: &serde_json::Value, window: &Summary) {
+fn print(second: &serde_json::Value, window: &Summary) -> io::Result<()> {
     let millis = |time: Option<Duration>| time.map(|time| time.as_micros() as f64 / 1e3);
     let line = json!({
         "second": second,
@@ -110,5 +111,5 @@ fn print(second: &serde_json::Value, window: &Summary) {
         "p999_ms": millis(window.quantile(Quantile::P999)),
         "max_ms": millis(window.max()),
     });
-    println!("{line}");
+    writeln!(io::stdout(), "{line}")
 }
