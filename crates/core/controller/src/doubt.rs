@@ -19,6 +19,8 @@ const STUCK: Duration = Duration::from_secs(2);
 const UNSEEN: Duration = Duration::from_millis(2);
 /// How long it is remembered that a port's traffic could not be timed.
 const UNTIMED: Duration = Duration::from_secs(5);
+/// And that its workers were too busy, which comes and goes near the limit.
+const SATURATED: Duration = Duration::from_secs(10);
 
 /// Samples catch about one in this many of the requests that are just late.
 const CAUGHT_ONE_IN: u64 = 5;
@@ -27,12 +29,20 @@ const CAUGHT_ONE_IN: u64 = 5;
 pub(crate) struct Doubts {
     stuck_for: Duration,
     last_untimed: Option<Mono>,
+    last_saturated: Option<Mono>,
 }
 
 impl Doubts {
-    pub fn observe(&mut self, now: Mono, port: &PortReading) {
+    pub fn observe(&mut self, now: Mono, port: &PortReading, limit: Duration) {
         self.stuck_for = port.stuck_for;
         self.last_untimed = port.untimed.then_some(now).or(self.last_untimed);
+        let saturated = port.likely_tail.is_some_and(|tail| tail > limit);
+        self.last_saturated = saturated.then_some(now).or(self.last_saturated);
+    }
+
+    /// Whether its workers have lately been so busy that requests are probably late.
+    pub fn saturated(&self, now: Mono) -> Option<Doubt> {
+        self.last_saturated.filter(|&at| now.since(at) <= SATURATED).map(|_| Doubt::Saturated)
     }
 
     /// Whether requests have waited at the port for longer than `limit`, and spans for as long.

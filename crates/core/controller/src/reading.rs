@@ -54,6 +54,9 @@ pub struct PortReading {
     pub timed: Vec<Piece>,
     /// For how long several connections have waited, with no reply on any.
     pub stuck_for: Duration,
+    /// If requests share connections and find every worker busy, how long a slow one probably takes.
+    /// It need not be worked out at every tick.
+    pub likely_tail: Option<Duration>,
     /// Whether it has traffic that cannot be timed.
     pub untimed: bool,
     /// If so, the connections that were newly found to have waited past every target for a reply.

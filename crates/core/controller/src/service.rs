@@ -142,7 +142,7 @@ impl Service {
             *(if timely { &mut self.last_timely } else { &mut self.last_tardy }) = Some(now);
             self.pieces.add(piece);
         }
-        self.doubts.observe(now, &reading.port);
+        self.doubts.observe(now, &reading.port, self.tightest());
         if reading.port.overdue > 0 {
             self.windows.add_overdue(grid.window(now), reading.port.overdue);
         }
@@ -197,6 +197,7 @@ impl Service {
         let (limit, rarest) = (self.tightest(), self.spec.targets.last()?.quantile);
         let since_spans = now.since(self.last_timely.unwrap_or(self.spec.started));
         (self.doubts.stuck(limit, since_spans))
+            .or_else(|| self.doubts.saturated(now))
             .or_else(|| doubt::overdue(&self.windows, rarest, warm))
             .or_else(|| self.doubts.too_close(now, self.recent, limit))
     }

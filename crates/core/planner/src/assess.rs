@@ -190,6 +190,10 @@ pub(crate) fn describe(replica: &Replica) -> String {
 fn describe_doubt(doubt: Doubt) -> &'static str {
     match doubt {
         Doubt::Unanswered => "; requests wait at its port, and it has stopped answering",
+        Doubt::Saturated => {
+            "; all its workers are often busy, and requests that share a connection cannot be \
+             timed while they wait for one"
+        }
         Doubt::Overdue => {
             "; connections keep waiting past the target for a reply, and its agent cannot time them \
              (that needs CAP_NET_RAW, and under 160,000 packets a second)"

@@ -93,6 +93,8 @@ pub struct Resident {
 pub enum Doubt {
     /// Data arrives at its port, and neither replies nor spans have followed for seconds.
     Unanswered,
+    /// Its requests share connections, so a wait for a worker cannot be timed, and one is likely.
+    Saturated,
     /// Its requests cannot be timed, and connections keep waiting past the target for a reply.
     Overdue,
     /// Its requests cannot be timed, and its tail is nearer the target than samples can resolve.

@@ -2,14 +2,16 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_controller::{Clocks, Exchanges, Intake, Pairing, PortReading, Segment};
+use tailbound_controller::{Clocks, Exchanges, Intake, Pairing, PortReading, Segment, Workers};
 use tailbound_isolation::Tap;
 use tailbound_model::{Mono, Promise};
 use tailbound_transport::clock;
 
 use crate::spans::Spans;
 
-const SWEEP_EVERY: Duration = Duration::from_secs(1);
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// Requests may be sharing connections if one in this many comes before the last has been answered.
+const SHARED_ONE_IN: usize = 10;
 /// After packets were lost, the sockets are sampled as well for this long.
 const DISTRUST: Duration = Duration::from_secs(5);
 
@@ -17,6 +19,24 @@ struct Port {
     exchanges: Exchanges,
     pairing: Pairing,
     timed: Intake,
+    workers: Workers,
+    /// When it was last reviewed, and the spans since.
+    reviewed: Mono,
+    spans: usize,
+}
+
+impl Port {
+    /// Does what is needed only once a second. Returns [`PortReading::likely_tail`].
+    fn review(&mut self, now: Mono, wall: Duration) -> Option<Duration> {
+        if now.since(self.reviewed) < REVIEW_EVERY {
+            return None;
+        }
+        self.reviewed = now;
+        self.exchanges.sweep(wall);
+        let shared =
+            self.exchanges.take_overlaps() * SHARED_ONE_IN > std::mem::take(&mut self.spans);
+        shared.then(|| self.workers.likely_tail(wall))?
+    }
 }
 
 /// Every packet on the machine passes a tap's filter, so none is opened until a task listens.
@@ -25,7 +45,6 @@ pub(crate) struct Timing {
     tap: Option<Tap>,
     refused: bool,
     ports: BTreeMap<u16, Port>,
-    swept: Mono,
     lost_packets: Option<Mono>,
 }
 
@@ -39,6 +58,9 @@ impl Timing {
             exchanges: Exchanges::default(),
             pairing: Pairing::new(promise.loosest()),
             timed: Intake::new(promise.targets.clone()),
+            workers: Workers::default(),
+            reviewed: Mono(0),
+            spans: 0,
         };
         self.ports.insert(port, watched);
         self.set_filter();
@@ -85,11 +107,6 @@ impl Timing {
             self.ports.values_mut().for_each(|port| port.exchanges = Exchanges::default());
             self.lost_packets = Some(now);
         }
-        if now.since(self.swept) >= SWEEP_EVERY {
-            self.swept = now;
-            let wall = Duration::from_nanos(clock::wall_nanos());
-            self.ports.values_mut().for_each(|port| port.exchanges.sweep(wall));
-        }
     }
 
     /// Pairs the port's exchanges with its task's new `spans`.
@@ -97,10 +114,18 @@ impl Timing {
         let Some(port) = self.ports.get_mut(&port) else { return PortReading::default() };
         let (now, wall) = clock::now_and_wall_nanos();
         let wall = Duration::from_nanos(wall);
-        let requests = port.pairing.settle(wall, &spans.take_times()).into_iter();
+        let spans = spans.take_times();
+        port.workers.add(&spans);
+        port.spans += spans.len();
+        let requests = port.pairing.settle(wall, &spans).into_iter();
         let requests = requests.map(|request| (request.answered, request.took, false));
         port.timed.record(Clocks { now, wall, fleet: wall }, requests);
         let stuck_for = wall.saturating_sub(port.exchanges.stuck_since().unwrap_or(wall));
-        PortReading { timed: port.timed.take(), stuck_for, ..PortReading::default() }
+        PortReading {
+            timed: port.timed.take(),
+            stuck_for,
+            likely_tail: port.review(now, wall),
+            ..PortReading::default()
+        }
     }
 }

@@ -62,6 +62,7 @@ pub struct Exchanges {
     connections: HashMap<SocketAddr, Connection>,
     /// When each of the first few connections asked, since the last reply on any.
     unanswered: Vec<Duration>,
+    overlaps: usize,
 }
 
 impl Exchanges {
@@ -87,6 +88,7 @@ impl Exchanges {
                 ended = connection.answer(at);
             } else if let Some((_, complete)) = &mut connection.asked {
                 *complete = at;
+                self.overlaps += 1;
             } else {
                 connection.asked = Some((at, at));
                 self.unanswered.extend((self.unanswered.len() < STUCK_CONNECTIONS).then_some(at));
@@ -102,6 +104,11 @@ impl Exchanges {
     /// Since when several requests have waited with no reply to any, if they have.
     pub fn stuck_since(&self) -> Option<Duration> {
         self.unanswered.get(STUCK_CONNECTIONS - 1).copied()
+    }
+
+    /// How often, since the last call, a client sent more before it had an answer.
+    pub fn take_overlaps(&mut self) -> usize {
+        std::mem::take(&mut self.overlaps)
     }
 
     /// Forgets connections that have fallen silent.

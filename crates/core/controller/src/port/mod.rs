@@ -6,12 +6,15 @@
 //!   spans --------------------------------------------------+
 //! ```
 //!
+//! Where requests share connections that fails, and [`Workers`] guesses from the spans alone.
 //! Times here are on the host's wall clock, since 1970, as both packets and spans are stamped.
 
 mod exchanges;
 mod pairing;
 mod segment;
+mod workers;
 
 pub use exchanges::{Exchange, Exchanges};
 pub use pairing::Pairing;
 pub use segment::Segment;
+pub use workers::Workers;

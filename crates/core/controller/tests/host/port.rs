@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tailbound_controller::{Exchange, Pairing, TICK};
+use tailbound_controller::{Exchange, Pairing, TICK, Workers};
 use tailbound_wire::{Doubt, Tail, Throttle};
 
 use crate::world::{CPU, TARGET, World};
@@ -97,6 +97,35 @@ fn spans_of_other_work_do_not_make_a_slow_scrape_a_request() {
     assert_eq!(traffic.late_rate(1), 0.0);
 }
 
+/// In how many of 20 s a pool of `size` workers that take 20 ms seems to be over a target of 70 ms.
+fn saturated_seconds(size: usize, rate: f64) -> usize {
+    let mut arrivals = Traffic::new().with(rate, Duration::ZERO, false).exchanges;
+    arrivals.sort_by_key(|arrival| arrival.opened);
+    let mut spans: Vec<(Duration, Duration)> = Vec::new();
+    for (n, arrival) in arrivals.iter().enumerate() {
+        let start = arrival.opened.max(n.checked_sub(size).map_or(START, |before| spans[before].1));
+        spans.push((start, start + 20 * MS));
+    }
+    let mut workers = Workers::default();
+    let over = (1..=25).map(|second| {
+        let now = START + 1000 * MS * second;
+        let arrived = spans.partition_point(|&(_, end)| end + TICK <= now);
+        workers.add(spans.drain(..arrived).as_slice());
+        workers.likely_tail(now).is_some_and(|tail| tail > 70 * MS)
+    });
+    over.skip(5).filter(|&over| over).count()
+}
+
+#[test]
+fn a_full_pool_of_workers_shows_in_its_spans_and_a_busy_one_does_not() {
+    for (size, rate) in [(1, 40.0), (2, 85.0), (32, 1700.0), (200, 11_000.0)] {
+        assert_eq!(saturated_seconds(size, rate), 20, "{size}, {rate}");
+    }
+    for (size, rate) in [(1, 10.0), (2, 35.0), (32, 1400.0), (999, 30.0), (999, 11_000.0)] {
+        assert_eq!(saturated_seconds(size, rate), 0, "{size}, {rate}");
+    }
+}
+
 #[test]
 fn a_few_requests_that_are_late_at_the_port_show_and_throttle_nobody() {
     for (seed, rate) in [(1, 40.0), (2, 400.0)] {
@@ -137,6 +166,8 @@ fn what_cannot_be_timed_is_a_doubt_and_throttles_nobody() {
     assert_eq!(doubt_after(&mut world, 20.0), Some(Doubt::TooClose));
     (world.port.untimed, world.port.stuck_for) = (false, 3000 * MS);
     assert_eq!(doubt_after(&mut world, 7.0), None);
+    world.port.likely_tail = Some(TARGET.latency * 2);
+    assert_eq!(doubt_after(&mut world, 2.0), Some(Doubt::Saturated));
     world.rate = 0.0;
     assert_eq!(doubt_after(&mut world, 4.0), Some(Doubt::Unanswered));
 }
