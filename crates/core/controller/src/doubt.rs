@@ -57,15 +57,18 @@ impl Doubts {
     }
 }
 
-/// Whether samples keep finding more overdue requests than slow spans explain, in the latest `warm`
-/// windows. They might be long polls, so this is never more than a doubt.
+/// Whether the latest `warm` windows keep having suspects, or more overdue requests than slow spans
+/// explain. Either might be long polls, so this is never more than a doubt.
 pub(crate) fn overdue(windows: &Windows, quantile: Quantile, warm: i64) -> Option<Doubt> {
     let missed = |back| windows.get(back).map_or(0, |window| evidence::missed(&window.spans));
     let count = |back| {
         let window = windows.get(back)?;
         // A request may end in the window after the one in which it was seen.
         let unexplained = window.overdue.saturating_sub(missed(back) + missed(back - 1));
-        Some(Count { judged: window.spans.count(), missed: unexplained * CAUGHT_ONE_IN })
+        Some(Count {
+            judged: window.spans.count(),
+            missed: window.suspects.max(unexplained * CAUGHT_ONE_IN),
+        })
     };
     recurring::pool(quantile, warm, count).map(|_| Doubt::Overdue)
 }

@@ -38,7 +38,7 @@ use std::time::Duration;
 pub use controller::{Controller, Decision, Health};
 pub use deltas::Deltas;
 pub use intake::{Clocks, Intake, Piece};
-pub use port::{Exchange, Exchanges, Pairing, Segment, Workers};
+pub use port::{Exchange, Exchanges, Paired, Pairing, Segment, Workers};
 pub use queues::{AcceptQueue, CLOSE_WAIT, LinkQueue, reply_wait, run_queue_wait};
 pub use reading::{Guaranteed, Limits, PortReading, Reading, ServiceReading, Use, Waits};
 

@@ -52,6 +52,8 @@ pub struct ServiceReading {
 pub struct PortReading {
     /// Requests, from their arrival to their reply. They come a few ticks after their spans.
     pub timed: Vec<Piece>,
+    /// Late exchanges that may have been requests.
+    pub suspects: u64,
     /// For how long several connections have waited, with no reply on any.
     pub stuck_for: Duration,
     /// If requests share connections and find every worker busy, how long a slow one probably takes.

@@ -143,9 +143,7 @@ impl Service {
             self.pieces.add(piece);
         }
         self.doubts.observe(now, &reading.port, self.tightest());
-        if reading.port.overdue > 0 {
-            self.windows.add_overdue(grid.window(now), reading.port.overdue);
-        }
+        self.windows.add_doubtful(grid.window(now), &reading.port);
         for piece in reading.port.timed {
             self.windows.add_timed(grid.window(piece.at), &piece.spans);
             self.fresh_miss |= missed(&piece.spans) > 0;

@@ -6,7 +6,7 @@ use tailbound_model::{Millicores, Mono, WINDOW};
 use tailbound_sketch::Summary;
 use tailbound_wire::Work;
 
-use crate::{Use, evidence};
+use crate::{PortReading, Use, evidence};
 
 /// As many as a digest's bit mask holds.
 const KEPT: i64 = 64;
@@ -53,6 +53,8 @@ pub(crate) struct Window {
     pub timed: Summary,
     /// Where they cannot be timed, those that were caught waiting past every target.
     pub overdue: u64,
+    /// Late exchanges that may have been requests.
+    pub suspects: u64,
     queued_ticks: u8,
     /// The ticks at which a request had waited too long, or nearly.
     pub close_ticks: u8,
@@ -109,8 +111,12 @@ impl Windows {
         self.all.entry(window).or_default().timed.merge(timed);
     }
 
-    pub fn add_overdue(&mut self, window: i64, requests: u64) {
-        self.all.entry(window).or_default().overdue += requests;
+    pub fn add_doubtful(&mut self, window: i64, port: &PortReading) {
+        if port.overdue + port.suspects > 0 {
+            let window = self.all.entry(window).or_default();
+            window.overdue += port.overdue;
+            window.suspects += port.suspects;
+        }
     }
 
     /// Notes a tick at which a request had waited too long outside the handler.

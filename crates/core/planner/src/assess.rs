@@ -19,6 +19,8 @@ const START_GRACE: Duration = Duration::from_secs(60);
 const RATE_TOLERANCE: f64 = 1.05;
 /// A tail above this share of its target is at risk.
 const RISKY_TAIL: f32 = 0.9;
+/// A replica that had this many separate breaches in the last minute will have another.
+const HABITUAL_BOUTS: u32 = 3;
 /// Below this share of replicas measured, the service as a whole is unmeasured.
 const MIN_COVERAGE: f64 = 0.9;
 /// Breaching replicas that carry this share of the traffic break the promise as a whole.
@@ -45,6 +47,13 @@ fn requests(replica: &Replica) -> f64 {
 
 fn recurring(replica: &Replica) -> Option<Recurring> {
     replica.measured?.0.recurring
+}
+
+/// How many runs of three or more bad windows it has had in the last minute, after its warm-up.
+fn bouts(replica: &Replica) -> u32 {
+    let Some((resident, usage)) = replica.measured else { return 0 };
+    let bad = resident.bad_windows & !u64::MAX.unbounded_shl(usage.windows);
+    (bad & bad >> 1 & bad >> 2 & !(bad >> 3)).count_ones()
 }
 
 fn stays_over(replica: &Replica) -> bool {
@@ -148,7 +157,8 @@ impl<'a> Survey<'a> {
         let shaky = replicas.iter().find(|replica| {
             recurring(replica).is_some()
                 || replica.measured.is_some_and(|(resident, _)| {
-                    !resident.warming && (bad_of_last(resident, 5) >= 2 || resident.doubt.is_some())
+                    let bad = bad_of_last(resident, 5) >= 2 || bouts(replica) >= HABITUAL_BOUTS;
+                    !resident.warming && (bad || resident.doubt.is_some())
                 })
         });
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
@@ -178,7 +188,10 @@ pub(crate) fn describe(replica: &Replica) -> String {
     let tail = replica.tail().map_or("no measured tail".into(), |tail| {
         format!("its latest tail at {:.0}% of its target", tail * 100.0)
     });
-    let doubt = resident.doubt.map_or("", describe_doubt);
+    let doubt = match bouts(replica) {
+        bouts @ HABITUAL_BOUTS.. => &format!("; it was over {bouts} times in the last minute"),
+        _ => resident.doubt.map_or("", describe_doubt),
+    };
     format!(
         "{place} has {tail} and {} of its last 10 windows over, at {} requests a second on {}{doubt}",
         bad_of_last(resident, 10),
@@ -195,8 +208,8 @@ fn describe_doubt(doubt: Doubt) -> &'static str {
              timed while they wait for one"
         }
         Doubt::Overdue => {
-            "; connections keep waiting past the target for a reply, and its agent cannot time them \
-             (that needs CAP_NET_RAW, and under 160,000 packets a second)"
+            "; connections keep waiting past the target for a reply, and its agent cannot tell \
+             whether they are long polls or requests that queue before their spans"
         }
         Doubt::TooClose => {
             "; that is within 2 ms of the target, and its agent cannot time what spans miss \

@@ -95,7 +95,7 @@ pub enum Doubt {
     Unanswered,
     /// Its requests share connections, so a wait for a worker cannot be timed, and one is likely.
     Saturated,
-    /// Its requests cannot be timed, and connections keep waiting past the target for a reply.
+    /// Connections keep waiting past the target for a reply, and may or may not carry requests.
     Overdue,
     /// Its requests cannot be timed, and its tail is nearer the target than samples can resolve.
     TooClose,

@@ -1,9 +1,15 @@
 //! Timing guaranteed tasks' requests from the packets at their ports.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    thread::{self, JoinHandle},
+    time::Duration,
+};
 
-use tailbound_controller::{Clocks, Exchanges, Intake, Pairing, PortReading, Segment, Workers};
-use tailbound_isolation::Tap;
+use tailbound_controller::{
+    Clocks, Exchanges, Intake, Paired, Pairing, PortReading, Segment, Workers,
+};
+use tailbound_isolation::{Result, Tap};
 use tailbound_model::{Mono, Promise};
 use tailbound_transport::clock;
 
@@ -39,11 +45,49 @@ impl Port {
     }
 }
 
-/// Every packet on the machine passes a tap's filter, so none is opened until a task listens.
+/// Every packet on the machine passes a tap's filter, so there is one only while a task listens.
+/// Opening and closing it wait for every CPU, which the control thread must not do.
+#[derive(Default)]
+enum Source {
+    #[default]
+    Closed,
+    Opening(JoinHandle<Result<Tap>>),
+    Open(Tap),
+    Refused,
+}
+
+impl Source {
+    fn refused(error: impl std::fmt::Display) -> Self {
+        tracing::warn!(%error, "time outside spans is sampled, and not timed for each request");
+        Self::Refused
+    }
+
+    /// Its next state, on the way to watching `ports`.
+    fn towards(self, ports: &[u16]) -> Self {
+        let aside = thread::Builder::new().name("tap".into());
+        match self {
+            Self::Closed if !ports.is_empty() => {
+                aside.spawn(Tap::open).map_or_else(Self::refused, Self::Opening)
+            }
+            Self::Opening(opening) if opening.is_finished() => match opening.join() {
+                Ok(opened) => {
+                    opened.map_or_else(Self::refused, |tap| Self::Open(tap).towards(ports))
+                }
+                Err(panic) => std::panic::resume_unwind(panic),
+            },
+            Self::Open(tap) if ports.is_empty() => {
+                let _else_closed_here = aside.spawn(move || drop(tap));
+                Self::Closed
+            }
+            Self::Open(tap) => tap.watch(ports).map_or_else(Self::refused, |()| Self::Open(tap)),
+            unchanged => unchanged,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Timing {
-    tap: Option<Tap>,
-    refused: bool,
+    source: Source,
     ports: BTreeMap<u16, Port>,
     lost_packets: Option<Mono>,
 }
@@ -51,7 +95,7 @@ pub(crate) struct Timing {
 impl Timing {
     /// Starts timing a port that its task listens on, if that is allowed.
     pub fn watch(&mut self, port: u16, promise: &Promise) {
-        if self.refused || self.ports.contains_key(&port) {
+        if self.ports.contains_key(&port) {
             return;
         }
         let watched = Port {
@@ -74,26 +118,22 @@ impl Timing {
 
     fn set_filter(&mut self) {
         let ports: Vec<u16> = self.ports.keys().copied().collect();
-        let tap = self.tap.take().map_or_else(Tap::open, Ok);
-        match tap.and_then(|tap| tap.watch(&ports).map(|()| tap)) {
-            Ok(tap) => self.tap = Some(tap),
-            Err(error) => {
-                tracing::warn!(%error, "time outside spans is sampled, and not timed for each request");
-                self.refused = true;
-                self.ports.clear();
-            }
-        }
+        self.source = std::mem::take(&mut self.source).towards(&ports);
     }
 
     /// Whether every request at the port is seen.
     pub fn covers(&self, now: Mono, port: u16) -> bool {
-        self.ports.contains_key(&port)
+        matches!(self.source, Source::Open(_))
+            && self.ports.get(&port).is_some_and(|port| !port.exchanges.is_full())
             && self.lost_packets.is_none_or(|at| now.since(at) > DISTRUST)
     }
 
     /// Follows the packets since the last tick.
     pub fn read_packets(&mut self, now: Mono) {
-        let Some(tap) = &mut self.tap else { return };
+        if matches!(self.source, Source::Opening(_)) {
+            self.set_filter();
+        }
+        let Source::Open(tap) = &mut self.source else { return };
         let complete = tap.drain(|packet| {
             if let Some(segment) = Segment::parse(packet.headers, packet.outgoing)
                 && let Some(port) = self.ports.get_mut(&segment.port)
@@ -111,18 +151,21 @@ impl Timing {
 
     /// Pairs the port's exchanges with its task's new `spans`.
     pub fn settle(&mut self, port: u16, spans: &Spans) -> PortReading {
-        let Some(port) = self.ports.get_mut(&port) else { return PortReading::default() };
+        let (Source::Open(_), Some(port)) = (&self.source, self.ports.get_mut(&port)) else {
+            return PortReading::default();
+        };
         let (now, wall) = clock::now_and_wall_nanos();
         let wall = Duration::from_nanos(wall);
         let spans = spans.take_times();
         port.workers.add(&spans);
         port.spans += spans.len();
-        let requests = port.pairing.settle(wall, &spans).into_iter();
-        let requests = requests.map(|request| (request.answered, request.took, false));
+        let Paired { requests, suspects } = port.pairing.settle(wall, &spans);
+        let requests = requests.iter().map(|request| (request.answered, request.took, false));
         port.timed.record(Clocks { now, wall, fleet: wall }, requests);
         let stuck_for = wall.saturating_sub(port.exchanges.stuck_since().unwrap_or(wall));
         PortReading {
             timed: port.timed.take(),
+            suspects,
             stuck_for,
             likely_tail: port.review(now, wall),
             ..PortReading::default()

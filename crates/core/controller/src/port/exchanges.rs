@@ -69,7 +69,7 @@ impl Exchanges {
     /// Takes the port's next packet, and returns the exchange that it ends.
     pub fn follow(&mut self, at: Duration, segment: &Segment) -> Option<Exchange> {
         let starts = !segment.outgoing && (segment.opens || segment.has_data);
-        let connection = if starts && self.connections.len() < MAX_CONNECTIONS {
+        let connection = if starts && !self.is_full() {
             self.connections.entry(segment.client).or_default()
         } else {
             self.connections.get_mut(&segment.client)?
@@ -99,6 +99,11 @@ impl Exchanges {
             ended = ended.or(self.connections.remove(&segment.client)?.answer(at));
         }
         ended
+    }
+
+    /// Whether new connections go unseen.
+    pub fn is_full(&self) -> bool {
+        self.connections.len() >= MAX_CONNECTIONS
     }
 
     /// Since when several requests have waited with no reply to any, if they have.

@@ -15,6 +15,6 @@ mod segment;
 mod workers;
 
 pub use exchanges::{Exchange, Exchanges};
-pub use pairing::Pairing;
+pub use pairing::{Paired, Pairing};
 pub use segment::Segment;
 pub use workers::Workers;

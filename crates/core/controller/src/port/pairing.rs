@@ -4,6 +4,9 @@
 //! request has a span. So each exchange must claim a span that started during it. The timely ones
 //! claim first, and a late one counts only if a span is left over. While every span has a timely
 //! exchange, nothing is late, whatever else the port carries.
+//!
+//! A span may also lack an exchange, and a long poll would then claim it. So late requests are
+//! certain only while they account for nearly all that is left over on both sides.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,7 +23,7 @@ const EXPORTED: Duration = Duration::from_millis(250);
 const LEFT_OVER: Duration = Duration::from_millis(300);
 /// Among many requests at once, the span that is left over is a later one than the late request's own.
 const DRIFT: Duration = Duration::from_secs(1);
-/// How long an exchange waits for a span. A span waits twice as long, for a reply behind a full link.
+/// How long an exchange waits for a span, and a span for a reply that is behind a full link.
 const PATIENCE: Duration = Duration::from_millis(2500);
 /// The most spans, and the most exchanges of each kind, that wait. The oldest make way.
 const MAX_WAITING: usize = 1 << 15;
@@ -31,20 +34,29 @@ const LEAST_PAIRED: f64 = 0.8;
 /// What one call leaves of the earlier counts. At ten calls a second they fade over about 5 s.
 const FADE: f64 = 0.98;
 
-/// Fading counts of the spans that have an exchange, and of all spans.
+/// Fading counts of the exchanges or spans that were paired, and of all of them.
 #[derive(Debug, Default)]
 struct Share {
     paired: f64,
-    spans: f64,
+    all: f64,
 }
 
 impl Share {
     /// Adds one tick's counts, and says whether enough are paired.
-    fn is_enough_with(&mut self, paired: usize, spans: usize) -> bool {
+    fn is_enough_with(&mut self, paired: usize, all: usize) -> bool {
         self.paired = self.paired * FADE + paired as f64;
-        self.spans = self.spans * FADE + spans as f64;
-        self.paired >= LEAST_PAIRED * self.spans
+        self.all = self.all * FADE + all as f64;
+        self.paired >= LEAST_PAIRED * self.all
     }
+}
+
+/// What one tick's pairing found.
+#[derive(Debug, Default)]
+pub struct Paired {
+    /// The exchanges that proved to be requests.
+    pub requests: Vec<Exchange>,
+    /// How many late ones found a span that may not have been theirs.
+    pub suspects: u64,
 }
 
 /// One task's spans and exchanges that have yet to be paired.
@@ -64,6 +76,8 @@ pub struct Pairing {
     /// The most that could be paired, which is known at once, and what was, which takes seconds.
     possible: Share,
     achieved: Share,
+    /// The late exchanges that found a span, among all that the timely ones left over.
+    explained: Share,
 }
 
 impl Pairing {
@@ -79,6 +93,7 @@ impl Pairing {
             added: 0,
             possible: Share::default(),
             achieved: Share::default(),
+            explained: Share::default(),
         }
     }
 
@@ -90,14 +105,14 @@ impl Pairing {
     }
 
     /// Takes the start and end of each span that has arrived since the last call, which should be a
-    /// tick ago. Returns the exchanges that have now proved to be requests.
-    pub fn settle(&mut self, now: Duration, spans: &[(Duration, Duration)]) -> Vec<Exchange> {
+    /// tick ago.
+    pub fn settle(&mut self, now: Duration, spans: &[(Duration, Duration)]) -> Paired {
         let possible = self.possible.is_enough_with(std::mem::take(&mut self.added), spans.len());
         for &(start, end) in spans.iter().filter(|_| possible) {
             self.serial = self.serial.wrapping_add(1);
             self.spans.insert((start, self.serial), end);
         }
-        let unclaimed = self.expire(now);
+        let (unclaimed, unfounded) = self.expire(now);
 
         let mut requests = Vec::new();
         let earliest = spans.iter().map(|&(start, _)| start).min().unwrap_or(Duration::MAX);
@@ -111,30 +126,34 @@ impl Pairing {
                 push_bounded(&mut self.unpaired, exchange);
             }
         }
+        let timely = requests.len();
         self.late.retain(|exchange| {
             let claimed = exchange.answered + EXPORTED <= now
                 && claim(&mut self.spans, exchange, DRIFT, now.saturating_sub(LEFT_OVER));
             requests.extend(claimed.then_some(*exchange));
             !claimed
         });
+        let late = requests.len() - timely;
+        let certain = self.explained.is_enough_with(late, late + unclaimed + unfounded);
         if !self.achieved.is_enough_with(requests.len(), requests.len() + unclaimed) {
-            requests.clear();
+            return Paired::default();
         }
-        requests
+        let suspects = if certain { 0 } else { requests.drain(timely..).len() as u64 };
+        Paired { requests, suspects }
     }
 
-    /// Returns how many spans it gave up on. The wall clock may also have stepped back.
-    fn expire(&mut self, now: Duration) -> usize {
-        let held = self.spans.len();
+    /// Returns how many spans and late exchanges it gave up on. The wall clock may also have stepped back.
+    fn expire(&mut self, now: Duration) -> (usize, usize) {
+        let held = (self.spans.len(), self.late.len());
         for queue in [&mut self.fresh, &mut self.unpaired, &mut self.late] {
             while queue.pop_front_if(|old| now.abs_diff(old.answered) > PATIENCE).is_some() {}
         }
         while let Some((_, &end)) = self.spans.first_key_value()
-            && (now.abs_diff(end) > 2 * PATIENCE || self.spans.len() > MAX_WAITING)
+            && (now.abs_diff(end) > PATIENCE || self.spans.len() > MAX_WAITING)
         {
             self.spans.pop_first();
         }
-        held - self.spans.len()
+        (held.0 - self.spans.len(), held.1 - self.late.len())
     }
 }
 

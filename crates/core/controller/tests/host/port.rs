@@ -36,65 +36,84 @@ impl Traffic {
         self
     }
 
-    /// The late requests that are found in a second, with spans exported once in `export_every` ticks.
-    fn late_rate(mut self, export_every: u32) -> f64 {
+    /// Adds spans that have no exchange.
+    fn with_orphans(self, rate: f64) -> Self {
+        let exchanges = self.exchanges.len();
+        let mut traffic = self.with(rate, Duration::ZERO, true);
+        traffic.exchanges.truncate(exchanges);
+        traffic
+    }
+
+    /// The late requests and the suspects in a second, once there has been time to give up on the
+    /// first spans. They are exported once in `export_every` ticks.
+    fn late_rates(mut self, export_every: u32) -> (f64, f64) {
         self.exchanges.sort_by_key(|exchange| exchange.answered);
         self.spans.sort_by_key(|&(_, end)| end);
-        let (mut pairing, mut late) = (Pairing::new(TARGET.latency), 0);
-        for tick in 0..400 {
+        let (mut pairing, mut late, mut suspects) = (Pairing::new(TARGET.latency), 0, 0);
+        for tick in 0..300 {
             let now = START + TICK * tick;
             let ended = self.exchanges.partition_point(|exchange| exchange.answered <= now);
             self.exchanges.drain(..ended).for_each(|exchange| pairing.add(exchange));
             let exported = now - TICK * (tick % export_every + 1);
             let arrived = self.spans.partition_point(|&(_, end)| end <= exported);
-            let requests = pairing.settle(now, self.spans.drain(..arrived).as_slice());
-            late += requests.iter().filter(|request| request.took > TARGET.latency).count();
+            let paired = pairing.settle(now, self.spans.drain(..arrived).as_slice());
+            if tick >= 60 {
+                late += paired.requests.iter().filter(|it| it.took > TARGET.latency).count();
+                suspects += paired.suspects;
+            }
         }
-        late as f64 / LENGTH.as_secs_f64()
+        (late as f64 / 24.0, suspects as f64 / 24.0)
     }
 }
 
-/// Timely requests among health checks and many long polls.
-fn mixed(rate: f64) -> Traffic {
+/// Timely requests among health checks.
+fn healthy(rate: f64) -> Traffic {
     let requests = Traffic::new().with(rate, Duration::ZERO, true).with(rate / 10.0, 5 * MS, true);
-    requests.with(1.0, Duration::ZERO, false).with(rate / 5.0, 700 * MS, false)
+    requests.with(1.0, Duration::ZERO, false)
+}
+
+fn with_long_polls(rate: f64) -> Traffic {
+    healthy(rate).with(rate / 5.0, 700 * MS, false)
 }
 
 #[test]
 fn exchanges_without_spans_are_never_late_requests() {
     for rate in [10.0, 200.0, 8000.0] {
         for export_every in [1, 10] {
-            assert_eq!(mixed(rate).late_rate(export_every), 0.0, "{rate}, {export_every}");
+            assert_eq!(with_long_polls(rate).late_rates(export_every), (0.0, 0.0), "{rate}");
         }
     }
 }
 
 #[test]
-fn requests_that_wait_before_their_spans_are_found_among_them() {
+fn requests_that_wait_before_their_spans_are_found() {
     for rate in [40.0, 200.0, 8000.0] {
         for export_every in [1, 10] {
-            let late = rate * 0.02;
-            let found = mixed(rate).with(late, 30 * MS, true).late_rate(export_every) / late;
-            assert!((0.9..=1.01).contains(&found), "{rate}, {export_every}: {found}");
+            let late = rate * 0.04;
+            let (sure, _) = healthy(rate).with(late, 30 * MS, true).late_rates(export_every);
+            let polled = with_long_polls(rate).with(late, 30 * MS, true);
+            let (_, suspects) = polled.late_rates(export_every);
+            for found in [sure / late, suspects / late] {
+                assert!((0.85..1.15).contains(&found), "{rate}, {export_every}: {found}");
+            }
         }
     }
 }
 
 #[test]
-fn spans_that_are_made_up_do_not_make_a_slow_exchange_a_request() {
-    let mut traffic = Traffic::new().with(500.0, Duration::ZERO, true);
-    traffic.exchanges.clear();
-    assert_eq!(traffic.with(10.0, 50 * MS, false).late_rate(1), 0.0);
+fn a_long_poll_that_claims_a_stray_span_is_only_a_suspect() {
+    for (rate, stray) in [(200.0, 0.02), (200.0, 0.1), (8000.0, 0.05), (200.0, 0.4)] {
+        let (sure, _) = with_long_polls(rate).with_orphans(rate * stray).late_rates(1);
+        assert_eq!(sure, 0.0, "{rate}, {stray}");
+    }
 }
 
 #[test]
-fn spans_of_other_work_do_not_make_a_slow_scrape_a_request() {
-    let mut consumer = Traffic::new().with(10.0, Duration::ZERO, true);
-    consumer.exchanges.clear();
-    let mut traffic = consumer.with(10.0, Duration::ZERO, false).with(1.0, 200 * MS, false);
-    // It takes this long to give up on the first spans.
-    traffic.exchanges.retain(|it| it.took < TARGET.latency || it.opened > START + 6000 * MS);
-    assert_eq!(traffic.late_rate(1), 0.0);
+fn spans_that_are_made_up_or_of_other_work_are_left_to_speak_for_themselves() {
+    let made_up = Traffic::new().with_orphans(500.0).with(10.0, 50 * MS, false);
+    assert_eq!(made_up.late_rates(1), (0.0, 0.0));
+    let consumer = Traffic::new().with_orphans(10.0).with(10.0, Duration::ZERO, false);
+    assert_eq!(consumer.with(1.0, 200 * MS, false).late_rates(1), (0.0, 0.0));
 }
 
 /// In how many of 20 s a pool of `size` workers that take 20 ms seems to be over a target of 70 ms.

@@ -2,6 +2,7 @@
 
 use tailbound_ledger::{Obstacle, Outcome, Refusal};
 use tailbound_model::{Millicores, PromiseState};
+use tailbound_wire::Doubt;
 
 use crate::world::{HEALTHY, Program, World, submit};
 
@@ -252,6 +253,9 @@ fn a_promise_shows_each_of_its_states() {
     for (program, seconds, state) in [
         (HEALTHY, 2, PromiseState::Probation),
         (HEALTHY, 8, PromiseState::Holding),
+        (Program { doubt: Some(Doubt::Overdue), ..HEALTHY }, 1, PromiseState::AtRisk),
+        (Program { earlier_bad: 0xf_0000_f000, ..HEALTHY }, 60, PromiseState::Holding),
+        (Program { earlier_bad: 0xf_0000_f000_0f00, ..HEALTHY }, 1, PromiseState::AtRisk),
         (Program { tail: 0.95, ..HEALTHY }, 1, PromiseState::AtRisk),
         (Program { tail: 3.0, ..HEALTHY }, 1, PromiseState::Broken),
         (Program { requests: 200, ..HEALTHY }, 1, PromiseState::OverRate),

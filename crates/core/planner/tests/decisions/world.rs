@@ -12,7 +12,7 @@ use tailbound_ledger::{
 use tailbound_model::{Class, Incarnation, Memory, Millicores, Mono, Resources, UnixMillis};
 use tailbound_planner::{Dispatcher, Fleet, Planner, Request, Survey, Tenure};
 use tailbound_wire::{
-    BatchUse, Desired, Digest, Ending, Hello, Notice, Phase, Report, Resident, Tail,
+    BatchUse, Desired, Digest, Doubt, Ending, Hello, Notice, Phase, Report, Resident, Tail,
     TaskAssignment, TaskStatus, Throttle, Work,
 };
 
@@ -30,6 +30,7 @@ pub struct Program {
     pub worst: f32,
     /// Its bad windows, if its tail is not over target now.
     pub earlier_bad: u64,
+    pub doubt: Option<Doubt>,
     pub syncs: bool,
     pub starts: bool,
     /// Whether its host ever reports it running.
@@ -45,6 +46,7 @@ pub const IDLE: Program = Program {
     tail: 0.0,
     worst: 0.0,
     earlier_bad: 0,
+    doubt: None,
     syncs: false,
     starts: true,
     heard: true,
@@ -301,7 +303,7 @@ impl World {
                 bad_windows,
                 tail,
                 recurring: None,
-                doubt: None,
+                doubt: self.program(&task).doubt,
                 waits_for_disk: syncs,
             };
             digest.residents.extend((task.template.class == Class::Guaranteed).then_some(resident));
