@@ -12,8 +12,11 @@ use tailbound_model::{JobName, MAX_MEASUREMENT_AGE, Mono, Resources, TaskId};
 
 use crate::{Planner, Request, Survey, placement::Urgency};
 
-/// A job with more replicas than this takes longer to plan than an entry takes to commit.
-const MANY_REPLICAS: u32 = 64;
+/// A job with more replicas than this takes over 10 ms to plan.
+const MANY_REPLICAS: u32 = 256;
+
+/// A plan with no more changes than this is made again in about a millisecond.
+const FEW_CHANGES: usize = 32;
 
 /// How much work it is to plan a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +34,9 @@ impl Request {
     pub fn effort(&self, ledger: &Ledger) -> Effort {
         let present = self.job().and_then(|name| ledger.job_named(name.as_str()));
         let (spec, asked) = match (self, present) {
+            (Self::Submit { spec }, Some(job)) if !job.stopped && job.current.spec == *spec => {
+                return Effort::Trivial;
+            }
             (Self::Submit { spec }, _) => (&**spec, spec.shape.count()),
             (Self::Scale { replicas, .. }, Some(job)) => (job.spec(), *replicas),
             (Self::Restart { .. } | Self::Rollback { .. }, Some(job)) => (job.spec(), 0),
@@ -48,7 +54,6 @@ impl Request {
 #[derive(Debug)]
 pub struct Prepared {
     command: Command,
-    effort: Effort,
     measured: Mono,
     name: JobName,
     before: Option<Job>,
@@ -97,12 +102,12 @@ impl Planner {
         if_version: Option<u32>,
         key: Option<RequestKey>,
     ) -> Option<Prepared> {
-        let effort = request.effort(survey.ledger);
-        let name = request.job().filter(|_| effort != Effort::Trivial)?.clone();
+        let name =
+            request.job().filter(|_| request.effort(survey.ledger) != Effort::Trivial)?.clone();
         let command = self.admit(survey, request, if_version, key);
         let before = survey.ledger.job_named(name.as_str()).cloned();
         let version = NewVersion::of(survey.ledger, &command.changes);
-        Some(Prepared { command, effort, measured: survey.now, name, before, version })
+        Some(Prepared { command, measured: survey.now, name, before, version })
     }
 }
 
@@ -155,7 +160,7 @@ impl Prepared {
     /// whose age is now over the limit, is checked again for a large plan. A small one is given up,
     /// since planning it again is cheap and may find a better host.
     pub fn adopt(self, survey: Survey) -> Option<Command> {
-        let Self { mut command, effort, measured, name, before, version } = self;
+        let Self { mut command, measured, name, before, version } = self;
         if survey.ledger.job_named(name.as_str()) != before.as_ref() {
             return None;
         }
@@ -163,15 +168,15 @@ impl Prepared {
         let id = before.map_or(survey.ledger.next_job_id(), |job| job.id);
         version.job.id = id;
         let waited = survey.now.since(measured).as_nanos().div_ceil(1_000_000);
+        let is_large = command.changes.len() > FEW_CHANGES;
         let age_now = |host: HostId, age: u32, holder: Option<TaskId>| {
             let (host, age) = (survey.ledger.host(host), u128::from(age) + waited);
             survey.port_room(host, &version.job, holder).ok()?;
             let unchanged = Books::of(host) == version.claims[&host.id].books;
-            match effort {
-                _ if unchanged && age <= MAX_MEASUREMENT_AGE.as_millis() => Some(age as u32),
-                Effort::Large => version.check_again(&survey, host),
-                Effort::Trivial | Effort::Small => None,
+            if unchanged && age <= MAX_MEASUREMENT_AGE.as_millis() {
+                return Some(age as u32);
             }
+            is_large.then(|| version.check_again(&survey, host)).flatten()
         };
         for change in &mut command.changes {
             match change {
