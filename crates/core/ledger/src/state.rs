@@ -145,7 +145,7 @@ impl Ledger {
     }
 
     /// The services and schedules that are not stopped, from `first` on, in order of id.
-    pub fn tended_from(&self, first: JobId) -> impl Iterator<Item = &Job> {
+    pub fn tended_from(&self, first: JobId) -> impl DoubleEndedIterator<Item = &Job> {
         self.tended.range(first..).map(|id| &*self.jobs[id])
     }
 

@@ -3,6 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap},
+    time::Duration,
 };
 
 use rand::{RngExt, rngs::SmallRng};
@@ -17,6 +18,10 @@ use crate::{
 
 /// The most placements in one log entry, which bounds how long it can hold up an admission.
 const MAX_PLACEMENTS: usize = 1000;
+/// In its place while services are being admitted, since their entries are applied after these.
+const MAX_PLACEMENTS_AMONG_ADMISSIONS: usize = 200;
+/// More admissions are expected for this long after the last.
+const ADMISSIONS_EXPECTED: Duration = Duration::from_secs(1);
 /// The most hosts looked at in one call, so that a full cluster costs no more than an empty one.
 const MAX_LOOKS: usize = 20_000;
 /// The fewest hosts with room that are compared for a job; one for each task if that is more.
@@ -60,10 +65,11 @@ impl Dispatcher {
             hopeless: Vec::new(),
         };
         let (mut changes, mut placed) = (Vec::new(), 0);
-        let turn = (MAX_PLACEMENTS / waiting.len().max(1)).max(32);
+        let most = most_placements(survey);
+        let turn = (most / waiting.len().max(1)).max(32);
         let first = self.next_job;
         for &id in waiting.range(first..).chain(waiting.range(..first)) {
-            if placed >= MAX_PLACEMENTS || round.looks >= MAX_LOOKS {
+            if placed >= most || round.looks >= MAX_LOOKS {
                 break;
             }
             let Some(job) = survey.ledger.job(id) else { continue };
@@ -79,6 +85,14 @@ impl Dispatcher {
         }
         changes
     }
+}
+
+fn most_placements(survey: &Survey) -> usize {
+    let newest = survey.ledger.tended_from(JobId(0)).next_back();
+    let admitting = newest.is_some_and(|job| {
+        job.class().is_committed() && survey.since(job.declared) < ADMISSIONS_EXPECTED
+    });
+    if admitting { MAX_PLACEMENTS_AMONG_ADMISSIONS } else { MAX_PLACEMENTS }
 }
 
 impl<'a> Round<'a> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailbound_ledger::{Outcome, Receipt};
-use tailbound_planner::{Planner, Prepared, Request};
+use tailbound_planner::{Effort, Planner, Prepared, Request};
 
 use crate::world::{HEALTHY, Program, World, submit};
 
@@ -19,6 +19,20 @@ fn adopt(world: &mut World, prepared: Prepared) -> Option<Receipt> {
     let command = prepared.adopt(world.survey())?;
     let Outcome::Accepted(receipt) = world.commit(command) else { panic!("it was not applied") };
     Some(receipt)
+}
+
+#[test]
+fn only_a_change_to_a_large_service_is_a_large_effort() {
+    let mut world = World::new(8, 8.0);
+    let job = "web serve; class = 'reserved'; cpu = 0.1; memory = '16MiB'; replicas = 300";
+    let batch = submit("chores work; tasks = 300");
+    let effort = |world: &World, request: &Request| request.effort(&world.ledger);
+    assert_eq!(effort(&world, &submit(job)), Effort::Large);
+    world.accept(job);
+    assert_eq!(effort(&world, &submit(job)), Effort::Trivial);
+    assert_eq!(effort(&world, &batch), Effort::Trivial);
+    assert_eq!(effort(&world, &submit(SMALL)), Effort::Large);
+    assert_eq!(effort(&world, &submit("other serve; promise")), Effort::Small);
 }
 
 #[test]
@@ -97,4 +111,16 @@ fn a_plan_is_given_up_if_batch_work_has_taken_its_port() {
     world.accept("chores work; tasks = 1; ports = { admin = 9000 }");
     world.run_batch_lane();
     assert_eq!(adopt(&mut world, prepared), None);
+}
+
+#[test]
+fn batch_entries_are_short_only_while_services_are_being_admitted() {
+    let mut world = World::new(20, 32.0);
+    world.accept(SMALL);
+    world.accept("chores work; tasks = 1200; cpu = 0.1; memory = '16MiB'");
+    world.run_batch_lane();
+    assert_eq!(world.tasks("chores").len(), 200);
+    world.now = world.now + Duration::from_secs(1);
+    world.run_batch_lane();
+    assert_eq!(world.tasks("chores").len(), 1200);
 }
