@@ -25,6 +25,7 @@ mod replica;
 mod rescue;
 mod routes;
 mod startup;
+mod threads;
 mod views;
 
 use std::process::ExitCode;
@@ -41,7 +42,10 @@ pub enum Command {
 /// Runs one of this crate's subcommands.
 pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
     // The feed works for milliseconds at a stretch, which no request should have to wait out.
-    let (api, feed) = (daemon::runtime("api")?, daemon::runtime("feed")?);
+    threads::give_way();
+    let feed = daemon::runtime("feed")?;
+    threads::go_first();
+    let api = daemon::runtime("api")?;
     let result = api.block_on(startup::run(options, feed.handle()));
     // The lanes' threads never end, and hold nothing that is not in the log.
     api.shutdown_background();

@@ -14,6 +14,7 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 
 use super::{ApiError, ApiResult};
+use crate::threads;
 
 /// Beyond this, walking the ledger waits for memory and not for a core.
 const MAX_THREADS: usize = 8;
@@ -23,6 +24,7 @@ static READERS: LazyLock<ThreadPool> = LazyLock::new(|| {
     ThreadPoolBuilder::new()
         .num_threads(half.min(MAX_THREADS))
         .thread_name(|_| "reader".into())
+        .start_handler(|_| threads::give_way())
         // A panic has been printed by now, and fails its own request alone.
         .panic_handler(drop)
         .build()

@@ -22,7 +22,7 @@ use tailbound_planner::{Fleet, Tenure};
 use tailbound_transport::clock;
 use tokio::{runtime::Handle, sync::mpsc, task::JoinSet};
 
-use crate::{metrics::LaneMeter, replica::Replica};
+use crate::{metrics::LaneMeter, replica::Replica, threads};
 
 /// The pause before a leader that cannot confirm its quorum asks again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -36,11 +36,16 @@ pub fn spawn(
 ) {
     let (found, needy) = mpsc::channel(scout::MAX_FOUND);
     let scout = scout::run(replica.clone(), found);
-    parts.spawn_blocking(|| Handle::current().block_on(scout));
+    parts.spawn_blocking(|| run_giving_way(scout));
     let admission = admission::run(replica.clone(), submissions, needy);
     parts.spawn_blocking(|| Handle::current().block_on(admission));
     let batch = batch::run(replica.clone(), requests);
-    parts.spawn_blocking(|| Handle::current().block_on(batch));
+    parts.spawn_blocking(|| run_giving_way(batch));
+}
+
+fn run_giving_way(lane: impl Future<Output = ()>) {
+    threads::give_way();
+    Handle::current().block_on(lane);
 }
 
 /// One loop during one term as leader.
