@@ -19,12 +19,15 @@ use super::{
 };
 use crate::{
     credentials,
-    http::{ApiResult, Cleared, Name, Query, json_aside, one_by_one},
+    http::{ApiResult, Cleared, Name, Query, aside, json_aside, one_by_one},
     replica::Replica,
     views,
 };
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(30);
+
+/// Listed in a few tenths of a millisecond.
+const FEW_TASKS: usize = 100;
 
 pub async fn endpoints(
     State(replica): State<Arc<Replica>>,
@@ -33,14 +36,23 @@ pub async fn endpoints(
     Query(query): Query<WatchQuery>,
 ) -> ApiResult<Json<Endpoints>> {
     let mut watch = Watch::new(&replica, patience(query.wait, DEFAULT_WAIT)?);
-    let mut answer = tagged(&cleared.ledger, &name)?;
+    let mut answer = look(Ledger::clone(&cleared.ledger), &name).await?;
     drop(cleared);
     while query.tag.as_ref() == Some(&answer.tag)
         && let Some(ledger) = watch.next().await?
     {
-        answer = tagged(&ledger, &name)?;
+        answer = look(ledger, &name).await?;
     }
     Ok(Json(answer))
+}
+
+/// A small job's endpoints wait for no reader, and a large one's hold up no write.
+async fn look(ledger: Ledger, name: &JobName) -> ApiResult<Endpoints> {
+    if find_job(&ledger, name)?.live.len() <= FEW_TASKS {
+        return tagged(&ledger, name);
+    }
+    let name = name.clone();
+    aside(move || tagged(&ledger, &name)).await
 }
 
 fn tagged(ledger: &Ledger, name: &JobName) -> ApiResult<Endpoints> {
