@@ -16,6 +16,9 @@ use serde_json::Value;
 /// Unix time in seconds, by a clock that no fault touches.
 pub type Time = f64;
 
+/// What a replica runs that is never to stay ready for the 2 s that a rollout needs.
+pub const SHORT_LIVED: [&str; 2] = ["sleep", "1"];
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub at: Time,
@@ -51,6 +54,8 @@ pub struct Stage {
     pub hosts: Vec<String>,
     /// The best-effort job that computes without pause wherever breaches are staged.
     pub hog_prefix: String,
+    /// The one job that is written many times.
+    pub shared_job: String,
     /// What a breach adds to each request, in seconds.
     pub breach_delay: f64,
     /// The hosts whose tasks send the counted spans.

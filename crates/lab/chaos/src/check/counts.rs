@@ -1,4 +1,4 @@
-//! Every span counts once, and a window that lacks some does not claim full coverage.
+//! Every span counts once, and no window claims more coverage than its count bears out.
 //!
 //! The counter sends the same number of spans in every second, so each window's count is known.
 
@@ -40,17 +40,18 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             }
             let most = best.entry(second).or_default();
             *most = count.max(*most);
+            let coverage = window["coverage"].as_f64().unwrap_or(1.0);
             let is_kept = during.start > facts.settled && start > history_began;
             let flaw = match count.cmp(&due) {
                 std::cmp::Ordering::Greater => "has too many spans",
                 std::cmp::Ordering::Equal => continue,
-                _ if is_excused(start) => continue,
-                _ if is_kept => "has lost spans",
-                _ if window["coverage"] == 1.0 => "claims full coverage",
+                _ if is_kept && !is_excused(start) => "has lost spans",
+                _ if (count as f64) < (coverage * due as f64).floor() => "overstates its coverage",
                 _ => continue,
             };
             let (server, age) = (&exchange.server, during.end - start);
-            finding.fail(start, format!("{server} {flaw} {age:.1} s later: {count} of {due}"));
+            let said = format!("{count} of {due}, at a coverage of {coverage}");
+            finding.fail(start, format!("{server} {flaw} {age:.1} s later: {said}"));
         }
     }
     for (&second, &count) in best.range(..history_began as u64) {

@@ -6,7 +6,9 @@ use anyhow::{Context, Result};
 use serde_json::Value;
 
 use super::log::{Log, Sighting};
-use crate::history::{Condition, Entry, Exchange, Method, Outcome, Process, Record, Stage, Time};
+use crate::history::{
+    Condition, Entry, Exchange, Method, Outcome, Process, Record, SHORT_LIVED, Stage, Time,
+};
 
 /// An exchange, and when it ended.
 pub type Timed<'a> = (Time, &'a Exchange);
@@ -70,6 +72,11 @@ impl<'a> Job<'a> {
         self.is_guaranteed() || self.spec["class"] == "reserved"
     }
 
+    /// Whether its replicas end by themselves.
+    pub fn is_short_lived(&self) -> bool {
+        list(&self.spec["command"]) == SHORT_LIVED
+    }
+
     pub fn replicas(&self) -> usize {
         self.spec["replicas"].as_u64().unwrap_or(1) as usize
     }
@@ -97,6 +104,8 @@ pub struct Facts<'a> {
     pub load: (u64, u64),
     pub exchanges: Vec<Timed<'a>>,
     pub jobs: BTreeMap<&'a str, Job<'a>>,
+    /// Each write to the shared job, with what it asked for. That job is not among the others.
+    pub deploys: Vec<(&'a Value, Write<'a>)>,
     pub log: Log<'a>,
     pub faults: Vec<(Time, &'a str)>,
     pub spells: Vec<Spell<'a>>,
@@ -131,6 +140,8 @@ impl<'a> Facts<'a> {
         }
         facts.began = began.context("no file holds the start of a recording")?;
         facts.jobs = jobs(&facts.exchanges);
+        facts.jobs.remove(facts.stage.shared_job.as_str());
+        facts.deploys = deploys(&facts.exchanges, &facts.stage.shared_job);
         facts.log = Log::new(facts.answers("/v1/events"), facts.sightings());
         Ok(facts)
     }
@@ -165,7 +176,8 @@ impl<'a> Facts<'a> {
     /// Every answer that names a log position.
     pub fn sightings(&self) -> Vec<Sighting> {
         let writes = self.jobs.values().flat_map(|job| [Some(&job.submit), job.stop.as_ref()]);
-        let writes = writes.flatten().map(|write| (write.index(), write.during.clone()));
+        let writes = writes.flatten().chain(self.deploys.iter().map(|(_, write)| write));
+        let writes = writes.map(|write| (write.index(), write.during.clone()));
         let reads = [self.answers("/v1/hosts"), self.answers("/v1/cluster")].concat();
         let reads = reads.into_iter().map(|(during, _, body)| (body["index"].as_u64(), during));
         let all = writes.chain(reads);
@@ -186,6 +198,14 @@ fn jobs<'a>(exchanges: &[Timed<'a>]) -> BTreeMap<&'a str, Job<'a>> {
         (name, Job { spec: &puts[0].1.request.body, submit: Write::of(puts), stop })
     };
     submits.map(job).collect()
+}
+
+fn deploys<'a>(exchanges: &[Timed<'a>], job: &str) -> Vec<(&'a Value, Write<'a>)> {
+    let mut attempts: BTreeMap<&Option<String>, Vec<Timed>> = BTreeMap::new();
+    for &(at, put) in exchanges.iter().filter(|(_, it)| it.request.body["name"] == job) {
+        attempts.entry(&put.request.key).or_default().push((at, put));
+    }
+    attempts.values().map(|puts| (&puts[0].1.request.body, Write::of(puts))).collect()
 }
 
 /// A JSON array's items, or none.

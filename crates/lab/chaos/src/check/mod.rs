@@ -2,6 +2,7 @@
 
 mod budget;
 mod counts;
+mod deploys;
 mod durability;
 mod facts;
 mod freshness;
@@ -27,7 +28,7 @@ const CLOCK_SLACK: f64 = 0.1;
 
 type Check = fn(&Facts, &mut Finding);
 
-const CHECKS: [(&str, Check); 9] = [
+const CHECKS: [(&str, Check); 10] = [
     ("durability", durability::check),
     ("refusals", quorum::check_refusals),
     ("recovery", quorum::check_recovery),
@@ -36,6 +37,7 @@ const CHECKS: [(&str, Check); 9] = [
     ("freshness", freshness::check),
     ("throttling", throttle::check),
     ("guaranteed tasks", tasks::check),
+    ("deploys", deploys::check),
     ("latency counts", counts::check),
 ];
 

@@ -62,7 +62,8 @@ fn watch(
     let mut last: BTreeMap<u64, (&Process, usize)> = BTreeMap::new();
     for (position, (at, tasks)) in samples.iter().enumerate() {
         for process in *tasks {
-            if !facts.jobs.get(process.job.as_str()).is_some_and(|job| job.is_committed()) {
+            let job = facts.jobs.get(process.job.as_str());
+            if !job.is_some_and(|job| job.is_committed() && !job.is_short_lived()) {
                 continue;
             }
             let before = last.insert(process.task, (process, position)).map(|(before, _)| before);

@@ -19,11 +19,11 @@ pub fn environment(node: &str) -> BTreeMap<String, String> {
 }
 
 /// Puts `node`'s clock this far ahead of the true time.
-pub fn set(node: &str, seconds: i32) -> Result<()> {
+pub fn set(node: &str, seconds: f64) -> Result<()> {
     ensure!(Path::new(&library()).exists(), "{} is missing; install libfaketime", library());
     // One write of a fixed width, so that no reader finds the file empty.
     let file = File::options().create(true).write(true).truncate(false).open(file(node))?;
-    Ok(file.write_all_at(format!("{seconds:+06}\n").as_bytes(), 0)?)
+    Ok(file.write_all_at(format!("{seconds:+09.3}\n").as_bytes(), 0)?)
 }
 
 fn library() -> String {

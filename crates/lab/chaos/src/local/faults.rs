@@ -1,13 +1,12 @@
-//! The faults. Each is undone before it returns.
+//! How each fault is made. Each is undone before it returns.
 
-use std::{fmt, ops::Range, slice};
+use std::{ops::Range, slice};
 
 use anyhow::Result;
-use clap::ValueEnum;
 use rand::RngExt;
 use serde_json::json;
 
-use super::{clocks, rig::Rig};
+use super::{catalogue::Fault, clocks, rig::Rig};
 use crate::{
     history::{Condition, Request},
     record::Api,
@@ -30,85 +29,14 @@ const LAG: Range<f64> = 2.0..4.0;
 const OUTAGE: Range<f64> = 22.0..24.0;
 /// Many times what a server takes to settle a window, and well inside what hosts keep.
 const LONG_SPLIT: Range<f64> = 45.0..60.0;
-const CLOCK_ERROR_SECONDS: Range<i32> = 120..600;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Fault {
-    /// The leader is killed.
-    LeaderKill,
-    /// The leader dies without a packet to say so.
-    LeaderVanish,
-    /// The leader is paused.
-    LeaderPause,
-    /// The leader is paused briefly, again and again, to catch it in mid-decision.
-    LeaderStutter,
-    /// The leader is cut off briefly, again and again.
-    LeaderFlap,
-    /// All followers pause, so that the leader's proposals commit late.
-    FollowersStall,
-    /// The largest minority of the servers is killed, the leader among them.
-    MinorityDown,
-    /// A majority of the servers is killed.
-    MajorityDown,
-    /// The leader is cut off with a minority.
-    MinorityPartition,
-    /// The leader's minority takes a relay and two hosts with it.
-    Split,
-    /// For most of a minute, each side of a split has one of the two hosts whose spans are counted.
-    LongSplit,
-    /// The leader hears nothing, and then is not heard.
-    OneWay,
-    /// The leader and one follower cannot reach each other.
-    PartialPartition,
-    /// One server loses power.
-    PowerLossOne,
-    /// All servers lose power together.
-    PowerLossAll,
-    /// All servers lose power, and an agent is paused as they come back.
-    ColdStart,
-    /// No server runs for over 20 s.
-    Outage,
-    /// A server that alone in its new majority held recent writes comes back with an old disk.
-    OldDisk,
-    /// The same with an empty disk.
-    EmptyDisk,
-    /// The leader dies and is removed, and a new server with its name joins.
-    ServerReplace,
-    /// Every node in turn is stopped with SIGTERM and started, as for an upgrade.
-    RollingRestart,
-    /// An agent pauses, a relay dies and the leader loses power, each before the last is mended.
-    PileUp,
-    /// Each relay is killed in turn.
-    RelayKill,
-    /// Each relay is paused in turn.
-    RelayPause,
-    /// Each relay in turn stops hearing the servers, so their receipts are lost.
-    RelayDeaf,
-    /// All relays are killed.
-    RelaysDown,
-    /// Each agent is killed in turn.
-    AgentKill,
-    /// Each agent is paused in turn.
-    AgentPause,
-    /// All agents pause again and again, so that they and their keepers keep changing over.
-    AgentStutter,
-    /// Each host is cut off in turn.
-    HostCut,
-    /// Committed work fills a host's CPU while batch tasks are starting there.
-    HostBusy,
-    /// Two hosts are cut off for long enough to be given up.
-    HostsLost,
-    /// Two hosts' clocks step minutes ahead and then behind, and their reports come late each time.
-    HostClock,
-    /// The same for the clocks of the leader and a relay.
-    ServerClock,
-}
-
-impl fmt::Display for Fault {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.to_possible_value().expect("none is skipped").get_name())
-    }
-}
+/// Past the 2 minutes for which a host trusts its relay without a server's word, and the 20 s after
+/// which it tries another.
+const LASTING_OUTAGE: Range<f64> = 145.0..155.0;
+/// Long enough that the first windows come as a backlog of minutes.
+const LASTING_SPLIT: Range<f64> = 310.0..330.0;
+const CLOCK_ERROR_SECONDS: Range<f64> = 120.0..600.0;
+/// Within half a second of fleet time, a host counts each span in the second of its timestamp.
+const CLOCK_DRIFT_SECONDS: Range<f64> = 0.3..0.45;
 
 impl Fault {
     pub async fn inflict(self, rig: &mut Rig, api: &Api, leader: &str) -> Result<()> {
@@ -138,6 +66,9 @@ impl Fault {
             Self::LongSplit => {
                 isolate(rig, &[minority, &relays[..1], &hosts[..1]].concat(), LONG_SPLIT).await
             }
+            Self::LastingSplit => {
+                isolate(rig, &[minority, &relays[..1], &hosts[..1]].concat(), LASTING_SPLIT).await
+            }
             Self::OneWay => one_way(rig, leader).await,
             Self::PartialPartition => {
                 cut(rig, &[(leader, &followers[..1]), (&followers[..1], leader)], &[]).await
@@ -149,8 +80,10 @@ impl Fault {
             Self::PowerLossAll => power_loss(rig, &servers, BLINK).await,
             Self::ColdStart => cold_start(rig, &servers, &hosts[..1]).await,
             Self::Outage => kill(rig, &servers, OUTAGE).await,
+            Self::LastingOutage => kill(rig, &servers, LASTING_OUTAGE).await,
             Self::OldDisk | Self::EmptyDisk => amnesia(rig, &servers, self == Self::OldDisk).await,
             Self::ServerReplace => replace(rig, leader).await,
+            Self::Namesake => namesake(rig, leader).await,
             Self::RollingRestart => roll(rig, api, &[servers, relays, hosts].concat()).await,
             Self::PileUp => pile_up(rig, leader).await,
             Self::RelayKill => in_turn(rig, &relays, RESTART, kill).await,
@@ -161,6 +94,7 @@ impl Fault {
                 }
                 Ok(())
             }
+            Self::RelayRevoke => in_turn(rig, &relays, LONG, revoke).await,
             Self::RelaysDown => strand(rig, &relays, &hosts).await,
             Self::AgentKill => in_turn(rig, &hosts, RESTART, kill).await,
             Self::AgentPause => in_turn(rig, &hosts, LONG, pause).await,
@@ -176,6 +110,7 @@ impl Fault {
             Self::HostsLost => isolate(rig, &rig.unsteady_hosts(), OUTAGE).await,
             Self::HostClock => skew(rig, &rig.unsteady_hosts()).await,
             Self::ServerClock => skew(rig, &[leader, &relays[..1]].concat()).await,
+            Self::FleetDrift => drift(rig, &servers).await,
         }
     }
 }
@@ -223,6 +158,25 @@ async fn replace(rig: &mut Rig, server: &[String]) -> Result<()> {
     rig.remove_for_replacement(&server[0])?;
     rig.wait(BLINK).await;
     rig.restart(server)
+}
+
+/// If both acted under the name, one server would have two votes, and two logs.
+async fn namesake(rig: &mut Rig, server: &[String]) -> Result<()> {
+    let mut copy = rig.start_copy(&server[0])?;
+    rig.wait(RESTART).await;
+    isolate(rig, server, LONG).await?;
+    rig.wait(RESTART).await;
+    Ok(copy.kill().await?)
+}
+
+async fn revoke(rig: &mut Rig, relay: &[String], seconds: Range<f64>) -> Result<()> {
+    rig.revoke(&relay[0])?;
+    rig.wait(seconds).await;
+    rig.kill(relay)?;
+    rig.readmit(&relay[0])?;
+    rig.restart(relay)?;
+    rig.wait(RESTART).await;
+    Ok(())
 }
 
 /// Like an operator, it waits until the cluster is whole before it takes the next node.
@@ -346,14 +300,24 @@ async fn saturate(rig: &mut Rig, api: &Api, host: &str) -> Result<()> {
 
 /// A wrong clock could make old measurements look new, so reports come late under it.
 async fn skew(rig: &mut Rig, nodes: &[String]) -> Result<()> {
-    for sign in [1, -1] {
+    for sign in [1.0, -1.0] {
         let error = sign * rig.random.random_range(CLOCK_ERROR_SECONDS);
         nodes.iter().try_for_each(|node| clocks::set(node, error))?;
         rig.wait(RESTART).await;
         deliver_late(rig).await?;
     }
     rig.wait(RESTART).await;
-    nodes.iter().try_for_each(|node| clocks::set(node, 0))
+    nodes.iter().try_for_each(|node| clocks::set(node, 0.0))
+}
+
+/// This moves fleet time against the counted hosts, whose windows must stay exact.
+async fn drift(rig: &mut Rig, servers: &[String]) -> Result<()> {
+    for sign in [1.0, -1.0, 0.0] {
+        let error = sign * rig.random.random_range(CLOCK_DRIFT_SECONDS);
+        servers.iter().try_for_each(|server| clocks::set(server, error))?;
+        rig.wait(LONG).await;
+    }
+    Ok(())
 }
 
 /// Two hosts' last reports wait in paused relays, and arrive when the hosts have long been silent.

@@ -1,5 +1,6 @@
 //! A whole run on one machine: a cluster in namespaces of its own, and the faults put to it.
 
+mod catalogue;
 mod clocks;
 mod disks;
 mod faults;
@@ -13,8 +14,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use catalogue::Fault;
 use clap::ValueEnum;
-use faults::Fault;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use rig::Rig;
 use rustix::thread::UnshareFlags;

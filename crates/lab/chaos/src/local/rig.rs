@@ -5,7 +5,8 @@
 
 use std::{
     collections::BTreeMap,
-    env, fs,
+    env,
+    fs::{self, File},
     ops::Range,
     path::{Path, PathBuf},
     slice,
@@ -18,8 +19,9 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity},
 };
 use tailbound_devcluster::{Cluster, Config, NodeOptions};
+use tokio::process::{Child, Command};
 
-use super::{Options, clocks, disks::Disk, network::Network, output, scratch};
+use super::{Options, clocks, disks::Disk, execute, network::Network, output, scratch};
 use crate::{
     history::{Condition, Entry, Journal},
     record::STEADY_CLOCK,
@@ -32,6 +34,9 @@ const RELAYS: usize = 2;
 /// steady clocks, so there is one host of each of the four kinds.
 const HOSTS: usize = 4;
 const STEADY_HOSTS: usize = 2;
+/// A machine on which nothing runs, until a server is copied to it.
+const SPARE: &str = "spare";
+const COPY_LOG: &str = "copy.log";
 
 pub struct Rig {
     _witnesses: Vec<Witness>,
@@ -52,7 +57,7 @@ impl Rig {
         let [servers, relays, hosts]: [Vec<String>; 3] =
             [names("server", options.servers.into()), names("relay", RELAYS), names("host", HOSTS)];
         let nodes = [&servers[..], &relays, &hosts].concat();
-        let network = Network::build(&nodes)?;
+        let network = Network::build(&[&nodes[..], &[SPARE.to_owned()]].concat())?;
         // Hosts name their cgroups after their folders, so two runs must not share one.
         let dir = PathBuf::from(scratch(&format!("cluster-{}", std::process::id())));
         let mut disks = BTreeMap::new();
@@ -73,7 +78,7 @@ impl Rig {
             if hosts[..STEADY_HOSTS].contains(node) {
                 args.push(format!("--label={}={}", STEADY_CLOCK.0, STEADY_CLOCK.1));
             } else {
-                clocks::set(node, 0)?;
+                clocks::set(node, 0.0)?;
                 prefix.push("env".into());
                 let variables = clocks::environment(node).into_iter();
                 prefix.extend(variables.map(|(name, value)| format!("{name}={value}")));
@@ -159,11 +164,46 @@ impl Rig {
     pub fn remove_for_replacement(&mut self, server: &str) -> Result<()> {
         output(self.cluster.command().args(["cluster", "remove", server]))?;
         self.disks[server].replace()?;
-        let token =
-            output(self.cluster.command().args(["join-token", "server", "--name", server]))?;
-        let mut argv = self.cluster.node(server).argv.iter();
+        self.renew_join_token("server", server)
+    }
+
+    pub fn revoke(&self, relay: &str) -> Result<()> {
+        output(self.cluster.command().args(["revoke", "relay", relay])).map(drop)
+    }
+
+    /// Lets a revoked relay, which must be dead, enrol again at its next start.
+    pub fn readmit(&self, relay: &str) -> Result<()> {
+        fs::remove_dir_all(self.cluster.node(relay).data_dir.join("tls"))?;
+        self.renew_join_token("relay", relay)
+    }
+
+    fn renew_join_token(&self, role: &str, node: &str) -> Result<()> {
+        let token = output(self.cluster.command().args(["join-token", role, "--name", node]))?;
+        let mut argv = self.cluster.node(node).argv.iter();
         let file = argv.find(|word| *word == "--join-token-file").and_then(|_| argv.next());
         Ok(fs::write(file.context("it has no join token")?, token)?)
+    }
+
+    /// Starts a second server under this one's name, from a copy of its folder, on the spare machine.
+    pub fn start_copy(&self, server: &String) -> Result<Child> {
+        let (node, folder) = (self.cluster.node(server), scratch("copy"));
+        let original = node.data_dir.display().to_string();
+        execute("rm", ["-rf", &folder])?;
+        self.pause(slice::from_ref(server))?;
+        execute("cp", ["-a", &original, &folder])?;
+        self.resume(slice::from_ref(server))?;
+
+        let [here, there] = [server, SPARE].map(|name| self.network.address(name).to_string());
+        let argv = node.argv.iter().map(|word| match word.strip_prefix(&here) {
+            Some(port) => format!("{there}{port}"),
+            None if *word == original => folder.clone(),
+            None => word.replace(&Network::namespace(server), &Network::namespace(SPARE)),
+        });
+        let argv: Vec<String> = argv.collect();
+        let log = File::options().create(true).append(true).open(scratch(COPY_LOG))?;
+        let mut command = Command::new(&argv[0]);
+        command.args(&argv[1..]).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
+        command.spawn().context("starting the copy")
     }
 
     pub fn restart(&mut self, nodes: &[String]) -> Result<()> {
@@ -224,6 +264,9 @@ impl Rig {
     pub fn save_logs(&self, folder: &Path) -> Result<()> {
         for node in self.cluster.nodes() {
             fs::copy(&node.log, folder.join(format!("{}.log", node.name)))?;
+        }
+        if fs::exists(scratch(COPY_LOG))? {
+            fs::copy(scratch(COPY_LOG), folder.join(COPY_LOG))?;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! The concurrent clients. Each job has a name of its own, so every sighting of it is unambiguous.
+//! The concurrent clients. Each job or version has a name of its own, so no sighting is ambiguous.
 
 use std::{
     collections::VecDeque,
@@ -9,10 +9,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::Api;
-use crate::{history::Request, sleep};
+use crate::{
+    history::{Request, SHORT_LIVED},
+    sleep,
+};
 
 /// A host has room for this many shares, and each contender asks for one to three.
 const SHARES: u64 = 5;
@@ -20,8 +23,9 @@ const SHARES: u64 = 5;
 const SLIVER: u64 = 100;
 const RECENT_JOBS: usize = 24;
 const EVENTS_PER_PAGE: usize = 1000;
-/// Past the longest split, whose windows are complete only after it, and may not last until the end.
-const LATENCY_LOOKBACK_SECONDS: u64 = 90;
+/// A job of over 64 replicas is planned apart from the others.
+const WIDE_REPLICAS: usize = 70;
+const SHORT_LIVED_SECONDS: f64 = 8.0;
 
 /// A host whose last headroom the clients compete for.
 #[derive(Clone)]
@@ -65,40 +69,83 @@ impl Clients {
     pub async fn contend(self: Arc<Self>) {
         let arena = self.any_arena();
         let (replicas, is_promise) = (1 + self.api.draw(3), self.api.draw(2) == 0);
-        self.borrow(&arena.host, arena.share, replicas, is_promise).await;
+        self.borrow(self.job(Some(arena), arena.share, replicas, is_promise)).await;
+    }
+
+    /// Asks for a share or two of a host, as so many replicas that the job is planned on its own.
+    pub async fn contend_widely(self: Arc<Self>) {
+        let arena = self.any_arena();
+        let millicores = (2 * arena.share / WIDE_REPLICAS as u64).max(1);
+        self.borrow(self.job(Some(arena), millicores, WIDE_REPLICAS, false)).await;
     }
 
     /// Asks for so little that only stale measurements, or the want of a leader, can refuse it.
     pub async fn probe_freshness(self: Arc<Self>) {
-        self.borrow(&self.any_arena().host, 1, 1, true).await;
+        self.borrow(self.job(Some(self.any_arena()), 1, 1, true)).await;
     }
 
-    async fn borrow(&self, host: &str, millicores: u64, replicas: usize, is_promise: bool) {
-        let name = self.new_name();
+    /// Leaves the choice of hosts to the cluster, which must pass over the silent ones.
+    pub async fn roam(self: Arc<Self>) {
+        self.borrow(self.job(None, 1, 3, self.api.draw(2) == 0)).await;
+    }
+
+    /// Submits a first version that keeps exiting, and gives it time to be taken for rolled out.
+    pub async fn deploy_short_lived(self: Arc<Self>) {
+        let mut spec = self.job(Some(self.any_arena()), 1, 1, false);
+        spec["command"] = json!(SHORT_LIVED);
+        self.hold(spec, SHORT_LIVED_SECONDS).await;
+    }
+
+    /// Sends two new versions of the shared job at once, each marked with a name of its own.
+    pub async fn deploy_shared(self: Arc<Self>, first: Value) {
+        let deploy = async || {
+            let (mark, mut spec) = (self.new_name(), first.clone());
+            spec["env"] = json!({ "MARK": mark });
+            self.submit(&Request { key: Some(mark), ..Request::submit(spec) }).await
+        };
+        tokio::join!(deploy(), deploy());
+    }
+
+    fn job(&self, on: Option<&Arena>, millicores: u64, replicas: usize, is_promise: bool) -> Value {
         let mut spec = json!({
-            "name": name, "command": ["sleep", "1000"], "replicas": replicas,
-            "cpu": millicores as f64 / 1e3, "memory": "16MiB", "require": { "host": host },
+            "name": self.new_name(), "command": ["sleep", "1000"], "replicas": replicas,
+            "cpu": millicores as f64 / 1e3, "memory": "16MiB",
         });
+        if let Some(arena) = on {
+            spec["require"] = json!({ "host": arena.host });
+        }
         if is_promise {
             spec["promise"] = "p99 under 1 s at 1 request per second".into();
         } else {
             spec["class"] = "reserved".into();
         }
+        spec
+    }
+
+    async fn borrow(&self, spec: Value) {
+        self.hold(spec, self.api.draw(800) as f64 / 1e3).await;
+    }
+
+    async fn hold(&self, spec: Value, seconds: f64) {
+        let name = spec["name"].as_str().expect("a job has a name").to_owned();
         {
             let mut recent = self.recent.lock();
             recent.push_front(name.clone());
             recent.truncate(RECENT_JOBS);
         }
-        // A definite refusal is not repeated, so that the job must never be seen.
-        let request = Request::submit(spec);
-        let mut outcome = self.api.send(&request).await;
-        if outcome.is_unknown() {
-            outcome = self.api.settle(&request).await;
-        }
-        if outcome.success().is_some() {
-            sleep(self.api.draw(800) as f64 / 1e3).await;
+        if self.submit(&Request::submit(spec)).await {
+            sleep(seconds).await;
             self.api.settle(&Request::stop(&name)).await;
         }
+    }
+
+    /// Whether it was accepted. A definite refusal is not repeated, so that it must never be seen.
+    async fn submit(&self, request: &Request) -> bool {
+        let mut outcome = self.api.send(request).await;
+        if outcome.is_unknown() {
+            outcome = self.api.settle(request).await;
+        }
+        outcome.success().is_some()
     }
 
     /// Submits one short batch task to one server, with no key and no second attempt.
@@ -125,9 +172,14 @@ impl Clients {
         }
     }
 
-    pub async fn read_latency(self: Arc<Self>, job: String) {
+    /// Leaves out its hundreds of stopped tasks, which would be most of the history.
+    pub async fn read_version(self: Arc<Self>, job: String) {
+        self.api.send(&Request::get(format!("/v1/jobs/{job}?limit=1"))).await;
+    }
+
+    pub async fn read_latency(self: Arc<Self>, job: String, seconds: u64) {
         let now = self.api.journal.now() as u64;
-        self.api.send(&Request::get(latency_path(&job, now - LATENCY_LOOKBACK_SECONDS, now))).await;
+        self.api.send(&Request::get(latency_path(&job, now - seconds, now))).await;
     }
 }
 

@@ -23,6 +23,9 @@ use crate::{
 
 /// A restarted server may take 10 s to copy the latency history of a peer.
 const QUIET_SECONDS: f64 = 15.0;
+/// How often the counter's windows are read, and how far back. The second goes past the longest split,
+/// whose windows are complete only after it, and may not last until the end.
+const LATENCY_READS: [(f64, u64); 2] = [(1.0, 90), (3.0, 480)];
 /// Few enough windows that an answer has one page.
 const LATENCY_PAGE_SECONDS: u64 = 100;
 
@@ -63,8 +66,18 @@ impl Recorder {
         recorder.repeat(0.05, 64, &clients, Clients::probe_freshness);
         recorder.repeat(0.025, 64, &clients, Clients::read);
         recorder.repeat(0.5, 4, &clients, Clients::follow_events);
-        let counter = recorder.residents.counter.clone();
-        recorder.repeat(1.0, 8, &clients, move |clients| clients.read_latency(counter.clone()));
+        recorder.repeat(7.0, 2, &clients, Clients::contend_widely);
+        recorder.repeat(0.25, 16, &clients, Clients::roam);
+        recorder.repeat(1.0, 16, &clients, Clients::deploy_short_lived);
+        let shared = recorder.residents.shared.clone();
+        recorder.repeat(5.0, 4, &clients, move |clients| clients.deploy_shared(shared.clone()));
+        let shared = recorder.residents.stage.shared_job.clone();
+        recorder.repeat(0.1, 16, &clients, move |clients| clients.read_version(shared.clone()));
+        for (every, seconds) in LATENCY_READS {
+            let counter = recorder.residents.counter.clone();
+            recorder
+                .repeat(every, 8, &clients, move |it| it.read_latency(counter.clone(), seconds));
+        }
         for server in recorder.api.servers() {
             recorder.repeat(0.5, 16, &clients, move |clients| clients.submit_batch(server.clone()));
         }
@@ -119,6 +132,11 @@ impl Recorder {
         if api.poll("the batch queue to empty", None, "/v1/cluster", is_idle).await.is_err() {
             self.ask_after_unfinished_jobs().await?;
         }
+
+        let shared = format!("/v1/jobs/{}", self.residents.stage.shared_job);
+        let is_deployed = |job: &Value| (job["state"] == "running").then_some(());
+        // Giving up is logged, and the rest can still be read.
+        let _ = api.poll("the last deploy to end", None, &shared, is_deployed).await;
 
         let windows: Vec<_> = self.residents.load.drain(..).flat_map(|it| it.finish()).collect();
         let requests: u64 = windows.iter().map(|window| window.count()).sum();

@@ -32,6 +32,8 @@ const COUNTER_PORT: u16 = 7499;
 pub struct Residents {
     pub jobs: Vec<String>,
     pub counter: String,
+    /// The first version of the job that is deployed again and again.
+    pub shared: Value,
     pub stage: Stage,
     /// The hosts that have a hog, with their services' addresses.
     pub breached: Vec<(String, SocketAddr)>,
@@ -41,7 +43,8 @@ pub struct Residents {
 }
 
 impl Residents {
-    /// Puts a loaded service on every host, a hog on every other one, and one counter across hosts.
+    /// Puts a loaded service on every host, a hog on every other one, one counter across hosts,
+    /// and the shared job.
     pub async fn admit(api: &Api, run: &str, options: &Options) -> Result<Self> {
         let hosts = api.hosts().await?;
         let name = |host: &Value| host["name"].as_str().unwrap_or_default().to_owned();
@@ -53,6 +56,7 @@ impl Residents {
             servers: api.servers(),
             hosts: hosts.iter().map(name).collect(),
             hog_prefix: format!("{run}-hog-"),
+            shared_job: format!("{run}-shared"),
             breach_delay: BREACH_DELAY.as_secs_f64(),
             spans_per_second: SPANS_PER_SECOND * counted_hosts.len() as u64,
             counted_hosts,
@@ -64,9 +68,9 @@ impl Residents {
             "cpu": 0.05, "memory": "64MiB", "require": { label: steady },
             "ports": { "only": COUNTER_PORT },
         });
-        let (jobs, breached, contested, load) = Default::default();
+        let (jobs, shared, breached, contested, load) = Default::default();
         let mut residents =
-            Self { jobs, counter: name(&counter), stage, breached, contested, load };
+            Self { jobs, counter: name(&counter), shared, stage, breached, contested, load };
         for (position, host) in hosts.iter().enumerate() {
             let cores = host["budget"]["cpu"].as_f64().unwrap_or(1.0).ceil();
             let host = name(host);
@@ -96,6 +100,12 @@ impl Residents {
             residents.breached.push((host, address));
         }
         residents.start(api, counter).await?;
+        residents.shared = json!({
+            "name": residents.stage.shared_job, "command": ["sleep", "100000"], "replicas": 2,
+            "class": "reserved", "cpu": 0.001, "memory": "16MiB",
+            "require": { "host": residents.contested.last() },
+        });
+        residents.start(api, residents.shared.clone()).await?;
         Ok(residents)
     }
 

@@ -1,5 +1,6 @@
 //! Each check passes a sound history, and fails one that differs from it by a single wrong.
 
+mod deploys;
 mod story;
 
 use serde_json::{Value, json};
@@ -229,14 +230,16 @@ fn a_window_must_count_each_span_once() {
     let read = |at, count, coverage| broken(|story| story.window(at, 20, count, coverage));
     assert_eq!(read(22.0, SPANS / 2, 0.5), NONE);
     assert_eq!(read(22.0, SPANS / 2, 1.0), ["latency counts"]);
+    assert_eq!(read(22.0, SPANS / 2, 0.75), ["latency counts"]);
     assert_eq!(read(22.0, SPANS + 1, 1.0), ["latency counts"]);
     assert_eq!(read(END + 1.0, SPANS - 1, 0.5), ["latency counts"]);
-    let short_after = |condition| {
+    let short_after = |condition, coverage| {
         broken(|story| {
             story.spell(HOST, condition, 21.0..25.0);
-            story.window(END + 1.0, 20, SPANS / 2, 0.5);
+            story.window(END + 1.0, 20, SPANS / 2, coverage);
         })
     };
-    assert_eq!(short_after(Condition::Down), NONE);
-    assert_eq!(short_after(Condition::Stopped), ["latency counts"]);
+    assert_eq!(short_after(Condition::Down, 0.5), NONE);
+    assert_eq!(short_after(Condition::Down, 1.0), ["latency counts"]);
+    assert_eq!(short_after(Condition::Stopped, 0.5), ["latency counts"]);
 }

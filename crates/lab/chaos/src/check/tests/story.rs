@@ -8,6 +8,7 @@ use crate::history::{Condition, Entry, Exchange, Outcome, Process, Record, Reque
 
 pub const SERVER: &str = "server";
 pub const HOST: &str = "host";
+pub const SHARED: &str = "shared";
 pub const SPANS: u64 = 100;
 pub const END: Time = 60.0;
 
@@ -40,6 +41,7 @@ impl Story {
             servers: vec![SERVER.into()],
             hosts: vec![HOST.into()],
             hog_prefix: "hog".into(),
+            shared_job: SHARED.into(),
             breach_delay: 0.3,
             counted_hosts: vec![HOST.into()],
             spans_per_second: SPANS,
