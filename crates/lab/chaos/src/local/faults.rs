@@ -10,6 +10,7 @@ use super::{catalogue::Fault, clocks, rig::Rig};
 use crate::{
     history::{Condition, Request},
     record::Api,
+    sleep,
 };
 
 /// Past the 5 s in which a server must refuse, and the 3 s for which measurements are good, but
@@ -34,6 +35,7 @@ const LONG_SPLIT: Range<f64> = 45.0..60.0;
 const LASTING_OUTAGE: Range<f64> = 145.0..155.0;
 /// Long enough that the first windows come as a backlog of minutes.
 const LASTING_SPLIT: Range<f64> = 310.0..330.0;
+const BACKLOG_SPEED: f64 = 10.0;
 const CLOCK_ERROR_SECONDS: Range<f64> = 120.0..600.0;
 /// Within half a second of fleet time, a host counts each span in the second of its timestamp.
 const CLOCK_DRIFT_SECONDS: Range<f64> = 0.3..0.45;
@@ -67,7 +69,9 @@ impl Fault {
                 isolate(rig, &[minority, &relays[..1], &hosts[..1]].concat(), LONG_SPLIT).await
             }
             Self::LastingSplit => {
-                isolate(rig, &[minority, &relays[..1], &hosts[..1]].concat(), LASTING_SPLIT).await
+                isolate(rig, &[minority, &relays[..1], &hosts[..1]].concat(), LASTING_SPLIT)
+                    .await?;
+                catch_up(rig, LASTING_SPLIT).await
             }
             Self::OneWay => one_way(rig, leader).await,
             Self::PartialPartition => {
@@ -80,7 +84,10 @@ impl Fault {
             Self::PowerLossAll => power_loss(rig, &servers, BLINK).await,
             Self::ColdStart => cold_start(rig, &servers, &hosts[..1]).await,
             Self::Outage => kill(rig, &servers, OUTAGE).await,
-            Self::LastingOutage => kill(rig, &servers, LASTING_OUTAGE).await,
+            Self::LastingOutage => {
+                kill(rig, &servers, LASTING_OUTAGE).await?;
+                catch_up(rig, LASTING_OUTAGE).await
+            }
             Self::OldDisk | Self::EmptyDisk => amnesia(rig, &servers, self == Self::OldDisk).await,
             Self::ServerReplace => replace(rig, leader).await,
             Self::Namesake => namesake(rig, leader).await,
@@ -143,6 +150,14 @@ async fn power_loss(rig: &mut Rig, servers: &[String], seconds: Range<f64>) -> R
     rig.cut_power(servers)?;
     rig.wait(seconds).await;
     rig.restart(servers)
+}
+
+/// Hosts deliver what they kept "about ten times as fast" as it passed. If all servers died before
+/// that had been read, nobody could say whether it had come.
+async fn catch_up(rig: &mut Rig, absence: Range<f64>) -> Result<()> {
+    sleep(absence.end / BACKLOG_SPEED).await;
+    rig.wait(LONG).await;
+    Ok(())
 }
 
 /// The servers have nothing recent of the host, and must still wait their 15 s before giving it up.
