@@ -15,6 +15,8 @@ const MAX_DEBT: f64 = 2.0;
 /// Reserved work overruns from this share of its reservation on. The agent and other processes take
 /// some of a full host, so even a job that wants every CPU may get a little less than it reserved.
 const RESERVED_SHARE: f64 = 0.9;
+/// A weight below this marks a task as idle, which is only for one that reserves no more.
+const LEAST: Millicores = Millicores(2);
 
 /// How far one committed task has run ahead of its reservation.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,7 +48,11 @@ impl Overrun {
             self.debt = (self.debt + spent - due).clamp(0.0, MAX_DEBT);
         }
         self.yielding = self.debt > if self.yielding { 0.0 } else { grace };
-        if self.yielding { Millicores(reserved.0 / divisor) } else { reserved }
+        if self.yielding {
+            Millicores(reserved.0 / divisor).max(LEAST).min(reserved)
+        } else {
+            reserved
+        }
     }
 }
 
@@ -82,6 +88,17 @@ mod tests {
     #[test]
     fn a_reserved_task_that_a_full_host_holds_just_under_its_reservation_yields_too() {
         assert_eq!(weights(Class::Reserved, &[1.55, 1.55, 1.55]), [1600, 25, 25]);
+    }
+
+    #[test]
+    fn an_overrun_alone_never_brings_a_weight_down_to_that_of_an_idle_task() {
+        for (reserved, least) in [(100, 2), (1, 1)] {
+            let mut overrun = Overrun::default();
+            let mut weigh =
+                |time| overrun.weigh(Mono(0) + time, time, Class::Reserved, Millicores(reserved));
+            weigh(Duration::ZERO);
+            assert_eq!(weigh(Duration::from_secs(1)), Millicores(least));
+        }
     }
 
     #[test]
