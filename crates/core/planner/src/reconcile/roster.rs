@@ -80,8 +80,10 @@ impl Surplus {
     }
 }
 
+/// Only the time until its host was last measured counts, or a silent host would prove readiness.
 fn stays_ready(survey: &Survey, replica: &Replica) -> bool {
-    replica.is_ready() && survey.since(replica.task.since) >= SETTLE
+    let settled = |age| survey.since(replica.task.since) >= SETTLE + age;
+    replica.is_ready() && survey.age(replica.host).is_some_and(settled)
 }
 
 impl<'a> Roster<'a> {

@@ -27,6 +27,19 @@ fn run_at_full_strength(world: &mut World, seconds: u32) {
 }
 
 #[test]
+fn a_host_that_falls_silent_does_not_prove_that_a_replica_stayed_ready() {
+    let mut world = World::new(1, 4.0);
+    world.accept("web web; class = 'reserved'");
+    world.run(1);
+    world.silent.insert("h1".into());
+    world.run(5);
+    assert_eq!(world.job("web").rollout, Rollout::Rolling);
+    world.silent.clear();
+    world.run(2);
+    assert_eq!(world.job("web").rollout, Rollout::Complete);
+}
+
+#[test]
 fn a_deploy_is_reserved_whole_and_never_loses_a_ready_replica() {
     let mut world = serving();
     assert_eq!(world.accept(&format!("web v2; {WEB}")).placements.len(), 8);
