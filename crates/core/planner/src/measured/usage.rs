@@ -51,6 +51,8 @@ pub(crate) struct Means {
     sent: f32,
     /// The share of windows in which requests went to the disk.
     syncing: f32,
+    /// The least and the most CPU time that one more request adds, by a fit over the windows.
+    slope: Option<[f32; 2]>,
     /// How many requests these rest on.
     requests: f32,
 }
@@ -96,23 +98,29 @@ impl Means {
         self.cores / self.rate
     }
 
-    /// How many seconds cheaper a request that takes `cost` gets under load.
-    fn saving(&self, cost: f32) -> f32 {
-        let outside = cost - self.spans / self.rate;
+    /// The seconds that a request takes under load, if it takes `cost` in this trickle.
+    fn under_load(&self, cost: f32) -> f32 {
+        let span = self.spans / self.rate;
         if self.syncing > 0.5 {
-            return SAVED_SYNC.min(MAX_SAVED_SYNC_SHARE * cost);
+            return cost - SAVED_SYNC.min(MAX_SAVED_SYNC_SHARE * cost);
         }
-        let saved = if outside < 0.0 { SAVED_WAKE_UP } else { SAVED_OUTSIDE_SPAN * outside };
-        saved.min(MAX_SAVED_SHARE * cost)
+        if span > cost {
+            return cost - SAVED_WAKE_UP.min(MAX_SAVED_SHARE * cost);
+        }
+        // Timers and exports cost the same at any rate, which the fit shows. It would also hide work
+        // that is put off to a later window, so it is believed only in part.
+        let cost = self.slope.map_or(cost, |[_, most]| most.max(span).max(cost / 2.0).min(cost));
+        cost - (SAVED_OUTSIDE_SPAN * (cost - span)).min(MAX_SAVED_SHARE * cost)
     }
 }
 
 impl Scatter {
-    /// The slope of CPU over requests, less two standard errors.
-    fn least_slope(&self, windows: f32) -> Option<f32> {
+    /// The slope of CPU over requests, less and plus two standard errors.
+    fn slope(&self, windows: f32) -> Option<[f32; 2]> {
         let slope = (self.rate > 0.0).then(|| self.both / self.rate)?;
         let unexplained = (self.cores - slope * self.both).max(0.0);
-        Some(slope - 2.0 * (unexplained / self.rate / (windows - 2.0)).sqrt())
+        let error = 2.0 * (unexplained / self.rate / (windows - 2.0)).sqrt();
+        Some([slope - error, slope + error])
     }
 }
 
@@ -175,8 +183,8 @@ impl Usage {
         follow(&mut scatter.rate, (rate - before.rate) * (rate - means.rate));
         follow(&mut scatter.cores, (cores - before.cores) * (cores - means.cores));
         follow(&mut scatter.both, (rate - before.rate) * (cores - means.cores));
-        self.follows_requests |= self.samples >= FIT_WINDOWS
-            && scatter.least_slope(memory).is_some_and(|slope| slope >= means.cost() / 2.0);
+        means.slope = scatter.slope(memory).filter(|_| self.samples >= FIT_WINDOWS);
+        self.follows_requests |= means.slope.is_some_and(|[least, _]| least >= means.cost() / 2.0);
     }
 
     fn keep_extremes(&mut self) {
@@ -214,7 +222,8 @@ impl Usage {
         let stretch = share.recip().log(FULL_SAVING_AT).clamp(0.0, 1.0);
         // One standard error, for requests whose costs vary as much as their mean.
         let doubt = cost / means.requests.sqrt();
-        Some(means.cores + (rate - means.rate) * (cost + stretch * (doubt - means.saving(cost))))
+        let saved = stretch * (cost - means.under_load(cost) - doubt);
+        Some(means.cores + (rate - means.rate) * (cost - saved))
     }
 
     /// How many times its present CPU per request it has lately needed at the most.
