@@ -25,8 +25,8 @@ const MAX_SHARE: f32 = 0.6;
 /// A declaration can make requests look far heavier than they are. On its word alone, a host keeps
 /// no more than this times the square root of the declared cores, again without the largest.
 const MAX_GUESS_FACTOR: f32 = 0.45;
-/// The `cpu` of a job that names none. Two such services may fill a host, or one of two cores would
-/// take only a single service with default settings.
+/// The `cpu` of a job that names none. Two unmeasured services no larger need no headroom, or a
+/// host of two cores would take only a single service with default settings.
 const DEFAULT_CPU: f32 = 1.0;
 
 /// Services that share a host's CPUs.
@@ -34,6 +34,7 @@ const DEFAULT_CPU: f32 = 1.0;
 struct Pool {
     /// Cores used at the promised rates.
     sum: f32,
+    count: u32,
     largest: f32,
     /// The most CPU time that a request takes, as a share of its target.
     heaviest: f32,
@@ -42,6 +43,7 @@ struct Pool {
 impl Pool {
     fn add(&mut self, cores: f32, count: u32, heaviness: f32) {
         self.sum += cores * count as f32;
+        self.count += count;
         self.largest = self.largest.max(cores);
         self.heaviest = self.heaviest.max(heaviness.min(HEAVIEST));
     }
@@ -86,7 +88,7 @@ impl Bursts {
     pub(super) fn headroom(self) -> Millicores {
         let Self { known, guessed, slack } = self;
         let used = known.sum + guessed.sum;
-        if (used, guessed.sum, guessed.largest) == (2.0 * DEFAULT_CPU, used, DEFAULT_CPU) {
+        if known.count == 0 && guessed.count <= 2 && guessed.largest <= DEFAULT_CPU {
             return Millicores(0);
         }
         let wanted = |pool: Pool| BASE_SHARE * used + QUEUE_CORES * pool.heaviest;

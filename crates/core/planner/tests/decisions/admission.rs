@@ -164,8 +164,10 @@ fn headroom_follows_the_weight_of_a_request_whether_or_not_cores_are_whole() {
 }
 
 #[test]
-fn a_host_of_two_cores_takes_two_services_of_the_default_size() {
-    assert_eq!(packed(&mut World::new(1, 2.0), "promise"), 2);
+fn a_host_of_two_cores_takes_two_services_of_the_default_size_or_less() {
+    for fields in ["promise", "promise; cpu = 0.95"] {
+        assert_eq!(packed(&mut World::new(1, 2.0), fields), 2);
+    }
 }
 
 #[test]
