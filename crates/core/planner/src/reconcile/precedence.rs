@@ -3,18 +3,27 @@
 //! Services that declared too little are admitted in too great a number while they are idle. With a
 //! fair share each, all of them break when their traffic comes. So the newest give their reservations
 //! to the older ones. They keep running, uncapped, on the CPU that those leave, and still come before
-//! best-effort work. A service that declared enough never gives anything up.
+//! best-effort work. A service that meets its target, or that declared enough, never gives anything up.
 
-use tailbound_ledger::{Change, Host, Job, Task, Transaction};
+use std::time::Duration;
+
+use tailbound_ledger::{Change, Host, Job, Rollout, Task, Transaction};
 use tailbound_model::Millicores;
+use tailbound_wire::Resident;
 
 use super::wish::Wish;
-use crate::{Survey, measured::bad_of_last, placement::USE_TOLERANCE};
+use crate::{
+    Survey,
+    measured::{HostView, bad_of_last},
+    placement::USE_TOLERANCE,
+};
 
 /// What a task that was set aside still reserves. Its host then lets it come last among committed work.
 const ASIDE: Millicores = Millicores(1);
-/// A replica takes room from others once this many of its latest windows were over target, bar one.
+/// A replica takes or gives room only while this many of its latest windows were over target, bar one.
 pub(super) const SUFFERING_WINDOWS: u32 = 4;
+/// A newer service may be measured first, and take free room. It can lose that for this long.
+const PROVING: Duration = Duration::from_secs(10);
 
 /// Whether the task has given its reservation to an older promise.
 pub(super) fn is_set_aside(job: &Job, task: &Task) -> bool {
@@ -47,8 +56,13 @@ fn with_precedence(
 ) -> Option<Transaction> {
     let (replica, host) = (wish.replica, wish.replica.host);
     let (view, measurement_age_ms) = survey.fresh(host)?;
-    let bad = bad_of_last(replica.measured?.0, SUFFERING_WINDOWS);
-    if bad + 1 < SUFFERING_WINDOWS || !replica.is_crowded(&view.digest) {
+    let resident = replica.measured?.0;
+    let bad = bad_of_last(resident, SUFFERING_WINDOWS);
+    // A version that is still rolling out may yet be undone.
+    if job.rollout != Rollout::Complete
+        || !is_suffering(resident)
+        || !replica.is_crowded(&view.digest)
+    {
         return None;
     }
     let resize = |task: &Task, cpu, reason| Change::Resize {
@@ -57,15 +71,9 @@ fn with_precedence(
         measurement_age_ms,
         reason,
     };
-    let newer = host.tasks.values().filter(|task| task.job > job.id && task.size.cpu > ASIDE);
-    let mut donors: Vec<_> = newer
-        .filter(|task| host.can_bequeath(task))
-        .filter_map(|task| {
-            let declared = survey.ledger.job(task.job)?.spec().cpu;
-            let cores = survey.use_at_promised_rate(task, view.resident(task.id)?.1)?;
-            (cores > USE_TOLERANCE * declared.cores() as f32).then_some((task, declared, cores))
-        })
-        .collect();
+    let newer = host.tasks.values().filter(|task| task.job > job.id && host.can_bequeath(task));
+    let mut donors: Vec<_> =
+        newer.filter_map(|task| Some((task, forfeit(survey, view, task)?))).collect();
     donors.sort_by_key(|(task, ..)| (task.job, task.id));
     loop {
         let mut grown = trial.clone();
@@ -75,7 +83,7 @@ fn with_precedence(
                 return Some(grown);
             }
         }
-        let (task, declared, cores) = donors.pop()?;
+        let (task, (declared, cores)) = donors.pop()?;
         let reason = format!(
             "set aside: task {} declared {declared} and takes {cores:.2} at its promised rate, and {} \
              cannot serve all its promises. Its room goes to the older {}, which was over target in \
@@ -87,4 +95,22 @@ fn with_precedence(
         );
         trial.push(resize(task, ASIDE, reason)).ok()?;
     }
+}
+
+/// What `task` declared and what its promised rate takes, if its reservation is of no use to it: it
+/// declared too little, misses its target, and has no grown size that it has had time to prove.
+fn forfeit(survey: &Survey, view: &HostView, task: &Task) -> Option<(Millicores, f32)> {
+    let (resident, usage) = view.resident(task.id).filter(|_| task.size.cpu > ASIDE)?;
+    let declared = survey.ledger.job(task.job)?.spec().cpu;
+    let cores = survey.use_at_promised_rate(task, usage)?;
+    let exceeds = |size: Millicores| cores > USE_TOLERANCE * size.cores() as f32;
+    // A trickle can overstate severalfold.
+    let busy = usage.recent.cores >= declared.cores() as f32 / 2.0;
+    let unproven =
+        exceeds(task.size.cpu) || task.resized.is_some_and(|at| survey.since(at) < PROVING);
+    (exceeds(declared) && busy && unproven && is_suffering(resident)).then_some((declared, cores))
+}
+
+fn is_suffering(resident: &Resident) -> bool {
+    bad_of_last(resident, SUFFERING_WINDOWS) + 1 >= SUFFERING_WINDOWS
 }

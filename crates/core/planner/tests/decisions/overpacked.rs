@@ -36,10 +36,13 @@ fn the_oldest_get_the_room_and_the_newest_are_broken_with_evidence_and_bar_other
 
 #[test]
 fn a_service_that_declared_enough_keeps_its_room_however_new() {
-    let mut world = overpacked();
-    world.programs.insert("s7", Program { cores: 0.35, ..HEALTHY });
-    world.run(10);
-    assert_eq!(sizes(&world), [950, 950, 950, 400, 1, 1, 1, 400]);
+    // The second may need more, but only a light load says so.
+    for (cores, requests) in [(0.35, 100), (0.15, 30)] {
+        let mut world = overpacked();
+        world.programs.insert("s7", Program { cores, requests, ..HEALTHY });
+        world.run(6);
+        assert_eq!(sizes(&world), [950, 950, 950, 400, 1, 1, 1, 400]);
+    }
 }
 
 #[test]
@@ -53,6 +56,20 @@ fn a_size_that_the_overload_inflated_is_soon_given_back() {
         .insert("s0", Program { cores: 0.8, worst: 9.0, earlier_bad: 0b11_1111 << 4, ..HEALTHY });
     world.run(6);
     assert_eq!(sizes(&world), [940, 950, 940, 940, 1, 1, 1, 1]);
+}
+
+#[test]
+fn a_newer_service_keeps_a_size_that_it_grew_to_or_at_which_it_holds() {
+    let grown = Program { cores: 2.125, ..HEALTHY };
+    for newer in [grown, Program { tail: 2.0, ..grown }, Program { cores: 3.0, ..HEALTHY }] {
+        let mut world = World::new(1, 4.0);
+        world.accept("older a; promise");
+        world.accept("newer b; promise; cpu = 0.25");
+        world.programs.insert("b", grown);
+        world.run(30);
+        world.programs.extend([("a", Program { cores: 1.5, ..STARVED }), ("b", newer)]);
+        world.run_checking(30, |world| assert!(world.tasks("newer")[0].size.cpu.0 >= 2500));
+    }
 }
 
 #[test]
