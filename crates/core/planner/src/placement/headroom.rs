@@ -95,8 +95,6 @@ impl Bursts {
         let for_known = wanted(known).min(MAX_SHARE * (known.sum - known.largest));
         let for_guessed =
             wanted(guessed).min(MAX_GUESS_FACTOR * (guessed.sum - guessed.largest).sqrt());
-        // A service that was never measured is taken to need twice what it declared.
-        let for_guessed = for_guessed.max(guessed.sum - guessed.largest);
         Millicores::from_cores((for_known.max(for_guessed) - slack).max(0.0).into())
     }
 }
