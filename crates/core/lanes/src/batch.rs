@@ -14,7 +14,7 @@ use crate::{Outlook, Turn, begin_draft};
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
 /// Task changes in one entry. Admissions queue behind its application, which this keeps short.
-const CHANGES_PER_ENTRY: usize = 250;
+const CHANGES_PER_ENTRY: usize = 500;
 
 /// A host that waits for the outcome of one command.
 pub struct Asker {

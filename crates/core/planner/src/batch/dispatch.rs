@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The most placements in one log entry, which bounds how long it can hold up an admission.
-const MAX_PLACEMENTS: usize = 200;
+const MAX_PLACEMENTS: usize = 1000;
 /// In its place while services are being admitted, since their entries are applied after these.
 const MAX_PLACEMENTS_AMONG_ADMISSIONS: usize = 200;
 /// More admissions are expected for this long after the last.
