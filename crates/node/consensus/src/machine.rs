@@ -151,11 +151,7 @@ impl RaftStateMachine<Types> for Machine {
     {
         let mut replies = Vec::new();
         while let Some((entry, responder)) = entries.try_next().await? {
-            let output = if entry_bytes(&entry) > 2048 {
-                tokio::task::block_in_place(|| self.apply_entry(entry))?
-            } else {
-                self.apply_entry(entry)?
-            };
+            let output = self.apply_entry(entry)?;
             replies.extend(responder.map(|responder| (responder, output)));
             // A long replay must not keep heartbeats from this thread.
             tokio::task::consume_budget().await;
