@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    io,
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -16,6 +17,7 @@ use tokio::sync::broadcast::{self, error::TryRecvError};
 
 use crate::{
     Eviction, Stats, Ticked, Watched,
+    freezer::Freezer,
     handle::{Command, Published},
     knobs::Knobs,
     reporter::Reporter,
@@ -25,6 +27,10 @@ use crate::{
 /// Ahead of the receiver's thread, where the agent is allowed to ask for that.
 const NICE: i32 = -10;
 
+pub(crate) fn raise_priority() {
+    let _unprivileged = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE);
+}
+
 pub(crate) struct Control {
     isolation: Isolation,
     uplink: Uplink,
@@ -32,6 +38,7 @@ pub(crate) struct Control {
     sensors: Sensors,
     reporter: Reporter,
     knobs: BTreeMap<JobId, Knobs>,
+    freezer: Freezer,
     /// Whether jobs that are added may carry an earlier agent's limits.
     adopting: bool,
     floors: broadcast::Receiver<FloorOrder>,
@@ -48,12 +55,18 @@ impl Control {
         adopting: bool,
         evict: tokio::sync::mpsc::Sender<Eviction>,
         published: Arc<Mutex<Published>>,
-    ) -> Self {
+    ) -> io::Result<Self> {
+        let groups = isolation.clone();
+        let freezer = Freezer::start(move |job, frozen| match job {
+            Some(job) => groups.batch_job(job).set_frozen(frozen),
+            None => groups.set_batch_frozen(frozen),
+        })?;
         let now = clock::now();
         let mut controller = Controller::new(now, adopting);
         controller.set_shaped(isolation.knobs().network_rate);
-        Self {
+        Ok(Self {
             controller,
+            freezer,
             sensors: Sensors::new(isolation.clone()),
             reporter: Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now),
             knobs: BTreeMap::new(),
@@ -64,14 +77,12 @@ impl Control {
             last_tick: now,
             isolation,
             uplink,
-        }
+        })
     }
 
     /// Runs until every handle has been dropped.
     pub fn run(mut self, inbox: &mpsc::Receiver<Command>, ticked: &Ticked) {
-        let _unprivileged =
-            rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE);
-
+        raise_priority();
         loop {
             let (now, tick) = (clock::now(), self.next_tick());
             if now >= tick {
@@ -138,7 +149,9 @@ impl Control {
             self.controller.add_guaranteed(key.task, spec);
         } else if !key.committed {
             let limits = self.controller.add_best_effort(now, key.task, key.job);
-            let fresh = || Knobs::new(self.isolation.batch_job(key.job), self.adopting);
+            let fresh = || {
+                Knobs::new(self.isolation.batch_job(key.job), self.freezer.clone(), self.adopting)
+            };
             let knobs = self.knobs.entry(key.job).or_insert_with(fresh);
             knobs.mark_stale();
             knobs.cap_disk(limits.disk_rate);
@@ -197,7 +210,7 @@ impl Control {
 
     /// The keeper freezes best-effort work as a whole, and may have been killed before thawing it.
     fn undo_keeper(&mut self) {
-        if let Err(error) = self.isolation.set_batch_frozen(false) {
+        if let Err(error) = self.freezer.set(None, false) {
             tracing::warn!(%error, "best-effort work may still be frozen");
         }
         self.knobs.values_mut().for_each(Knobs::mark_stale);

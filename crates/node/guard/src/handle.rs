@@ -134,7 +134,7 @@ impl Guard {
             Arc::new(Mutex::new(Published { last_tick: clock::now(), ..Published::default() }));
         let identity = (host.clone(), incarnation);
         let control =
-            Control::new(identity, isolation, uplink.clone(), adopting, evict, published.clone());
+            Control::new(identity, isolation, uplink.clone(), adopting, evict, published.clone())?;
         thread::Builder::new().name("guard".into()).spawn(move || control.run(&inbox, &ticked))?;
         Ok((Self { host, uplink, receiver, commands, published }, evictions))
     }

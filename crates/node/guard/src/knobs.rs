@@ -5,8 +5,11 @@ use tailbound_isolation::{JobGroup, Result};
 use tailbound_model::Mono;
 use tailbound_transport::clock;
 
+use crate::freezer::Freezer;
+
 pub(crate) struct Knobs {
     group: JobGroup,
+    freezer: Freezer,
     /// What the kernel holds; `None` if an earlier agent may have set anything.
     applied: Option<Limits>,
     /// Whether limits that are in force must be set again, because new processes or a new group
@@ -18,9 +21,10 @@ pub(crate) struct Knobs {
 }
 
 impl Knobs {
-    pub fn new(group: JobGroup, adopted: bool) -> Self {
+    pub fn new(group: JobGroup, freezer: Freezer, adopted: bool) -> Self {
         Self {
             group,
+            freezer,
             applied: (!adopted).then(Limits::default),
             stale: false,
             failing: false,
@@ -50,7 +54,7 @@ impl Knobs {
     /// The quick and urgent half of [`Knobs::apply`], to be done for all jobs first.
     pub fn set_frozen(&mut self, wanted: Limits) {
         if wanted.frozen && self.differs(wanted, |limits| limits.frozen) {
-            let result = self.group.set_frozen(true);
+            let result = self.freezer.set(Some(self.group.job()), true);
             tracing::debug!(job = %self.group.job(), "frozen");
             self.applied.iter_mut().for_each(|applied| applied.frozen = result.is_ok());
             self.note(result);
@@ -72,7 +76,8 @@ impl Knobs {
             self.differs(wanted, |l| l.disk_rate).then(|| group.set_disk_rate(wanted.disk_rate)),
             self.differs(wanted, |l| l.network_rate)
                 .then(|| group.set_network_rate(wanted.network_rate)),
-            self.differs(wanted, |l| l.frozen).then(|| group.set_frozen(wanted.frozen)),
+            self.differs(wanted, |l| l.frozen)
+                .then(|| self.freezer.set(Some(group.job()), wanted.frozen)),
         ];
         (self.applied, self.stale) = (Some(wanted), false);
         self.freeze_at = wanted.run_for.map(|slice| clock::now() + slice);
@@ -96,5 +101,11 @@ impl Knobs {
             tracing::warn!(%error, "a limit on best-effort work was not applied");
         }
         self.failing = error.is_some();
+    }
+}
+
+impl Drop for Knobs {
+    fn drop(&mut self) {
+        self.freezer.forget(self.group.job());
     }
 }

@@ -12,6 +12,7 @@
 //! in `tailbound-controller`.
 
 mod control;
+mod freezer;
 mod handle;
 mod knobs;
 mod meters;
