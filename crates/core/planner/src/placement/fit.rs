@@ -7,7 +7,7 @@ use tailbound_model::{Class, JobId, Memory, Millicores, Resources};
 use tailbound_wire::Tail;
 
 use super::link::LINK_USE;
-use crate::measured::{HostView, Survey};
+use crate::measured::{HostView, Survey, bad_of_last};
 
 /// A resident whose tail is above this share of its target has no slack for a newcomer.
 const MAX_RESIDENT_TAIL: f32 = 0.9;
@@ -17,6 +17,9 @@ pub(crate) const USE_TOLERANCE: f32 = 1.1;
 const USE_NOISE_CORES: f32 = 0.03;
 /// A task may compute for this long after it starts or becomes ready, and yet have had no request.
 const START_UP: Duration = Duration::from_secs(8);
+/// Within this many requests and windows, its tail is just its first, cold request.
+const FIRST_WINDOWS: u32 = 10;
+const FIRST_REQUESTS: u32 = 200;
 
 /// How much a placement is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -266,14 +269,18 @@ fn residents_allow<'a>(
     let starting =
         |task| host.tasks.get(task).is_some_and(|task| survey.since(task.since) < START_UP);
     let mut worst_tail = 0.0_f32;
-    for resident in &view.digest.residents {
+    for (resident, usage) in view.residents() {
         if resident.job == job || resident.warming || !staying(&resident.task) {
             continue;
         }
+        let too_early = usage.windows.saturating_mul(resident.requests) < FIRST_REQUESTS
+            && usage.windows < FIRST_WINDOWS
+            && bad_of_last(resident, 5) < 2;
         match resident.tail {
             Tail::Idle => {}
             Tail::Unmeasured if starting(&resident.task) => {}
             Tail::Unmeasured => return Err(Miss::Unmeasured(resident.job)),
+            Tail::Measured { worst, .. } if too_early && worst <= 1.0 => {}
             Tail::Measured { recent, .. } if recent > MAX_RESIDENT_TAIL => {
                 return Err(Miss::Tail(resident.job, recent));
             }

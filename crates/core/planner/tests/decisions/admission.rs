@@ -110,6 +110,17 @@ fn a_busy_service_without_spans_bars_newcomers_but_not_while_it_starts() {
 }
 
 #[test]
+fn the_tail_of_a_services_first_few_requests_bars_nobody() {
+    let mut world = World::new(1, 8.0);
+    world.programs.insert("cold", Program { cores: 0.04, requests: 20, tail: 0.98, ..HEALTHY });
+    world.accept("first cold; promise");
+    world.run(4);
+    world.accept("second other; promise");
+    world.run(8);
+    assert_eq!(world.refuse("third other; promise").exclusions[0].obstacle, Obstacle::Tail);
+}
+
+#[test]
 fn a_quiet_service_counts_at_its_promised_rate() {
     let mut world = World::new(1, 3.0);
     world.programs.insert("web", Program { cores: 0.9, requests: 30, ..HEALTHY });
