@@ -15,8 +15,8 @@ const MAX_DEBT: f64 = 2.0;
 /// Reserved work overruns from this share of its reservation on. The agent and other processes take
 /// some of a full host, so even a job that wants every CPU may get a little less than it reserved.
 const RESERVED_SHARE: f64 = 0.9;
-/// A weight below this marks a task as idle, which is only for one that reserves no more.
-const LEAST: Millicores = Millicores(2);
+/// No weight at all marks a task as idle, which is only for one that has no reservation.
+const LEAST: Millicores = Millicores(1);
 
 /// How far one committed task has run ahead of its reservation.
 #[derive(Clone, Copy, Debug, Default)]
@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn an_overrun_alone_never_brings_a_weight_down_to_that_of_an_idle_task() {
-        for (reserved, least) in [(100, 2), (1, 1)] {
+        for (reserved, least) in [(50, 1), (0, 0)] {
             let mut overrun = Overrun::default();
             let mut weigh =
                 |time| overrun.weigh(Mono(0) + time, time, Class::Reserved, Millicores(reserved));

@@ -85,7 +85,8 @@ impl Launcher {
             ("TAILBOUND_TASK_ID", task.to_string()),
             ("TAILBOUND_TASK_INDEX", assignment.index.to_string()),
             ("TAILBOUND_TASK_COUNT", assignment.count.to_string()),
-            ("TAILBOUND_CPU", assignment.cpu.cores().to_string()),
+            // A task that was set aside reserves nothing, and must not size a pool to no threads.
+            ("TAILBOUND_CPU", assignment.cpu.cores().max(0.001).to_string()),
         ];
         let owned = |(name, value): &(&str, &str)| (name.to_string(), value.to_string());
         let settings = template.env.clone().into_iter().chain(tracing);

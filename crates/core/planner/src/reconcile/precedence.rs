@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Change, Host, Job, Rollout, Task, Transaction};
+use tailbound_ledger::{Change, Job, Rollout, Task, Transaction};
 use tailbound_model::Millicores;
 use tailbound_wire::Resident;
 
@@ -18,23 +18,17 @@ use crate::{
     placement::USE_TOLERANCE,
 };
 
-/// What a task that was set aside still reserves. Its host then lets it come last among committed work.
-const ASIDE: Millicores = Millicores(1);
+/// What a task that was set aside reserves. No job can declare this, and its host then lets it come
+/// last among committed work.
+const ASIDE: Millicores = Millicores(0);
 /// A replica takes or gives room only while this many of its latest windows were over target, bar one.
 pub(super) const SUFFERING_WINDOWS: u32 = 4;
 /// A newer service may be measured first, and take free room. It can lose that for this long.
 const PROVING: Duration = Duration::from_secs(10);
 
 /// Whether the task has given its reservation to an older promise.
-pub(super) fn is_set_aside(job: &Job, task: &Task) -> bool {
-    task.size.cpu == ASIDE && job.spec().cpu > ASIDE
-}
-
-/// Whether any task on the host has.
-pub(super) fn has_set_aside(survey: &Survey, host: &Host) -> bool {
-    let aside =
-        |task: &Task| survey.ledger.job(task.job).is_some_and(|job| is_set_aside(job, task));
-    host.tasks.values().any(|task| task.size.cpu == ASIDE && aside(task))
+pub(super) fn is_set_aside(task: &Task) -> bool {
+    task.size.cpu == ASIDE
 }
 
 /// Grows a replica that is missing its target with the room of newer services, if they have enough.
@@ -100,7 +94,7 @@ fn with_precedence(
 /// What `task` declared and what its promised rate takes, if its reservation is of no use to it: it
 /// declared too little, misses its target, and has no grown size that it has had time to prove.
 fn forfeit(survey: &Survey, view: &HostView, task: &Task) -> Option<(Millicores, f32)> {
-    let (resident, usage) = view.resident(task.id).filter(|_| task.size.cpu > ASIDE)?;
+    let (resident, usage) = view.resident(task.id).filter(|_| !is_set_aside(task))?;
     let declared = survey.ledger.job(task.job)?.spec().cpu;
     let cores = survey.use_at_promised_rate(task, usage)?;
     let exceeds = |size: Millicores| cores > USE_TOLERANCE * size.cores() as f32;

@@ -165,7 +165,7 @@ fn follow_twins(survey: &Survey, transaction: &mut Transaction, roster: &Roster)
 fn follow_replicas(transaction: &mut Transaction, job: &Job) {
     let Some(resized) = transaction.ledger().job(job.id) else { return };
     let tasks = transaction.ledger().tasks_of(resized);
-    let tasks = tasks.filter(|(task, _)| job.is_current(task) && !is_set_aside(job, task));
+    let tasks = tasks.filter(|(task, _)| job.is_current(task) && !is_set_aside(task));
     let mut sizes: Vec<_> = tasks.map(|(task, _)| task.size.cpu).collect();
     sizes.sort_unstable();
     if let Some(&cpu) = sizes.get(sizes.len() / 2).filter(|cpu| **cpu != job.current.cpu) {

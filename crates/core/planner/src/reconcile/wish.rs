@@ -7,7 +7,7 @@ use tailbound_model::{Millicores, WINDOW};
 use tailbound_wire::{Tail, Throttle};
 
 use super::{
-    precedence::{SUFFERING_WINDOWS, has_set_aside, is_set_aside},
+    precedence::{SUFFERING_WINDOWS, is_set_aside},
     separate::{JUDGED_WINDOWS, LASTING_WINDOWS, MOVE_INTERVAL},
 };
 use crate::{
@@ -82,7 +82,7 @@ pub(super) fn wish<'a>(
         && (SUFFERING_WINDOWS..WARMED_WINDOWS).contains(&usage.samples)
         && bad_of_last(resident, SUFFERING_WINDOWS) == 0
         && held > job.spec().cpu
-        && has_set_aside(survey, replica.host);
+        && replica.host.tasks.values().any(|task| is_set_aside(task));
     if fullness <= 1.0 && resized_within(RESIZE_INTERVAL) && !(hoarding || is_guess && may_shrink) {
         return None;
     }
@@ -124,7 +124,7 @@ pub(super) fn wish<'a>(
     let cpu = Millicores(((need * 100.0).round() as u32).saturating_mul(10));
     let mut cpu = cpu.max(SMALLEST.min(job.spec().cpu));
     // One that was set aside has only been seen overloaded, when its requests look dearer than they are.
-    let lesson = is_set_aside(job, task).then(|| twins::lesson(survey, job.spec())).flatten();
+    let lesson = is_set_aside(task).then(|| twins::lesson(survey, job.spec())).flatten();
     let mut or_less = String::new();
     if let Some(lesson) = lesson.filter(|lesson| (job.spec().cpu..cpu).contains(&lesson.cpu)) {
         (cpu, or_less) = (lesson.cpu, format!(", but {lesson}"));
@@ -147,7 +147,7 @@ pub(super) fn wish<'a>(
 /// A replica that has its declared size or was set aside, and has too little traffic to tell by, follows its job.
 fn wish_untried<'a>(job: &Job, replica: &'a Replica<'a>) -> Option<Wish<'a>> {
     let (task, cpu) = (replica.task, job.current.cpu);
-    let follows = task.size.cpu == job.spec().cpu || is_set_aside(job, task);
+    let follows = task.size.cpu == job.spec().cpu || is_set_aside(task);
     (follows && task.size.cpu != cpu).then(|| Wish {
         replica,
         cpu,

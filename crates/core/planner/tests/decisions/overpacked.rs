@@ -27,7 +27,7 @@ fn sizes(world: &World) -> Vec<u32> {
 fn the_oldest_get_the_room_and_the_newest_are_broken_with_evidence_and_bar_others() {
     let mut world = overpacked();
     world.run(5);
-    world.run_checking(60, |world| assert_eq!(sizes(world), [950, 950, 950, 950, 1, 1, 1, 1]));
+    world.run_checking(60, |world| assert_eq!(sizes(world), [950, 950, 950, 950, 0, 0, 0, 0]));
     let job = world.job("s7");
     assert_eq!(world.survey().assess(job).state, Some(PromiseState::Broken));
     assert!(job.blocked.as_ref().unwrap().contains("the 100 promised to it would take 0.80 cores"));
@@ -41,7 +41,7 @@ fn a_service_that_declared_enough_keeps_its_room_however_new() {
         let mut world = overpacked();
         world.programs.insert("s7", Program { cores, requests, ..HEALTHY });
         world.run(6);
-        assert_eq!(sizes(&world), [950, 950, 950, 400, 1, 1, 1, 400]);
+        assert_eq!(sizes(&world), [950, 950, 950, 400, 0, 0, 0, 400]);
     }
 }
 
@@ -55,7 +55,7 @@ fn a_size_that_the_overload_inflated_is_soon_given_back() {
         .programs
         .insert("s0", Program { cores: 0.8, worst: 9.0, earlier_bad: 0b11_1111 << 4, ..HEALTHY });
     world.run(6);
-    assert_eq!(sizes(&world), [940, 950, 940, 940, 1, 1, 1, 1]);
+    assert_eq!(sizes(&world), [940, 950, 940, 940, 0, 0, 0, 0]);
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn room_that_comes_free_goes_to_the_oldest_that_was_set_aside() {
     world.run(10);
     world.request(Request::Stop { job: "s0".parse().unwrap() });
     world.run(3);
-    assert_eq!(sizes(&world), [950, 950, 950, 940, 1, 1, 1]);
+    assert_eq!(sizes(&world), [950, 950, 950, 940, 0, 0, 0]);
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn one_that_was_set_aside_asks_for_no_more_than_its_twins_need() {
             .blocked
             .as_ref()
             .unwrap()
-            .contains("so it needs 0.94 cores in place of 0.001")
+            .contains("so it needs 0.94 cores in place of 0 cores")
     );
 }
 

@@ -192,7 +192,7 @@ impl Backend for Cgroups {
             return Ok(());
         }
         self.set_weight(Node::Task(task), cpu.cores())?;
-        self.weigh_job(Node::Job { committed: true, job: task.job }, cpu <= Millicores(1))
+        self.weigh_job(Node::Job { committed: true, job: task.job }, cpu == Millicores(0))
     }
 
     fn joiner(&self, task: TaskKey) -> Result<Joiner> {

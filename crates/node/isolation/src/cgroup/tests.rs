@@ -34,7 +34,9 @@ fn a_job_weighs_what_its_replicas_do_together_and_is_idle_only_if_all_are_cut_to
         fs::write(cgroups.members(node).join("cpu.weight"), "").unwrap();
     }
     let file = |name: &str| cgroups.members(job).join(name);
-    for (task, cpu, weight, idle) in [(0, 1, "1", "1"), (1, 3000, "301", "0"), (0, 1, "301", "0")] {
+    for (task, cpu, weight, idle) in
+        [(0, 1, "1", "0"), (0, 0, "1", "1"), (1, 3000, "301", "0"), (0, 0, "301", "0")]
+    {
         ["cpu.weight", "cpu.idle"].iter().for_each(|name| fs::write(file(name), "").unwrap());
         cgroups.resize(tasks[task], Millicores(cpu)).unwrap();
         assert_eq!(
