@@ -34,8 +34,7 @@ showed once these were gone.
 | A coarser third tier of latency windows | Lowers the slope, and never ends it |
 | **One byte budget for seconds and minutes** | The oldest seconds make way as minutes accumulate, so the sum is constant and all of it is in use |
 
-Only the chosen ones were built. A filter of job names for each block would make the search fast again. It was left out,
-since `why` also needs the events that name no job, which a busy fleet has in every block.
+Only the chosen ones were built. Each block has since gained a filter of the names in it, so that a search opens few.
 
 Keys still grow, by design: a day's promise cannot be kept in a quarter of an hour's space.
 
@@ -72,10 +71,58 @@ that is the load, and is now left out.
 A 39-minute soak with huge pages (01cfaf7, 8 idle cores) failed it: a follower went from 724 to 772 MiB, three relays
 gained 14 to 29 MiB, and a restarted server's disk went from 73 to 87 MiB. The leader held, at 774 to 780 MiB.
 
-The hour's soak with small pages (0d9edb4) came close and still failed; [Performance](../docs/performance.md#memory-and-disk)
-has its figures. The follower gained 28 MiB of memory and 9 of disk, where it had gained 119 and 44, and the relays were
-level. The leader gained 7% in 25 minutes, about twice what a follower did. What only a leader holds has not been
-weighed, and that is the next thing to do. The followers' rise is also more than the keys and events account for.
+The hour's soak with small pages (0d9edb4) came close and still failed. A follower went from 612 to 640 MiB of memory and
+from 78 to 87 of disk. The leader went from 674 to 723 MiB in 25 minutes.
+
+## Why the leader still grew
+
+Reading found no table of the leader's that lacks a bound. So the allocator was wrapped to count live bytes, to set beside the
+resident size, and mimalloc's own profiler named the owners. These are five-minute medians from a soak at fe07336, on 6 cores:
+
+| Minutes | Leader: live / resident heap, MiB | A follower |
+|---|---|---|
+| 0 to 5 | 112 / 243 | 101 / 192 |
+| 5 to 10 | 211 / 359 | 200 / 308 |
+| 10 to 15 | 288 / 460 | 275 / 399 |
+
+A leader holds only 13 MiB more than a follower. Its other 48 are gaps in the allocator's pages. It allocates twice as many bytes, on
+more threads, and each thread keeps partly used pages of every size that it has asked for. The old program was not counted this way,
+so its 49 MiB were never split among the causes below; they were all removed together.
+
+| Found | Done |
+|---|---|
+| Two threads for each core, each with its own pages | Four for requests, four for the feed and four in a relay (a15f3a7, 1d162b2) |
+| The log's cache rose to 32 MiB and fell at each snapshot. On a leader each entry also kept its encoder's spare capacity, uncounted | Exact copies, in 8 MiB that are always full; redb's cache is 4 MiB, not 16 (7ee2b48) |
+| An ended job kept the root nodes of two emptied maps | They are freed: 2,769 bytes a job became 1,553 (404da02) |
+| 650,000 latency windows were over a million small allocations | They are encoded in pages, below |
+| Once the snapshot passed 32 MiB, the log could grow with it, so each key took disk twice | The log may reach 40 MiB first (854748c) |
+
+### Latency windows
+
+A replay fed the real history an hour of 900 services in about a minute, from threads chosen at random. The figures are
+resident MiB at minutes 15 and 60. The machine was busy, so the times are only rough.
+
+| Windows are kept as | 8 threads | 32 threads | Longest hold on the history, each minute |
+|---|---|---|---|
+| Values in maps, in 288 MiB (0391ac5) | 342, 335 | 375, 369 | 90-340 ms |
+| One buffer for each second, in 144 MiB (4319896) | 190, 201 | **244, 274** | 140-280 ms; 1.1 s with 4,500 services |
+| **Pages of 4 KiB, in 144 MiB (fe07336)** | 190, 188 | 235, 240 | 20-50 ms; 0.25 s with 4,500 |
+
+The replay cleared the first suspect: the old history was large, but flat by itself. It also caught the first fix making things
+worse. Buffers of 200 KiB come from the allocator's 4 MiB pages, and each thread slowly filled its own, for seconds and again for
+minutes. With one small size, any gap fits any later page.
+
+Encoded windows must be decoded to be rolled up, which made that step slower. A minute is now added up ahead of time, two seconds
+at a go, and again if late spans change it. The price is a few milliseconds more in every second.
+
+## A limit on specifications
+
+A million jobs could each hold 100 KiB, so the ledger had no bound in bytes. It now keeps their sum, and checks it when it applies a
+declaration. The encoded size would have been the simplest measure, but a thousand short variables take many times that in memory, and
+`size_of` could differ between two builds that must agree. So a string counts as its text and 32 bytes.
+
+A quarter of the 512 MiB is closed to best-effort work, so that a flood of it cannot shut out a promise. A real server took 6,185 jobs
+with 65,000 bytes of environment each, and refused the next in 4 ms. It then used 467 MiB of memory and 1.1 GiB of disk.
 
 ## Large reads
 
@@ -91,9 +138,13 @@ weighed, and that is the next thing to do. The followers' rise is also more than
 ## Wrong guesses
 
 - The history budget was first 320 MiB, from an estimate of 540 bytes a window. They measured 400 to 460, and it was still
-  filling at minute 15. It is now 288 MiB.
+  filling at minute 15. It became 288 MiB.
 - Minutes first had half of that budget, on a guess of 480 bytes each. They measured 590, which is 57 minutes of 4,500
-  services and short of the hour that rollups must cover. They now have three fifths. No run was long enough to reach either share.
+  services and short of the hour that rollups must cover. They were given three fifths, and three quarters
+  of the halved budget. No run was long enough to reach either share.
 - The first two soaks, and one of 20,000 hosts, collapsed when builds took the shared machine to a load of 200: hosts'
   resends swamped the relays, data was 44 s old, and two windows held more requests than the untouched service had sent,
   as they would if silent hosts' tasks had been replaced. Only their earlier minutes are used above.
+- The snapshot was first put off until 48 MiB of log (251bc70). The log's file grew again in its second round, from about 57 to 68 MiB, and
+  at that length the second round ended only after minute 15.
+- mimalloc's sampled profile is good for names and not for sizes. It gave finished tasks 80 MiB, where a count gives about 50.

@@ -23,7 +23,7 @@ const SECONDS_ALWAYS_KEPT: u64 = 45;
 const MINUTES_KEPT: u64 = 24 * 3600;
 /// Seconds and minutes share this budget, and the oldest seconds make way as minutes accumulate.
 /// So memory stops growing once the seconds have filled it: within a quarter of an hour, for 900
-/// services. Minutes may take three fifths, which is an hour of 5,000 services.
+/// services. Minutes may take three quarters, which is over an hour of 4,500.
 const MAX_BYTES: usize = 144 << 20;
 /// The newest settled seconds are read often and may still grow, so they are not packed yet.
 const SECONDS_LOOSE: u64 = 10;
