@@ -22,6 +22,8 @@ const UNTIMED: Duration = Duration::from_secs(5);
 /// And that its workers were too busy, which comes and goes near the limit.
 const SATURATED: Duration = Duration::from_secs(10);
 
+/// Two plainly bad windows among this many need no pooling.
+const RECENT_WINDOWS: i64 = 5;
 /// Samples catch about one in this many of the requests that are just late.
 const CAUGHT_ONE_IN: u64 = 5;
 
@@ -70,5 +72,7 @@ pub(crate) fn overdue(windows: &Windows, quantile: Quantile, warm: i64) -> Optio
             missed: window.suspects.max(unexplained * CAUGHT_ONE_IN),
         })
     };
-    recurring::pool(quantile, warm, count).map(|_| Doubt::Overdue)
+    let recent = (0..warm.min(RECENT_WINDOWS)).filter_map(count);
+    let sudden = recent.filter(|it| it.missed >= quantile.convincing(it.judged)).count() >= 2;
+    (sudden || recurring::pool(quantile, warm, count).is_some()).then_some(Doubt::Overdue)
 }

@@ -18,6 +18,8 @@ use crate::spans::Spans;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// Requests may be sharing connections if one in this many comes before the last has been answered.
 const SHARED_ONE_IN: usize = 10;
+/// The exchanges of one second that may have no span.
+const HEALTH_CHECKS: usize = 2;
 /// After packets were lost, the sockets are sampled as well for this long.
 const DISTRUST: Duration = Duration::from_secs(5);
 
@@ -26,9 +28,10 @@ struct Port {
     pairing: Pairing,
     timed: Intake,
     workers: Workers,
-    /// When it was last reviewed, and the spans since.
+    /// When it was last reviewed, and the spans and exchanges since.
     reviewed: Mono,
     spans: usize,
+    answers: usize,
 }
 
 impl Port {
@@ -39,8 +42,10 @@ impl Port {
         }
         self.reviewed = now;
         self.exchanges.sweep(wall);
-        let shared =
-            self.exchanges.take_overlaps() * SHARED_ONE_IN > std::mem::take(&mut self.spans);
+        let (spans, answers) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.answers));
+        // A request in two packets overlaps too, but each has an exchange of its own.
+        let one_each = spans.abs_diff(answers) <= HEALTH_CHECKS + spans / SHARED_ONE_IN;
+        let shared = self.exchanges.take_overlaps() > spans / SHARED_ONE_IN && !one_each;
         shared.then(|| self.workers.likely_tail(wall))?
     }
 }
@@ -105,6 +110,7 @@ impl Timing {
             workers: Workers::default(),
             reviewed: Mono(0),
             spans: 0,
+            answers: 0,
         };
         self.ports.insert(port, watched);
         self.set_filter();
@@ -140,6 +146,7 @@ impl Timing {
                 && let Some(exchange) = port.exchanges.follow(packet.at, &segment)
             {
                 port.pairing.add(exchange);
+                port.answers += 1;
             }
         });
         if !complete {

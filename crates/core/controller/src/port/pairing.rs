@@ -78,6 +78,8 @@ pub struct Pairing {
     achieved: Share,
     /// The late exchanges that found a span, among all that the timely ones left over.
     explained: Share,
+    /// When spans first came. Until some could have been given up on, that share means nothing.
+    first_span: Option<Duration>,
 }
 
 impl Pairing {
@@ -94,6 +96,7 @@ impl Pairing {
             possible: Share::default(),
             achieved: Share::default(),
             explained: Share::default(),
+            first_span: None,
         }
     }
 
@@ -134,7 +137,11 @@ impl Pairing {
             !claimed
         });
         let late = requests.len() - timely;
-        let certain = self.explained.is_enough_with(late, late + unclaimed + unfounded);
+        self.first_span = self.first_span.or((!spans.is_empty()).then_some(now));
+        let seasoned = self.first_span.is_some_and(|at| now.abs_diff(at) > 2 * PATIENCE + DRIFT);
+        let counted = if seasoned { late } else { 0 };
+        let certain =
+            self.explained.is_enough_with(counted, counted + unclaimed + unfounded) && seasoned;
         if !self.achieved.is_enough_with(requests.len(), requests.len() + unclaimed) {
             return Paired::default();
         }

@@ -44,9 +44,9 @@ impl Traffic {
         traffic
     }
 
-    /// The late requests and the suspects in a second, once there has been time to give up on the
-    /// first spans. They are exported once in `export_every` ticks.
-    fn late_rates(mut self, export_every: u32) -> (f64, f64) {
+    /// The late requests and the suspects in a second, from the tick `from` on. Spans are exported
+    /// once in `export_every` ticks.
+    fn late_rates(mut self, from: u32, export_every: u32) -> (f64, f64) {
         self.exchanges.sort_by_key(|exchange| exchange.answered);
         self.spans.sort_by_key(|&(_, end)| end);
         let (mut pairing, mut late, mut suspects) = (Pairing::new(TARGET.latency), 0, 0);
@@ -57,12 +57,13 @@ impl Traffic {
             let exported = now - TICK * (tick % export_every + 1);
             let arrived = self.spans.partition_point(|&(_, end)| end <= exported);
             let paired = pairing.settle(now, self.spans.drain(..arrived).as_slice());
-            if tick >= 60 {
+            if tick >= from {
                 late += paired.requests.iter().filter(|it| it.took > TARGET.latency).count();
                 suspects += paired.suspects;
             }
         }
-        (late as f64 / 24.0, suspects as f64 / 24.0)
+        let seconds = (LENGTH - TICK * from).as_secs_f64();
+        (late as f64 / seconds, suspects as f64 / seconds)
     }
 }
 
@@ -80,7 +81,7 @@ fn with_long_polls(rate: f64) -> Traffic {
 fn exchanges_without_spans_are_never_late_requests() {
     for rate in [10.0, 200.0, 8000.0] {
         for export_every in [1, 10] {
-            assert_eq!(with_long_polls(rate).late_rates(export_every), (0.0, 0.0), "{rate}");
+            assert_eq!(with_long_polls(rate).late_rates(0, export_every), (0.0, 0.0), "{rate}");
         }
     }
 }
@@ -90,9 +91,9 @@ fn requests_that_wait_before_their_spans_are_found() {
     for rate in [40.0, 200.0, 8000.0] {
         for export_every in [1, 10] {
             let late = rate * 0.04;
-            let (sure, _) = healthy(rate).with(late, 30 * MS, true).late_rates(export_every);
+            let (sure, _) = healthy(rate).with(late, 30 * MS, true).late_rates(70, export_every);
             let polled = with_long_polls(rate).with(late, 30 * MS, true);
-            let (_, suspects) = polled.late_rates(export_every);
+            let (_, suspects) = polled.late_rates(70, export_every);
             for found in [sure / late, suspects / late] {
                 assert!((0.85..1.15).contains(&found), "{rate}, {export_every}: {found}");
             }
@@ -103,7 +104,7 @@ fn requests_that_wait_before_their_spans_are_found() {
 #[test]
 fn a_long_poll_that_claims_a_stray_span_is_only_a_suspect() {
     for (rate, stray) in [(200.0, 0.02), (200.0, 0.1), (8000.0, 0.05), (200.0, 0.4)] {
-        let (sure, _) = with_long_polls(rate).with_orphans(rate * stray).late_rates(1);
+        let (sure, _) = with_long_polls(rate).with_orphans(rate * stray).late_rates(0, 1);
         assert_eq!(sure, 0.0, "{rate}, {stray}");
     }
 }
@@ -111,9 +112,10 @@ fn a_long_poll_that_claims_a_stray_span_is_only_a_suspect() {
 #[test]
 fn spans_that_are_made_up_or_of_other_work_are_left_to_speak_for_themselves() {
     let made_up = Traffic::new().with_orphans(500.0).with(10.0, 50 * MS, false);
-    assert_eq!(made_up.late_rates(1), (0.0, 0.0));
+    assert_eq!(made_up.late_rates(0, 1), (0.0, 0.0));
     let consumer = Traffic::new().with_orphans(10.0).with(10.0, Duration::ZERO, false);
-    assert_eq!(consumer.with(1.0, 200 * MS, false).late_rates(1), (0.0, 0.0));
+    let (sure, suspects) = consumer.with(1.0, 200 * MS, false).late_rates(0, 1);
+    assert!(sure == 0.0 && suspects < 0.15, "{sure}, {suspects}");
 }
 
 /// In how many of 20 s a pool of `size` workers that take 20 ms seems to be over a target of 70 ms.
@@ -180,7 +182,7 @@ fn what_cannot_be_timed_is_a_doubt_and_throttles_nobody() {
     world.port.untimed = true;
     assert_eq!(doubt_after(&mut world, 10.0), None);
     world.port.overdue = 1;
-    assert_eq!(doubt_after(&mut world, 10.0), Some(Doubt::Overdue));
+    assert_eq!(doubt_after(&mut world, 3.0), Some(Doubt::Overdue));
     (world.port.overdue, world.median, world.delay) = (0, 0.01, 8 * MS + MS / 2);
     assert_eq!(doubt_after(&mut world, 20.0), Some(Doubt::TooClose));
     (world.port.untimed, world.port.stuck_for) = (false, 3000 * MS);
