@@ -23,8 +23,6 @@ const SHARES: u64 = 5;
 const SLIVER: u64 = 100;
 const RECENT_JOBS: usize = 24;
 const EVENTS_PER_PAGE: usize = 1000;
-/// A job of over 64 replicas is planned apart from the others.
-const WIDE_REPLICAS: usize = 70;
 const SHORT_LIVED_SECONDS: f64 = 8.0;
 
 /// A host whose last headroom the clients compete for.
@@ -72,11 +70,11 @@ impl Clients {
         self.borrow(self.job(Some(arena), arena.share, replicas, is_promise)).await;
     }
 
-    /// Asks for a share or two of a host, as so many replicas that the job is planned on its own.
-    pub async fn contend_widely(self: Arc<Self>) {
+    /// Asks for a share or two of a host, as many small replicas.
+    pub async fn contend_widely(self: Arc<Self>, replicas: usize) {
         let arena = self.any_arena();
-        let millicores = (2 * arena.share / WIDE_REPLICAS as u64).max(1);
-        self.borrow(self.job(Some(arena), millicores, WIDE_REPLICAS, false)).await;
+        let millicores = (2 * arena.share / replicas as u64).max(1);
+        self.borrow(self.job(Some(arena), millicores, replicas, false)).await;
     }
 
     /// Asks for so little that only stale measurements, or the want of a leader, can refuse it.

@@ -26,6 +26,8 @@ const QUIET_SECONDS: f64 = 15.0;
 /// How often the counter's windows are read, and how far back. The second goes past the longest split,
 /// whose windows are complete only after it, and may not last until the end.
 const LATENCY_READS: [(f64, u64); 2] = [(1.0, 90), (3.0, 480)];
+/// How often a wide job is submitted, and its replicas. Those over 256 are planned one at a time.
+const WIDE_JOBS: [(f64, usize); 2] = [(7.0, 70), (17.0, 260)];
 /// Few enough windows that an answer has one page.
 const LATENCY_PAGE_SECONDS: u64 = 100;
 
@@ -66,7 +68,9 @@ impl Recorder {
         recorder.repeat(0.05, 64, &clients, Clients::probe_freshness);
         recorder.repeat(0.025, 64, &clients, Clients::read);
         recorder.repeat(0.5, 4, &clients, Clients::follow_events);
-        recorder.repeat(7.0, 2, &clients, Clients::contend_widely);
+        for (every, replicas) in WIDE_JOBS {
+            recorder.repeat(every, 2, &clients, move |clients| clients.contend_widely(replicas));
+        }
         recorder.repeat(0.25, 16, &clients, Clients::roam);
         recorder.repeat(1.0, 16, &clients, Clients::deploy_short_lived);
         let shared = recorder.residents.shared.clone();
