@@ -1,7 +1,7 @@
 # Where an admission's time goes
 
-The aims were a p99 under 5 ms at light load, and under 20 ms at 500 a second. The first is missed; the second is met at 4,000
-hosts and missed at 20,000. [The docs](../docs/api-performance.md) have the method and the present figures.
+The aims were a p99 under 5 ms at light load, and under 20 ms at 500 a second. This is the first round of work on them, and
+[planning ahead](planning-ahead.md) is the second. [The docs](../docs/api-performance.md) have the method and the present figures.
 
 ## First steps
 
@@ -105,19 +105,23 @@ Reading the code, we count about twenty hand-overs between threads.
 
 Each was a switch in a trial build that was not kept. These are single runs, so only large differences mean anything.
 
+Some were rebuilt later, on newer code, and **not measured again**: short batch entries in `ba1f567`, applying off Raft's threads in
+`7491896`, and the numbers of threads as switches in `d0d2079`. The allocator's are mimalloc's own environment variables. The append-only log was
+only ever a timing of the disk, and the build with no sync has no commit; `crates/lab/chaos/planted/ack-before-fsync.patch` comes close to it.
+
 | Design | Measured | Why not |
 |---|---|---|
 | A purpose-made append-only log | A 4 KiB overwrite and sync takes 0.76 ms, or 0.66 with `O_DIRECT`; an append, 1.46. A redb commit takes 1.0 on the same disk. With **no sync at all**, at 4,000 hosts: light p50 4.7 to 4.0, p99 10.5 to 7.7 | It could win 0.3 ms, and even a free disk misses the aim |
 | Batch entries of 150 to 250 changes, in place of 1,000 placements and 500 reported changes | Applying falls from 4.4 to about 2 ms at p99. Busy p99 at 20,000 hosts: 74 to 59, and later 39 to 30. A burst falls from 33,000-40,000 tasks a second to 27,000-28,000 | It still misses 20 ms, and at that rate a burst at 20,000 hosts would miss its own aim |
 | One thread for Raft | Light p50 4.8 against 4.4, busy p99 86 against 52, on 8 cores | Worse |
-| Four threads each for the API and the feed, with the small entries | Light p99 8.6 against 10.5 at 4,000 hosts | Within the noise, and four merges waiting for the history's lock would stop the digests |
+| Four threads each for the API and the feed, with the small entries | Light p99 8.6 against 10.5 at 4,000 hosts | Within the noise, and four merges waiting for the history's lock would stop the digests. [Later runs](planning-ahead.md#threads) at 20,000 hosts changed our mind |
 | Applying large entries off Raft's threads | Busy p99 56 against 59 | No gain |
 | No huge pages, or no purging, in the allocator | Busy p99 75 and 57 against 59 | No gain. We had guessed that page faults made the 20 to 50 ms |
 | Two admission entries in flight | Not built | Both would foresee the same job id, so the second would conflict |
 | A leader lease | Not built | A write just after a partition would end as unknown, and not as refused |
 | Shorter election timeouts | Not built | A follower would no longer ride out a stall of 0.6 s, which a busy machine has |
 
-## What remains
+## What remained
 
 At light load and 4,000 hosts, the median of 4.7 ms is 2.2 in the lane (0.1 planning, 0.9 the sync), 0.6 for the quorum, and the
 rest in forwarding and in the client, whose connection is usually new. No one stage is left to remove.
