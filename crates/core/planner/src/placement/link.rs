@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Replies may fill this share of a link. The rest is for packet headers, and to drain its queue.
-pub(super) const LINK_USE: f32 = 0.8;
+pub(super) const LINK_USE: f32 = 0.7;
 /// How many of a service's twins are asked for the size of their replies, and how many replicas of each.
 const ASKED: usize = 3;
 

@@ -183,7 +183,7 @@ fn a_host_of_two_cores_takes_two_services_of_the_default_size_or_less() {
 
 #[test]
 fn replies_at_the_promised_rates_must_fit_a_link_whose_rate_is_known() {
-    for (link_rate, admitted) in [(Some(12_500_000), 3), (None, 15)] {
+    for (link_rate, admitted) in [(Some(12_500_000), 2), (None, 15)] {
         let mut world = World::new(1, 32.0);
         world.link_rate = link_rate;
         let trickle = Program { cores: 0.085, requests: 10, reply_bytes: 25_000, ..HEALTHY };
@@ -203,7 +203,7 @@ fn a_refusal_for_the_link_gives_its_figures_and_bars_no_replacement() {
     world.run(3);
     assert_eq!(
         world.refuse("twin web; promise").exclusions[0].detail,
-        "at the promised rates its services send 48 Mbit/s and a replica 48, and the limit is 80% of \
+        "at the promised rates its services send 48 Mbit/s and a replica 48, and the limit is 70% of \
          its 100 Mbit/s link"
     );
     world.accept("web web; promise; memory = '1GiB'");
