@@ -11,7 +11,10 @@ use tailbound_ledger::{Change, Job, Rollout, Task, Transaction};
 use tailbound_model::Millicores;
 use tailbound_wire::Resident;
 
-use super::wish::Wish;
+use super::{
+    separate::JUDGED_WINDOWS,
+    wish::{SHAKY_WINDOWS, Wish},
+};
 use crate::{
     Survey,
     measured::{HostView, bad_of_last},
@@ -21,7 +24,7 @@ use crate::{
 /// What a task that was set aside reserves. No job can declare this, and its host then lets it come
 /// last among committed work.
 const ASIDE: Millicores = Millicores(0);
-/// A replica takes or gives room only while this many of its latest windows were over target, bar one.
+/// A replica takes or gives room only if it was over target within this many windows.
 pub(super) const SUFFERING_WINDOWS: u32 = 4;
 /// A newer service may be measured first, and take free room. It can lose that for this long.
 const PROVING: Duration = Duration::from_secs(10);
@@ -51,7 +54,7 @@ fn with_precedence(
     let (replica, host) = (wish.replica, wish.replica.host);
     let (view, measurement_age_ms) = survey.fresh(host)?;
     let resident = replica.measured?.0;
-    let bad = bad_of_last(resident, SUFFERING_WINDOWS);
+    let bad = bad_of_last(resident, JUDGED_WINDOWS);
     // A version that is still rolling out may yet be undone.
     if job.rollout != Rollout::Complete
         || !is_suffering(resident)
@@ -81,7 +84,7 @@ fn with_precedence(
         let reason = format!(
             "set aside: task {} declared {declared} and takes {cores:.2} at its promised rate, and {} \
              cannot serve all its promises. Its room goes to the older {}, which was over target in \
-             {bad} of its last {SUFFERING_WINDOWS} windows. It runs on what is left until there is \
+             {bad} of its last {JUDGED_WINDOWS} windows. It runs on what is left until there is \
              room for it: add a host, or stop other committed work",
             task.id,
             host.name(),
@@ -105,6 +108,9 @@ fn forfeit(survey: &Survey, view: &HostView, task: &Task) -> Option<(Millicores,
     (exceeds(declared) && busy && unproven && is_suffering(resident)).then_some((declared, cores))
 }
 
+/// A host that is far too full shows it in nearly every window, and one a little too full in some.
 fn is_suffering(resident: &Resident) -> bool {
-    bad_of_last(resident, SUFFERING_WINDOWS) + 1 >= SUFFERING_WINDOWS
+    let lately = bad_of_last(resident, SUFFERING_WINDOWS);
+    lately + 1 >= SUFFERING_WINDOWS
+        || lately > 0 && bad_of_last(resident, JUDGED_WINDOWS) >= SHAKY_WINDOWS
 }

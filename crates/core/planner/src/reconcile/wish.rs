@@ -30,7 +30,7 @@ const SMALLEST_SHRINK: f32 = 0.15;
 const ROOMY_USE: f32 = 0.62;
 const SHRINK_ROOMY_BELOW: f32 = 0.57;
 /// So many bad windows among those judged are more than chance.
-const SHAKY_WINDOWS: u32 = 4;
+pub(super) const SHAKY_WINDOWS: u32 = 4;
 /// How long that lasts: as long as a host remembers a replica's worst window.
 const TROUBLE_MEMORY: Duration = Duration::from_secs(900);
 /// Too little room breaks a promise and too much only wastes it, so shrinking takes more evidence.

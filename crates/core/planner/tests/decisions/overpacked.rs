@@ -73,6 +73,15 @@ fn a_newer_service_keeps_a_size_that_it_grew_to_or_at_which_it_holds() {
 }
 
 #[test]
+fn a_host_that_misses_in_only_some_windows_is_sorted_out_too() {
+    let mut world = overpacked();
+    let shaky = Program { tail: 0.95, earlier_bad: 0b10_0100_1001, ..STARVED };
+    world.programs.extend(NAMES.map(|name| (name, shaky)));
+    world.run(6);
+    assert_eq!(sizes(&world), [950, 950, 950, 950, 0, 0, 0, 0]);
+}
+
+#[test]
 fn nothing_is_taken_while_every_target_is_met() {
     let mut world = overpacked();
     world.programs.extend(NAMES.map(|name| (name, Program { tail: 0.5, ..STARVED })));
