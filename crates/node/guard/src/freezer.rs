@@ -53,12 +53,19 @@ impl Freezer {
         let own = shared.clone();
         thread::Builder::new().name("freezer".into()).spawn(move || {
             crate::control::raise_priority();
+            let mut failing = false;
             for () in woken {
                 let mut state = own.state.lock();
                 while let Some((job, frozen)) = state.orders.pop_first() {
                     state.writing = true;
                     drop(state);
                     let outcome = write(job, frozen);
+                    // Nobody may be waiting for the outcome any more.
+                    let error = outcome.as_ref().err().filter(|error| !error.is_gone());
+                    if let Some(error) = error.filter(|_| !failing) {
+                        tracing::warn!(%error, frozen, "cannot freeze or thaw best-effort work");
+                    }
+                    failing = error.is_some();
                     state = own.state.lock();
                     (state.writing, state.outcome) = (false, Some(outcome));
                 }
