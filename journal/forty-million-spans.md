@@ -66,4 +66,62 @@ The rehearsal missed two more things, because it was short and its machines were
   10, which is what a correction of just over 100 ms does. That fits, but we did not trace those spans to a host, and the audit logs only
   five windows of each kind. Synchronise the clocks before the next run, or widen the sources' margin.
 
-So run 5 remains the only clean run at this size, and it predates the changes to resends, fleet time and coverage.
+## Tracing run 6
+
+Its logs held five windows of each kind, so the faults were brought back on one machine: 100 agents and 300 tasks on 4 cores, with made-up
+machine labels. `--faults` now runs the whole scenario there. What follows is therefore what *can* produce each finding, and not a proof for each window.
+
+**The silent agents were a bug, and not saturation.** We started 900 tasks at once, and sampled the kernel stacks of every agent thread that
+was blocked. On cgroup v1 each move of a process waits for an RCU grace period while it holds the lock on all cgroups, so a machine starts
+about 50 tasks a second and every `mkdir` queues behind them.
+
+| Program | Oldest measurement during the starts | Where agents waited |
+|---|---|---|
+| As in run 6, but for the census below | 16.1 s | The supervisor, in `cgroup_mkdir`. The uplink shared its thread |
+| The uplink on a thread of its own (3ae3ccb) | 11.4, 11.0 and 9.2 s; in two of the runs hosts declined 10 and 21 tasks | The *guard*: opening a new task's group, and thawing best-effort work |
+| The supervisor looks each new group up first, and a thaw reads before it writes (7cedc6c) | 5.7 s | The guard, listing a group for subgroups |
+| A group with two links is not listed (7b2d9eb) | 2.6 s | Only the supervisor |
+
+We expected the second row to be the end, since the guard only reads. But the first lookup of a new cgroup takes its parent folder's lock, and the
+`mkdir` of a sibling holds that while it queues. A stalled guard then misses its lease, the keeper applies the floor, and the guard's
+thaw joins the same queue. All of this can happen on a real host that starts a large batch job.
+
+One more wait showed only with best-effort work. In a local run beside heavy builds, the three hosts that were in a throttling trial fell silent
+for 9 s or more, and one was given up. A fault run caught guards in `cgroup_freeze_write`: in the v2 tree a freeze needs the same lock. Those writes now go
+through a thread that the guard awaits for 20 ms at most (06cbd23). The freeze itself is still late, but quotas and reports are not.
+We did not switch to the v1 freezer, which has its own lock, since hosts with only v2 would gain nothing.
+
+The price of the first fix is that a host with a hung disk is heard for 30 s longer before it is given up.
+
+**The 27 disturbed tasks** fit the same cause. The checker excused only hosts that it saw lost after all tasks had started. It flagged the tasks of
+hosts that were given up earlier, or that declined them, as the second row shows.
+
+**Moves were a wrong guess.** They raised the fleet's total, but a service with a task on a cut-off host was allowed up to one more copy
+of it for the rest of the run, so they could hardly fail a window. They only made 21,225 windows uninformative. Nor does a stop lose spans: with the
+checker below, windows in which a replica moved are exact. That leaves the clocks for the short windows, and for those that gained what the others
+lost. A host now [leaves its spans alone](fleet-time.md) until its clock is 750 ms out.
+
+**The checker now asks the tasks** (37bdec2). A source prints its seed and its first second, and on SIGTERM completes its second and prints its last.
+The checker follows `reserved` and `stopping` events, reads each task's log, and adds up exactly the sources that ran in each second.
+We did not infer the seconds from the events' times: a task starts and stops seconds after them, so that would have meant ranges again.
+It also no longer excuses any host that the cluster gives up, only those labelled beforehand.
+
+## Making it fit
+
+Run 6 needed about 140 busy cores, and the next could have 80 in all. These are milliseconds of CPU a second for one agent with three tasks
+and 10,000 spans a second, among 100 agents on 4 cores of a machine that was busy with other work. One sample of 6 to 8 s each:
+
+| Thread | Before | Without the census | In the end | What changed |
+|---|---|---|---|---|
+| Guard | 23.0 | 5.4 | 3.7 | It listed every TCP connection each second, though no task had a port open. It keeps each `cpu.stat` open |
+| Receiver | 4.9 | 5.9 | 3.8 | One lookup of the time slice for a run of spans |
+| Supervisor and uplink | 1.8 | 2.5 | 1.2 | No 100 ms tick while nothing can become due |
+| Keeper | 1.3 | 1.5 | 0.4 | The lease is renewed twice a second, not ten times, except at the floor |
+| Fingerprint writer | 0.4 | 0.4 | 0.4 | |
+| The three sources | 5.6 | 6.8 | 2.9 | They patch the last batch in place, and read an answer when the next batch is due |
+| **Cores for 100 agents** | **3.7, saturated** | **2.2** | **1.2** | |
+
+Decoding is under 1 ms of it. The rest is mostly waking up with cold caches, at about 80 µs a time, so counting wake-ups found more than
+the profile did. The census was so dear because the kernel walks its whole hash table, which grows with the machine's memory. **A service that
+listens still pays for it,** so this benchmark flatters the agent by that much.
+
