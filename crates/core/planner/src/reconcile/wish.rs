@@ -108,7 +108,8 @@ pub(super) fn wish<'a>(
         && replica.is_crowded(digest)
         && fullness.min(usage.recent.cores / held.cores() as f32) > SHRINK_BELOW;
     let patience = if bad >= SUFFERING_WINDOWS { SUFFERING_WINDOWS } else { GROW_WINDOWS };
-    let outgrown = usage.samples >= patience && fullness > GROW_ABOVE;
+    // A task that was set aside may starve before it has given that many.
+    let outgrown = is_set_aside(task) || usage.samples >= patience && fullness > GROW_ABOVE;
     let (need, finding) = if outgrown {
         (cores / TARGET_USE, String::new())
     } else if cramped {

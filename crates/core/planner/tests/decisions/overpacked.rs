@@ -99,6 +99,19 @@ fn room_that_comes_free_goes_to_the_oldest_that_was_set_aside() {
 }
 
 #[test]
+fn one_that_starved_as_soon_as_it_was_set_aside_keeps_its_turn() {
+    let mut world = overpacked();
+    world.programs.remove("s4");
+    world.run(3);
+    world.programs.insert("s4", STARVED);
+    world.run(2);
+    world.programs.insert("s4", Program { requests: 0, cores: 0.0, ..STARVED });
+    world.request(Request::Stop { job: "s0".parse().unwrap() });
+    world.run(3);
+    assert_eq!(sizes(&world), [950, 950, 950, 950, 0, 0, 0]);
+}
+
+#[test]
 fn one_that_was_set_aside_asks_for_no_more_than_its_twins_need() {
     let mut world = World::new(1, 2.0);
     for name in &NAMES[..3] {
