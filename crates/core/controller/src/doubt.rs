@@ -67,11 +67,12 @@ pub(crate) fn overdue(windows: &Windows, quantile: Quantile, warm: i64) -> Optio
         let window = windows.get(back)?;
         // A request may end in the window after the one in which it was seen.
         let unexplained = window.overdue.saturating_sub(missed(back) + missed(back - 1));
-        Some(Count {
-            judged: window.spans.count(),
-            missed: window.suspects.max(unexplained * CAUGHT_ONE_IN),
-        })
+        // Late requests may be sure in one window and suspects in the next.
+        let late = window.suspects + evidence::missed(&window.timed);
+        Some(Count { judged: window.spans.count(), missed: late.max(unexplained * CAUGHT_ONE_IN) })
     };
+    let mut pooled = (0..warm.min(recurring::POOLED.1)).filter_map(|back| windows.get(back));
+    pooled.find(|window| window.suspects + window.overdue > 0)?;
     let recent = (0..warm.min(RECENT_WINDOWS)).filter_map(count);
     let sudden = recent.filter(|it| it.missed >= quantile.convincing(it.judged)).count() >= 2;
     (sudden || recurring::pool(quantile, warm, count).is_some()).then_some(Doubt::Overdue)

@@ -9,7 +9,7 @@ use tailbound_wire::Recurring;
 use crate::windows::Windows;
 
 /// The fewest and most windows that are pooled.
-const POOLED: (i64, i64) = (10, 60);
+pub(crate) const POOLED: (i64, i64) = (10, 60);
 /// Windows are pooled until the target allows this many misses among them.
 const ALLOWED: f64 = 24.0;
 /// This share of the allowed misses is too close to tell from a breach.

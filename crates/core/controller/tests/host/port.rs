@@ -162,6 +162,22 @@ fn a_few_requests_that_are_late_at_the_port_show_and_throttle_nobody() {
 }
 
 #[test]
+fn sure_and_suspected_requests_are_pooled_together() {
+    let doubt = |queued_share| {
+        let mut world = World::new(1, 200.0);
+        world.queued_share = Some(queued_share);
+        for _ in 0..30 {
+            world.port.suspects = 1;
+            world.run(0.1);
+            world.port.suspects = 0;
+            world.run(0.9);
+        }
+        world.controller.residents()[0].doubt
+    };
+    assert_eq!((doubt(0.0), doubt(0.006)), (None, Some(Doubt::Overdue)));
+}
+
+#[test]
 fn a_plain_breach_at_the_port_sets_off_the_floor() {
     let mut world = World::new(1, 200.0);
     world.queued_share = Some(0.2);
