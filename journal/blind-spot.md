@@ -35,9 +35,9 @@ sees only waits longer than a tick, never crosses the link, and is traffic that 
 for: its first version held its connection open until the next tick, which kept gunicorn's only worker
 waiting and made 98% of real requests late. Ages were kept.
 
-Timing requests at the socket with eBPF would see every request, where ages see ten samples a second. It
-needs root and has to guess where requests begin and end, so it was not built. Nor was crediting callers'
-client spans to the server, which needs instrumented callers and a trip through the hierarchy.
+Timing each request at the socket sees them all, where ages see ten samples a second. It needs root and has to
+guess where requests begin and end, so it [was built only later](request-timing.md). Crediting callers' client
+spans to the server was not: it needs instrumented callers and a trip through the hierarchy.
 
 ## What the first version got wrong
 
@@ -75,6 +75,6 @@ pooled was bad. Most seconds of such a service hold no late request at all.
 Only the last was built. On the modelled host, at 40 to 4,000 requests a second, 0.2% late never raises it, 1.4% is at least
 `at_risk` for 97 s of 100 or more, and 3.6% is `broken` as long. [The trial](unseen-programs.md) has the real programs' results.
 
-## Still unseen
+## What ages cannot see
 
-A queue inside the process, ahead of the span, and anything after the packet has left the machine.
+A queue inside the process, ahead of the span, and waits shorter than the kernel's tick. [Timing requests](request-timing.md) takes those up.

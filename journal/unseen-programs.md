@@ -126,7 +126,7 @@ the accept queue.
 
 **One miss remains.** Node.js had a client p99 of 3.9 ms against a target of 3 ms, in 28 of 29 windows, and was mostly shown as
 `holding`. Its spans start after the request is parsed, waits of a millisecond are too short to be sampled, and part of the
-gap is the client's own. A target within about a millisecond of the client's p99 cannot be judged from the host.
+gap is the client's own. We concluded that such a target cannot be judged from the host, which [was wrong](request-timing.md).
 In four of the final runs with batch work, the client also saw one or two pairs of bad seconds for which no floor was logged.
 Its seconds are not the agent's, so the trial cannot say whether a floor was due.
 
