@@ -12,6 +12,8 @@ pub struct Digest {
     pub incarnation: Incarnation,
     /// The assignment that the host held throughout the window.
     pub reflects: Version,
+    /// The number of the report that holds its latest unconfirmed task status, or 0. The feed sets it.
+    pub awaited_report: u64,
     /// CPU used by guaranteed and reserved tasks.
     pub committed_cpu: Millicores,
     /// CPU used by best-effort tasks.
@@ -37,6 +39,7 @@ impl Digest {
             host,
             incarnation,
             reflects,
+            awaited_report: 0,
             committed_cpu: Millicores(0),
             best_effort_cpu: Millicores(0),
             other_cpu: Millicores(0),

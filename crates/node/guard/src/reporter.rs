@@ -127,6 +127,7 @@ impl Reporter {
             host: self.host.clone(),
             incarnation: self.incarnation,
             reflects: self.reflects,
+            awaited_report: 0,
             committed_cpu,
             best_effort_cpu,
             other_cpu: all - idle - committed_cpu - best_effort_cpu,

@@ -121,6 +121,7 @@ impl HostFeed {
 
     /// Takes a digest whose oldest ingredient was measured at `oldest`.
     pub fn push_digest(&mut self, digest: Digest, oldest: Mono) {
+        let digest = Digest { awaited_report: self.reports.awaited(), ..digest };
         self.digests += 1;
         let (sequence, echoes) = (self.digests, self.replicas.echoes(oldest));
         self.digest = Some(FromHost::Digest { sequence, echoes, digest: Arc::new(digest) });

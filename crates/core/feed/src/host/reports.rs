@@ -49,6 +49,11 @@ impl Reports {
         }
     }
 
+    /// The first report that holds every unconfirmed status, or 0 if there is none.
+    pub fn awaited(&self) -> u64 {
+        self.tasks.values().map(|(first, _)| *first).max().unwrap_or(0)
+    }
+
     /// Stops waiting for the last report.
     pub fn hurry(&mut self) {
         self.resend_at = Mono(0);

@@ -81,9 +81,13 @@ impl Surplus {
 }
 
 /// Only the time until its host was last measured counts, or a silent host would prove readiness.
+/// So would a report of its exit that was lost, while digests still come.
 fn stays_ready(survey: &Survey, replica: &Replica) -> bool {
     let settled = |age| survey.since(replica.task.since) >= SETTLE + age;
-    replica.is_ready() && survey.age(replica.host).is_some_and(settled)
+    let host = replica.host;
+    let up_to_date =
+        survey.digest(host).is_some_and(|it| it.awaited_report <= host.report_sequence);
+    replica.is_ready() && up_to_date && survey.age(host).is_some_and(settled)
 }
 
 impl<'a> Roster<'a> {

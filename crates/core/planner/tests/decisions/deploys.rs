@@ -27,7 +27,7 @@ fn run_at_full_strength(world: &mut World, seconds: u32) {
 }
 
 #[test]
-fn a_host_that_falls_silent_does_not_prove_that_a_replica_stayed_ready() {
+fn a_host_that_falls_silent_or_owes_a_report_does_not_prove_that_a_replica_stayed_ready() {
     let mut world = World::new(1, 4.0);
     world.accept("web web; class = 'reserved'");
     world.run(1);
@@ -35,6 +35,10 @@ fn a_host_that_falls_silent_does_not_prove_that_a_replica_stayed_ready() {
     world.run(5);
     assert_eq!(world.job("web").rollout, Rollout::Rolling);
     world.silent.clear();
+    world.report_lost = true;
+    world.run(5);
+    assert_eq!(world.job("web").rollout, Rollout::Rolling);
+    world.report_lost = false;
     world.run(2);
     assert_eq!(world.job("web").rollout, Rollout::Complete);
 }

@@ -66,6 +66,8 @@ pub struct World {
     pub allowed: BTreeMap<(String, String), f32>,
     /// Bytes a second, on every host.
     pub link_rate: Option<u64>,
+    /// Whether digests tell of a report that has not come.
+    pub report_lost: bool,
     planner: Planner,
     dispatcher: Dispatcher,
     tenure: Tenure,
@@ -85,6 +87,7 @@ impl World {
             crashing: BTreeSet::new(),
             allowed: BTreeMap::new(),
             link_rate: None,
+            report_lost: false,
             ledger,
             now,
         };
@@ -260,6 +263,7 @@ impl World {
         let mut digest =
             Digest::idle(host.name().clone(), host.hello.incarnation, assignment.version);
         digest.link_rate = self.link_rate;
+        digest.awaited_report = if self.report_lost { u64::MAX } else { 0 };
         for (id, task) in assignment.tasks {
             let Program {
                 earlier_bad,

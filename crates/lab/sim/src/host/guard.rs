@@ -166,6 +166,7 @@ impl Guard {
             host: self.hello.host.clone(),
             incarnation: self.hello.incarnation,
             reflects: self.reflects,
+            awaited_report: 0,
             committed_cpu,
             best_effort_cpu,
             other_cpu: Millicores(0),
