@@ -75,3 +75,22 @@ impl Reports {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tailbound_wire::{Ending, Phase};
+
+    use super::*;
+
+    #[test]
+    fn a_status_is_awaited_from_before_it_is_sent_until_it_is_confirmed() {
+        let mut reports = Reports { last_sequence: 4, ..Reports::default() };
+        let phase = Phase::Ended(Ending::Stopped);
+        reports.push_status(TaskStatus { task: TaskId(1), phase, restarts: 0 });
+        reports.handle_confirmed(4);
+        assert_eq!(reports.awaited(), 5);
+        reports.last_sequence = 5;
+        reports.handle_confirmed(5);
+        assert_eq!(reports.awaited(), 0);
+    }
+}
