@@ -99,6 +99,45 @@ A full run has every fault but `host-busy`. Every failure was in `latency counts
 | | Five rounds of `outage,one-way,cold-start,server-clock`, 3 servers: 120 | **Failed**: 26 s of spans lost |
 | f832a8c | 120 again. Full: 122, 123 | Passed |
 
+## A third pass
+
+Planning had left the admission lane, and relays, names, coverage, clocks and rollouts all had new rules. We listed the promises a third time.
+
+| Promise | Check | Found |
+|---|---|---|
+| A plan made outside the lane is still right at its commit | Jobs of 70 and 260 replicas, jobs that may go to any host, and two versions of one job at once. Until then every contender named its host and had at most three replicas | Nothing |
+| A deploy never leaves too few replicas | The kernel's count of that job's processes | Nothing |
+| "Rolled out" means ready for 2 s | A job that exits after 1 s, every second, judged by how long the kernel showed its processes | **Two bugs** |
+| One process acts under a server's name | `namesake` | Nothing |
+| A host outlives its trust in a relay | `relay-revoke`, `lasting-outage` | Nothing |
+| Spans outlast a partition of over five minutes | `lasting-split` | Nothing |
+| `coverage` never overstates | Every count is held to its coverage. Before, only a coverage of 1 was, and not around an agent's crash | Nothing |
+| A small clock error moves no span | `fleet-drift` | Nothing |
+| A breach that only packets show is throttled | None: the lab's service puts its delay inside the span. The run's traffic is timed, so that code meets the faults, but nothing judges it | |
+
+The five new faults found nothing. The cheapest new client found two bugs, and the old checks found two more.
+
+| Finding | Outcome |
+|---|---|
+| Hosts with a hog fell silent for up to 35 s and were given up, in three runs at once. Hosts without one stayed fresh in the same minutes, so the load of 400 did not explain it. `/proc` showed the guard's thread in `cgroup_freeze_write`, waiting for the kernel's cgroup lock | Fixed in 06cbd23: another thread waits. The freeze itself can still be late, which is now a stated limit |
+| Every job that declared one millicore was marked idle, as if it had been set aside | Came with 8f96189. Fixed in cd7557a: set aside is a reservation of 0, which no job can declare. Probes of two millicores would have hidden it |
+| A job that kept exiting was called rolled out, 65 times in 503 in one run. The 2 s were counted on the server, so a silent host proved readiness. The same test decides when an old replica is stopped | fd023e9 counts only until the host was last measured |
+| With that fix it happened again, to three jobs just after a relay died. Our reading is that a fresh digest overtook the report of their exits. It showed once, in the test suite; three runs of ours on that code missed it | 8459452 has the digest name the report that is still owed |
+
+### The runs of the third pass
+
+Until the final program, these were development builds, on 14 CPUs that builds kept at a load of 30 to 400. Few hogs ran at full speed there.
+
+| Program | Runs, by seed | Result |
+|---|---|---|
+| Before 06cbd23 | The old faults and workload: 201 | **Failed**: five hosts given up. `throttling` failed too, for want of samples: the witness stalled for 9.6 s in the same minute |
+| | Three new faults and two of agents: 202 | **Failed**: five hosts given up, two false rollouts |
+| | The lasting faults: 203 | **Failed**: two hosts given up, 12 false rollouts, and a false alarm about counts |
+| With 8f96189 | 203 again. All other faults, 5 servers: 204. A short trial | **All failed**: jobs marked idle; 27, 65 and 1 false rollouts |
+| With the first three fixes | 202 again. 14 faults: 205. Relays' faults: 206 | Passed |
+| | The suite's short run | **Failed**: three false rollouts |
+| 8459452 | Seven faults: 207. Ten rounds of `relay-kill`: 208 | Passed |
+
 ## False alarms
 
 - The lab's service timed a breach by its wall clock, so a clock step ended the breach early and the hog was rightly let go.
@@ -107,10 +146,12 @@ A full run has every fault but `host-busy`. Every failure was in `latency counts
 - On separate machines, an old data folder was copied back without a sync, and the next power loss took the server's certificate.
 - The reader looked back 30 s. When all servers died some time after a 55 s split, its first 30 windows had never been read whole, and
   the check failed. The reader now looks back 90 s, and the same seed passed on the same program.
+- The first `lasting-split` was followed at once by an outage, and the last answers were read 26 s after that. Minutes of backlog
+  were still arriving, at the documented rate. The run now waits for it (25fa591), and the same seed had all 542 windows exact.
 - On separate machines, our restart script took a zombie for a live server. The cluster was down for most of that run, which we
   discarded unjudged.
 
-## What it found in the product
+## What the first two passes found
 
 | Finding | Outcome |
 |---|---|
