@@ -60,7 +60,10 @@ impl Agent {
 impl Drop for Agent {
     fn drop(&mut self) {
         let ended = self.process.kill().and_then(|()| self.process.wait());
-        if !ended.and_then(|_| self.teardown.status()).is_ok_and(|status| status.success()) {
+        if !ended
+            .and_then(|_| self.teardown.stdout(Stdio::null()).status())
+            .is_ok_and(|status| status.success())
+        {
             tracing::warn!("could not remove the agent's tasks");
         }
     }
