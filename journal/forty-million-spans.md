@@ -15,8 +15,9 @@ the exact p99.9 of all of them. One process keeps up with the fleet on two cores
 | 2 | The same, with faults | Tasks replaced in 23 s. A server restarted a second earlier answered with no windows |
 | 3 | 400 on 4, 3 tasks each | Clean, with a third of the CPU idle |
 | 4 | 4,000 on 44, 4 tasks each | Tasks replaced in 21 s, but **windows were wrong**; stopped after five minutes |
-| 5 | 4,000 on 44, 3 tasks each, spread by machine | Clean; the figures are in `docs/performance.md` |
-| 6 | 4,000 on 34, at 4cc49c3 | **Failed its checks:** 2,292 readings of 315,140 differed; also in `docs/performance.md` |
+| 5 | 4,000 on 44, 3 tasks each, spread by machine | Clean, at c48c5a8: 301,455 readings exact, and 11,745 with replacements only in range. Replaced in 19 s |
+| 6 | 4,000 on 34, at 4cc49c3 | **Failed its checks:** 2,292 readings of 315,140 differed, 15 hosts were given up and 27 tasks flagged. Replaced in 24 s |
+| 7 | 4,000 on 20, at 8459452 | Every reading exact, but **two other checks failed**; the figures are in `docs/performance.md` |
 
 The plan was 100 machines with 15 tasks for each agent. That many could not be had, so the agents were packed
 more than twice as densely, with fewer and busier tasks.
@@ -125,3 +126,20 @@ Decoding is under 1 ms of it. The rest is mostly waking up with cold caches, at 
 the profile did. The census was so dear because the kernel walks its whole hash table, which grows with the machine's memory. **A service that
 listens still pays for it,** so this benchmark flatters the agent by that much.
 
+## Run 7: exact, and still not a pass
+
+Four local runs with faults came first. Three were clean, with 4 to 7 moves each; the other found the freeze above. A rehearsal of 212 agents on one of the
+real machines was exact too, but left only 11 to 20% of it idle: about 1.5 cores for 100 agents, where we had measured 1.2. There was budget for 20 machines and one attempt.
+
+All 4,000 agents had enrolled and reported within about 20 s, and all tasks ran 19 s later with no host given up. Machines differed widely under the same load. Two had
+10 and 15% idle, and their guards missed their lease 278 and 322 times; on the others, 14 times at most. So the fixes for silence were tried harder than we meant to.
+
+- **The gap in a move was the source's fault.** We read the events and both logs while the run went on. The new task was placed at second 114.6 and sent from 115.
+  The old one was told to stop at 118.5, and its log ended at 114: it was still working through second 113. It should send up to the second in which
+  the signal came, and not merely finish the one that it is in. That is not fixed, since the program was final by then.
+- **The coverage check asked for more than the product gives.** We had added it that hour, to time the recovery: every window of the outage must reach a coverage of 1.
+  But coverage understates on purpose, and a late task's seconds are never vouched for afterwards. The marked windows were the same at all three servers, and came in
+  episodes all through the run, which fits starved sources. Agents do not log which tasks they marked, so we could not tie them to machines. Timing the
+  *counts* would have been the right check. As it is, the run shows exactness within 60 s of healing only for the outage's first 24 s; the rest was not read that soon.
+
+We left both checks as they were, and report the run as they judged it.
