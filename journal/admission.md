@@ -31,8 +31,13 @@ measured how full a host can be, with bare processes in cgroups (154fa96, 12 s a
 
 The limit follows the request's share of its target, as queueing theory has it, and a declaration gives an upper bound on
 that share: `cpu` over the rate. **8% of the use plus 6 cores times that share** fits the table (8efdff4). The square root
-stays as a cap, since a roomy declaration at a low rate makes requests look heavy. Whole cores get no headroom: nobody's
-bare use is exactly 1.000, and a 2-core host had refused a second default service.
+stays as a cap, since a roomy declaration at a low rate makes requests look heavy.
+
+For a while whole cores got no headroom, on the argument that nobody's bare use is exactly 1.000. Then a service that did use a core,
+and declared it, was admitted four times on four cores, and broke. They are taken at their word again (e1bfaa9), at the price of a fourth
+service that would usually have held. Two exceptions remain. A declaration that would have each request compute for over half its target
+cannot be the bare use. And two services of the default size may share two cores, or the smallest host would refuse a new user's second job; if
+both really use a core, they break.
 
 ## What can be known of an idle service
 
@@ -42,9 +47,9 @@ bare use is exactly 1.000, and a 2-core host had refused a second default servic
 | The budget, as the bound on the best packing | No excuse. It bounds reservations, and `cpu` is only a first guess at those. The trial's sweep now runs with no scheduler at all, and without the cost of exporting spans |
 | Readiness checks | They skip the handler's work. Not built |
 | Made-up requests | They could change a user's data. Never |
-| A trickle | Rough, even given the idle use: from a fifth too low to about half too high. See below |
+| A trickle | An upper bound, close for some programs and far off for others. It has [its own page](sizing-from-a-trickle.md) |
 | The same program elsewhere | The largest gain. It used to raise only new submissions; now it also lowers them, and resizes idle twins that are already admitted |
-| Admitting few unmeasured services to a host | Safe for stingy owners, and fails every honest one. Not built |
+| Admitting few unmeasured services to a host | Safe for stingy owners, and fails every honest one. [Built and removed](too-many-admitted.md) |
 
 A twin lowers only an identical guess. Lowering any would admit `cpu = 64` at 0.5 cores because a sibling is cheap, and
 overrule an owner who knows of a difference. The first search for twins walked every job, which took 70% of the admission
@@ -68,25 +73,28 @@ All held. We had expected the best packing to be about 87% of the CPU, and 80% s
 cheap requests held with the CPUs all but full. We stopped at 85% because CPU per request has been seen to rise by a
 quarter when a host fills, and a promise that breaks is worse than a core that is left to batch work.
 
-## Learning from a trickle
+## A size that settles
 
-Services declared half of their need, and got 5% of their promised traffic while others were submitted.
+With no pause between resizes, a service beside a memory streamer was resized 15 times in two minutes, since the streamer changed
+its CPU per request. With a minute's pause there were 14 in 20 minutes, and with a wider band after each change (dd2aed3) still 13. Each
+of those rules judged the present against the size, so any swing wider than the band went through. Now a size shrinks only to what
+its recent *peak* cost needs (e1bfaa9). That alone would keep the cost of a cold start for an hour, so a size from the first 40 s of a
+level of traffic counts as a guess, and is corrected once.
 
-| Design | Admitted | Held |
-|---|---|---|
-| Extrapolate, taking a request under load to cost 60% of one in a trickle | 8 | No: every window was bad |
-| Also start a twin of a grown service at its size | 7 | No: 23% of windows were bad |
-| Also take 80% | 6 | Yes, and 7 did not |
+| Resizes in 20 minutes at a steady rate | A cached table | Flask | Node.js | fsync |
+|---|--:|--:|--:|--:|
+| Before (0391ac5) | 24 | 4 | 4 | 0 |
+| **With the peak (cd7557a)** | 4 | 2 | 2 | 0 |
 
-The eighth service had slipped, at its declared size, into the room that the others' growth had left. A regression of CPU
-on rate was considered and dropped: at a steady trickle the rate hardly varies, so there is no slope to fit.
+Both ran at once on a busy workstation, on 3-core hosts, beside `gzip` for 100 s in every 200. After the first minute the second had two resizes in all, both upward.
+The price is room: the table's service ended at 1.02 cores, where the old rule had swung between 0.33 and 0.83.
 
-A share is the wrong shape, since what load saves is wake-ups and exports, which a 5 ms request hardly notices. The
-saving is now 150 µs a request, and at most 30%. With 100 µs a trickle sized a service at 0.70 cores and its full load at
-0.60, on a busy workstation.
+## The link
 
-Reading the code again showed that a start-up could pass for idle use, if traffic began as soon as the task was ready. A
-trickle then looked free, and would have shrunk the service and its twins. Idle now takes two steady windows (955a787).
+Bytes per request are learned as CPU is, and are far steadier, so a trickle is enough. On a loopback link shaped to 100 Mbit/s, with
+16 KiB replies, a limit of 80% admitted three services that sent 78 Mbit/s, and their p99 was 26 to 86 ms against 25. That link also carried
+the requests, acknowledgements and spans, so a real one would do better, but we took 70% (4e15eaa). Only a shaped link has a rate that we
+trust. A disk's capacity depends on the pattern of use and could only be found by loading it, so it has no budget.
 
 ## Spreading again, and stale reasons
 
@@ -110,21 +118,10 @@ hot hosts in 12 runs. In those runs the hot hosts' data may also have been over 
   unjudged, and report them apart.
 - A cold start counted as a spike, and barred the host for 15 minutes in two of three sizing runs. The first ten busy
   windows no longer count.
-- With no pause between resizes, a service beside a memory streamer was resized 15 times in two minutes, since the
-  streamer changed its CPU per request. With a minute's pause, a real service still had 14 resizes in 20 minutes as
-  batch work came and went. A size now shrinks only for a large gain in the 15 minutes after a change (dd2aed3).
 - A replica whose tail is over target on a crowded host gets one step of room, to 62% full. We left out hosts that are not
   crowded, where a slow dependency would inflate it for nothing. This is tested only on the modelled cluster. The room
   is given back after 15 quiet minutes, so a service that needs it for good may have to earn it again.
 - An idle twin is resized once. If its teacher's size changes later, it follows only when it has traffic of its own.
-- "Nobody's bare use is exactly 1.000" met its exception in the final runs. A service that does use a whole core, and
-  declares it, was admitted four times on four cores, and broke. The square root alone had admitted three.
-- We took a trickle to be good to 10%, from the first dozen runs. In the final ones it once came out a fifth too low, and
-  at 85% full that broke all ten services; at 80%, nine would have been admitted, and nine held in the sweep.
-  A size that is extrapolated twentyfold should keep more slack than one measured under load. For an fsync service it
-  came out far too high, so a fixed 150 µs does not describe what load saves there.
-- Overloaded services were not all `broken` when the packing trial read their states, just after the traffic. Six
-  services that overloaded two cores on a workstation were all `broken` from the sixth second on, so we could not
-  repeat it. The trial should record each client beside its state.
-- The disk and the link have no budget. A shaped link's rate is known, and bytes per request could be learned as CPU is.
+- We had packed only the lab's service, which starts at once. Idle gunicorn services were refused after three or four of seven, because
+  Python's start-up made the first look busy with no spans. Another run stopped at one cold request that took 98% of its target. Neither bars a host now.
 - A greedy neighbour has [its own page](overruns.md).
