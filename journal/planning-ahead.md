@@ -96,6 +96,32 @@ alone: freeing took about 1.5% of the time of the thread that applies, either wa
 Applying one entry of 1,000 batch placements takes about 5 ms, and admissions wait behind it. Short entries at all times had cost a burst a
 quarter of its rate, so the dispatcher now uses them only for a second after a new service was admitted (`8fc10bc`). That was not measured alone either.
 
+## Old against new
+
+`0391ac5`, before this round, and `8459452` ran in turn on one machine, under the new benchmark program, so both had connected clients.
+The new build also holds every other change of the time. Runs of 10 s, in ms; a range covers three runs, or two for the old build at 20,000 hosts.
+
+| Hosts | Load | Old p50 | New p50 | Old p99 | New p99 |
+|---|---|---|---|---|---|
+| 4,000 | Light | 4.3-4.5 | 3.9-4.1 | 9.6-10.0 | 7.6-9.0 |
+| 4,000 | Unconnected | 4.3-5.4 | 4.5-4.6 | 7.9-9.8 | 6.9-12.2 |
+| 4,000 | Busy | 5.7-8.1 | 5.1-5.4 | 12.4-23.8 | 9.6-10.2 |
+| 4,000 | During a restart and a rollback (one run) | 6.4 | 5.4 | 48, worst 168 | 21, worst 65 |
+| 20,000 | Light | 6.0-6.4 | 4.3-4.6 | 18.8-19.9 | 9.8-13.9 |
+| 20,000 | Busy | 11.4-13.0 | 6.8-6.9 | 63-95 | 18.0-21.9 |
+
+The old build's 23.8 and 95 come from a pair of runs in which the machine's host withheld 143 s of CPU, against 18 s or less in the
+others. Its 63 agrees with the 45 to 74 measured before. Unconnected clients gained nothing that we can tell from noise.
+
+**One thing got worse:** the rollback of the largest service took 17 s to finish, against 10 s. That is one run each, `a62c94f` took
+11 s, and we did not find the cause.
+
+## The worst route
+
+The slowest routes return megabytes. The worst for the size of their answers were `why` and a job's last events, which inflated all
+500,000 kept events to find a few. Each block of events now has the fingerprints of its jobs, hosts and kinds, in memory only (`be41ba6`).
+At 20,000 hosts `why` went from 121 to 21 ms, and a job's last events from 69 to 2.4. The `why` command gained less, from 126 to 89, and we did not look into that.
+
 ## What remains
 
 - A large deploy still has to be applied, in 40 to 55 ms on the slower machine, and every write waits for that.
