@@ -137,6 +137,21 @@ Until the final program, these were development builds, on 14 CPUs that builds k
 | With the first three fixes | 202 again. 14 faults: 205. Relays' faults: 206 | Passed |
 | | The suite's short run | **Failed**: three false rollouts |
 | 8459452 | Seven faults: 207. Ten rounds of `relay-kill`: 208 | Passed |
+| 8459452, the final program | Full, 3 and 5 servers: 301, 302 | Passed |
+| | Ten machines: 303 | **Failed** `latency counts`, as told below |
+| 8459452 with a planted bug | Budget only in the planner: 311. Age from the wall clock: 312 | Both caught. The other three were not planted again |
+
+### Coverage after a copy
+
+On ten machines, all servers lost power, and a counted host was paused as they came back. One server copied a peer's history 5 s later.
+It then gave four windows with 500 of 1,000 spans at a coverage of 1, in two answers, until the host woke 2.5 s later. The other two said 0.5.
+
+We traced it by reading, and have not reproduced it. `History::handle_ledger` remembers only those of the ledger's tasks that the server's
+own rosters do not list. `finish_refill` replaces the rosters with the peer's and keeps that remainder. This server had started 0.1 s before
+the others, so it may alone have heard the host. After the copy, nothing expected the host in the seconds that were not yet settled.
+Carrying the replaced rosters' hosts over would mend it. It came after the last change of code, so it is a [stated limit](../docs/hierarchy.md#coverage).
+
+`cold-start` is this very fault, and none of this pass's five runs of it on one machine showed it. There the servers start together.
 
 ## False alarms
 
