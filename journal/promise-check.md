@@ -151,7 +151,7 @@ own rosters do not list. `finish_refill` replaces the rosters with the peer's an
 the others, so it may alone have heard the host. After the copy, nothing expected the host in the seconds that were not yet settled.
 Carrying the replaced rosters' hosts over would mend it. It came after the last change of code, so it is a [stated limit](../docs/hierarchy.md#coverage).
 
-`cold-start` is this very fault, and none of this pass's five runs of it on one machine showed it. There the servers start together.
+`cold-start` is this very fault, and none of this pass's five runs of it on one machine showed it.
 
 ## False alarms
 
