@@ -95,7 +95,7 @@ so its 49 MiB were never split among the causes below; they were all removed tog
 | The log's cache rose to 32 MiB and fell at each snapshot. On a leader each entry also kept its encoder's spare capacity, uncounted | Exact copies, in 8 MiB that are always full; redb's cache is 4 MiB, not 16 (7ee2b48) |
 | An ended job kept the root nodes of two emptied maps | They are freed: 2,769 bytes a job became 1,553 (404da02) |
 | 650,000 latency windows were over a million small allocations | They are encoded in pages, below |
-| Once the snapshot passed 32 MiB, the log could grow with it, so each key took disk twice | The log may reach 40 MiB first (854748c) |
+| Once the snapshot passed 32 MiB, the log could grow with it, so each key took disk twice | The log may reach 40 MiB first (854748c). This did not help; see below |
 
 ### Latency windows
 
@@ -114,6 +114,26 @@ minutes. With one small size, any gap fits any later page.
 
 Encoded windows must be decoded to be rolled up, which made that step slower. A minute is now added up ahead of time, two seconds
 at a go, and again if late spans change it. The price is a few milliseconds more in every second.
+
+### The hour after these changes
+
+At 854748c memory passed on every node, and **the disk failed on two servers**; [Performance](../docs/performance.md#memory-and-disk)
+has the figures. The leader gained 12 MiB where it had gained 49, and a follower 16 where it had gained 28. About 8 of those 16 are
+keys and events. It is one run, on 6 cores of a machine that was building and testing, where submitting a batch job took 832 ms at p99
+(26 ms at 0d9edb4, on an idle one). Three earlier attempts collapsed at a machine load over 200, before the soak had cores of its own.
+
+The disk did worse than before, at 17 and 18 MiB against 9 and 7. The snapshot accounts for up to 8. The rest is redb: it doubles a sparse
+file, and does not always take the lowest free page, so blocks in use wander between the log's size and the file's length. The three
+servers held the same entries in 55, 62 and 70 MiB at minute 34. Raising the log's allowance from 32 to 40 MiB was meant to stop keys
+from counting twice, and probably gave that wandering more room instead.
+
+| Option, none of them built | Expected |
+|---|---|
+| Allocate the file's whole length | Flat only on the graph, and with a step at each doubling |
+| Compact it after each snapshot | A sawtooth between the snapshot's size and three times that |
+| A smaller log | Less wandering, but more snapshots, and keys count twice again |
+| Entries in segment files, deleted whole | The log takes what it holds. This is the real fix, and means a new format |
+| Shorter hashes in keys | About 30 bytes a key, not 42. Also a new format |
 
 ## A limit on specifications
 
