@@ -294,6 +294,12 @@ impl History {
             None => self.next_copy = Mono(0),
         }
         let replaced = std::mem::replace(&mut self.state, copy?);
+        // The ledger's tasks were sifted against the rosters that have just gone.
+        for (host, jobs) in replaced.rosters.beyond(&self.state.rosters) {
+            for running in self.running.values_mut() {
+                running.entry(host.clone()).or_insert_with(|| jobs.to_vec());
+            }
+        }
         self.began = None;
         self.replaced.absorb(&replaced.admission);
         self.totalled_from_replaced = self.totalled;

@@ -134,6 +134,18 @@ impl Rosters {
         hosts.filter_map(pick).collect()
     }
 
+    /// The hosts on which these rosters list a task that the `others` lack, with their jobs.
+    pub fn beyond<'a>(
+        &'a self,
+        others: &'a Self,
+    ) -> impl Iterator<Item = (&'a HostName, &'a [JobId])> {
+        let listed = self.hosts.iter().map(|(host, roster)| (host, roster.jobs_in(u64::MAX)));
+        listed.filter(|(host, jobs)| {
+            let other = others.hosts.get(*host).unwrap_or(&STRANGER);
+            !beyond(jobs, other.jobs_in(u64::MAX)).is_empty()
+        })
+    }
+
     /// How many tasks the job has, by each host's latest word.
     pub fn tasks(&self, job: JobId) -> u64 {
         self.tasks.get(&job).copied().unwrap_or(0)

@@ -96,3 +96,18 @@ fn a_late_vouch_counts_only_with_the_spans_that_went_before_it() {
     let coverage: Vec<_> = seconds(&fleet, 0, EPOCH + 18).iter().map(|it| it.coverage).collect();
     assert_eq!(coverage, [1.0; 18]);
 }
+
+#[test]
+fn a_silent_host_is_still_missed_after_a_copy_from_a_peer_that_never_heard_it() {
+    let mut fleet = Fleet::new(1, 2);
+    steady(&mut fleet, 10);
+    fleet.in_ledger = 2;
+    fleet.hosts[1].reachable = false;
+    watch(&mut fleet, 8, EPOCH);
+
+    fleet.replicas[1].history.forget(&fleet.hosts[1].hello.host);
+    let copy = fleet.replicas[1].history.snapshot();
+    fleet.replicas[0].history.finish_refill(Some(copy)).unwrap();
+    watch(&mut fleet, 10, EPOCH);
+    assert_eq!(latest(&fleet, 14), [0.5]);
+}
