@@ -173,3 +173,15 @@ All ten scenarios held, on quieter machines. [The results](../docs/harvest.md) h
   [tell it](placement-by-harm.md#what-failed) which services wait for the disk.
 
 The `sizing` scenario was not run again; [admission](../docs/admission.md) has newer trials of the same thing.
+
+## A single run on a later build
+
+After request timing and the changes to the search, we could afford one seed of three scenarios (8459452). `fleet` broke, by two windows.
+
+The cache service's CPU use had tripled during the run, from 0.28 to 0.87 cores at a steady rate, and its reservation followed in eight steps. Then for 17 s its client's
+p99 stood at the target, and over it in eight seconds, four of them in a row. The events show a hiccup freeze just before and another soon after, and no floor. So by the
+hosts' own measure no two windows in a row were bad. Request timing acts only on a convincing breach, and the client's own CPU can be stolen too, so either could explain
+the difference. We kept no record of the hosts' windows, and cannot say which.
+
+The lesson is about the margin. A service that sits at 50 to 60% of its target beside batch work has no room for a machine that becomes twice as slow, and the search acts at 92%.
+Cutting batch work when a service's CPU time for each request rises is the next design to try. It needs a machine on which cache interference can be switched on and off.
