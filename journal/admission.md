@@ -55,6 +55,13 @@ A twin lowers only an identical guess. Lowering any would admit `cpu = 64` at 0.
 overrule an owner who knows of a difference. The first search for twins walked every job, which took 70% of the admission
 lane with 4,500 services; the ledger now indexes resized jobs by command.
 
+## Truthful declarations
+
+With no traffic, declaring what a service uses alone met the mark for the lab's CPU services: 7 of 8, 6 of 6 and 3 of 3 on the final program, and 6 of 6 and 5 of 5 earlier on a busy workstation.
+Real programs held and fell short: gunicorn 6 of 9, and on the workstation Node.js 6 of 9. Their sweeps run with tracing off, which flatters the best packing; we did not measure by how much.
+Two runs on the workstation broke. Six fsync services did so on a disk that builds were using, where two plain copies broke too. And after a pilot, the last of six Node.js services met its
+full rate with a cold compiler on a full host, and needed 12 s to recover. A size that a warm twin teaches does not cover a cold start.
+
 ## How full to size
 
 A host of measured services is only as full as their reservations are, so the sizing target is also the packing limit.
@@ -124,4 +131,5 @@ hot hosts in 12 runs. In those runs the hot hosts' data may also have been over 
 - An idle twin is resized once. If its teacher's size changes later, it follows only when it has traffic of its own.
 - We had packed only the lab's service, which starts at once. Idle gunicorn services were refused after three or four of seven, because
   Python's start-up made the first look busy with no spans. Another run stopped at one cold request that took 98% of its target. Neither bars a host now.
+- The wait before a shrink starts again whenever the mean rate doubles. If traffic begins halfway through a window, that can be 25 s late.
 - A greedy neighbour has [its own page](overruns.md).

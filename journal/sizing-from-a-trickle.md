@@ -64,6 +64,15 @@ Against the size that its use alone at full load calls for, a trickle then gave 
 2.2 for Node.js (3 without the fit), in single runs. The last is a cold compiler and cold caches, which nothing in a trickle reveals. We leave it
 high, and correct it 45 s after real traffic comes. For the same reason the figures of a busy day outlast the night.
 
+## What it did for packing
+
+It traded one miss for another. No run with a trickle broke for want of CPU, where one of six had. But on the final program a trickle admitted 6 of a best 8, and the mix 5 of 8,
+so both missed the mark. An estimate a tenth high, sized to be 85% full, against a sweep that fills the CPUs, leaves 75%. Sizing a trickle's estimate fuller would close that gap, and remove the
+margin that the broken run lacked. We left it. The fsync service was not run again on a quiet disk.
+
+On a busy workstation, with builds between e1bfaa9 and cd7557a, a trickle admitted 5 of the 0.5 ms service where 6 fitted, 4 and 5 of gunicorn, and 2 and 3 of Node.js. All held. One mix of five had a
+bad window in 15, in its fsync service.
+
 ## Counting the right requests
 
 Under overload some estimates were three times too high. An exporter that waits for the CPU sends its spans after their window has been

@@ -15,7 +15,16 @@ So a design can only move that range, or limit the damage outside it. We built o
 
 ## Moving the range
 
-TWICE
+The cautious design counts every unmeasured service at twice its declaration (8e3b3e1, removed by 3d90a4f). Single runs of the 0.5 ms service, which uses 0.47 cores, and of
+which 8 fit:
+
+| Declared | At its word | At twice its word |
+|---|---|---|
+| 0.25 | 14 admitted, broke | 8, all held |
+| Its use | 7, all held | 4, all held |
+
+As the argument says, it meets the mark for an owner who is wrong by the chosen factor, and only for that one. An owner who is wrong by three still breaks, and every honest one loses
+half a host. We kept the declaration, since it is the one thing that an owner can get right.
 
 ## Limiting the damage
 
@@ -29,6 +38,8 @@ TWICE
 
 The last two rows are two runs each, on a busy workstation. The first of them is e1bfaa9 without 8f96189, and left each task 0.01 cores. Our reading is that a weight acts only within one CPU's queue: a task with none still keeps a
 whole CPU, while two that should come first share another. `cpu.idle` makes the kernel treat that CPU as free.
+
+On the final program and a quiet machine, six recovered after 5, 5, 7, 12, 13 and 20 s, with no further bad window.
 
 Going through the log costs seconds, since the need must be measured first. In return the budget stays true, `why` has the evidence, and a task that was set aside moves like any
 other that has outgrown its host. It is not capped: one used 0.43 cores while a throttled batch job beside it got 0.01, and it had its room back 10 s after three older services were stopped.
