@@ -126,7 +126,7 @@ The five new faults found nothing. The cheapest new client found two bugs, and t
 
 ### The runs of the third pass
 
-Until the final program, these were development builds, on 14 CPUs that builds kept at a load of 30 to 400. Few hogs ran at full speed there.
+Until the release build of 8459452, these were development builds, on 14 CPUs that builds kept at a load of 30 to 400. Few hogs ran at full speed there.
 
 | Program | Runs, by seed | Result |
 |---|---|---|
@@ -137,21 +137,25 @@ Until the final program, these were development builds, on 14 CPUs that builds k
 | With the first three fixes | 202 again. 14 faults: 205. Relays' faults: 206 | Passed |
 | | The suite's short run | **Failed**: three false rollouts |
 | 8459452 | Seven faults: 207. Ten rounds of `relay-kill`: 208 | Passed |
-| 8459452, the final program | Full, 3 and 5 servers: 301, 302 | Passed |
+| 8459452, release build | Full, 3 and 5 servers: 301, 302 | Passed |
 | | Ten machines: 303 | **Failed** `latency counts`, as told below |
 | 8459452 with a planted bug | Budget only in the planner: 311. Age from the wall clock: 312 | Both caught. The other three were not planted again |
+| 363c5c9, release build | 36 faults, all but `host-busy` and the two lasting ones, with 3 and 5 servers: 401, 402 | Passed |
 
 ### Coverage after a copy
 
 On ten machines, all servers lost power, and a counted host was paused as they came back. One server copied a peer's history 5 s later.
 It then gave four windows with 500 of 1,000 spans at a coverage of 1, in two answers, until the host woke 2.5 s later. The other two said 0.5.
 
-We traced it by reading, and have not reproduced it. `History::handle_ledger` remembers only those of the ledger's tasks that the server's
-own rosters do not list. `finish_refill` replaces the rosters with the peer's and keeps that remainder. This server had started 0.1 s before
+We traced it by reading, and no fault run has reproduced it. `History::handle_ledger` remembers only those of the ledger's tasks that the server's
+own rosters do not list. `finish_refill` replaced the rosters with the peer's and kept only that remainder. This server had started 0.1 s before
 the others, so it may alone have heard the host. After the copy, nothing expected the host in the seconds that were not yet settled.
-Carrying the replaced rosters' hosts over would mend it. It came after the last change of code, so it is a [stated limit](../docs/hierarchy.md#coverage).
 
-`cold-start` is this very fault, and none of this pass's five runs of it on one machine showed it.
+363c5c9 carries over the hosts on which the replaced rosters listed more than the peer's. That can only lower coverage, and only until the
+seconds around the copy are settled. The regression test is `a_silent_host_is_still_missed_after_a_copy_from_a_peer_that_never_heard_it`.
+
+`cold-start` is this very fault, and none of this pass's five runs of it on one machine showed it before the fix. So runs 401 and 402 show
+that the fix broke nothing they check, and the evidence that it works is the test. The ten-machine run was not repeated.
 
 ## False alarms
 
