@@ -57,6 +57,8 @@ fn field<const N: usize>(bytes: &[u8], at: usize) -> Option<[u8; N]> {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
     use super::*;
 
     const TCP: [u8; 14] = [0x9c, 0x40, 0, 80, 0, 0, 1, 0, 0, 0, 0, 0, 0x80, 0x19];
@@ -73,5 +75,18 @@ mod tests {
         assert_eq!((reply.port, reply.client), (40000, "[::1]:80".parse().unwrap()));
         assert!(!reply.has_data && !reply.opens && !reply.resets);
         assert!((0..v6.len()).all(|cut| Segment::parse(&v6[..cut], true).is_none()));
+    }
+
+    #[test]
+    fn random_bytes_are_read_only_if_they_reach_the_flags() {
+        let mut random = SmallRng::seed_from_u64(1);
+        for _ in 0..1_000_000 {
+            let bytes: Vec<u8> = (0..random.random_range(1..90)).map(|_| random.random()).collect();
+            let read = Segment::parse(&bytes, random.random()).is_some();
+            let ip = if bytes[0] >> 4 == 4 { usize::from(bytes[0] & 15) * 4 } else { 40 };
+            let whole = bytes.len() >= ip + TCP.len();
+            // A header that claims to be under 20 bytes may also be too short for its addresses.
+            assert!(read == whole || (whole && ip < 20), "{bytes:?}");
+        }
     }
 }
