@@ -1,18 +1,23 @@
 //! The log's layout in redb. Every call blocks on the disk.
 //!
 //! redb verifies its own checksums only when it opens a file, so each value carries one too.
+//!
+//! The table is a ring: a purged entry is deleted only to make way for a new one, which then takes
+//! its page. If many pages were freed at once, redb would move on to parts of its sparse file that
+//! it had never used, and the same log would take more and more of the disk.
 
 use std::{
     io,
     ops::Range,
     panic,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
 };
 
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{FORMAT, sealed::check_format};
+use super::{FORMAT, sealed::check_format, snapshot::DUE_AFTER_BYTES};
 use crate::{
     StorageError,
     raft_types::{Entry, LogId, Vote, entry_bytes},
@@ -22,8 +27,11 @@ const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const MARKS: TableDefinition<(), &[u8]> = TableDefinition::new("marks");
 /// Recent entries are served from the log's own cache, so redb needs little.
 const PAGE_CACHE_BYTES: usize = 4 << 20;
-/// Purged entries are deleted a few to a transaction, so that no append waits long behind them.
-const DELETIONS_PER_WRITE: u64 = 128;
+/// Room for the entries between two snapshots, those kept behind the first, and those that come
+/// while the second is written. The table is larger while it needs to be.
+const RING_BYTES: u64 = DUE_AFTER_BYTES + (8 << 20);
+/// An oversized table shrinks by a few entries in each transaction, so that no append waits long.
+const DELETIONS_PER_WRITE: usize = 128;
 
 /// Everything that Raft persists besides entries. It is rewritten by every transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,12 +63,19 @@ pub(super) enum Edit {
 pub(super) struct Database {
     path: PathBuf,
     redb: redb::Database,
+    /// The size of the entries in the table, purged or not.
+    stored_bytes: AtomicU64,
+    ring_bytes: u64,
 }
 
 impl Database {
+    fn new(path: &Path, redb: redb::Database) -> Self {
+        Self { path: path.into(), redb, stored_bytes: 0.into(), ring_bytes: RING_BYTES }
+    }
+
     pub fn create(path: &Path, marks: &Marks) -> Result<(), StorageError> {
         let redb = redb::Database::create(path).map_err(|error| classify(path, error))?;
-        Self { path: path.into(), redb }.write(&[], marks, true)
+        Self::new(path, redb).write(&[], marks, true)
     }
 
     /// Opens the log and checks every entry in it.
@@ -70,8 +85,9 @@ impl Database {
             let mut builder = redb::Builder::new();
             builder.set_cache_size(PAGE_CACHE_BYTES).set_check_integrity_on_open(true);
             let redb = builder.open(path).map_err(|error| classify(path, error))?;
-            let database = Self { path: path.into(), redb };
+            let mut database = Self::new(path, redb);
             let marks = database.read_marks()?;
+            database.stored_bytes = database.measure()?.into();
             let mut unread = marks.held();
             while !unread.is_empty() {
                 let entries = database.read(unread.clone(), PAGE_CACHE_BYTES)?;
@@ -94,6 +110,13 @@ impl Database {
         let value = value.unwrap_or_default();
         check_format(&self.path, self.decode(&value)?)?;
         self.decode::<(u32, Marks)>(&value).map(|(_, marks)| marks)
+    }
+
+    fn measure(&self) -> Result<u64, StorageError> {
+        self.attempt(|redb| {
+            let table = redb.begin_read()?.open_table(ENTRIES)?;
+            table.iter()?.map(|row| Ok(size(row?.1.value()))).sum()
+        })
     }
 
     /// Reads consecutive entries in `range`, stopping once they exceed `limit_bytes`.
@@ -134,24 +157,36 @@ impl Database {
             transaction.set_two_phase_commit(only_copy);
             transaction.open_table(MARKS)?.insert((), encode(&(FORMAT, marks)).as_slice())?;
             let mut table = transaction.open_table(ENTRIES)?;
+            let mut stored = self.stored_bytes.load(Ordering::Relaxed);
             let mut deletions = DELETIONS_PER_WRITE;
             for edit in edits {
                 match edit {
                     Edit::Append(entries) => {
                         for entry in entries {
-                            table.insert(entry.log_id.index, encode(entry).as_slice())?;
+                            let value = encode(entry);
+                            let old = table.insert(entry.log_id.index, value.as_slice())?;
+                            stored += size(&value);
+                            stored -= old.map_or(0, |old| size(old.value()));
                         }
-                        deletions += entries.len() as u64;
+                        deletions += entries.len();
                     }
-                    Edit::DeleteFrom(index) => table.retain_in(*index.., |_, _| false)?,
+                    Edit::DeleteFrom(index) => table.retain_in(*index.., |_, value| {
+                        stored -= size(value);
+                        false
+                    })?,
                 }
             }
-            let first = table.first()?.map(|(key, _)| key.value());
-            if let Some(first) = first.filter(|&first| first < marks.held().start) {
-                table.retain_in(first..marks.held().start.min(first + deletions), |_, _| false)?;
+            let mut purged = table.extract_if(..marks.held().start, |_, _| true)?.take(deletions);
+            while stored > self.ring_bytes
+                && let Some(row) = purged.next()
+            {
+                stored -= size(row?.1.value());
             }
+            drop(purged);
             drop(table);
-            Ok(transaction.commit()?)
+            transaction.commit()?;
+            self.stored_bytes.store(stored, Ordering::Relaxed);
+            Ok(())
         })
     }
 
@@ -169,6 +204,10 @@ impl Database {
             .ok_or_else(|| StorageError::damaged(&self.path, "a checksum does not match"))?;
         super::sealed::decode(&self.path, body.0)
     }
+}
+
+fn size(value: &[u8]) -> u64 {
+    value.len() as u64
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -189,5 +228,101 @@ fn classify(path: &Path, error: impl Into<redb::Error>) -> StorageError {
         redb::Error::DatabaseAlreadyOpen => StorageError::Locked(path.into()),
         error @ redb::Error::PreviousIo => StorageError::io(path)(io::Error::other(error)),
         error => StorageError::damaged(path, error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::MetadataExt};
+
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::disk::tests::entry;
+
+    const RING: u64 = 2 << 20;
+
+    /// A log with a small ring.
+    struct Rig {
+        dir: TempDir,
+        database: Database,
+        marks: Marks,
+    }
+
+    impl Rig {
+        fn new() -> Self {
+            let dir = TempDir::new().unwrap();
+            Database::create(&dir.path().join("log"), &Marks::default()).unwrap();
+            Self::open(dir)
+        }
+
+        fn open(dir: TempDir) -> Self {
+            let (database, marks) = Database::open(&dir.path().join("log")).unwrap();
+            Self { dir, database: Database { ring_bytes: RING, ..database }, marks }
+        }
+
+        fn reopen(self) -> Self {
+            drop(self.database);
+            Self::open(self.dir)
+        }
+
+        /// Appends about `bytes` in entries of uneven sizes.
+        fn append(&mut self, bytes: u64) {
+            for _ in 0..bytes / 20_000 {
+                let first = self.marks.held().end;
+                let sizes =
+                    (first..first + 16).map(|i| (i, (i.pow(3) % 97).pow(2) as usize * 2 / 5));
+                let entries: Vec<_> = sizes.map(|(index, bytes)| entry(1, index, bytes)).collect();
+                self.marks.last = Some(entries[15].log_id);
+                self.database.write(&[Edit::Append(entries)], &self.marks, false).unwrap();
+            }
+        }
+
+        fn purge(&mut self) {
+            self.marks.purged = self.marks.last;
+        }
+
+        fn stored(&self) -> u64 {
+            let counted = self.database.stored_bytes.load(Ordering::Relaxed);
+            assert_eq!(counted, self.database.measure().unwrap());
+            counted
+        }
+
+        fn disk_bytes(&self) -> u64 {
+            fs::metadata(&self.database.path).unwrap().blocks() * 512
+        }
+    }
+
+    #[test]
+    fn a_steady_load_takes_no_more_disk_once_the_ring_is_full() {
+        let (mut rig, mut disk) = (Rig::new(), Vec::new());
+        for round in 0..12 {
+            rig.append(RING * 3 / 4);
+            rig.purge();
+            if round > 1 {
+                assert!((RING - 4096..=RING).contains(&rig.stored()));
+                disk.push(rig.disk_bytes());
+            }
+        }
+        assert!(disk[disk.len() - 1] < disk[0] + RING / 8, "{disk:?}");
+    }
+
+    #[test]
+    fn entries_beyond_the_ring_stay_until_they_are_purged() {
+        let mut rig = Rig::new();
+        rig.append(RING * 3);
+        let cut = rig.marks.held().end - 100;
+        rig.marks.last = Some(entry(1, cut - 1, 0).log_id);
+        rig.database.write(&[Edit::DeleteFrom(cut)], &rig.marks, false).unwrap();
+        assert!(rig.stored() > RING * 2);
+
+        let mut rig = rig.reopen();
+        assert_eq!(rig.database.read(0..cut, usize::MAX).unwrap().len() as u64, cut);
+        rig.purge();
+        rig.append(RING / 2);
+        assert!(rig.stored() <= RING);
+        let rig = rig.reopen();
+        let held = rig.database.read(rig.marks.held(), usize::MAX).unwrap();
+        assert!(held.iter().map(|entry| entry.log_id.index).eq(cut..rig.marks.held().end));
     }
 }

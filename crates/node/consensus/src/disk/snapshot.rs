@@ -22,7 +22,7 @@ use crate::{StorageError, raft_types::SnapshotMeta};
 /// A snapshot is due when the log has grown by this, or by the size of the last snapshot if that is
 /// more. So snapshots at most double the writing, and a restart has a bounded amount to replay.
 /// It is above the snapshot of 4,000 busy hosts, whose log thus does not grow along with their keys.
-const DUE_AFTER_BYTES: u64 = 40 << 20;
+pub(super) const DUE_AFTER_BYTES: u64 = 40 << 20;
 
 /// The body of a snapshot file. `Image<()>` decodes the header alone.
 #[derive(Serialize, Deserialize)]

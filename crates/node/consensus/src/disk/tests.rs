@@ -46,7 +46,7 @@ async fn passes_the_storage_suite_of_openraft() {
     Suite::test_all(Fresh).await.unwrap();
 }
 
-fn entry(term: u64, index: u64, bytes: usize) -> Entry {
+pub(super) fn entry(term: u64, index: u64, bytes: usize) -> Entry {
     let payload = EntryPayload::Normal(Command(vec![index as u8; bytes].into()));
     Entry { log_id: LogId::new(Vote::new(term, 1).leader_id, index), payload }
 }
