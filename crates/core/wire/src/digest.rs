@@ -12,7 +12,7 @@ pub struct Digest {
     pub incarnation: Incarnation,
     /// The assignment that the host held throughout the window.
     pub reflects: Version,
-    /// The number of the report that holds its latest unconfirmed task status, or 0. The feed sets it.
+    /// The number of the report that holds the latest unconfirmed status of a replica, or 0. The feed sets it.
     pub awaited_report: u64,
     /// CPU used by guaranteed and reserved tasks.
     pub committed_cpu: Millicores,

@@ -8,7 +8,7 @@ mod resends;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tailbound_model::{Incarnation, Mono};
+use tailbound_model::{Incarnation, Mono, TaskId};
 use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
 
 pub use self::lease::Lease;
@@ -121,7 +121,11 @@ impl HostFeed {
 
     /// Takes a digest whose oldest ingredient was measured at `oldest`.
     pub fn push_digest(&mut self, digest: Digest, oldest: Mono) {
-        let digest = Digest { awaited_report: self.reports.awaited(), ..digest };
+        // Batch tasks say nothing about a service, and on a busy host one is always unconfirmed.
+        let is_replica = |task: &TaskId| {
+            self.held.as_ref().and_then(|held| held.tasks.get(task)).is_some_and(|it| !it.batch)
+        };
+        let digest = Digest { awaited_report: self.reports.awaited(is_replica), ..digest };
         self.digests += 1;
         let (sequence, echoes) = (self.digests, self.replicas.echoes(oldest));
         self.digest = Some(FromHost::Digest { sequence, echoes, digest: Arc::new(digest) });

@@ -49,9 +49,10 @@ impl Reports {
         }
     }
 
-    /// The first report that holds every unconfirmed status, or 0 if there is none.
-    pub fn awaited(&self) -> u64 {
-        self.tasks.values().map(|(first, _)| *first).max().unwrap_or(0)
+    /// The first report that holds every unconfirmed status that `matters`, or 0 if there is none.
+    pub fn awaited(&self, matters: impl Fn(&TaskId) -> bool) -> u64 {
+        let statuses = self.tasks.iter().filter(|(task, _)| matters(task));
+        statuses.map(|(_, (first, _))| *first).max().unwrap_or(0)
     }
 
     /// Stops waiting for the last report.
@@ -88,9 +89,9 @@ mod tests {
         let phase = Phase::Ended(Ending::Stopped);
         reports.push_status(TaskStatus { task: TaskId(1), phase, restarts: 0 });
         reports.handle_confirmed(4);
-        assert_eq!(reports.awaited(), 5);
+        assert_eq!(reports.awaited(|_| true), 5);
         reports.last_sequence = 5;
         reports.handle_confirmed(5);
-        assert_eq!(reports.awaited(), 0);
+        assert_eq!(reports.awaited(|_| true), 0);
     }
 }

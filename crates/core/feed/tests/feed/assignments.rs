@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use rand::RngExt;
-use tailbound_feed::{DeskEvent, HostEvent, Request, ToHost};
+use tailbound_feed::{DeskEvent, FromHost, HostEvent, Request, ToHost, Up};
 use tailbound_model::{Incarnation, JobId, Millicores, TaskId, Template, Version};
-use tailbound_wire::{Assignment, Desired, Phase, TaskAssignment, TaskStatus};
+use tailbound_wire::{Assignment, Desired, Digest, Ending, Phase, TaskAssignment, TaskStatus};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, digest};
 
 /// As much of a ledger as one host needs.
 #[derive(Default)]
@@ -157,4 +157,35 @@ fn a_leader_of_an_older_epoch_is_ignored_however_long_its_log() {
     desk.publish(fleet.now, host, old);
     ledger.run(&mut fleet, 3000);
     assert_eq!(held(&fleet).last(), ledger.assignment.as_ref());
+}
+
+/// An idle digest of the first host, as its feed sends it.
+fn sent_digest(fleet: &mut Fleet) -> Arc<Digest> {
+    let host = &mut fleet.hosts[0];
+    host.feed.push_digest(digest(&host.hello), fleet.now);
+    let sent = host.feed.poll(fleet.now).into_iter().find_map(|up| match up {
+        Up::Host(.., FromHost::Digest { digest, .. }) => Some(digest),
+        _ => None,
+    });
+    sent.unwrap()
+}
+
+#[test]
+fn batch_churn_that_outruns_the_log_does_not_put_a_service_in_doubt() {
+    let (mut fleet, mut ledger) = (Fleet::new(1, 1), Ledger::default());
+    ledger.run(&mut fleet, 2000);
+    let batch = (1..=10).map(|id| (TaskId(id), TaskAssignment { batch: true, ..task(1) }));
+    ledger.change(&mut fleet, |next| next.tasks.extend(batch.chain([(TaskId(0), task(1))])));
+    ledger.run(&mut fleet, 2000);
+    let end = |fleet: &mut Fleet, id| {
+        let phase = Phase::Ended(Ending::Succeeded);
+        fleet.hosts[0].feed.push_status(TaskStatus { task: TaskId(id), phase, restarts: 0 });
+    };
+    for id in 1..=10 {
+        end(&mut fleet, id);
+        assert!(sent_digest(&mut fleet).awaited_report <= ledger.last_report, "task {id}");
+        ledger.run(&mut fleet, 1000);
+    }
+    end(&mut fleet, 0);
+    assert!(sent_digest(&mut fleet).awaited_report > ledger.last_report);
 }
