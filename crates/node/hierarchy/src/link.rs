@@ -38,8 +38,14 @@ impl<T: Serialize> Outlet<T> {
     /// Queues a message, unless the outlet is full.
     #[must_use]
     pub fn push(&self, message: T, weight: usize) -> bool {
+        self.push_below(self.limit, message, weight)
+    }
+
+    /// Queues a message, unless a weight of `limit` is waiting already.
+    #[must_use]
+    pub fn push_below(&self, limit: usize, message: T, weight: usize) -> bool {
         let mut queue = self.queue.lock();
-        if queue.1 >= self.limit {
+        if queue.1 >= limit {
             return false;
         }
         queue.0.push(message);

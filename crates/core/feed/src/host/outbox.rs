@@ -151,7 +151,7 @@ impl Outbox {
             out.push(Up::Bundle(stamp(self.newest.take().unwrap_or_else(|| delta.bundle()))));
         }
         for (&id, replica) in &mut replicas.each {
-            if replica.filling || now.since(replica.heard) > LISTENING {
+            if now < replica.spared_until || now.since(replica.heard) > LISTENING {
                 continue;
             }
             let counted = self.deltas.partition_point(|delta| delta.sequence <= replica.through);

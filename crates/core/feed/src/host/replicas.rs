@@ -5,15 +5,17 @@ use std::{
     time::Duration,
 };
 
-use tailbound_model::{HostName, Incarnation, Mono};
+use tailbound_model::{HostName, Incarnation, Mono, WINDOW};
 
-use super::resends::Resends;
+use super::resends::{RESEND_AFTER, Resends};
 use crate::{Beacon, Echo};
 
 /// A start of a server is forgotten after this much silence. Its seat is still waited for.
 const GONE_AFTER: Duration = Duration::from_secs(30);
 /// Eight seconds of pulses: a digest that needs an older beacon is stale in any case.
 const BEACONS_KEPT: usize = 32;
+/// A host's next delta leaves within a second, and brings back a receipt that says what a copy lacks.
+const RECEIPT_AFTER_COPY: Duration = RESEND_AFTER.saturating_add(WINDOW);
 
 #[derive(Debug)]
 pub(super) struct Replica {
@@ -23,7 +25,8 @@ pub(super) struct Replica {
     /// When each beacon arrived here, and when it was sent.
     beacons: VecDeque<(Mono, Mono)>,
     pub heard: Mono,
-    pub filling: bool,
+    /// It is resent nothing before this, which is when its first receipt after a copy is due.
+    pub spared_until: Mono,
     /// Its latest receipt. This falls when the replica takes over a peer's history.
     pub through: u64,
     pub resends: Resends,
@@ -44,7 +47,7 @@ impl Replicas {
                 servers: 0,
                 beacons: VecDeque::new(),
                 heard: now,
-                filling: false,
+                spared_until: Mono(0),
                 through: 0,
                 resends: Resends::default(),
             });
@@ -57,10 +60,9 @@ impl Replicas {
             replica.beacons.push_back((now, beacon.sent));
             replica.heard = now;
             replica.servers = beacon.servers;
-            replica.filling = beacon.progress.filling;
-            if replica.filling {
+            if beacon.progress.filling {
                 // The history that gave the receipt is about to be replaced.
-                replica.through = 0;
+                (replica.through, replica.spared_until) = (0, now + RECEIPT_AFTER_COPY);
             }
         }
         self.each.retain(|_, replica| now.since(replica.heard) < GONE_AFTER);

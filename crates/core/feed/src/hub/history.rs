@@ -8,7 +8,7 @@ use tailbound_sketch::Summary;
 use super::{
     admission::Admission,
     breach::Breaches,
-    refill::{Comparison, Snapshot},
+    refill::{Comparison, Meanwhile, Snapshot},
     rosters::Running,
     store::{Excerpt, Window},
 };
@@ -51,7 +51,9 @@ pub struct History {
     running: BTreeMap<u64, Running>,
     breaches: Breaches,
     comparison: Comparison,
-    filling: bool,
+    /// Whether a peer's history is on its way.
+    copying: bool,
+    meanwhile: Meanwhile,
     /// No copy begins before this.
     next_copy: Mono,
     /// The deltas that the peer had counted when it was chosen for the copy under way.
@@ -80,7 +82,8 @@ impl History {
             running: BTreeMap::new(),
             breaches: Breaches::default(),
             comparison: Comparison::default(),
-            filling: false,
+            copying: false,
+            meanwhile: Meanwhile::default(),
             next_copy: Mono(0),
             offered: 0,
             totals: BTreeMap::new(),
@@ -93,19 +96,23 @@ impl History {
 
     /// Counts a bundle unless any of it has been counted, and yields receipts for its hosts.
     pub fn handle_bundle(&mut self, now_second: u64, bundle: Bundle) -> Vec<Down> {
-        let Bundle { contributors, cells } = bundle;
+        let contributors = &bundle.contributors;
         let skipped = self.state.admission.skipped;
         let has_a_past = |one: &Contributor| {
             one.sequence > SETTLE_SECONDS && !self.state.rosters.knows(&one.host)
         };
         let stranger = contributors.iter().any(has_a_past);
-        let vouches = self.state.admission.admit(now_second, &contributors);
+        let vouches = self.state.admission.admit(now_second, contributors);
         let receipt = |one: &Contributor| {
             let (replica, through) = (self.replica, self.state.admission.through(one));
             Down::Host(one.host.clone(), one.incarnation, ToHost::Receipt { replica, through })
         };
-        let receipts = contributors.iter().filter(|_| !self.filling).map(receipt).collect();
+        let receipts = contributors.iter().filter(|_| !self.is_filling()).map(receipt).collect();
         let Some(vouches) = vouches else { return receipts };
+        if self.copying {
+            self.meanwhile.push(&bundle);
+        }
+        let Bundle { contributors, cells } = bundle;
 
         // Hosts were reporting before they heard of this replica, and it cannot tell how much.
         if let Some(began) = self.began
@@ -133,7 +140,7 @@ impl History {
         for ((second, job), cell) in cells {
             if second > horizon {
                 let misdated = &mut self.counts.misdated_requests;
-                *misdated = misdated.saturating_add(cell.sketch.count());
+                *misdated = misdated.saturating_add(if repeated { 0 } else { cell.sketch.count() });
                 continue;
             }
             self.add(second, job, &cell);
@@ -171,6 +178,12 @@ impl History {
 
     /// Settles old windows, and yields the floors to order. Call it a few times a second.
     pub fn poll(&mut self, now_second: u64) -> Vec<(HostName, FloorOrder)> {
+        if !self.copying {
+            for bundle in self.meanwhile.take_some() {
+                self.handle_bundle(now_second, bundle);
+            }
+        }
+        let filling = self.is_filling();
         let Snapshot { admission, rosters, store, settled } = &mut self.state;
         let due = now_second.saturating_sub(SETTLE_SECONDS);
         if due != *settled {
@@ -194,7 +207,7 @@ impl History {
             store.slices.entry(second).or_default();
         }
         let orders = self.breaches.poll(now_second, store, rosters);
-        if !self.filling && due > self.totalled {
+        if !filling && due > self.totalled {
             self.add_to_totals(due);
         }
         orders.into_iter().collect()
@@ -253,8 +266,13 @@ impl History {
 
     /// For this replica's beacons.
     pub fn progress(&self) -> Progress {
-        let admission = &self.state.admission;
-        Progress { admitted: admission.admitted, skipped: admission.skipped, filling: self.filling }
+        let Admission { admitted, skipped, .. } = self.state.admission;
+        Progress { admitted, skipped, filling: self.is_filling() }
+    }
+
+    /// From the choice of a peer until its history has been given all that came meanwhile.
+    fn is_filling(&self) -> bool {
+        self.copying || !self.meanwhile.is_empty()
     }
 
     /// For metrics.
@@ -272,26 +290,26 @@ impl History {
     /// [`History::finish_refill`], so that hosts keep what the copy will lack. Wait a second before
     /// asking the peer, for it to count what was given a receipt here.
     pub fn poll_refill(&mut self, now: Mono) -> Option<HostName> {
-        if self.filling {
+        if self.is_filling() {
             return None;
         }
         let (peer, theirs) =
             self.comparison.poll(now, self.progress()).filter(|_| now >= self.next_copy)?;
-        (self.filling, self.next_copy) = (true, now + COPY_INTERVAL);
+        (self.copying, self.next_copy) = (true, now + COPY_INTERVAL);
         self.offered = theirs.admitted;
         Some(peer)
     }
 
     /// Adopts the peer's history, if it could be had, and returns the one that it replaces.
     pub fn finish_refill(&mut self, copy: Option<Snapshot>) -> Option<Snapshot> {
-        self.filling = false;
+        self.copying = false;
         self.comparison = Comparison::default();
         // The peer may have restarted since it was chosen.
         let offered = std::mem::take(&mut self.offered);
         let copy = copy.filter(|copy| copy.admission.admitted >= offered);
         match copy {
             Some(_) => self.counts.refills += 1,
-            None => self.next_copy = Mono(0),
+            None => (self.next_copy, self.meanwhile) = (Mono(0), Meanwhile::default()),
         }
         let replaced = std::mem::replace(&mut self.state, copy?);
         // The ledger's tasks were sifted against the rosters that have just gone.

@@ -1,18 +1,26 @@
 //! Notices that a peer's history is more complete, and copies it.
 //!
 //! The copy is a cut of the peer's windows together with the names of the deltas in them, so the
-//! replica can adopt it whole and take from the hosts exactly what came after.
+//! replica can adopt it whole and add exactly what came after.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Mono};
 
 use super::{admission::Admission, rosters::Rosters, slice::Slice, store::Store};
-use crate::{Beacon, Progress};
+use crate::{Beacon, Bundle, Progress};
 
 /// Longer than one replica normally lags another, even with a resend.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(3);
+/// Bundles beyond this are not kept during a copy, and their hosts resend them.
+const MAX_MEANWHILE_BYTES: usize = 64 << 20;
+/// Several times what arrives between two polls, and little enough for one hold on the history.
+const REPLAY_BYTES: usize = 2 << 20;
 
 /// Compares this replica's progress with its peers' across an interval, so that deltas in flight
 /// never look like a loss.
@@ -43,6 +51,39 @@ impl Comparison {
             !theirs.filling && (far_ahead && theirs.admitted > ours.admitted || fewer_holes)
         };
         heard.into_iter().filter(is_better).max_by_key(|(_, theirs)| theirs.admitted)
+    }
+}
+
+/// The bundles that arrive while a copy is on its way. If hosts had to resend them, unmerged, a slow
+/// copy would leave the replica far enough behind to need another.
+#[derive(Debug, Default)]
+pub(super) struct Meanwhile {
+    encoded: VecDeque<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Meanwhile {
+    pub fn push(&mut self, bundle: &Bundle) {
+        if self.bytes < MAX_MEANWHILE_BYTES {
+            let encoded = postcard::to_stdvec(bundle).expect("a bundle can be encoded");
+            self.bytes += encoded.capacity();
+            self.encoded.push_back(encoded);
+        }
+    }
+
+    /// The oldest few, or none when all have been taken.
+    pub fn take_some(&mut self) -> Vec<Bundle> {
+        let (mut bundles, until) = (Vec::new(), self.bytes.saturating_sub(REPLAY_BYTES));
+        while let Some(encoded) = self.encoded.pop_front_if(|_| self.bytes > until) {
+            self.bytes -= encoded.capacity();
+            // Its hosts resend one that does not read back.
+            bundles.extend(postcard::from_bytes::<Bundle>(&encoded));
+        }
+        bundles
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.encoded.is_empty()
     }
 }
 

@@ -62,8 +62,12 @@ pub struct Replica {
     pub events: Vec<DeskEvent>,
     /// While it drops all sketches, how many of those were resent ones.
     pub swamped: Option<usize>,
+    /// How many resent deltas have come.
+    pub resent: usize,
     /// When it will ask a peer for its history.
     refill: Option<(Mono, usize)>,
+    /// When the last of that history will have come.
+    copy: Option<(Mono, Option<Snapshot>)>,
 }
 
 #[derive(Clone)]
@@ -89,6 +93,8 @@ pub struct Fleet {
     pub cuts: Vec<(usize, usize)>,
     /// How many of the hosts, from the first, run a task of [`JOB`] according to the ledger.
     pub in_ledger: usize,
+    /// How long a history takes to get from one replica to another.
+    pub copy_time: Duration,
     relays: Vec<(Router, Merger)>,
     in_flight: BTreeMap<(Mono, u64), Packet>,
     packets: u64,
@@ -111,6 +117,7 @@ impl Fleet {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             cuts: Vec::new(),
             in_ledger: 0,
+            copy_time: Duration::ZERO,
             relays: (0..RELAYS).map(|_| Default::default()).collect(),
             in_flight: BTreeMap::new(),
             packets: 0,
@@ -134,7 +141,9 @@ impl Fleet {
             skew_seconds: 0,
             events,
             swamped: None,
+            resent: 0,
             refill: None,
+            copy: None,
         }
     }
 
@@ -244,6 +253,7 @@ impl Fleet {
             }
             Packet::ToReplica(relay, index, up) if self.replicas[index].reachable => {
                 let replica = &mut self.replicas[index];
+                replica.resent += usize::from(matches!(up, Up::Resent(..)));
                 match up {
                     Up::Host(host, start, message) => {
                         let link = LinkId(relay as u64);
@@ -286,7 +296,10 @@ impl Fleet {
         if let Some((_, peer)) = self.replicas[index].refill.take_if(|(at, _)| *at <= now) {
             let mut copy = Snapshot::default();
             let whole = self.replicas[peer].history.snapshot().into_pieces().any(|p| copy.push(p));
-            self.replicas[index].history.finish_refill(whole.then_some(copy));
+            self.replicas[index].copy = Some((now + self.copy_time, whole.then_some(copy)));
+        }
+        if let Some((_, copy)) = self.replicas[index].copy.take_if(|(at, _)| *at <= now) {
+            self.replicas[index].history.finish_refill(copy);
         }
         let replica = &mut self.replicas[index];
         if let Some(peer_name) = replica.history.poll_refill(now) {

@@ -149,3 +149,26 @@ fn a_replica_that_cannot_keep_up_is_resent_less_than_it_is_sent() {
     heal(&mut fleet);
     assert_exact(&fleet, fleet.second() - 2, "once it keeps up");
 }
+
+#[test]
+fn followers_that_fell_behind_need_one_copy_however_slow_and_no_resends_after_it() {
+    for copy_seconds in [2, 10, 18, 40] {
+        let mut fleet = Fleet::new(1, HOSTS);
+        fleet.copy_time = Duration::from_secs(copy_seconds);
+        steady(&mut fleet, 10);
+        fleet.replicas[1..].iter_mut().for_each(|replica| replica.reachable = false);
+        steady(&mut fleet, 120);
+        fleet.replicas[1..].iter_mut().for_each(|replica| replica.reachable = true);
+        steady(&mut fleet, 8);
+        let resent = |fleet: &Fleet| fleet.replicas.iter().map(|it| it.resent).sum::<usize>();
+        let before = resent(&fleet);
+        steady(&mut fleet, 200);
+        let refills = fleet.replicas.iter().map(|replica| replica.history.counts().refills);
+        assert_eq!(refills.collect::<Vec<_>>(), [0, 1, 1], "copies of {copy_seconds} s");
+        assert_eq!(resent(&fleet), before, "copies of {copy_seconds} s");
+        assert_exact(&fleet, fleet.second() - 2, &format!("copies of {copy_seconds} s"));
+        assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)));
+        let totals: Vec<_> = fleet.replicas.iter().map(|it| it.history.totals()).collect();
+        assert!(totals.iter().all(|total| total[0].1.count() <= totals[0][0].1.count()));
+    }
+}

@@ -22,6 +22,9 @@ use crate::{
 const URGENT_QUEUE: usize = 120_000;
 /// About 80 MB. Both limits are in [`Up::weight`].
 const BULK_QUEUE: usize = 200_000;
+/// Resends get only this much of it. A merged bundle that they crowded out would come back as a
+/// thousand more resends, and the queue would never empty.
+const RESEND_QUEUE: usize = BULK_QUEUE / 4;
 /// Nothing is queued for a parent that has been silent for longer; the hosts will repeat it.
 const GIVE_UP: Duration = Duration::from_secs(1);
 const MEMBERSHIP_INTERVAL: Duration = Duration::from_millis(250);
@@ -64,6 +67,9 @@ impl Upstream {
         }
         match up.lane() {
             Lane::Urgent => self.urgent.push(up.clone(), up.weight()),
+            Lane::Bulk if matches!(**up, Up::Resent(..)) => {
+                self.bulk.push_below(RESEND_QUEUE, up.clone(), up.weight())
+            }
             Lane::Bulk => self.bulk.push(up.clone(), up.weight()),
         }
     }
@@ -154,5 +160,22 @@ async fn follow_membership(relay: &Arc<Relay>, seeds: &[String]) {
             }
             *relay.upstreams.write() = running.values().map(|one| one.upstream.clone()).collect();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailbound_feed::Bundle;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_resends_leaves_room_for_merged_bundles() {
+        let (urgent, bulk) = (Outlet::new(URGENT_QUEUE), Outlet::new(BULK_QUEUE));
+        let upstream = Upstream { role: Role::Server, urgent, bulk, heard: Mutex::default() };
+        let resent = Arc::new(Up::Resent(Incarnation(1), Bundle::default()));
+        while upstream.offer(Mono(0), &resent) {}
+        let merged = Arc::new(Up::Bundle(Bundle::default()));
+        assert!((0..BULK_QUEUE / 2).all(|_| upstream.offer(Mono(0), &merged)));
     }
 }
