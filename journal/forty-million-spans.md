@@ -92,7 +92,9 @@ for 9 s or more, and one was given up. A fault run caught guards in `cgroup_free
 through a thread that the guard awaits for 20 ms at most (06cbd23). The freeze itself is still late, but quotas and reports are not.
 We did not switch to the v1 freezer, which has its own lock, since hosts with only v2 would gain nothing.
 
-The price of the first fix is that a host with a hung disk is heard for 30 s longer before it is given up.
+The price of the first fix is that a host with a hung disk is heard for 30 s longer before it is given up. At first it also went on
+getting work, and looked idle since it started none. Its digests now say when the supervisor and the keeper have not exchanged a heartbeat for 3 s, and
+the planner passes it over. Inferring that from assignments that go unapplied would need work to be stranded first, and would blame every host for a slow leader.
 
 **The 27 disturbed tasks** fit the same cause. The checker excused only hosts that it saw lost after all tasks had started. It flagged the tasks of
 hosts that were given up earlier, or that declined them, as the second row shows.

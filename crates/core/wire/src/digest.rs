@@ -14,6 +14,8 @@ pub struct Digest {
     pub reflects: Version,
     /// The number of the report that holds the latest unconfirmed status of a replica, or 0. The feed sets it.
     pub awaited_report: u64,
+    /// Whether its agent has been unable to start tasks or report exits for 3 s. The feed sets it.
+    pub blocked: bool,
     /// CPU used by guaranteed and reserved tasks.
     pub committed_cpu: Millicores,
     /// CPU used by best-effort tasks.
@@ -40,6 +42,7 @@ impl Digest {
             incarnation,
             reflects,
             awaited_report: 0,
+            blocked: false,
             committed_cpu: Millicores(0),
             best_effort_cpu: Millicores(0),
             other_cpu: Millicores(0),

@@ -88,6 +88,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     let mut this = Supervisor { parts, keeper, chores, applied, probes, pulls, pulling, survey };
     this.handle_update(runs);
     this.parts.guard.adopted_all();
+    this.parts.uplink.at_work();
 
     let mut assignments = this.parts.uplink.assignments();
     assignments.mark_changed();
@@ -105,7 +106,13 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
                 this.parts.lifecycle.handle_overflow(clock::now(), task, reason);
             },
             update = this.keeper.next() => match update {
-                Some(update) => this.handle_update(update),
+                Some(update) => {
+                    // A start needs this loop and the keeper, which answers a heartbeat each second.
+                    if clear {
+                        this.parts.uplink.at_work();
+                    }
+                    this.handle_update(update);
+                }
                 None => this.replace_keeper().await,
             },
             Ok(()) = assignments.changed(), if clear => {

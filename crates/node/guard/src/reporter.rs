@@ -128,6 +128,7 @@ impl Reporter {
             incarnation: self.incarnation,
             reflects: self.reflects,
             awaited_report: 0,
+            blocked: false,
             committed_cpu,
             best_effort_cpu,
             other_cpu: all - idle - committed_cpu - best_effort_cpu,

@@ -126,6 +126,11 @@ impl Uplink {
         self.shared.change(|state| state.feed.push_notice(notice));
     }
 
+    /// See [`HostFeed::handle_at_work`]. Call it every second.
+    pub fn at_work(&self) {
+        self.shared.state.lock().feed.handle_at_work(clock::now());
+    }
+
     /// Sends a digest whose oldest ingredient was measured at `oldest`.
     pub fn digest(&self, digest: Digest, oldest: Mono) {
         self.shared.change(|state| state.feed.push_digest(digest, oldest));

@@ -188,7 +188,7 @@ async fn the_keeper_holds_batch_work_to_the_floor_while_the_agent_is_paused_or_d
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_agent_that_waits_for_its_disk_is_still_heard() {
+async fn an_agent_that_waits_for_its_disk_is_still_heard_but_gets_no_work() {
     let (cluster, scratch, service, _) = busy_host().await;
     // A restart begins by writing this file, and opening a FIFO waits for a reader.
     let task_folder = work_folder(&service).ancestors().nth(2).unwrap().to_owned();
@@ -204,7 +204,17 @@ async fn an_agent_that_waits_for_its_disk_is_still_heard() {
     })
     .await;
     assert_eq!(scratch.lines("service").len(), 1, "the agent never waited");
+    scratch.submit(&cluster, "later", "true", "tasks = 1").await;
+    let queued = Instant::now();
+    eventually("a measurement from after the submission", async || {
+        let since = queued.elapsed().as_millis() as u64;
+        (since > cluster.client().host(HOST).await.ok()?.measurement_age_ms?).then_some(())
+    })
+    .await;
+    let tasks = cluster.client().job("later").await.unwrap().tasks;
+    assert!(tasks.iter().all(|task| task.host.is_none()), "{tasks:?}");
     fs::read(draft).unwrap();
+    task_in(&cluster, "later", TaskState::Succeeded).await;
     task_where(&cluster, "service", |task| task.ready && task.restarts == 1).await;
 }
 

@@ -8,7 +8,7 @@ mod resends;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tailbound_model::{Incarnation, Mono, TaskId};
+use tailbound_model::{Incarnation, MAX_MEASUREMENT_AGE, Mono, TaskId};
 use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
 
 pub use self::lease::Lease;
@@ -54,6 +54,8 @@ pub struct HostFeed {
     hello_at: Option<Mono>,
     held: Option<Arc<Assignment>>,
     holding_at: Mono,
+    /// When the agent was last known to be able to start a task.
+    at_work: Option<Mono>,
     interrupted: bool,
     leader: Option<Incarnation>,
     clock: FleetClock,
@@ -74,6 +76,7 @@ impl HostFeed {
             hello_at: Some(Mono(0)),
             held: None,
             holding_at: Mono(0),
+            at_work: None,
             interrupted: false,
             leader: None,
             clock: FleetClock::of_host(own),
@@ -119,13 +122,19 @@ impl HostFeed {
         self.reports.push_notice(notice);
     }
 
+    /// The agent can start tasks. If these calls stop, digests say that it is blocked.
+    pub fn handle_at_work(&mut self, now: Mono) {
+        self.at_work = Some(now);
+    }
+
     /// Takes a digest whose oldest ingredient was measured at `oldest`.
     pub fn push_digest(&mut self, digest: Digest, oldest: Mono) {
         // Batch tasks say nothing about a service, and on a busy host one is always unconfirmed.
         let is_replica = |task: &TaskId| {
             self.held.as_ref().and_then(|held| held.tasks.get(task)).is_some_and(|it| !it.batch)
         };
-        let digest = Digest { awaited_report: self.reports.awaited(is_replica), ..digest };
+        let blocked = self.at_work.is_some_and(|at| oldest.since(at) > MAX_MEASUREMENT_AGE);
+        let digest = Digest { awaited_report: self.reports.awaited(is_replica), blocked, ..digest };
         self.digests += 1;
         let (sequence, echoes) = (self.digests, self.replicas.echoes(oldest));
         self.digest = Some(FromHost::Digest { sequence, echoes, digest: Arc::new(digest) });

@@ -189,3 +189,13 @@ fn batch_churn_that_outruns_the_log_does_not_put_a_service_in_doubt() {
     end(&mut fleet, 0);
     assert!(sent_digest(&mut fleet).awaited_report > ledger.last_report);
 }
+
+#[test]
+fn digests_tell_of_an_agent_that_has_not_been_at_work_for_three_seconds() {
+    let mut fleet = Fleet::new(1, 1);
+    for (millis, blocked) in [(1000, false), (3000, false), (3050, true), (1000, false)] {
+        fleet.hosts[0].feed.handle_at_work(fleet.now);
+        fleet.run(millis);
+        assert_eq!(sent_digest(&mut fleet).blocked, blocked, "after {millis} ms");
+    }
+}

@@ -46,6 +46,7 @@ pub(crate) enum Miss<'a> {
     Label(&'a str, &'a str),
     Leaving,
     Stale(Option<Duration>),
+    Blocked,
     Cpu {
         free: Millicores,
     },
@@ -76,7 +77,7 @@ impl Miss<'_> {
         match self {
             Self::Label(..) => Obstacle::Labels,
             Self::Leaving => Obstacle::Draining,
-            Self::Stale(_) => Obstacle::Stale,
+            Self::Stale(_) | Self::Blocked => Obstacle::Stale,
             Self::Cpu { .. } => Obstacle::Cpu,
             Self::Memory { .. } => Obstacle::Memory,
             Self::Port(_) => Obstacle::Port,
@@ -95,7 +96,11 @@ impl Miss<'_> {
             Self::Memory { free } => -(free.0 as f64),
             Self::Link { link, taken, need } => ((taken + need) / link).into(),
             Self::Tail(_, share) | Self::Spike(_, share) => share.into(),
-            Self::Label(..) | Self::Leaving | Self::Port(_) | Self::Unmeasured(_) => 0.0,
+            Self::Label(..)
+            | Self::Leaving
+            | Self::Blocked
+            | Self::Port(_)
+            | Self::Unmeasured(_) => 0.0,
         }
     }
 
@@ -108,6 +113,7 @@ impl Miss<'_> {
             Self::Stale(Some(age)) => {
                 format!("measured {:.1} s ago, and the limit is 3 s", age.as_secs_f64())
             }
+            Self::Blocked => "its agent is blocked, and starts nothing; check its disk".into(),
             Self::Cpu { free } => format!("{free} free, {} short", need.cpu - free),
             Self::Memory { free } => format!("{free} free, {} short", need.memory - free),
             Self::Port(port) => format!("another task holds port {port}"),
@@ -155,6 +161,9 @@ impl<'a> Survey<'a> {
         }
         match host.standing {
             Standing::Present if host.draining => Err(Miss::Leaving),
+            Standing::Present if self.digest(host).is_some_and(|it| it.blocked) => {
+                Err(Miss::Blocked)
+            }
             Standing::Present => Ok(()),
             Standing::Lost | Standing::Forgotten => Err(Miss::Stale(self.age(host))),
         }

@@ -1,6 +1,6 @@
 //! Silent, returning, drained and forgotten hosts.
 
-use tailbound_ledger::{AccessChange, Outcome, Refusal, Standing};
+use tailbound_ledger::{AccessChange, Outcome, Refusal, Rollout, Standing};
 use tailbound_model::{Millicores, PromiseState};
 use tailbound_planner::Request;
 
@@ -170,4 +170,23 @@ fn the_reason_why_a_job_is_blocked_follows_the_obstacle() {
     world.silent.insert("h2".into());
     world.run(12);
     assert!(reason(&world).contains("the limit is 3 s"), "{}", reason(&world));
+}
+
+#[test]
+fn a_blocked_agent_keeps_its_tasks_and_gets_no_more_until_it_works_again() {
+    let mut world = World::new(2, 4.0);
+    world.accept("old old; class = 'reserved'; require = { host = 'h1' }");
+    world.blocked.insert("h1".into());
+    world.run(1);
+    world.accept("web web; promise; replicas = 2");
+    world.accept("crunch crunch; tasks = 4; cpu = 0.25");
+    world.run(10);
+    assert_eq!((world.host("h1").tasks.len(), world.host("h2").tasks.len()), (1, 6));
+    assert_eq!(world.job("old").rollout, Rollout::Rolling);
+    let pinned = "pinned p; promise; require = { host = 'h1' }";
+    world.refuse(pinned);
+    world.blocked.clear();
+    world.run(1);
+    world.accept(pinned);
+    assert_eq!(world.job("old").rollout, Rollout::Complete);
 }

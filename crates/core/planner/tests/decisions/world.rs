@@ -60,6 +60,8 @@ pub struct World {
     pub now: Mono,
     pub programs: BTreeMap<&'static str, Program>,
     pub silent: BTreeSet<String>,
+    /// Hosts whose digests say that their agent is blocked.
+    pub blocked: BTreeSet<String>,
     /// Hosts on which no program starts.
     pub crashing: BTreeSet<String>,
     /// The share that a host allows a best-effort job, by their names.
@@ -84,6 +86,7 @@ impl World {
             fleet: Fleet::default(),
             programs: BTreeMap::new(),
             silent: BTreeSet::new(),
+            blocked: BTreeSet::new(),
             crashing: BTreeSet::new(),
             allowed: BTreeMap::new(),
             link_rate: None,
@@ -263,6 +266,7 @@ impl World {
         let mut digest =
             Digest::idle(host.name().clone(), host.hello.incarnation, assignment.version);
         digest.link_rate = self.link_rate;
+        digest.blocked = self.blocked.contains(host.name().as_str());
         digest.awaited_report = if self.report_lost { u64::MAX } else { 0 };
         for (id, task) in assignment.tasks {
             let Program {

@@ -167,6 +167,7 @@ impl Guard {
             incarnation: self.hello.incarnation,
             reflects: self.reflects,
             awaited_report: 0,
+            blocked: false,
             committed_cpu,
             best_effort_cpu,
             other_cpu: Millicores(0),
