@@ -111,8 +111,20 @@ pub fn expected(source: Source, seconds: Range<u64>, targets: &[Target]) -> Summ
     recorder.summary()
 }
 
-/// Sends every span, late if need be. An export that fails for good ends the run, and SIGTERM does
-/// so once the second is complete.
+/// These `seconds`, up to and with the first one that `stopped_in` gives.
+fn until_stopped(
+    seconds: Range<u64>,
+    stopped_in: impl Fn() -> Option<u64>,
+) -> impl Iterator<Item = u64> {
+    let mut last = None;
+    seconds.take_while(move |second| {
+        last = last.or_else(&stopped_in);
+        last.is_none_or(|last| *second <= last)
+    })
+}
+
+/// Sends every span, late if need be. An export that fails for good ends the run. So does SIGTERM,
+/// once the backlog and the present second are sent, as an SDK flushes when it shuts down.
 pub(crate) fn run(options: &Options) -> anyhow::Result<()> {
     let mut exporter = Exporter::from_env()?.context("OTEL_EXPORTER_OTLP_ENDPOINT is not set")?;
     let source = Source { seed: options.seed, rate: options.rate, typical: options.typical };
@@ -125,7 +137,7 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<()> {
     let sent = Sent { seed: source.seed, from, to: None };
     println!("{}", serde_json::to_string(&sent)?);
 
-    let seconds = (from..to).take_while(|_| !stop.load(Relaxed)).fuse();
+    let seconds = until_stopped(from..to, || stop.load(Relaxed).then(|| unix_now().as_secs()));
     let mut spans = seconds.flat_map(|second| source.spans(second)).peekable();
     let mut batch = Vec::new();
     while let Some(first) = spans.next() {
@@ -145,6 +157,15 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_source_that_is_stopped_while_behind_sends_its_backlog_and_no_more() {
+        let now = std::cell::Cell::new(None);
+        let mut seconds = until_stopped(110..u64::MAX, || now.get());
+        assert!(seconds.by_ref().take(4).eq(110..114));
+        now.set(Some(118));
+        assert!(seconds.inspect(|_| now.set(now.get().map(|now| now + 1))).eq(114..=118));
+    }
 
     #[test]
     fn a_second_holds_exactly_its_own_spans_whenever_it_is_asked_for() {
