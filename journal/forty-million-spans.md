@@ -138,10 +138,36 @@ All 4,000 agents had enrolled and reported within about 20 s, and all tasks ran 
 
 - **The gap in a move was the source's fault.** We read the events and both logs while the run went on. The new task was placed at second 114.6 and sent from 115.
   The old one was told to stop at 118.5, and its log ended at 114: it was still working through second 113. It should send up to the second in which
-  the signal came, and not merely finish the one that it is in. That is not fixed, since the program was final by then.
+  the signal came, and not merely finish the one that it is in.
 - **The coverage check asked for more than the product gives.** We had added it that hour, to time the recovery: every window of the outage must reach a coverage of 1.
-  But coverage understates on purpose, and a late task's seconds are never vouched for afterwards. The marked windows were the same at all three servers, and came in
+  But coverage understates on purpose, and a late task's seconds were never vouched for afterwards. The marked windows were the same at all three servers, and came in
   episodes all through the run, which fits starved sources. Agents do not log which tasks they marked, so we could not tie them to machines. Timing the
   *counts* would have been the right check. As it is, the run shows exactness within 60 s of healing only for the outage's first 24 s; the rest was not read that soon.
 
 We left both checks as they were, and report the run as they judged it.
+
+## After run 7
+
+We brought the coverage failure back on one machine, with `--local 20 --tasks 60 --rate 200000 --seconds 105 --lag 75 --faults 45 --spread machine`,
+while a random quarter of the sources was stopped for 3 to 4 s, again and again. Every count was exact, and coverage never returned to 1.
+With the changes below the same run passes, even with two agents stopped for 1.6 s in each round. The large run has not been repeated.
+
+- **A host [vouches for late seconds](counting-once.md#spans-that-came-late)** if the task's queue cannot have overflowed. Reading the code gave a second
+  cause: each pause of a guard for over 1 s also marked all its tasks for good. A source has no queue to overflow, and the benchmark's jobs now declare that.
+- **A source sends its backlog** at SIGTERM, up to the end of the second in which it notices the signal.
+- **The counts are timed.** From when the hosts are heard, the outage's windows are read at every server about once a second, and all must be exact
+  60 s after healing. They are judged later, since working out the truth at full size takes about as long as the outage. The coverage check stays.
+
+### The source keeps its own HTTP client
+
+We tried `ureq`, which the lab already uses, in place of the 77 lines of `otlp/post.rs`. Thirty sources of each kind ran side by side against real agents, at
+3,333 spans a second each. CPU time is the kernel's `schedstat`, in three samples of 15 s on a machine that was busy with other work.
+
+| For one source | Its own client | `ureq` 3 |
+|---|---|---|
+| CPU, in ms a second | 0.76, 0.74, 0.97 | 1.62, 1.56, 1.78 |
+| Wake-ups a second | 8 | 16 |
+| Anonymous memory | 7.3 MiB | 9.3 MiB |
+
+A blocking client sleeps until each answer comes, where the source reads it when the next batch is due. For the 600 sources of one machine the difference is
+half a core of four and 1.2 GiB, and the busiest machine of run 7 had 0.4 cores idle. We did not try an asynchronous client, whose runtime also wakes for each answer.

@@ -21,8 +21,8 @@ const TOLERANCE: f64 = 0.011;
 #[derive(Default)]
 pub(super) struct Audit {
     worst_error: f64,
-    /// The requests that were sent in each second.
-    sent: BTreeMap<u64, u64>,
+    /// What was sent, by each service's position and second.
+    sent: BTreeMap<(usize, u64), Truth>,
 }
 
 /// By each service's position, and second.
@@ -63,9 +63,7 @@ impl Audit {
         findings: &Findings,
     ) -> Result<()> {
         let truths = truths((services, instances), seconds.clone(), findings).await?;
-        for ((_, second), truth) in &truths {
-            *self.sent.entry(*second).or_default() += truth.count;
-        }
+        self.sent.extend(&truths);
         let (from, to) = (Some(seconds.start as f64), Some(seconds.end as f64));
         for (position, service) in services.iter().enumerate() {
             let (job, mut answered) = (&service.spec.name, false);
@@ -98,6 +96,12 @@ impl Audit {
         Ok(())
     }
 
+    /// Whether `window` holds what the service at `position` sent in a second that has been audited.
+    pub fn is_exact(&mut self, position: usize, window: &Window) -> bool {
+        let truth = self.sent.get(&(position, window.start)).copied();
+        truth.is_some_and(|truth| self.judge(Some(window), truth).is_ok())
+    }
+
     fn judge(&mut self, window: Option<&Window>, truth: Truth) -> Result<(), &'static str> {
         let window = window.ok_or("window_missing")?;
         if window.count < truth.count {
@@ -118,9 +122,13 @@ impl Audit {
     }
 
     pub fn conclude(&self, findings: &Findings) {
-        findings.figure("spans_per_s_least", self.sent.values().min().copied());
-        findings.figure("spans_per_s_most", self.sent.values().max().copied());
-        findings.figure("spans", self.sent.values().sum::<u64>());
+        let mut sent = BTreeMap::<u64, u64>::new();
+        for ((_, second), truth) in &self.sent {
+            *sent.entry(*second).or_default() += truth.count;
+        }
+        findings.figure("spans_per_s_least", sent.values().min().copied());
+        findings.figure("spans_per_s_most", sent.values().max().copied());
+        findings.figure("spans", sent.values().sum::<u64>());
         findings.figure("worst_p999_error_percent", round(self.worst_error * 100.0));
     }
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod instances;
 mod local;
+mod recovery;
 mod truth;
 mod watch;
 
@@ -56,8 +57,8 @@ pub struct Args {
     local: Option<usize>,
     /// A third of the way in, kill the local cluster's leader and a relay and cut off a tenth of its
     /// hosts, for this long. With another cluster, give the label cut-off to the hosts that you will
-    /// cut off
-    #[arg(long, value_name = "SECONDS", requires = "local")]
+    /// cut off, and say here for how long, or recovery is timed from when they are heard again
+    #[arg(long, value_name = "SECONDS")]
     faults: Option<u64>,
     /// Tasks that send spans, in services of very uneven size
     #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u32).range(1..))]
@@ -137,7 +138,12 @@ async fn start_services(
         ));
         kinds.push(kind);
     }
-    specs.iter_mut().for_each(|spec| spec.spread.clone_from(&args.spread));
+    for spec in &mut specs {
+        spec.spread.clone_from(&args.spread);
+        // A source drops nothing however late it is, and its host knows that only from this.
+        let env = &mut Arc::make_mut(&mut spec.template).env;
+        env.insert("OTEL_BSP_MAX_QUEUE_SIZE".into(), u32::MAX.to_string());
+    }
     let placed = admit_all(writer, &specs, findings).await?;
     let service = |((spec, kind), placed)| Service { spec, kind, placed };
     Ok(specs.into_iter().zip(kinds).zip(placed).map(service).collect())
@@ -152,6 +158,11 @@ async fn report(cluster: Option<&RefCell<Cluster>>, first: u64, findings: &Findi
         findings.progress(json!({"at": at, "nodes": nodes, "windows_exact": exact}));
         sleep(REPORT_INTERVAL).await;
     }
+}
+
+async fn hosts_to_cut_off(client: &Client) -> Result<BTreeSet<HostName>> {
+    let hosts = client.hosts().await?.hosts.into_iter();
+    Ok(hosts.filter(|host| host.labels.contains_key(CUT_OFF_LABEL)).map(|host| host.name).collect())
 }
 
 pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
@@ -170,11 +181,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     };
     let (writer, servers) = (Writer::new(&target, findings)?, Servers::new(&target)?);
     let client = Client::new(target)?;
-    let hosts = client.hosts().await?.hosts.into_iter();
-    let cut_off: BTreeSet<_> = hosts
-        .filter(|host| host.labels.contains_key(CUT_OFF_LABEL))
-        .map(|host| host.name)
-        .collect();
+    let cut_off = hosts_to_cut_off(&client).await?;
     let mut instances = Instances::new(&client, cut_off.clone()).await?;
     let services = start_services(&args, &program, &writer, findings).await?;
     if let Some(tasks) = args.flood {
@@ -191,7 +198,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     println!("{}", json!({"audits_from": first}));
 
     let (outage, acknowledged) = (RefCell::new(Outage::default()), RefCell::new(Vec::new()));
-    let mut audit = Audit::default();
+    let (mut audit, recovery) = (Audit::default(), RefCell::default());
     let audits = async {
         let end = first + args.seconds;
         for from in (first..end).step_by(AUDIT_SECONDS as usize) {
@@ -216,8 +223,12 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         failed = faults => failed?,
         () = report(cluster.as_ref(), first, findings) => {}
         () = watch::hosts(&servers, (&client, &services), &outage, findings) => {}
+        () = recovery::watch((&servers, &services), (&outage, args.faults), &recovery) => {}
         () = watch::admissions(&writer, &acknowledged), if args.probe => {}
         () = watch::throttles(&writer, &program, &outage, findings), if args.probe => {}
+    }
+    if !cut_off.is_empty() {
+        recovery.into_inner().conclude((services.len(), servers.0.len()), &mut audit, findings);
     }
     audit.conclude(findings);
     outage.into_inner().conclude(cut_off.len(), findings);

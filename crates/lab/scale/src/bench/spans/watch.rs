@@ -23,7 +23,7 @@ use crate::bench::{
 /// A host whose data is older is out of touch. It counts as cut off once the cluster calls it lost.
 const SILENT_MILLIS: u64 = 8000;
 const REPLACEMENT_SECONDS: f64 = 30.0;
-const RECOVERY_SECONDS: f64 = 60.0;
+pub(super) const RECOVERY_SECONDS: f64 = 60.0;
 const THROTTLE_DEADLINE: Duration = Duration::from_secs(5);
 const BREACH_SECONDS: u64 = 10;
 
@@ -38,6 +38,15 @@ pub(super) struct Outage {
 }
 
 impl Outage {
+    /// When it began, and when the last of its hosts was heard again.
+    pub fn extent(&self) -> Option<(f64, f64)> {
+        self.began().zip(self.healed)
+    }
+
+    fn began(&self) -> Option<f64> {
+        self.hosts.values().copied().reduce(f64::min)
+    }
+
     /// If hosts were meant to be cut off, all of them were, their tasks soon ran elsewhere, and their
     /// measurements soon followed their return.
     pub fn conclude(&self, meant: usize, findings: &Findings) {
@@ -75,7 +84,7 @@ pub(super) async fn hosts(
                 outage.borrow_mut().hosts.entry(host.name).or_insert(now - age as f64 / 1000.0);
             }
         }
-        let Some(began) = outage.borrow().hosts.values().copied().reduce(f64::min) else {
+        let Some(began) = outage.borrow().began() else {
             continue;
         };
         findings.figure("hosts_cut_off", outage.borrow().hosts.len());
