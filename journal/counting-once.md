@@ -151,6 +151,22 @@ closes, and costs nothing more.
 **A wrong guess:** that a task with spans in only one second is quiet, and need not be waited for. That is also how the first batch of a
 slow exporter looks, and the test found it.
 
+### Spans that came late
+
+A task whose spans were over 2.5 s late counted as missing for good, from 3 s before they came until 5 s after. In
+[the run of 40 million spans](forty-million-spans.md) that left 6,371 exact windows below a coverage of 1.
+
+| Option | Outcome |
+|---|---|
+| Vouch as soon as the task is on time again | Not built. Being late is just when an SDK drops spans, and it tells nobody |
+| Vouch for every second that has spans on both sides | Only for a task that was busy and silent. A queue that stays full drops a share of each second, and leaves no gap |
+| **Vouch once later spans have come, if the queue cannot have filled** | Chosen. The agent sets the queue's size, and sees the rate and the delay. By default it allows 5 s at 5,000 spans a second |
+
+A pause of the agent is the same case, as long as no export can have timed out. A restart is not, since an SDK need not retry.
+
+A server used to discard the vouches in the three deltas after one that was lost. A vouch can now come a minute later, so it works out
+for each one whether the lost delta could have held spans of that second.
+
 ## Two windows that held too much
 
 Those starved soaks also reported two windows with more requests than their service had sent. We had never traced them, and a span

@@ -6,7 +6,7 @@ use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Resource, TaskId, WINDOW
 use tailbound_wire::{BatchUse, Notice, NoticeKind, Resident, Throttle};
 
 use crate::{
-    GRACE, Guaranteed, Limits, Reading,
+    BRIEF_PAUSE, Flow, GRACE, Guaranteed, Limits, Reading,
     cap::Hurt,
     floor::{self, Floor},
     job::Job,
@@ -60,6 +60,8 @@ pub struct Controller {
     last_tick: Mono,
     /// Since when ticks have come without a pause.
     watching_since: Mono,
+    /// What the gap before that did to the spans.
+    interruption: Flow,
     closed: i64,
     measured: Option<Mono>,
 }
@@ -85,6 +87,7 @@ impl Controller {
             last_tick: now,
             // With no tasks to adopt, nothing can have been missed.
             watching_since: if adopting { now } else { now - WINDOW },
+            interruption: Flow::Broken,
             closed: i64::MIN,
             measured: None,
         }
@@ -173,6 +176,7 @@ impl Controller {
         let paused = elapsed > PAUSE;
         if paused {
             self.watching_since = now;
+            self.interruption = if elapsed <= BRIEF_PAUSE { Flow::Late } else { Flow::Broken };
             self.services.values_mut().for_each(|service| service.heard_again = None);
             self.search.disregard_until(now + WINDOW);
             if !self.services.is_empty() {
@@ -283,12 +287,11 @@ impl Controller {
         self.services.iter().filter(|(_, service)| service.has_spans()).map(|(&task, _)| task)
     }
 
-    /// Whether the task's spans arrive on time, as far as it seems to have any requests.
-    pub fn is_measured(&self, task: TaskId) -> bool {
-        self.services.get(&task).is_some_and(|service| {
-            !service.is_unmeasured(self.last_tick)
-                && service.has_caught_up(self.last_tick, self.watching_since)
-        })
+    /// How the task's spans are arriving.
+    pub fn flow(&self, task: TaskId) -> Flow {
+        let Some(service) = self.services.get(&task) else { return Flow::Broken };
+        let caught_up = service.has_caught_up(self.last_tick, self.watching_since);
+        service.flow(self.last_tick).max(if caught_up { Flow::Timely } else { self.interruption })
     }
 
     /// Tells the servers that something is wrong with a task's spans.

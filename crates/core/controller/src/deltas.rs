@@ -5,47 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_feed::{JobWindow, MAX_VOUCH_DELAY};
-use tailbound_model::{JobId, TaskId};
+use tailbound_feed::JobWindow;
+use tailbound_model::{JobId, Mono, TaskId};
 use tailbound_sketch::Summary;
 
-use crate::Piece;
-
-/// An exporter that was late is expected to be as late for this many seconds.
-const LAG_MEMORY: u64 = 60;
-
-/// What has been seen of one task's exports.
-#[derive(Debug, Default)]
-struct Exporter {
-    /// The latest second of any span, and whether it is the first or follows another with spans.
-    newest: Option<(u64, bool)>,
-    /// How many closes its spans have lately missed, and the last close that they missed so.
-    lag: (u64, u64),
-    /// Closed seconds that are not vouched for yet, with the task's job and measured share.
-    pending: Vec<(u64, JobId, f32)>,
-}
-
-impl Exporter {
-    fn hear(&mut self, second: u64, closed: u64) {
-        if self.newest.is_none_or(|(newest, _)| second > newest) {
-            let steady = self.newest.is_none_or(|(newest, _)| second == newest + 1);
-            self.newest = Some((second, steady));
-        }
-        let lag = (closed + 1).saturating_sub(second);
-        if lag >= self.lag.0 || closed > self.lag.1 + LAG_MEMORY {
-            self.lag = (lag, closed);
-        }
-    }
-
-    /// Whether no more spans of `second` are to be expected when `closing` closes. A steady stream
-    /// that stops is taken for a stalled exporter until it has been silent for long enough.
-    fn has_sent(&self, second: u64, closing: u64) -> bool {
-        let moved_on = self.newest.is_some_and(|(newest, steady)| {
-            newest > second || !steady || closing >= newest + MAX_VOUCH_DELAY
-        });
-        closing >= second + MAX_VOUCH_DELAY || moved_on && closing >= second + self.lag.0
-    }
-}
+use crate::{
+    Piece, Sender,
+    exporter::{Exporter, Pending},
+};
 
 /// Holds spans until their window closes, so that each is sent exactly once.
 #[derive(Debug, Default)]
@@ -57,8 +24,9 @@ pub struct Deltas {
 
 impl Deltas {
     /// Adds spans of a task of `job`.
-    pub fn add(&mut self, task: TaskId, job: JobId, piece: &Piece) {
-        self.exporters.entry(task).or_default().hear(piece.second, self.closed);
+    pub fn add(&mut self, now: Mono, task: TaskId, job: JobId, piece: &Piece) {
+        let exporter = self.exporters.entry(task).or_default();
+        exporter.hear(piece.second, piece.spans.count(), now.since(piece.at), self.closed);
         self.window(piece.second, job).sketch.merge(&piece.spans);
     }
 
@@ -73,30 +41,24 @@ impl Deltas {
         std::mem::take(&mut self.unsent).into_values().collect()
     }
 
-    /// Takes the window `second`, and any late spans and coverage of earlier ones. `tasks` has each
-    /// task that ran in it, with its job and measured share.
+    /// Takes the window `second`, and any late spans and coverage of earlier ones. `senders` has each
+    /// task that ran in it.
     pub fn close(
         &mut self,
         second: u64,
-        tasks: impl Iterator<Item = (TaskId, JobId, f32)>,
+        senders: impl IntoIterator<Item = Sender>,
     ) -> Vec<JobWindow> {
         self.closed = second;
         let (mut before, mut vouched) = (std::mem::take(&mut self.exporters), Vec::new());
-        for (task, job, share) in tasks {
-            self.window(second, job).tasks += 1;
-            let mut exporter = before.remove(&task).unwrap_or_default();
-            let mut pending = std::mem::take(&mut exporter.pending);
-            // Later seconds are from before a step back of fleet time.
-            pending.retain(|(earlier, ..)| *earlier < second);
-            pending.push((second, job, share));
-            let sent = pending.extract_if(.., |(at, ..)| exporter.has_sent(*at, second));
-            vouched.extend(sent.map(|(at, job, then)| (at, job, then.min(share))));
-            self.exporters.insert(task, Exporter { pending, ..exporter });
+        for sender in senders {
+            self.window(second, sender.job).tasks += 1;
+            let mut exporter = before.remove(&sender.task).unwrap_or_default();
+            vouched.extend(exporter.close(second, sender));
+            self.exporters.insert(sender.task, exporter);
         }
-        // A task that has ended has sent all that it will.
-        vouched.extend(before.into_values().flat_map(|exporter| exporter.pending));
-        for (at, job, share) in vouched.into_iter().filter(|(.., share)| *share > 0.0) {
-            self.window(at, job).measured += share;
+        vouched.extend(before.into_values().flat_map(Exporter::end));
+        for Pending { second, job, share, .. } in vouched.into_iter().filter(|it| it.share > 0.0) {
+            self.window(second, job).measured += share;
         }
         let later = self.unsent.split_off(&(second + 1, JobId(0)));
         std::mem::replace(&mut self.unsent, later).into_values().collect()
@@ -107,12 +69,14 @@ impl Deltas {
 mod tests {
     use std::time::Duration;
 
-    use tailbound_model::Mono;
     use tailbound_sketch::Recorder;
 
     use super::*;
+    use crate::Flow;
 
     const FIRST: u64 = 1000;
+    const SENDER: Sender =
+        Sender { task: TaskId(1), job: JobId(1), share: 1.0, flow: Flow::Timely, queue: 200 };
 
     /// A task ends a span every tenth of a second for 20 s, and exports at the tenths that `exports`
     /// picks. Checks that no window grows once it is covered, and returns how many closes each waited.
@@ -125,10 +89,10 @@ mod tests {
             held.extend((tenth < 200).then_some(second));
             for second in held.extract_if(.., |_| exports(tenth)) {
                 let piece = Piece { second, at: Mono(0), spans: recorder.summary() };
-                deltas.add(TaskId(1), JobId(1), &piece);
+                deltas.add(Mono(0), TaskId(1), JobId(1), &piece);
             }
             if tenth % 10 == 2 && second > FIRST {
-                for window in deltas.close(second - 1, [(TaskId(1), JobId(1), 1.0)].into_iter()) {
+                for window in deltas.close(second - 1, [SENDER]) {
                     assert!(!waits.contains_key(&window.second), "{} grew", window.second);
                     if window.measured == 1.0 {
                         waits.insert(window.second, second - 1 - window.second);
@@ -157,6 +121,64 @@ mod tests {
     fn a_window_is_not_covered_while_a_steady_exporter_stalls() {
         for start in 100..110 {
             waits(|tenth| !(start..start + 25).contains(&tenth));
+        }
+    }
+
+    /// The same task, for 100 s, exports nothing from 10.5 s until `resumes`, and is known to have this
+    /// `flow` until 5 s after. `stalled` may drop from its queue meanwhile. Checks that only whole
+    /// windows are covered, and returns how many of the first 90 never are.
+    fn uncovered(resumes: u64, flow: Flow, queue: u64, stalled: impl Fn(&mut Vec<u64>)) -> usize {
+        let mut recorder = Recorder::default();
+        recorder.record(Duration::from_millis(1), false);
+        let (mut deltas, mut held) = (Deltas::default(), Vec::new());
+        let mut windows = BTreeMap::<u64, (u64, f32)>::new();
+        let at = |tenth: u64| Mono(tenth * 100_000_000);
+        for tenth in 0..1000 {
+            held.push(tenth);
+            if (105..resumes).contains(&tenth) {
+                stalled(&mut held);
+            } else {
+                for end in held.drain(..) {
+                    let piece = Piece { second: end / 10, at: at(end), spans: recorder.summary() };
+                    deltas.add(at(tenth), TaskId(1), JobId(1), &piece);
+                }
+            }
+            if tenth % 10 == 2 && tenth > 10 {
+                let flow = if (130..resumes + 50).contains(&tenth) { flow } else { Flow::Timely };
+                for window in deltas.close(tenth / 10 - 1, [Sender { flow, queue, ..SENDER }]) {
+                    let (count, measured) = windows.entry(window.second).or_default();
+                    *count += window.sketch.count();
+                    *measured += window.measured;
+                    assert!(*measured == 0.0 || (*count, *measured) == (10, 1.0), "{window:?}");
+                }
+            }
+        }
+        windows.range(..90).filter(|(_, (_, measured))| *measured == 0.0).count()
+    }
+
+    #[test]
+    fn late_seconds_are_covered_once_their_spans_have_come() {
+        for resumes in 135..260 {
+            assert_eq!(uncovered(resumes, Flow::Late, 200, |_| {}), 0);
+            assert_eq!(uncovered(resumes, Flow::Silent, 200, |_| {}), 0);
+        }
+    }
+
+    #[test]
+    fn late_seconds_are_not_covered_if_the_queue_may_have_overflowed() {
+        for resumes in 160..400 {
+            let drop_newest = |held: &mut Vec<u64>| held.truncate(50);
+            let drop_oldest = |held: &mut Vec<u64>| drop(held.drain(..held.len().max(50) - 50));
+            assert!(uncovered(resumes, Flow::Late, 50, drop_newest) > 0);
+            assert!(uncovered(resumes, Flow::Late, 50, drop_oldest) > 0);
+        }
+    }
+
+    #[test]
+    fn seconds_are_not_covered_if_the_exporter_may_have_given_up() {
+        for resumes in 135..400 {
+            assert!(uncovered(resumes, Flow::Silent, 200, Vec::clear) > 0);
+            assert!(uncovered(resumes, Flow::Broken, 200, |held| held.truncate(3)) > 0);
         }
     }
 }

@@ -18,6 +18,7 @@ mod controller;
 mod deltas;
 mod doubt;
 mod evidence;
+mod exporter;
 mod floor;
 mod intake;
 mod job;
@@ -37,6 +38,7 @@ use std::time::Duration;
 
 pub use controller::{Controller, Decision, Health};
 pub use deltas::Deltas;
+pub use exporter::{Flow, Sender};
 pub use intake::{Clocks, Intake, Piece};
 pub use port::{Exchange, Exchanges, Paired, Pairing, Segment, Workers};
 pub use queues::{AcceptQueue, CLOSE_WAIT, LinkQueue, reply_wait, run_queue_wait};
@@ -44,6 +46,9 @@ pub use reading::{Guaranteed, Limits, PortReading, Reading, ServiceReading, Use,
 
 /// How often the controller is told the counters and decides.
 pub const TICK: Duration = Duration::from_millis(100);
+
+/// An exporter outwaits a pause of the agent this long, which is half its usual timeout.
+pub const BRIEF_PAUSE: Duration = Duration::from_secs(5);
 
 /// How long after its end a window is first judged: an SDK's export delay, and some slack.
 pub const GRACE: Duration = Duration::from_millis(250);

@@ -7,7 +7,7 @@ use tailbound_sketch::Summary;
 use tailbound_wire::{Doubt, Recurring, Resident, Tail, Work};
 
 use crate::{
-    CLOSE_WAIT, Guaranteed, ServiceReading, Use, Waits,
+    CLOSE_WAIT, Flow, Guaranteed, ServiceReading, Use, Waits,
     doubt::{self, Doubts},
     evidence::{self, missed},
     pieces::Pieces,
@@ -217,9 +217,20 @@ impl Service {
 
     /// Whether it is busy while its spans are missing, or is sending them late.
     pub fn is_unmeasured(&self, now: Mono) -> bool {
+        self.flow(now) != Flow::Timely
+    }
+
+    pub fn flow(&self, now: Mono) -> Flow {
         let silent = now.since(self.last_timely.unwrap_or(self.spec.started)) > SPAN_PATIENCE;
         let busy = self.used.cpu >= BUSY.cpu || self.used.network >= BUSY.network;
-        (silent && busy) || self.last_tardy.is_some_and(|at| now.since(at) <= 2 * SPAN_PATIENCE)
+        let since_tardy = self.last_tardy.map_or(Duration::MAX, |at| now.since(at));
+        if silent && busy && since_tardy > SPAN_PATIENCE {
+            Flow::Silent
+        } else if since_tardy <= 2 * SPAN_PATIENCE {
+            Flow::Late
+        } else {
+            Flow::Timely
+        }
     }
 
     /// Whether its exporter can be trusted to have sent what it held while the agent was away, which

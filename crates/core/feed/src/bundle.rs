@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId};
 use tailbound_sketch::{Summary, Tally};
 
-/// A host vouches for a second in the delta that closes it, or in one of this many after that.
-pub const MAX_VOUCH_DELAY: u64 = 3;
-
 /// Requests of one job that ended in one fleet second on one host, and were not handed over before.
 #[derive(Clone, Debug, PartialEq)]
 pub struct JobWindow {

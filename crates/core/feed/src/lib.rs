@@ -19,7 +19,7 @@ mod message;
 mod relay;
 
 pub use attachment::{Attachment, HOST_PATIENCE, Quality, RELAY_PATIENCE};
-pub use bundle::{Bundle, Cell, Contributor, JobWindow, MAX_VOUCH_DELAY, Vouch};
+pub use bundle::{Bundle, Cell, Contributor, JobWindow, Vouch};
 pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
 pub use host::{HostEvent, HostFeed, Lease};

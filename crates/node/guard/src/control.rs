@@ -117,7 +117,7 @@ impl Control {
         match command {
             Command::Watch(task, spans) => {
                 self.watch(now, &task);
-                self.sensors.add(task, spans);
+                self.sensors.add(task, *spans);
             }
             Command::AdoptedAll => self.adopting = false,
             Command::TakeOver => self.undo_keeper(),
@@ -172,8 +172,9 @@ impl Control {
             }
         }
         let fleet = self.uplink.clock();
-        let mut reading =
-            self.sensors.read(now, elapsed, |task, job, piece| self.reporter.add(task, job, piece));
+        let mut reading = self
+            .sensors
+            .read(now, elapsed, |task, job, piece| self.reporter.add(now, task, job, piece));
         reading.window_start = fleet.start_of(fleet.second(now));
         let decision = self.controller.tick(now, reading);
         self.actuate(&decision.limits);

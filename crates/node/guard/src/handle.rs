@@ -95,7 +95,7 @@ pub struct Stats {
 }
 
 pub(crate) enum Command {
-    Watch(Watched, Spans),
+    Watch(Watched, Box<Spans>),
     AdoptedAll,
     TakeOver,
     Stopping(TaskId),
@@ -157,7 +157,7 @@ impl Guard {
         };
         let env = task_env(&env, &task.template.env);
         let spans = Spans::register(&self.receiver, &task, self.uplink.clone());
-        self.send(Command::Watch(task, spans));
+        self.send(Command::Watch(task, Box::new(spans)));
         env
     }
 

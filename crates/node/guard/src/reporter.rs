@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tailbound_controller::{Controller, Deltas, GRACE, Piece};
+use tailbound_controller::{BRIEF_PAUSE, Controller, Deltas, Flow, GRACE, Piece, Sender};
 use tailbound_hierarchy::{FleetTime, Uplink};
 use tailbound_isolation::Isolation;
 use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, TaskId, Version, WINDOW};
@@ -63,9 +63,9 @@ impl Reporter {
         self.applied.push_back((now, version));
     }
 
-    pub fn add(&mut self, task: TaskId, job: JobId, piece: &Piece) {
+    pub fn add(&mut self, now: Mono, task: TaskId, job: JobId, piece: &Piece) {
         self.totals.spans += piece.spans.count();
-        self.deltas.add(task, job, piece);
+        self.deltas.add(now, task, job, piece);
     }
 
     /// Sends the sketches of each window that is due.
@@ -84,19 +84,23 @@ impl Reporter {
         if self.open >= open || self.finished {
             return;
         }
-        let mut coverage = Vec::new();
+        let mut senders = Vec::new();
         for (task, job, review) in sensors.review(&mut self.totals) {
-            let share = if controller.is_measured(task) { review.coverage } else { 0.0 };
-            coverage.push((task, job, share));
+            let flow = controller.flow(task);
+            let flow = if review.rejected && flow != Flow::Timely { Flow::Broken } else { flow };
+            senders.push(Sender { task, job, share: review.coverage, flow, queue: review.queue });
             if let Some(complaint) = review.complaint {
                 controller.complain(now, task, &complaint);
             }
         }
         for second in self.open.max(open - MAX_CATCH_UP)..open {
-            // An SDK drops spans that a paused agent does not take, so missed windows may have gaps.
-            let watched = f32::from(u8::from(second + 2 >= open));
-            let tasks = coverage.iter().map(|&(task, job, share)| (task, job, share * watched));
-            let deltas = self.deltas.close(second, tasks);
+            // Windows that were missed may have gaps, unless a brief pause explains them.
+            let missed = |sender: &Sender| {
+                let pause = if sender.flow == Flow::Timely { 1 } else { BRIEF_PAUSE.as_secs() };
+                let flow = if second + pause + 1 < open { Flow::Broken } else { sender.flow };
+                Sender { flow, ..*sender }
+            };
+            let deltas = self.deltas.close(second, senders.iter().map(missed));
             self.uplink.sketches(Some(second), deltas);
         }
         self.open = open;

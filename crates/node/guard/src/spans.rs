@@ -25,12 +25,17 @@ pub(crate) struct Spans {
     times: Arc<Mutex<Times>>,
     /// The receiver's figures at the last review.
     reviewed: Stats,
+    queue: u64,
 }
 
 /// How a task's exports have gone since the last review.
 pub(crate) struct Review {
     /// The share of its requests that were seen.
     pub coverage: f32,
+    /// Whether any export or span was turned away.
+    pub rejected: bool,
+    /// How many spans its SDK holds before it drops any.
+    pub queue: u64,
     /// What was wrong, for users.
     pub complaint: Option<String>,
 }
@@ -63,7 +68,8 @@ impl Spans {
             }
         });
         registration.expect_sampling(&task.template.env);
-        Self { registration, intake, times, reviewed: Stats::default() }
+        let queue = tailbound_ingest::queue_size(&task.template.env);
+        Self { registration, intake, times, reviewed: Stats::default(), queue }
     }
 
     pub fn take(&self) -> Vec<Piece> {
@@ -85,8 +91,9 @@ impl Spans {
         totals.rejected_exports += now.rejected_exports - before.rejected_exports;
         totals.forwarded_exports += now.forwarded_exports - before.forwarded_exports;
         totals.unforwarded_exports += now.unforwarded_exports - before.unforwarded_exports;
-        let rejected = |stats: &Stats| stats.rejected_exports + stats.reversed_spans;
-        let complaint = if rejected(&now) > rejected(&before) {
+        let rejections = |stats: &Stats| stats.rejected_exports + stats.reversed_spans;
+        let rejected = rejections(&now) > rejections(&before);
+        let complaint = if rejected {
             now.last_rejection.map(|reason| format!("spans were rejected: {reason}"))
         } else {
             (hidden > 0).then(|| {
@@ -94,6 +101,6 @@ impl Spans {
             })
         };
         let coverage = if hidden == 0 { 1.0 } else { seen as f32 / (seen + hidden) as f32 };
-        Review { coverage, complaint }
+        Review { coverage, rejected, queue: self.queue, complaint }
     }
 }

@@ -11,6 +11,7 @@ use crate::request::Signal;
 pub const TOKEN_HEADER: &str = "x-tailbound-token";
 
 const OTLP: &str = "OTEL_EXPORTER_OTLP";
+const QUEUE_SIZE: (&str, &str) = ("OTEL_BSP_MAX_QUEUE_SIZE", "32768");
 
 /// What a task with a promise gets, unless its job says otherwise. With an SDK's own defaults,
 /// spans come up to 5 s late, a 2 s stall drops them, and callers decide which are recorded.
@@ -18,7 +19,7 @@ const MEASURED_DEFAULTS: [(&str, &str); 4] = [
     ("OTEL_TRACES_EXPORTER", "otlp"),
     ("OTEL_TRACES_SAMPLER", "always_on"),
     ("OTEL_BSP_SCHEDULE_DELAY", "100"),
-    ("OTEL_BSP_MAX_QUEUE_SIZE", "32768"),
+    (QUEUE_SIZE.0, QUEUE_SIZE.1),
 ];
 
 /// A token that nobody can guess.
@@ -66,6 +67,12 @@ pub fn task_env(task: &TaskEnv<'_>, job_env: &BTreeMap<String, String>) -> Vec<(
         env.set("NO_PROXY", direct);
     }
     env.added
+}
+
+/// How many spans the SDK of a task with a promise holds before it drops any; 0 if that is unknown.
+pub fn queue_size(job_env: &BTreeMap<String, String>) -> u64 {
+    let env = Overlay { job_env, added: Vec::new() };
+    env.get(QUEUE_SIZE.0).unwrap_or(QUEUE_SIZE.1).parse().unwrap_or(0)
 }
 
 /// The share of requests that a job's own sampler records, if its variables name one.

@@ -21,7 +21,7 @@ mod task;
 
 pub use batch::Span;
 pub use body::MAX_EXPORT_BYTES;
-pub use env::{TOKEN_HEADER, TaskEnv, new_token, task_env};
+pub use env::{TOKEN_HEADER, TaskEnv, new_token, queue_size, task_env};
 pub use forward::{Forward, ForwardArgs, TraceShare};
 pub use receiver::{Config, Receiver, Registration};
 pub use task::Stats;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_controller::{Controller, Use};
+use tailbound_controller::{Controller, Flow, Use};
 use tailbound_wire::{Tail, Throttle};
 
 use crate::world::{SERVICE, World};
@@ -52,12 +52,25 @@ fn an_adopted_task_is_not_covered_until_its_exporter_has_caught_up() {
     world.controller = Controller::new(world.now + Duration::from_millis(1), true);
     world.add_service(Duration::ZERO);
     world.run(2.0);
-    assert!(!world.controller.is_measured(SERVICE.0));
+    assert_eq!(world.controller.flow(SERVICE.0), Flow::Broken);
     world.export_every = 1;
     world.run(0.5);
-    assert!(!world.controller.is_measured(SERVICE.0));
+    assert_eq!(world.controller.flow(SERVICE.0), Flow::Broken);
     world.run(1.0);
-    assert!(world.controller.is_measured(SERVICE.0));
+    assert_eq!(world.controller.flow(SERVICE.0), Flow::Timely);
+}
+
+#[test]
+fn only_a_brief_pause_of_the_agent_is_trusted_to_have_lost_no_spans() {
+    for (seconds, flow) in [(2, Flow::Late), (6, Flow::Broken)] {
+        let mut world = World::new(1, 100.0);
+        world.run(5.0);
+        world.now = world.now + Duration::from_secs(seconds);
+        world.run(0.5);
+        assert_eq!(world.controller.flow(SERVICE.0), flow);
+        world.run(10.0);
+        assert_eq!(world.controller.flow(SERVICE.0), Flow::Timely);
+    }
 }
 
 /// In how many of the next 100 s its misses are reported as recurring, and as surely over target.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation};
 
-use crate::{Contributor, MAX_VOUCH_DELAY, Vouch, host::outbox::RETENTION};
+use crate::{Contributor, Vouch, host::outbox::RETENTION};
 
 /// No host resends a delta this old, so it can only be a copy that was stuck on the way.
 const OLDEST_SECONDS: u64 = RETENTION.as_secs() + 3600;
@@ -18,10 +18,11 @@ const MAX_OUT_OF_ORDER: usize = 32_768;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Seen {
     through: u64,
-    /// Those that came out of order, with the vouches that wait for the gap to close.
-    beyond: BTreeMap<u64, Vec<Vouch>>,
-    /// Up to this sequence a vouch may be for a delta that never came.
-    doubted: u64,
+    /// Those that came out of order, with the vouches that wait for the gap to close. Each is
+    /// paired with the first delta that may hold spans of its second.
+    beyond: BTreeMap<u64, Vec<(u64, Vouch)>>,
+    /// The last delta that never came.
+    lost: u64,
     last_made: u64,
 }
 
@@ -41,7 +42,7 @@ impl Seen {
             let gap = next.unwrap_or(u64::MAX).min(kept_from) - 1;
             if gap > self.through {
                 skipped += gap - self.through;
-                (self.through, self.doubted) = (gap, gap.saturating_add(MAX_VOUCH_DELAY));
+                (self.through, self.lost) = (gap, gap);
             }
             let Some(entry) = self.beyond.first_entry().filter(|it| it.key() - 1 <= self.through)
             else {
@@ -49,7 +50,8 @@ impl Seen {
             };
             let (sequence, vouches) = entry.remove_entry();
             self.through = sequence;
-            due.extend(vouches.into_iter().filter(|_| sequence > self.doubted));
+            let whole = vouches.into_iter().filter(|(first, _)| *first > self.lost);
+            due.extend(whole.map(|(_, vouch)| vouch));
         }
     }
 }
@@ -80,7 +82,11 @@ impl Admission {
         // All are marked before any gap is given up, since a bundle may hold several of one host.
         for one in contributors {
             let seen = self.seen.entry((one.incarnation, one.host.clone())).or_default();
-            seen.beyond.insert(one.sequence, one.vouches.clone());
+            // A host makes at most one delta for each second that it closes.
+            let closed = one.closes.as_ref().map_or(one.made, |(second, _)| *second);
+            let first = |second| one.sequence.saturating_sub(closed.saturating_sub(second)).max(1);
+            let vouches = one.vouches.iter().map(|vouch| (first(vouch.second), vouch.clone()));
+            seen.beyond.insert(one.sequence, vouches.collect());
             seen.last_made = now_second.max(seen.last_made);
         }
         let mut due = Vec::new();
@@ -121,5 +127,33 @@ impl Admission {
 
     pub fn sweep(&mut self, now_second: u64) {
         self.seen.retain(|_, seen| now_second.saturating_sub(seen.last_made) < MEMORY_SECONDS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailbound_model::JobId;
+
+    use super::*;
+
+    #[test]
+    fn no_vouch_holds_for_a_second_whose_spans_may_have_been_in_a_lost_delta() {
+        let mut admission = Admission::default();
+        let mut admit = |sequence: u64, kept_from, seconds: &[u64]| {
+            let vouch = |&second: &u64| Vouch { second, job: JobId(1), measured: 1000 };
+            let delta = Contributor {
+                host: "host".parse().unwrap(),
+                incarnation: Incarnation(1),
+                sequence,
+                kept_from,
+                made: 101 + sequence,
+                closes: Some((100 + sequence, vec![JobId(1)])),
+                bad: Vec::new(),
+                vouches: seconds.iter().map(vouch).collect(),
+            };
+            Vec::from_iter(admission.admit(120, &[delta]).unwrap().iter().map(|it| it.second))
+        };
+        (1..20).filter(|it| *it != 5).for_each(|it| drop(admit(it, 1, &[])));
+        assert_eq!(admit(20, 6, &[104, 105, 106, 119]), [106, 119]);
     }
 }

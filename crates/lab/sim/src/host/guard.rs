@@ -5,7 +5,9 @@ use std::{
     time::Duration,
 };
 
-use tailbound_controller::{Clocks, Controller, Deltas, GRACE, Guaranteed, Intake, Reading, TICK};
+use tailbound_controller::{
+    Clocks, Controller, Deltas, Flow, GRACE, Guaranteed, Intake, Reading, Sender, TICK,
+};
 use tailbound_feed::HostFeed;
 use tailbound_lifecycle::Conditions;
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId, Version, WINDOW};
@@ -132,7 +134,7 @@ impl Guard {
                 intake.record(Clocks { now, wall, fleet: fleet_now }, spans);
                 let service = reading.services.entry(*id).or_default();
                 (service.pieces, service.used.cpu) = (intake.take(), used / elapsed);
-                service.pieces.iter().for_each(|piece| self.deltas.add(*id, *job, piece));
+                service.pieces.iter().for_each(|piece| self.deltas.add(now, *id, *job, piece));
             } else if !committed {
                 reading.jobs.entry(process.assignment.job).or_default().cpu += used / elapsed;
             }
@@ -146,9 +148,14 @@ impl Guard {
             self.open = open;
         }
         for second in self.open.max(open - MAX_CATCH_UP)..open {
-            let deltas = self
-                .deltas
-                .close(second, self.intakes.iter().map(|(id, (job, _))| (*id, *job, 1.0)));
+            let sender = |(&task, &(job, _)): (&_, &(_, _))| Sender {
+                task,
+                job,
+                share: 1.0,
+                flow: Flow::Timely,
+                queue: u64::MAX,
+            };
+            let deltas = self.deltas.close(second, self.intakes.iter().map(sender));
             feed.push_sketches(now, Some(second), deltas);
         }
         self.open = self.open.max(open);
