@@ -1,7 +1,9 @@
 //! After two bad windows, every best-effort job's real progress is halved within 5 s, whatever it
 //! is bound by and whether or not any server is alive. The guaranteed task's limits never change.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod first_call;
 
 use std::{
     fs,
@@ -11,6 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use first_call::FirstCall;
 use rustix::process::{Pid, Signal};
 use tailbound_devcluster::Cluster;
 use tailbound_workloads::{
@@ -45,10 +48,12 @@ struct Rig {
     service: SocketAddr,
     pid: u32,
     _load: Client,
+    _first_call: FirstCall,
 }
 
 impl Rig {
     async fn start() -> Self {
+        let _first_call = FirstCall::take();
         let cluster = common::start(common::small_config(1)).await;
         common::submit(&cluster, SERVICE).await;
         let task = common::ready_tasks(&cluster, "shop", 1).await.remove(0);
@@ -58,7 +63,15 @@ impl Rig {
         let sink = listener.local_addr().unwrap();
         thread::spawn(move || batch::discard(&listener));
         let meter = Meter::bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        let rig = Self { cluster, meter, sink, service, pid: task.pid.unwrap(), _load: load };
+        let rig = Self {
+            cluster,
+            meter,
+            sink,
+            service,
+            pid: task.pid.unwrap(),
+            _load: load,
+            _first_call,
+        };
         for kind in KINDS {
             rig.add_job(kind).await;
         }
