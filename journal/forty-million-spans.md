@@ -89,7 +89,7 @@ thaw joins the same queue. All of this can happen on a real host that starts a l
 
 One more wait showed only with best-effort work. In a local run beside heavy builds, the three hosts that were in a throttling trial fell silent
 for 9 s or more, and one was given up. A fault run caught guards in `cgroup_freeze_write`: in the v2 tree a freeze needs the same lock. Those writes now go
-through a thread that the guard awaits for 20 ms at most (06cbd23). The freeze itself is still late, but quotas and reports are not.
+through a thread that the guard awaits for 20 ms at most (06cbd23). Quotas and reports are not late, and [signals stand in](knobs.md#when-the-kernel-balks) for the freeze.
 We did not switch to the v1 freezer, which has its own lock, since hosts with only v2 would gain nothing.
 
 The price of the first fix is that a host with a hung disk is heard for 30 s longer before it is given up. At first it also went on

@@ -48,6 +48,23 @@ A disk cap can also be too low. Sixteen threads with 4 MiB each queued behind 10
 killed for eleven minutes. The least cap is now 2 MB/s, a stopping job gets 50 MB/s, and a teardown
 lifts every cap first.
 
+## When the kernel balks
+
+The guard used to note a limit as set once it had tried to set it. With a job's control files made read-only during a breach,
+its quota was never set afterwards. Now each knob remembers only what the kernel has taken, and is written at each tick until that
+is what the controller wants. A freeze is repeated at every tick, since the keeper and a kill on v1 both thaw jobs.
+
+A freeze can also wait many seconds for [the lock on all cgroups](joining-cgroups.md). With a pipe mounted over `cgroup.freeze`,
+so that the write never returns, a job was free to run for all of the floor's last two seconds.
+
+| While a freeze waits | Verdict |
+|---|---|
+| Rely on the quota of 48% | It was all there was. A job that is new, stopping or uses little CPU has none that halves it |
+| The least quota that the kernel takes | Not built. The job may hold the very lock that the freeze waits for, and would hold it longer |
+| **`SIGSTOP`, after 20 ms** | Chosen. It needs no cgroup lock, and a process stops only once it has let go of its own |
+
+The price is state that no cgroup file shows, so the keeper and each new agent send `SIGCONT` to all best-effort work.
+
 ## The tree
 
 Committed and best-effort work are two sibling trees beneath the agent's starting cgroup. With one parent

@@ -102,6 +102,11 @@ impl Metrics {
                 "0 if best-effort work is free, 1 if some is cut, 2 at the floor",
                 throttle,
             ),
+            (
+                "unapplied_limits",
+                "Changes to limits that the kernel has refused or is holding up",
+                stats.unapplied_limits as f64,
+            ),
             ("healthy", "1 if guaranteed work may start", f64::from(guard.health().is_ok())),
             (
                 "guard_silence_seconds",

@@ -42,6 +42,7 @@ struct Resident {
     overrun: Overrun,
     /// The CPU weight that its group is known to have.
     weight: Option<Millicores>,
+    weight_failing: bool,
 }
 
 /// Every task that has been launched on this host and not yet forgotten.
@@ -124,15 +125,18 @@ impl Residents {
     /// Makes each committed task's CPU weight follow its reservation and its use.
     pub fn weigh(&mut self, now: Mono) {
         let running = self.residents.values_mut().filter(|resident| resident.watched);
-        for Resident { record, group, overrun, weight, .. } in running {
+        for Resident { record, group, overrun, weight, weight_failing, .. } in running {
             let Some(Ok(used)) = group.key().committed.then(|| group.cpu_time()) else { continue };
             let assignment = &record.memo.assignment;
             let wanted = overrun.weigh(now, used, assignment.template.class, assignment.cpu);
-            if weight.replace(wanted) != Some(wanted)
-                && let Err(error) = group.resize(wanted)
-            {
-                tracing::warn!(task = %group.key().task, %error, "cannot set a CPU weight");
+            if *weight == Some(wanted) {
+                continue;
             }
+            let error = group.resize(wanted).err();
+            if let Some(error) = error.as_ref().filter(|_| !*weight_failing) {
+                tracing::warn!(task = %group.key().task, %error, "cannot set a CPU weight; retrying");
+            }
+            (*weight, *weight_failing) = (error.is_none().then_some(wanted), error.is_some());
         }
     }
 
@@ -166,9 +170,10 @@ impl Residents {
         (DirBuilder::new().recursive(true).mode(0o700).create(&work))
             .and_then(|()| std::os::unix::fs::chown(&work, user, user))
             .context("the host cannot make the task's working folder")?;
+        let job_is_new = !resident.group.job_exists();
         resident.group.create(Resources { cpu: assignment.cpu, memory: template.memory })?;
         resident.weight = None;
-        let tracing = resident.watch(&self.guard, clock::now());
+        let tracing = resident.watch(&self.guard, clock::now(), job_is_new);
         let launch = self.launcher.launch((task, attempt), &assignment, &ports, &work, tracing);
         ensure!(template.image.is_some() || !launch.command.is_empty(), "the job has no command");
         Ok((launch, template.image.clone()))
@@ -177,7 +182,7 @@ impl Residents {
     /// Has the guard measure a process that an earlier agent launched.
     pub fn ensure_watched(&mut self, task: TaskId, started: Mono) {
         if let Some(resident) = self.residents.get_mut(&task).filter(|resident| !resident.watched) {
-            resident.watch(&self.guard, started);
+            resident.watch(&self.guard, started, false);
         }
     }
 
@@ -246,7 +251,8 @@ impl Residents {
 
 impl Resident {
     fn new(record: Record, group: TaskGroup, claims: Vec<Claim>) -> Self {
-        Self { record, group, claims, watched: false, overrun: Overrun::default(), weight: None }
+        let (watched, overrun, weight, weight_failing) = Default::default();
+        Self { record, group, claims, watched, overrun, weight, weight_failing }
     }
 
     fn claim_ports(&mut self) -> anyhow::Result<Ports> {
@@ -261,7 +267,7 @@ impl Resident {
         Ok(ports)
     }
 
-    fn watch(&mut self, guard: &Guard, started: Mono) -> Vec<(String, String)> {
+    fn watch(&mut self, guard: &Guard, started: Mono, job_is_new: bool) -> Vec<(String, String)> {
         self.watched = true;
         let assignment = &self.record.memo.assignment;
         guard.watch(Watched {
@@ -271,6 +277,7 @@ impl Resident {
             token: self.record.token.expose().into(),
             port: self.record.ports.as_ref().map_or(0, |ports| ports.main),
             started,
+            job_is_new,
         })
     }
 }

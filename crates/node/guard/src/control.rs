@@ -39,7 +39,7 @@ pub(crate) struct Control {
     reporter: Reporter,
     knobs: BTreeMap<JobId, Knobs>,
     freezer: Freezer,
-    /// Whether jobs that are added may carry an earlier agent's limits.
+    /// Whether tasks of an earlier agent are still to be watched.
     adopting: bool,
     floors: broadcast::Receiver<FloorOrder>,
     evict: tokio::sync::mpsc::Sender<Eviction>,
@@ -125,6 +125,7 @@ impl Control {
             Command::Forget(task) => {
                 self.controller.remove(now, task);
                 self.sensors.remove(task);
+                self.knobs.values_mut().for_each(|knobs| knobs.remove(task));
             }
             Command::SendLastSpans(done) => {
                 self.tick();
@@ -136,7 +137,7 @@ impl Control {
     }
 
     fn watch(&mut self, now: Mono, watched: &Watched) {
-        let Watched { key, job_name, template, started, .. } = watched;
+        let Watched { key, job_name, template, started, job_is_new, .. } = watched;
         if let Some(promise) = &template.promise {
             let targets = promise.targets.clone();
             let spec = Guaranteed {
@@ -149,11 +150,10 @@ impl Control {
             self.controller.add_guaranteed(key.task, spec);
         } else if !key.committed {
             let limits = self.controller.add_best_effort(now, key.task, key.job);
-            let fresh = || {
-                Knobs::new(self.isolation.batch_job(key.job), self.freezer.clone(), self.adopting)
-            };
+            let fresh =
+                || Knobs::new(self.isolation.batch_job(key.job), self.freezer.clone(), *job_is_new);
             let knobs = self.knobs.entry(key.job).or_insert_with(fresh);
-            knobs.mark_stale();
+            knobs.add(key.task);
             knobs.cap_disk(limits.disk_rate);
             if limits.frozen {
                 knobs.freeze();
@@ -195,25 +195,30 @@ impl Control {
         }
         let (health, with_spans) =
             (self.controller.health(), self.controller.with_spans().collect());
+        let unapplied_limits =
+            self.knobs.values().map(Knobs::unapplied).sum::<usize>() + self.freezer.unapplied();
         let mut published = self.published.lock();
         (published.last_tick, published.health, published.with_spans) = (now, health, with_spans);
         let busy = published.stats.busy + clock::now().since(now);
-        published.stats =
-            Stats { throttle: self.controller.throttle(), busy, ..self.reporter.totals };
+        published.stats = Stats {
+            throttle: self.controller.throttle(),
+            unapplied_limits,
+            busy,
+            ..self.reporter.totals
+        };
     }
 
     fn actuate(&mut self, limits: &BTreeMap<JobId, Limits>) {
         self.knobs.retain(|job, _| limits.contains_key(job));
-        let wanted = |job: &JobId| limits[job];
-        self.knobs.iter_mut().for_each(|(job, knobs)| knobs.set_frozen(wanted(job)));
-        self.knobs.iter_mut().for_each(|(job, knobs)| knobs.apply(wanted(job)));
+        // Freezing is quick and urgent, so it is done for all jobs first.
+        let frozen = self.knobs.iter_mut().filter(|(job, _)| limits[job].frozen);
+        frozen.for_each(|(_, knobs)| knobs.freeze());
+        self.knobs.iter_mut().for_each(|(job, knobs)| knobs.apply(limits[job]));
     }
 
     /// The keeper freezes best-effort work as a whole, and may have been killed before thawing it.
     fn undo_keeper(&mut self) {
-        if let Err(error) = self.freezer.set(None, false) {
-            tracing::warn!(%error, "best-effort work may still be frozen");
-        }
-        self.knobs.values_mut().for_each(Knobs::mark_stale);
+        self.freezer.set(None, false);
+        self.knobs.values_mut().for_each(Knobs::take_over);
     }
 }

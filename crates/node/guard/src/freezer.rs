@@ -4,19 +4,22 @@
 //! many seconds. Meanwhile the control thread must go on setting the other limits, and reporting.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::{Arc, mpsc},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tailbound_controller::TICK;
 use tailbound_isolation::Result;
 use tailbound_model::JobId;
 
 /// A write usually takes microseconds, and is awaited so that the limits change in order.
 const PATIENCE: Duration = Duration::from_millis(20);
+/// A write that took longer than this is logged.
+const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 
 /// A handle on the thread that writes. It ends when the last clone is dropped.
 #[derive(Clone)]
@@ -31,74 +34,114 @@ struct Shared {
     done: Condvar,
 }
 
+/// One job, or with `None`, all best-effort work.
+type Target = Option<JobId>;
+
 #[derive(Default)]
 struct State {
-    /// Only the latest order for each job counts. `None` is all best-effort work.
-    orders: BTreeMap<Option<JobId>, bool>,
-    writing: bool,
-    outcome: Option<Result<()>>,
+    /// Only the latest order for each target counts. They take turns, however slow the writes are.
+    orders: VecDeque<(Target, bool)>,
+    writing: Option<Target>,
+    /// The targets whose latest write failed, with what it was.
+    failed: BTreeMap<Target, bool>,
 }
 
 impl State {
     fn is_busy(&self) -> bool {
-        self.writing || !self.orders.is_empty()
+        self.writing.is_some() || !self.orders.is_empty()
+    }
+
+    fn order_of(&mut self, target: Target) -> Option<&mut bool> {
+        self.orders.iter_mut().find(|(other, _)| *other == target).map(|(_, frozen)| frozen)
+    }
+
+    fn unsettled(&self) -> BTreeSet<Target> {
+        let waiting = self.orders.iter().map(|(target, _)| target);
+        waiting.chain(&self.writing).chain(self.failed.keys()).copied().collect()
+    }
+}
+
+impl Shared {
+    /// Tries each order and each earlier failure once. Returns whether any has failed.
+    fn write_all(&self, write: impl Fn(Target, bool) -> Result<()>) -> bool {
+        let mut state = self.state.lock();
+        for (target, frozen) in state.failed.clone() {
+            if state.order_of(target).is_none() {
+                state.orders.push_back((target, frozen));
+            }
+        }
+        while let Some((target, frozen)) = state.orders.pop_front() {
+            state.writing = Some(target);
+            let is_retry = state.failed.contains_key(&target);
+            let failed = MutexGuard::unlocked(&mut state, || {
+                let began = Instant::now();
+                let error = write(target, frozen).err().filter(|error| !error.is_gone());
+                if let Some(error) = error.as_ref().filter(|_| !is_retry) {
+                    tracing::warn!(%error, frozen, "cannot freeze or thaw best-effort work; retrying");
+                } else if began.elapsed() > NOTABLE_WAIT {
+                    tracing::warn!(waited = ?began.elapsed(), frozen, "a freeze or thaw was late");
+                }
+                error.is_some()
+            });
+            state.writing = None;
+            match failed {
+                true => state.failed.insert(target, frozen),
+                false => state.failed.remove(&target),
+            };
+        }
+        self.done.notify_one();
+        !state.failed.is_empty()
     }
 }
 
 impl Freezer {
-    pub fn start(
-        write: impl Fn(Option<JobId>, bool) -> Result<()> + Send + 'static,
-    ) -> io::Result<Self> {
+    pub fn start(write: impl Fn(Target, bool) -> Result<()> + Send + 'static) -> io::Result<Self> {
         let (shared, (wake, woken)) = (Arc::new(Shared::default()), mpsc::sync_channel(1));
         let own = shared.clone();
         thread::Builder::new().name("freezer".into()).spawn(move || {
             crate::control::raise_priority();
-            let mut failing = false;
-            for () in woken {
-                let mut state = own.state.lock();
-                while let Some((job, frozen)) = state.orders.pop_first() {
-                    state.writing = true;
-                    drop(state);
-                    let outcome = write(job, frozen);
-                    // Nobody may be waiting for the outcome any more.
-                    let error = outcome.as_ref().err().filter(|error| !error.is_gone());
-                    if let Some(error) = error.filter(|_| !failing) {
-                        tracing::warn!(%error, frozen, "cannot freeze or thaw best-effort work");
-                    }
-                    failing = error.is_some();
-                    state = own.state.lock();
-                    (state.writing, state.outcome) = (false, Some(outcome));
-                }
-                drop(state);
-                own.done.notify_one();
+            let mut rest = Duration::MAX;
+            while woken.recv_timeout(rest) != Err(mpsc::RecvTimeoutError::Disconnected) {
+                rest = if own.write_all(&write) { TICK } else { Duration::MAX };
             }
         })?;
         Ok(Self { shared, wake })
     }
 
-    /// Freezes or thaws one job, or all. If the kernel makes that wait, it is done when it can be.
-    pub fn set(&self, job: Option<JobId>, frozen: bool) -> Result<()> {
+    /// Freezes or thaws the target, and returns whether that is done. If the kernel refuses, or makes
+    /// it wait, it is done as soon as it can be.
+    pub fn set(&self, target: Target, frozen: bool) -> bool {
         let mut state = self.shared.state.lock();
         let was_stuck = state.is_busy();
-        state.orders.insert(job, frozen);
-        state.outcome = None;
-        drop(state);
-        let _awake_already = self.wake.try_send(());
-        let mut state = self.shared.state.lock();
+        match state.order_of(target) {
+            Some(order) => *order = frozen,
+            None => state.orders.push_back((target, frozen)),
+        }
+        let _awake_already = MutexGuard::unlocked(&mut state, || self.wake.try_send(()));
         if !was_stuck {
             self.shared.done.wait_while_for(&mut state, |state| state.is_busy(), PATIENCE);
         }
-        state.outcome.take().filter(|_| !was_stuck).unwrap_or(Ok(()))
+        !state.unsettled().contains(&target)
+    }
+
+    /// How many targets are not yet as they were ordered to be.
+    pub fn unapplied(&self) -> usize {
+        self.shared.state.lock().unsettled().len()
     }
 
     /// Withdraws a freeze that is still waiting, which could otherwise hit the job's next tasks.
     pub fn forget(&self, job: JobId) {
-        self.shared.state.lock().orders.retain(|other, frozen| !(*other == Some(job) && *frozen));
+        let stays = |target: &Target, frozen: bool| !(*target == Some(job) && frozen);
+        let mut state = self.shared.state.lock();
+        state.orders.retain(|(target, frozen)| stays(target, *frozen));
+        state.failed.retain(|target, frozen| stays(target, *frozen));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tailbound_isolation::{Config, Isolation};
+
     use super::*;
 
     #[test]
@@ -111,14 +154,34 @@ mod tests {
         })
         .unwrap();
         let [one, two, gone] = [1, 2, 3].map(|id| Some(JobId(id)));
-        freezer.set(one, true).unwrap();
+        assert!(!freezer.set(one, true));
         assert_eq!(writes.recv(), Ok((one, true)));
 
         for (job, frozen) in [(two, false), (one, false), (gone, true), (two, true)] {
-            freezer.set(job, frozen).unwrap();
+            assert!(!freezer.set(job, frozen));
         }
         freezer.forget(JobId(3));
         drop((release, freezer));
-        assert_eq!(Vec::from_iter(writes), [(one, false), (two, true)]);
+        assert_eq!(Vec::from_iter(writes), [(two, true), (one, false)]);
+    }
+
+    #[test]
+    fn a_thaw_that_fails_after_the_wait_for_it_has_ended_is_tried_again() {
+        let ((began, writes), (answer, answers)) = (mpsc::channel(), mpsc::channel::<bool>());
+        let freezer = Freezer::start(move |job, frozen| {
+            began.send((job, frozen)).unwrap();
+            let nameless = Config { key: String::new(), cpus: None, link: None };
+            if answers.recv() == Ok(true) { Ok(()) } else { Isolation::open(&nameless).map(drop) }
+        })
+        .unwrap();
+        let job = Some(JobId(1));
+        assert!(!freezer.set(job, false));
+        for succeeds in [false, false, true] {
+            assert_eq!(writes.recv_timeout(Duration::from_secs(60)), Ok((job, false)));
+            assert_eq!(freezer.unapplied(), 1);
+            answer.send(succeeds).unwrap();
+        }
+        drop(freezer);
+        assert_eq!(Vec::from_iter(writes), []);
     }
 }

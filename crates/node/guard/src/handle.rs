@@ -64,6 +64,8 @@ pub struct Watched {
     pub port: u16,
     /// When its process started.
     pub started: Mono,
+    /// Whether its job's group was made for this start, and so has no limits left over.
+    pub job_is_new: bool,
 }
 
 /// A best-effort task that should leave the host.
@@ -80,6 +82,8 @@ pub struct Eviction {
 pub struct Stats {
     /// The deepest cut in force.
     pub throttle: Throttle,
+    /// Changes to limits that the kernel has refused or is holding up. They are tried until it takes them.
+    pub unapplied_limits: usize,
     /// Spans that have been counted.
     pub spans: u64,
     /// Exports that had been counted before.

@@ -1,106 +1,152 @@
 //! Making the kernel's limits on one best-effort job match the controller's.
 
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
 use tailbound_controller::Limits;
 use tailbound_isolation::{JobGroup, Result};
-use tailbound_model::Mono;
+use tailbound_model::{Millicores, Mono, TaskId};
 use tailbound_transport::clock;
 
 use crate::freezer::Freezer;
 
+/// One setting, whose default is no limit.
+struct Knob<T> {
+    /// What the kernel is known to hold.
+    held: Option<T>,
+    failing: bool,
+}
+
+impl<T: Copy + Default + PartialEq> Knob<T> {
+    fn new(known_free: bool) -> Self {
+        Self { held: known_free.then(T::default), failing: false }
+    }
+
+    /// A write that fails may have been done in part, so the next call writes whatever it wants.
+    fn ensure(&mut self, wanted: T, write: impl FnOnce(T) -> Result<()>) {
+        if self.held == Some(wanted) {
+            return;
+        }
+        let error = write(wanted).err().filter(|error| !error.is_gone());
+        if let Some(error) = error.as_ref().filter(|_| !self.failing) {
+            tracing::warn!(%error, "a limit on best-effort work was not changed; retrying");
+        }
+        (self.held, self.failing) = (error.is_none().then_some(wanted), error.is_some());
+    }
+
+    fn mark_stale(&mut self) {
+        self.held.take_if(|held| *held != T::default());
+    }
+}
+
 pub(crate) struct Knobs {
     group: JobGroup,
+    /// Listing them would wait for whoever is adding one.
+    tasks: BTreeSet<TaskId>,
     freezer: Freezer,
-    /// What the kernel holds; `None` if an earlier agent may have set anything.
-    applied: Option<Limits>,
-    /// Whether limits that are in force must be set again, because new processes or a new group
-    /// may lack them.
-    stale: bool,
-    failing: bool,
+    /// The quota, and the backstop that takes its place.
+    cpu: Knob<(Option<Millicores>, Option<Millicores>)>,
+    disk_rate: Knob<Option<u64>>,
+    network_rate: Knob<Option<u64>>,
+    cores: Knob<Option<usize>>,
+    /// Whether the freezer's latest order is to thaw.
+    thawed: bool,
+    /// Whether signals stand in for a freeze that the kernel has not taken.
+    stopped: Knob<bool>,
     /// When its slice of this tick ends.
     pub freeze_at: Option<Mono>,
 }
 
 impl Knobs {
-    pub fn new(group: JobGroup, freezer: Freezer, adopted: bool) -> Self {
+    /// A group that `is_new` has no limits. Any other may have been left with some.
+    pub fn new(group: JobGroup, freezer: Freezer, is_new: bool) -> Self {
         Self {
             group,
+            tasks: BTreeSet::new(),
             freezer,
-            applied: (!adopted).then(Limits::default),
-            stale: false,
-            failing: false,
+            cpu: Knob::new(is_new),
+            disk_rate: Knob::new(is_new),
+            network_rate: Knob::new(is_new),
+            cores: Knob::new(is_new),
+            thawed: false,
+            stopped: Knob::new(true),
             freeze_at: None,
         }
     }
 
-    pub fn mark_stale(&mut self) {
-        self.stale = true;
+    /// Limits that are in force will be set again, since a new process or group may lack them.
+    pub fn add(&mut self, task: TaskId) {
+        self.tasks.insert(task);
+        self.cpu.mark_stale();
+        self.disk_rate.mark_stale();
+        self.network_rate.mark_stale();
+        self.cores.mark_stale();
+    }
+
+    pub fn remove(&mut self, task: TaskId) {
+        self.tasks.remove(&task);
+    }
+
+    /// An earlier agent may have left the job's processes stopped.
+    pub fn take_over(&mut self) {
+        self.stopped.held = None;
     }
 
     /// Caps a newcomer's disk use ahead of the next tick, by when it could have broken a window.
     pub fn cap_disk(&mut self, rate: Option<u64>) {
         if rate.is_some() {
-            let result = self.group.set_disk_rate(rate);
-            self.applied.iter_mut().for_each(|applied| applied.disk_rate = rate);
-            self.note(result);
+            self.disk_rate.ensure(rate, |rate| self.group.set_disk_rate(rate));
         }
     }
 
-    /// Freezes the job ahead of the next tick.
+    /// Freezes the job. Call it at each tick for as long as that is wanted: the keeper thaws jobs
+    /// too, as does a kill on cgroup v1.
     pub fn freeze(&mut self) {
-        self.freeze_at = None;
-        self.set_frozen(Limits { frozen: true, ..Limits::default() });
-    }
-
-    /// The quick and urgent half of [`Knobs::apply`], to be done for all jobs first.
-    pub fn set_frozen(&mut self, wanted: Limits) {
-        if wanted.frozen && self.differs(wanted, |limits| limits.frozen) {
-            let result = self.freezer.set(Some(self.group.job()), true);
+        if self.thawed {
             tracing::debug!(job = %self.group.job(), "frozen");
-            self.applied.iter_mut().for_each(|applied| applied.frozen = result.is_ok());
-            self.note(result);
+        }
+        (self.freeze_at, self.thawed) = (None, false);
+        if !self.freezer.set(Some(self.group.job()), true) {
+            // The last signals may have missed a process that was being born.
+            self.stopped.mark_stale();
+            self.set_stopped(true);
         }
     }
 
     /// Sets the caps, and then thaws the job if it may run.
     pub fn apply(&mut self, wanted: Limits) {
-        if self.applied != Some(wanted) {
-            tracing::debug!(job = %self.group.job(), ?wanted, "limits");
-        }
         let group = &self.group;
-        let results = [
-            self.differs(wanted, |l| l.cores).then(|| group.set_cores(wanted.cores)),
-            self.differs(wanted, |l| (l.cpu_quota, l.backstop)).then(|| match wanted.backstop {
-                Some(quota) => group.set_cpu_backstop(quota),
-                None => group.set_cpu_quota(wanted.cpu_quota),
-            }),
-            self.differs(wanted, |l| l.disk_rate).then(|| group.set_disk_rate(wanted.disk_rate)),
-            self.differs(wanted, |l| l.network_rate)
-                .then(|| group.set_network_rate(wanted.network_rate)),
-            self.differs(wanted, |l| l.frozen)
-                .then(|| self.freezer.set(Some(group.job()), wanted.frozen)),
-        ];
-        (self.applied, self.stale) = (Some(wanted), false);
-        self.freeze_at = wanted.run_for.map(|slice| clock::now() + slice);
-        if results.iter().any(Option::is_some) {
-            let result = results.into_iter().flatten().collect::<Result<()>>();
-            if result.is_err() && wanted == Limits::default() {
-                self.applied = None;
+        self.cpu.ensure((wanted.cpu_quota, wanted.backstop), |(quota, backstop)| match backstop {
+            Some(quota) => group.set_cpu_backstop(quota),
+            None => group.set_cpu_quota(quota),
+        });
+        self.cores.ensure(wanted.cores, |cores| group.set_cores(cores));
+        self.disk_rate.ensure(wanted.disk_rate, |rate| group.set_disk_rate(rate));
+        self.network_rate.ensure(wanted.network_rate, |rate| group.set_network_rate(rate));
+        if wanted != Limits::default() || !self.thawed {
+            tracing::debug!(job = %group.job(), ?wanted, "limits");
+        }
+        if !wanted.frozen {
+            if !std::mem::replace(&mut self.thawed, true) {
+                self.freezer.set(Some(group.job()), false);
             }
-            self.note(result);
+            self.set_stopped(false);
         }
+        self.freeze_at = wanted.run_for.map(|slice| clock::now() + slice);
     }
 
-    fn differs<T: PartialEq + Default>(&self, wanted: Limits, knob: fn(Limits) -> T) -> bool {
-        self.applied.is_none_or(|applied| knob(applied) != knob(wanted))
-            || (self.stale && knob(wanted) != T::default())
+    /// How many of its settings the kernel has refused. The freezer counts its own.
+    pub fn unapplied(&self) -> usize {
+        let Self { cpu, disk_rate, network_rate, cores, stopped, .. } = self;
+        let all =
+            [cpu.failing, disk_rate.failing, network_rate.failing, cores.failing, stopped.failing];
+        all.into_iter().map(usize::from).sum()
     }
 
-    fn note(&mut self, result: Result<()>) {
-        let error = result.err().filter(|error| !error.is_gone());
-        if let Some(error) = error.as_ref().filter(|_| !self.failing) {
-            tracing::warn!(%error, "a limit on best-effort work was not applied");
-        }
-        self.failing = error.is_some();
+    fn set_stopped(&mut self, stopped: bool) {
+        self.stopped.ensure(stopped, |it| self.group.set_stopped(self.tasks.iter().copied(), it));
     }
 }
 

@@ -81,6 +81,7 @@ pub(crate) trait Backend: Debug + Send + Sync {
     fn knobs(&self) -> Knobs;
     fn missing_controls(&self) -> Vec<String>;
     fn tasks(&self, node: Node) -> Vec<TaskKey>;
+    fn exists(&self, node: Node) -> bool;
     fn create(&self, task: TaskKey, size: Resources) -> Result<()>;
     fn joiner(&self, task: TaskKey) -> Result<Joiner>;
 

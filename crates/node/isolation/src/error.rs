@@ -34,6 +34,11 @@ pub(crate) fn unless_gone<T: Default>(result: Result<T>) -> Result<T> {
     result.or_else(|error| if error.is_gone() { Ok(T::default()) } else { Err(error) })
 }
 
+/// Takes every step, whichever fail, and gives the first failure that is not "already gone".
+pub(crate) fn try_all(steps: impl IntoIterator<Item = Result<()>>) -> Result<()> {
+    steps.into_iter().map(unless_gone).fold(Ok(()), Result::and)
+}
+
 pub(crate) fn read(path: impl AsRef<Path>) -> Result<String> {
     let path = path.as_ref();
     fs::read_to_string(path).map_err(|cause| Error::new(format!("read {}", path.display()), cause))

@@ -9,7 +9,7 @@ use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
 use crate::{
     Error, Isolation, Joiner, Result,
     backend::{Node, batch_job},
-    error::unless_gone,
+    error::{try_all, unless_gone},
 };
 
 /// Short, so that a capped job runs in many brief bursts, during which no queue can build up.
@@ -39,6 +39,11 @@ impl TaskGroup {
     /// Which task this is.
     pub fn key(&self) -> TaskKey {
         self.key
+    }
+
+    /// Whether its job has a group, which keeps its limits for as long as it exists.
+    pub fn job_exists(&self) -> bool {
+        self.host.backend.exists(Node::Job { committed: self.key.committed, job: self.key.job })
     }
 
     /// Creates the group if need be, with a CPU weight and a memory limit to match `size`.
@@ -146,6 +151,18 @@ impl JobGroup {
         self.host.backend.set_frozen(Some(self.job), frozen)
     }
 
+    /// Stops or continues these of its tasks with signals, which unlike a freeze wait for no lock. A
+    /// process that is being born may be missed.
+    pub fn set_stopped(
+        &self,
+        tasks: impl IntoIterator<Item = TaskId>,
+        stopped: bool,
+    ) -> Result<()> {
+        let signal = if stopped { Signal::STOP } else { Signal::CONT };
+        let keys = tasks.into_iter().map(|task| TaskKey { task, job: self.job, committed: false });
+        try_all(keys.map(|key| signal_all(&self.host.backend.recent_pids(key)?, signal)))
+    }
+
     /// Confines it to the host's highest `cores` CPUs, or lets it use all.
     pub fn set_cores(&self, cores: Option<usize>) -> Result<()> {
         self.host.backend.set_cpus(self.job, &self.host.cpus().last(cores.unwrap_or(usize::MAX)))
@@ -174,9 +191,9 @@ impl JobGroup {
 }
 
 pub(crate) fn signal_all(pids: &[u32], signal: Signal) -> Result<()> {
-    let mut pids = pids.iter().filter_map(|&pid| rustix::process::Pid::from_raw(pid as i32));
-    pids.try_for_each(|pid| {
+    let pids = pids.iter().filter_map(|&pid| rustix::process::Pid::from_raw(pid as i32));
+    try_all(pids.map(|pid| {
         let sent = rustix::process::kill_process(pid, signal);
-        unless_gone(sent.map_err(|cause| Error::new(format!("signal process {pid}"), cause)))
-    })
+        sent.map_err(|cause| Error::new(format!("signal process {pid}"), cause))
+    }))
 }

@@ -108,7 +108,8 @@ impl Shaper {
             self.set_class(class, self.bits_per_second)?;
         }
         classes.insert(job, class);
-        self.classify(&classes)
+        // Without its rule the job would send as committed work, so the next call must try again.
+        self.classify(&classes).inspect_err(|_| _ = classes.remove(&job))
     }
 
     pub fn forget(&self, job: JobId) -> Result<()> {
@@ -175,7 +176,8 @@ fn tc(script: &str) -> Result<String> {
 
 /// Runs `program` with `script` on its standard input, and returns what it printed.
 fn run(program: &str, flag: &str, script: &str) -> Result<String> {
-    let failed = |cause| Error::new(format!("run {program}"), cause);
+    // A program that is missing is no group that has gone.
+    let failed = |cause: std::io::Error| Error::other(format!("run {program}"), cause);
     let mut child = Command::new(program)
         .args([flag, "-"])
         .stdin(Stdio::piped())

@@ -16,7 +16,7 @@ use tailbound_model::{JobId, Memory, Resources};
 use crate::{
     CpuSet, Error, Joiner, Knobs, Result, TaskKey,
     backend::{Backend, Node, batch_job},
-    error::{make_dir, numbered, read, unless_gone},
+    error::{make_dir, numbered, read, try_all, unless_gone},
     group::{Signal, signal_all},
 };
 
@@ -131,6 +131,10 @@ impl Backend for Processes {
         node.tasks(&self.base, &self.key)
     }
 
+    fn exists(&self, node: Node) -> bool {
+        self.path(node).exists()
+    }
+
     fn create(&self, task: TaskKey, _size: Resources) -> Result<()> {
         make_dir(&self.path(Node::Job { committed: task.committed, job: task.job }))?;
         let path = self.path(Node::Task(task));
@@ -181,8 +185,8 @@ impl Backend for Processes {
 
     fn set_frozen(&self, job: Option<JobId>, frozen: bool) -> Result<()> {
         let signal = if frozen { Signal::STOP } else { Signal::CONT };
-        let mut tasks = self.tasks(job.map_or(Node::BATCH, batch_job)).into_iter();
-        tasks.try_for_each(|task| self.signal(task, CENSUS_LIFE, signal))
+        let tasks = self.tasks(job.map_or(Node::BATCH, batch_job)).into_iter();
+        try_all(tasks.map(|task| self.signal(task, CENSUS_LIFE, signal)))
     }
 
     fn set_cpus(&self, job: JobId, cpus: &CpuSet) -> Result<()> {

@@ -1,6 +1,7 @@
 //! After two bad windows, every best-effort job's real progress is halved within 5 s, whatever it
 //! is bound by and whether or not any server is alive. The guaranteed task's limits never change.
 
+mod balking;
 #[path = "../common/mod.rs"]
 mod common;
 mod first_call;
@@ -8,7 +9,7 @@ mod first_call;
 use std::{
     fs,
     net::{SocketAddr, TcpListener},
-    path::Path,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
@@ -92,6 +93,11 @@ impl Rig {
         common::submit(&self.cluster, &job).await;
         let working = async || (self.meter.total(kind) > 0).then_some(());
         common::eventually(&format!("work from {kind}"), working).await;
+    }
+
+    /// The process of the job that is bound by CPU.
+    async fn cpu_job(&self) -> u32 {
+        self.cluster.client().job("cpu").await.unwrap().tasks[0].pid.unwrap()
     }
 
     /// Each job's work a second, over the coming stretch.
@@ -184,7 +190,7 @@ async fn in_a_breach() -> (Rig, u32) {
     let rig = Rig::start().await;
     set_delay(rig.service, DELAY, None).unwrap();
     sleep(TWO_WINDOWS + DEADLINE).await;
-    let job = rig.cluster.client().job("cpu").await.unwrap().tasks[0].pid.unwrap();
+    let job = rig.cpu_job().await;
     (rig, job)
 }
 
@@ -194,27 +200,33 @@ fn status(pid: u32, field: &str) -> String {
     value.unwrap().trim().into()
 }
 
-/// The values of a setting in each of the host's cgroups that holds the process.
-fn settings(pid: u32, file: &str) -> Vec<String> {
-    let mut values = Vec::new();
+/// The file of a setting in each of the host's cgroups that holds the process.
+fn setting_files(pid: u32, file: &str) -> Vec<PathBuf> {
+    let mut files = Vec::new();
     for line in fs::read_to_string(format!("/proc/{pid}/cgroup")).unwrap().lines() {
         let (controller, path) = line.split_once(':').unwrap().1.split_once(':').unwrap();
         let groups = Path::new(path).ancestors().map(|group| group.to_str().unwrap());
         for group in groups.filter(|group| group.contains("/tailbound-")) {
-            let read = |root| fs::read_to_string(format!("/sys/fs/cgroup/{root}{group}/{file}"));
-            values.extend(read(controller).or_else(|_| read("unified")));
+            let path = |root| PathBuf::from(format!("/sys/fs/cgroup/{root}{group}/{file}"));
+            files.extend([controller, "unified"].map(path).into_iter().find(|it| it.exists()));
         }
     }
-    values
+    files
+}
+
+fn settings(pid: u32, file: &str) -> Vec<String> {
+    setting_files(pid, file).iter().filter_map(|file| fs::read_to_string(file).ok()).collect()
 }
 
 /// Whether the process has been told to stop. Unlike its speed, this holds on a busy machine.
 fn is_frozen(pid: u32) -> bool {
-    let pending = u64::from_str_radix(&status(pid, "ShdPnd"), 16).unwrap();
     let mut freezers = ["cgroup.freeze", "freezer.self_freezing"].into_iter();
-    freezers.any(|file| settings(pid, file).contains(&"1\n".into()))
-        || pending >> (Signal::STOP.as_raw() - 1) & 1 == 1
-        || status(pid, "State").starts_with('T')
+    freezers.any(|file| settings(pid, file).contains(&"1\n".into())) || is_stopped(pid)
+}
+
+fn is_stopped(pid: u32) -> bool {
+    let pending = u64::from_str_radix(&status(pid, "ShdPnd"), 16).unwrap();
+    pending >> (Signal::STOP.as_raw() - 1) & 1 == 1 || status(pid, "State").starts_with('T')
 }
 
 fn has_quota(pid: u32) -> bool {
@@ -224,9 +236,13 @@ fn has_quota(pid: u32) -> bool {
 
 /// The share of the coming stretch for which the process may run.
 async fn thawed_share(pid: u32) -> f64 {
+    share_of_stretch(|| !is_frozen(pid)).await
+}
+
+async fn share_of_stretch(holds: impl Fn() -> bool) -> f64 {
     let (began, mut samples) = (Instant::now(), Vec::new());
     while began.elapsed() < STRETCH {
-        samples.push(f64::from(u8::from(!is_frozen(pid))));
+        samples.push(f64::from(u8::from(holds())));
         sleep(Duration::from_millis(10)).await;
     }
     samples.iter().sum::<f64>() / samples.len() as f64

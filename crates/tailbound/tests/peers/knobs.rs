@@ -13,7 +13,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::{
+    mount::{self, MountPropagationFlags, UnmountFlags},
+    thread::{UnshareFlags, unshare_unsafe},
+};
 use tailbound_isolation::{Config, DiskCounter, Isolation, JobGroup, Link, TaskKey};
 use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
 
@@ -113,4 +116,25 @@ fn a_network_cap_holds_and_leaves_nothing_behind() {
     drop(job);
     assert!(!output("tc", &["qdisc", "show"]).contains("htb"));
     assert_eq!(output("nft", &["list", "tables"]), "");
+}
+
+#[test]
+fn a_job_whose_packets_could_not_be_classified_is_classified_at_its_next_start() {
+    // SAFETY: only this thread's namespaces are unshared, not its table of file descriptors.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNET | UnshareFlags::NEWNS) }.unwrap();
+    mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
+    let link = Some(Link { interface: "lo".into(), mbit: Some(100) });
+    let key = format!("test-{}-classify", std::process::id());
+    let isolation = Isolation::open(&Config { key, cpus: None, link }).unwrap();
+    let create =
+        || isolation.task(TASK).create(Resources { cpu: Millicores(1), memory: Memory::mib(8) });
+
+    let nft = output("sh", &["-c", "command -v nft"]);
+    mount::mount_bind("/dev/null", nft.trim()).unwrap();
+    let first = create();
+    mount::unmount(nft.trim(), UnmountFlags::DETACH).unwrap();
+    let (second, rules) = (create(), output("nft", &["list", "ruleset"]));
+    isolation.teardown().unwrap();
+    assert!(first.is_err() && second.is_ok(), "{first:?}, and then {second:?}");
+    assert!(rules.contains("meta priority set"), "{rules}");
 }

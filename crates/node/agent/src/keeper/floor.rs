@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use tailbound_isolation::Isolation;
+use tailbound_isolation::{Isolation, Result};
 use tailbound_model::Mono;
 use tailbound_transport::clock;
 use tailbound_wire::Throttle;
@@ -76,18 +76,27 @@ impl Floor {
     pub fn start(isolation: Isolation) -> io::Result<Self> {
         let (lift, lifted) = mpsc::channel();
         let thread = thread::Builder::new().name("floor".into()).spawn(move || {
+            let warned = Cell::new(false);
+            let note = |result: Result<()>| {
+                if let Some(error) =
+                    result.err().filter(|it| !it.is_gone() && !warned.replace(true))
+                {
+                    tracing::warn!(%error, "cannot hold best-effort work to the floor");
+                }
+            };
             let hold = |frozen, time| {
-                let _ = isolation.set_batch_frozen(frozen);
+                note(isolation.set_batch_frozen(frozen));
                 lifted.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
             };
             if hold(true, FROZEN) {
-                // The guard may have stopped with a job frozen, which would then never finish.
+                // The guard may have left a job frozen or stopped, which would then never finish.
                 for task in isolation.tasks().into_iter().filter(|task| !task.committed) {
-                    let _ = isolation.batch_job(task.job).set_frozen(false);
+                    note(isolation.batch_job(task.job).set_frozen(false));
+                    note(isolation.batch_job(task.job).set_stopped([task.task], false));
                 }
                 while hold(false, THAWED) && hold(true, FROZEN) {}
             }
-            let _ = isolation.set_batch_frozen(false);
+            note(isolation.set_batch_frozen(false));
         })?;
         Ok(Self { lift, thread: Some(thread) })
     }

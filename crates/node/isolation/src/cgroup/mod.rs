@@ -20,7 +20,7 @@ use tailbound_model::{JobId, Memory, Millicores, Resources};
 use crate::{
     CpuSet, Error, Joiner, Knobs, Result, TaskKey,
     backend::{Backend, Node, batch_job},
-    error::{field, read, unless_gone, write},
+    error::{field, read, try_all, unless_gone, write},
     group::{Signal, signal_all},
 };
 
@@ -180,6 +180,10 @@ impl Backend for Cgroups {
         node.tasks(&self.bases[&Controller::Members].dir, &self.key)
     }
 
+    fn exists(&self, node: Node) -> bool {
+        self.members(node).exists()
+    }
+
     fn create(&self, task: TaskKey, size: Resources) -> Result<()> {
         self.make(Node::Job { committed: task.committed, job: task.job })?;
         self.make(Node::Task(task))?;
@@ -292,12 +296,8 @@ impl Backend for Cgroups {
         let dir = self.members(job.map_or(Node::BATCH, batch_job));
         if self.bases[&Controller::Members].v2 {
             let (file, wanted) = (dir.join("cgroup.freeze"), if frozen { "1" } else { "0" });
-            // The class is mostly thawed just in case. Unlike a write, a read waits for no lock.
-            if job.is_none() && read(&file)?.trim() == wanted {
-                Ok(())
-            } else {
-                write(file, wanted)
-            }
+            // Most calls are made just in case. Unlike a write, a read waits for no lock.
+            if read(&file)?.trim() == wanted { Ok(()) } else { write(file, wanted) }
         } else {
             write(dir.join("freezer.state"), if frozen { "FROZEN" } else { "THAWED" })
         }
@@ -352,9 +352,7 @@ impl Backend for Cgroups {
             write(dir.join("blkio.throttle.read_bps_device"), format!("{disk} {rate}"))?;
             write(dir.join("blkio.throttle.write_bps_device"), format!("{disk} {rate}"))
         };
-        // A device that refuses must not leave the others as they were.
-        let results: Vec<_> = disks().into_iter().map(cap).collect();
-        results.into_iter().collect()
+        try_all(disks().into_iter().map(cap))
     }
 
     fn unified_dir(&self, node: Node) -> Option<(PathBuf, usize)> {

@@ -1,6 +1,6 @@
 //! Choosing a hierarchy for each controller, and creating groups in them.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use super::{
     Cgroups, Controller,
@@ -14,6 +14,20 @@ use crate::{
 
 /// Processes may be forked into the starting cgroup while it is being emptied.
 const VACATE_ATTEMPTS: u32 = 20;
+
+/// The files behind a job's limits. They are looked up beforehand, for the reason given at
+/// [`make_dir`]: the job's next task may be waiting for its group just when the floor is due.
+const KNOB_FILES: [&str; 9] = [
+    "cgroup.freeze",
+    "freezer.state",
+    "cpu.max",
+    "cpu.cfs_quota_us",
+    "cpu.cfs_period_us",
+    "cpuset.cpus",
+    "io.max",
+    "blkio.throttle.read_bps_device",
+    "blkio.throttle.write_bps_device",
+];
 
 impl Cgroups {
     /// Fails if this process may not control CPU and membership beneath its own cgroup.
@@ -91,6 +105,9 @@ impl Cgroups {
     pub(super) fn make(&self, node: Node) -> Result<()> {
         for dir in self.dirs(node) {
             make_dir(&dir)?;
+            if matches!(node, Node::Job { committed: false, .. }) {
+                KNOB_FILES.iter().for_each(|file| drop(fs::metadata(dir.join(file))));
+            }
         }
         if self.bases[&Controller::Members].v2 && !matches!(node, Node::Task(_)) {
             self.enable_controllers(&self.members(node))?;
