@@ -81,7 +81,8 @@ fn main() -> ExitCode {
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     logs.with_ansi(std::io::stderr().is_terminal()).init();
 
-    let matches = Program::command().get_matches();
+    let matches =
+        Program::command().try_get_matches().unwrap_or_else(|error| blame_dash(error).exit());
     let json = wants_json(&matches);
     let program = Program::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     run(program.command, json).unwrap_or_else(|error| conclude(Err(error.into()), false))
@@ -111,6 +112,21 @@ fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
         Command::Lab(Lab::Scale(command)) => tailbound_scale::run(command),
         Command::Lab(Lab::Chaos(command)) => tailbound_chaos::run(command),
         Command::Lab(Lab::Sim(command)) => tailbound_sim::run(command),
+    }
+}
+
+/// Word processors turn `--` into a long dash, and the parser then blames some other word.
+fn blame_dash(error: clap::Error) -> clap::Error {
+    let mangled = std::env::args_os().find_map(|word| {
+        let word = word.into_string().ok()?;
+        let flag = word.strip_prefix(['–', '—', '−'])?.trim_start_matches(['-', '–', '—', '−']);
+        Some(format!(
+            "'{word}' starts with a long dash, as pasted text often does; type --{flag}\n"
+        ))
+    });
+    match mangled {
+        Some(message) if error.use_stderr() => clap::Error::raw(error.kind(), message),
+        _ => error,
     }
 }
 

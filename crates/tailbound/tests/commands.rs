@@ -46,10 +46,10 @@ impl Ran {
     }
 }
 
-fn run(mut command: Command, line: &str, input: &str) -> Ran {
+fn run(mut command: Command, line: &str, input: impl AsRef<[u8]>) -> Ran {
     command.args(line.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
-    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    child.stdin.take().unwrap().write_all(input.as_ref()).unwrap();
     let output = child.wait_with_output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     Ran { code: output.status.code().unwrap(), out: text(output.stdout), err: text(output.stderr) }
@@ -172,6 +172,30 @@ async fn each_run_is_new_and_its_output_stays_text() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn secrets_and_tokens_mean_the_same_however_they_were_saved() {
+    let cluster = cluster(1).await;
+    let job = r#"name = "same"
+        command = ["/bin/sh", "-c", 'test "$MARKED,$WIDE" = pä55,pä55']
+        tasks = 1
+        secrets = { MARKED = "marked", WIDE = "wide" }"#;
+    let saved = "\u{feff}pä55\r\n";
+    let wide: Vec<u8> = saved.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    run(cluster.command(), "secret set marked", saved).exits(0);
+    run(cluster.command(), "secret set wide", wide).exits(0);
+    run(cluster.command(), "secret set latin", b"p\xe455").exits(2).says("save it as UTF-8");
+    let mut command = cluster.command();
+    command.env("TAILBOUND_TOKEN", format!("\u{feff}{}\r", cluster.target().token.expose()));
+    run(command, "run - --wait", job).exits(0);
+}
+
+#[test]
+fn a_mangled_flag_is_named() {
+    let tailbound = |line: &str| run(Command::new(common::PROGRAM), line, "").exits(2);
+    tailbound("apply —wait web.toml").says("long dash").says("--wait");
+    tailbound("stop web --key clé").says("--key").says("ASCII");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_followed_log_arrives_in_order_and_ends_quietly_with_its_reader() {
     let cluster = cluster(1).await;
     let counter = "n=0; while :; do n=$((n+1)); echo $n; sleep 0.1; done";
@@ -256,5 +280,5 @@ async fn a_frozen_server_does_not_turn_a_refusal_into_an_unknown_outcome() {
     cluster.pause(frozen).unwrap();
     let mut command = cluster.command();
     command.env("TAILBOUND_ADDR", frozen_first.join(","));
-    run(command, "apply -", &WEB.replace("0.1", "1000")).exits(1).says("0 of 1");
+    run(command, "apply -", WEB.replace("0.1", "1000")).exits(1).says("0 of 1");
 }

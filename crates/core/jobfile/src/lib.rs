@@ -11,6 +11,7 @@ mod promise;
 mod quantity;
 mod read;
 mod render;
+mod strays;
 mod syntax;
 mod template;
 mod tree;
@@ -47,5 +48,9 @@ fn read_text(
     syntax: fn(&str) -> Result<Node, Error>,
     name_in_url: Option<&JobName>,
 ) -> Result<JobSpec, Error> {
-    syntax(text).and_then(|root| read::job(&root, name_in_url)).map_err(|error| error.locate(text))
+    let read = |root| {
+        let job = read::job(&root, name_in_url)?;
+        strays::check(&root, text).map(|()| job)
+    };
+    syntax(text).and_then(read).map_err(|error| error.locate(text))
 }

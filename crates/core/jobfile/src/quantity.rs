@@ -128,6 +128,13 @@ impl Scanner {
         }
         if self.mark(&[','], |length| length > 0) {
             let after = self.digits();
+            let mut groups = String::new();
+            while self.mark(&[','], |length| length > 0) {
+                groups += &self.digits();
+            }
+            if !groups.is_empty() {
+                return Err(format!("commas go between threes; write {whole}{after}{groups}"));
+            }
             return Err(format!(
                 "the comma in {whole},{after} is ambiguous; write {whole}.{after} or {whole}{after}"
             ));

@@ -95,6 +95,10 @@ fn schedule(text: &str) -> Result<String, String> {
     if !text.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
         return Err(format!("{} is not a cron expression; {FIX}", quoted(&text)));
     }
+    // The library would take the first of six for the second, so a stray `*` would run it hourly.
+    if let count @ 6.. = text.split(' ').count() {
+        return Err(format!("{} has {count} fields, not 5; {FIX}", quoted(&text)));
+    }
     let cron: Cron = text.parse().map_err(|cause| format!("{cause}; {FIX}"))?;
     match cron.find_next_occurrence(&chrono::DateTime::UNIX_EPOCH, true) {
         Ok(_) => Ok(text),

@@ -22,8 +22,9 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<String, Error> {
         return Err(Error::new("", None, message));
     }
     let (text, _, damaged) = encoding_rs::UTF_8.decode(bytes);
-    if damaged {
-        let span = text.find(char::REPLACEMENT_CHARACTER).map(|start| start..start);
+    // UTF-16 without its mark is valid UTF-8, full of NULs.
+    if damaged || text.contains('\0') {
+        let span = text.find([char::REPLACEMENT_CHARACTER, '\0']).map(|start| start..start);
         return Err(Error::new("", span, "this is not UTF-8 text; save it as UTF-8").locate(&text));
     }
     Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
@@ -31,6 +32,13 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<String, Error> {
 
 pub(crate) fn toml(text: &str) -> Result<Node, Error> {
     let root = DeTable::parse(text).map_err(|error| toml_error(text, &error))?;
+    if root.get_ref().is_empty() {
+        return Err(Error::new(
+            "",
+            None,
+            "the job is empty; `tailbound init` writes one to start from",
+        ));
+    }
     toml_node(String::new(), root.span(), &DeValue::Table(root.into_inner()), 0)
 }
 
@@ -71,10 +79,15 @@ fn toml_error(text: &str, error: &toml::de::Error) -> Error {
     let line = error.span().map(|span| Location::new(text, span).text).unwrap_or_default();
     let key = line.split(['=', ':']).next().unwrap_or_default().trim();
     let is_key = key.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte));
-    let fix = if line.contains(['“', '”', '‘', '’']) {
-        "replace the curly quotes with straight ones (\")"
-    } else if line.contains(['\u{a0}', '\u{200b}', '\u{202f}', '\u{3000}', '\u{feff}']) {
-        "the line has a non-breaking or invisible space, as pasted text often does; retype it"
+    let value = line.split_once('=').map_or("", |(_, value)| value.trim());
+    let fix = if let Some(fix) = pasted(&line) {
+        fix
+    } else if line.contains('\\')
+        && (error.message().contains("escape") || error.message().contains("unicode"))
+    {
+        "a backslash within double quotes starts an escape; write it twice, or use single quotes"
+    } else if !value.is_empty() && value.bytes().all(|byte| b"0123456789.,".contains(&byte)) {
+        "write a number with no comma and a digit before its point, such as 1000 or 0.5"
     } else if line.trim_start().starts_with("```") {
         "remove the Markdown fence lines around the job"
     } else if error.message().contains("duplicate") {
@@ -88,6 +101,16 @@ fn toml_error(text: &str, error: &toml::de::Error) -> Error {
     Error::new(field, error.span(), format!("not valid TOML ({}); {fix}", error.message()))
 }
 
+/// The fix for what a word processor or a web page has put in a line.
+fn pasted(line: &str) -> Option<&'static str> {
+    if line.contains(['“', '”', '„', '‘', '’']) {
+        return Some("replace the curly quotes with straight ones (\")");
+    }
+    line.contains(['\u{a0}', '\u{200b}', '\u{202f}', '\u{3000}', '\u{feff}']).then_some(
+        "the line has a non-breaking or invisible space, as pasted text often does; retype it",
+    )
+}
+
 pub(crate) fn json(text: &str) -> Result<Node, Error> {
     let options = jsonc_parser::ParseOptions {
         allow_missing_commas: false,
@@ -97,7 +120,9 @@ pub(crate) fn json(text: &str) -> Result<Node, Error> {
     let parsed =
         jsonc_parser::parse_to_ast(text, &Default::default(), &options).map_err(|error| {
             let span = error.range().start..error.range().end;
-            Error::new("", Some(span), format!("not valid JSON: {}", error.kind()))
+            let fix = pasted(&Location::new(text, span.clone()).text);
+            let fix = fix.map(|fix| format!("; {fix}")).unwrap_or_default();
+            Error::new("", Some(span), format!("not valid JSON: {}{fix}", error.kind()))
         })?;
     let root = parsed.value.ok_or_else(|| {
         Error::new("", None, "the job is empty; send a JSON object with `name` and `command`")

@@ -10,6 +10,7 @@ use crate::{
     quantity,
 };
 
+#[derive(Clone)]
 pub(crate) struct Node {
     /// The field's dotted name. The items of a list share their list's.
     pub path: String,
@@ -17,6 +18,7 @@ pub(crate) struct Node {
     pub value: Value,
 }
 
+#[derive(Clone)]
 pub(crate) enum Value {
     Null,
     Flag(bool),
@@ -27,6 +29,7 @@ pub(crate) enum Value {
     Table(Vec<Entry>),
 }
 
+#[derive(Clone)]
 pub(crate) struct Entry {
     pub key: String,
     pub key_span: Range<usize>,
@@ -134,6 +137,12 @@ impl Node {
     pub fn fields(&self, known: &[Field]) -> Result<Fields<'_>, Error> {
         let entries = self.entries(usize::MAX)?;
         match entries.iter().find(|entry| known.iter().all(|field| field.name != entry.key)) {
+            Some(entry)
+                if entry.node.path == "job" && matches!(entry.node.value, Value::Table(_)) =>
+            {
+                Err(entry
+                    .key_error("a job's fields stand at the top of its file; remove this line"))
+            }
             Some(entry) => {
                 Err(entry.key_error(format!("unknown field; {}", suggestion(&entry.key, known))))
             }

@@ -150,6 +150,12 @@ fn each_mistake_gets_its_field_its_line_and_a_fix() {
         ("image = \"--privileged\"", "image", "expected an image"),
         ("name = \"again\"", "name", "keep only one"),
         ("```", "", "Markdown fence"),
+        ("schedule = \"30 2 * * * *\"\ntasks = 1", "schedule", "has 6 fields"),
+        ("env.A = \"grep \\d+\"", "env.A", "write it twice"),
+        ("cpu = 0,5", "cpu", "no comma"),
+        ("cpu = .5", "cpu", "0.5"),
+        ("tasks = \"1,00,000\"", "tasks", "write 100000"),
+        ("[job]", "job", "remove this line"),
     ];
     for (lines, field, fix) in mistakes {
         let error = with(lines).expect_err(lines);
@@ -159,6 +165,46 @@ fn each_mistake_gets_its_field_its_line_and_a_fix() {
             "{error}"
         );
         assert!(error.message.contains(fix), "{error}");
+    }
+}
+
+#[test]
+fn a_field_added_below_a_section_is_not_taken_for_one_of_its_entries() {
+    let promise = "promise = 'p99 < 5ms at 5 rps'";
+    for (lines, field) in [
+        (format!("[env]\nMODE = 'live'\n{promise}"), "env.promise"),
+        ("[ports]\nadmin = 0\nreplicas = 3".into(), "ports.replicas"),
+        ("memory = '1GiB'\n[require]\nmemory = '2GiB'".into(), "require.memory"),
+        ("[secrets]\nKEY = 'key'\ntasks = 50".into(), "secrets.tasks"),
+    ] {
+        let error = with(&lines).expect_err(&lines);
+        assert_eq!((error.field.as_str(), error.location.unwrap().line), (field, 5));
+        assert!(error.message.contains("move it above"), "{}", error.message);
+    }
+    for meant in [
+        "[require]\ncpu = 'amd'\nclass = 'gpu'",
+        "[ports]\nready = 0",
+        "[env]\nname = 'world'",
+        "[env]\n\"replicas\" = 3",
+        "env = { replicas = 3 }",
+        "env.replicas = 3",
+    ] {
+        assert_eq!(with(meant).unwrap().shape, with("").unwrap().shape, "{meant}");
+    }
+}
+
+#[test]
+fn a_file_that_is_no_job_at_all_is_told_why() {
+    let unmarked: Vec<u8> = FULL.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for (file, cause) in [
+        (&b""[..], "is empty"),
+        ("\u{feff}\r\n".as_bytes(), "is empty"),
+        (&unmarked, "save it as UTF-8"),
+        ("{“name”: “web”}".as_bytes(), "curly"),
+        ("name = 'café'".as_bytes(), "ASCII letters"),
+    ] {
+        let error = parse(file).unwrap_err();
+        assert!(error.message.contains(cause), "{error}");
     }
 }
 

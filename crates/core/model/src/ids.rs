@@ -15,8 +15,8 @@ impl fmt::Display for InvalidName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "{:?} is not a valid name; use 1 to {MAX_NAME_BYTES} letters, digits, '-', '_' or '.', \
-             starting with a letter or digit",
+            "{:?} is not a valid name; use 1 to {MAX_NAME_BYTES} ASCII letters, digits, '-', '_' \
+             or '.', starting with a letter or digit",
             self.0
         )
     }

@@ -13,7 +13,7 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Store a secret, read from standard input. One final newline is dropped
+    /// Store a secret, read from standard input. A byte-order mark and one final newline are dropped
     Set {
         /// The name that job files use
         name: JobName,
@@ -62,13 +62,19 @@ fn read_secret() -> Outcome<Secret> {
     if io::stdin().is_terminal() {
         return Err(Failure::bad_input(FIX));
     }
-    let text = io::read_to_string(io::stdin().take(MAX_ENV_BYTES as u64 + 1))
+    let mut bytes = Vec::new();
+    (io::stdin().take(MAX_ENV_BYTES as u64 + 1).read_to_end(&mut bytes))
         .map_err(|cause| Failure::bad_input(format!("cannot read the secret: {cause}")))?;
+    // A byte-order mark names the encoding, and is no part of the value.
+    let (text, _, damaged) = encoding_rs::UTF_8.decode(&bytes);
     match text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(&text) {
         "" => Err(Failure::bad_input(format!("the secret is empty; {FIX}"))),
-        _ if text.len() > MAX_ENV_BYTES => {
+        _ if bytes.len() > MAX_ENV_BYTES => {
             Err(Failure::bad_input(format!("a secret has at most {MAX_ENV_BYTES} bytes")))
         }
+        _ if damaged => Err(Failure::bad_input(
+            "the secret is not UTF-8 text; save it as UTF-8, or encode binary data with base64",
+        )),
         value => Ok(Secret::new(value)),
     }
 }

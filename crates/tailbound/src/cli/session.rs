@@ -24,10 +24,18 @@ pub struct Reading {
 #[derive(clap::Args)]
 pub struct Writing {
     /// Repeat an earlier write whose outcome was unknown: it is applied at most once
-    #[arg(long, value_name = "KEY", visible_alias = "idempotency-key")]
+    #[arg(long, value_name = "KEY", visible_alias = "idempotency-key", value_parser = parse_key)]
     key: Option<String>,
     #[command(flatten)]
     reading: Reading,
+}
+
+/// A key travels in an HTTP header.
+fn parse_key(text: &str) -> Result<String, &'static str> {
+    match text.trim() {
+        key if key.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) => Ok(key.into()),
+        _ => Err("a key has only printable ASCII characters"),
+    }
 }
 
 impl Reading {

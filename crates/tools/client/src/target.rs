@@ -43,7 +43,7 @@ impl Target {
                 .filter(|a| !a.is_empty())
                 .map(Into::into)
                 .collect(),
-            token: Secret::new(token.trim()),
+            token: Secret::new(token.trim_start_matches('\u{feff}').trim()),
             ca_pem: variable(CA_VARIABLE).map(|path| read_ca(path.as_ref())).transpose()?,
         }))
     }
