@@ -104,11 +104,17 @@ async fn a_failure_names_its_cause() {
         ("['sleep 5']".into(), "no shell is involved"),
         (script("plain", "#!/bin/sh\n", 0o644), "may not run it"),
         (script("crlf", "#!/bin/sh\r\n", 0o755), r#"interpreter "/bin/sh\r" is not on this host"#),
+        (script("marked", "\u{feff}#!/bin/false\ntrue\n", 0o755), "byte-order mark"),
     ];
     if is_root() {
         fs::create_dir(scratch.path("closed")).unwrap();
         fs::set_permissions(scratch.path("closed"), Permissions::from_mode(0o700)).unwrap();
         cases.push((script("closed/fine", "#!/bin/sh\n", 0o755), "may not enter"));
+        // As in a Python virtual environment that was made from an interpreter under /root.
+        std::os::unix::fs::symlink("closed/fine", scratch.path("link")).unwrap();
+        let link = scratch.path("link").display().to_string();
+        cases.push((format!("['{link}']"), "may not enter"));
+        cases.push((script("venv", &format!("#!{link}\n"), 0o755), "may not enter"));
     }
     let missing = cluster.client().host("host-1").await.unwrap().missing_controls;
     if !missing.iter().any(|control| control.contains("memory limits")) {

@@ -157,6 +157,11 @@ fn become_task(
     } else if let Some(user) = launch.user {
         drop_privileges(user).with_context(|| format!("cannot become user {user}"))?;
     }
+    // The C library would hand such a script to /bin/sh, whatever its language.
+    anyhow::ensure!(
+        !head(Path::new(program)).starts_with("\u{feff}#!"),
+        "cannot start {program}: a byte-order mark hides its #! line; save it without one"
+    );
     let exec = |path: &str| {
         let variables = launch.environment.iter().map(|(name, value)| (name, value.expose()));
         let mut command = Command::new(path);
@@ -207,8 +212,6 @@ fn drop_privileges(user: u32) -> io::Result<()> {
 fn explain(launch: &Launch, error: &io::Error) -> String {
     let program = Path::new(&launch.command[0]);
     let user = rustix::process::geteuid().as_raw();
-    let closed =
-        |path: &&Path| rustix::fs::access(*path, Access::EXEC_OK).is_err() && path.exists();
     let searched = !launch.command[0].contains('/');
     match error.kind() {
         ErrorKind::NotFound if searched => {
@@ -228,10 +231,11 @@ fn explain(launch: &Launch, error: &io::Error) -> String {
         }
         ErrorKind::NotFound => "it does not exist on this host".into(),
         ErrorKind::PermissionDenied if program.is_dir() => "it is a folder".into(),
-        ErrorKind::PermissionDenied => match program.ancestors().find(closed) {
-            Some(path) if path.is_dir() => format!(
-                "the job's user ({user}) may not enter {}; install it where every user can run it",
-                path.display()
+        ErrorKind::PermissionDenied => match closed_folder(program) {
+            Some((folder, file)) => format!(
+                "the job's user ({user}) may not enter {}; install {} where every user can run it",
+                folder.display(),
+                file.display()
             ),
             _ => format!("the job's user ({user}) may not run it; try chmod a+rx"),
         },
@@ -239,9 +243,29 @@ fn explain(launch: &Launch, error: &io::Error) -> String {
     }
 }
 
+/// A folder that this user may not enter, and the file in it that `program` is, links to or is
+/// interpreted by.
+fn closed_folder(program: &Path) -> Option<(PathBuf, PathBuf)> {
+    const MAX_LINKS: usize = 40;
+    let is_closed =
+        |path: &&Path| rustix::fs::access(*path, Access::EXEC_OK).is_err() && path.is_dir();
+    let next = |file: &PathBuf| match fs::read_link(file) {
+        Ok(target) => Some(file.parent()?.join(target)),
+        Err(_) => interpreter(file),
+    };
+    let mut files = std::iter::successors(Some(program.to_owned()), next).take(MAX_LINKS);
+    files.find_map(|file| Some((file.ancestors().find(is_closed)?.to_owned(), file)))
+}
+
 fn interpreter(script: &Path) -> Option<PathBuf> {
-    let mut head = [0; 256];
-    let length = fs::File::open(script).ok()?.read(&mut head).ok()?;
-    let line = String::from_utf8_lossy(head[..length].strip_prefix(b"#!")?).into_owned();
-    Some(line.trim_start().split([' ', '\n']).next()?.into())
+    Some(head(script).strip_prefix("#!")?.trim_start().split([' ', '\n']).next()?.into())
+}
+
+/// As much of a file as the kernel reads to find its interpreter; nothing if it is no plain file.
+fn head(program: &Path) -> String {
+    let mut head = Vec::new();
+    if program.is_file() {
+        let _ = fs::File::open(program).and_then(|file| file.take(256).read_to_end(&mut head));
+    }
+    String::from_utf8_lossy(&head).into_owned()
 }
