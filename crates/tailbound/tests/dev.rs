@@ -99,6 +99,27 @@ async fn a_dev_cluster_is_found_removed_and_started_again() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dev_cluster_starts_again_with_the_nodes_that_were_forgotten() {
+    let home = tempfile::tempdir().unwrap();
+    let (mut first, _) = dev(home.path()).await;
+    for line in [
+        "host forget host-1",
+        "revoke relay relay-1",
+        "revoke relay relay-2",
+        "cluster remove server-3",
+    ] {
+        assert!(tailbound(home.path()).args(line.split(' ')).status().unwrap().success(), "{line}");
+    }
+    first.interrupt();
+    let (mut second, manifest) = dev(home.path()).await;
+    let client = Client::new(manifest.target().unwrap()).unwrap();
+    assert_eq!(client.cluster().await.unwrap().members.iter().filter(|it| it.voter).count(), 3);
+    let hosts = client.hosts().await.unwrap().hosts;
+    assert_eq!(hosts.iter().map(|host| host.name.as_str()).collect::<Vec<_>>(), ["host-1"]);
+    second.interrupt();
+}
+
 #[test]
 fn an_interrupted_demo_leaves_no_process() {
     let home = tempfile::tempdir().unwrap();

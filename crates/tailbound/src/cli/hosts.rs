@@ -41,7 +41,7 @@ pub enum Command {
         #[command(flatten)]
         writing: Writing,
     },
-    /// Remove a host that is gone for good, and free what was committed on it
+    /// Remove a host for good, without a drain: end its tasks, free its room and revoke it
     Forget {
         /// The host
         host: HostName,
@@ -72,7 +72,8 @@ impl Command {
             Command::Forget { host, writing } => {
                 let session = writing.connect()?;
                 let committed = session.client.forget(host.as_str()).await?;
-                session.confirm(&committed, Text::styled(BOLD, format!("Forgot {host}")));
+                session
+                    .confirm(&committed, Text::styled(BOLD, format!("Forgot and revoked {host}")));
             }
         }
         Ok(())

@@ -53,19 +53,34 @@ pub(crate) async fn start_nodes(cluster: &mut Cluster, config: &Config) -> Resul
     let client = cluster.client().single_attempt();
 
     // Tokens need a quorum of the servers that are members already.
-    let (members, others): (Vec<&Node>, Vec<&Node>) = nodes.iter().partition(|node| {
+    let members = nodes.iter().filter(|node| {
         node.role == Role::Server
             && (node.name == nodes[0].name || join_token_file(&dir, &node.name).exists())
     });
-    for node in members {
+    let members: Vec<&Node> = members.collect();
+    for node in &members {
         cluster.spawn(&node.name)?;
     }
     wait(cluster, "a leader", async || Ok(client.cluster().await.map(drop)?)).await?;
     for node in &nodes {
         issue_join_token(cluster.client(), &dir, node).await?;
     }
-    for node in others {
-        cluster.spawn(&node.name)?;
+    let (servers, hosts) = (cluster.client().cluster().await?, cluster.client().hosts().await?);
+    for node in &nodes {
+        // One that was removed or forgotten holds a revoked certificate, so it enrols afresh.
+        // Nothing lists the revoked relays, and a relay has nothing to lose.
+        let is_known = match node.role {
+            Role::Server => servers.members.iter().any(|it| it.name.as_str() == node.name),
+            Role::Agent => hosts.hosts.iter().any(|it| it.name.as_str() == node.name),
+            Role::Relay => false,
+            Role::Hollow => true,
+        };
+        if !is_known && node.data_dir.join("tls").exists() {
+            cluster.wipe(&node.name)?;
+        }
+        if !is_known || !members.iter().any(|member| member.name == node.name) {
+            cluster.spawn(&node.name)?;
+        }
     }
     wait(cluster, "the servers to join", async || servers_vote(&client, config.servers).await)
         .await?;
