@@ -2,7 +2,7 @@
 
 import { allHosts, get } from "./api.js";
 import { badge, eventTable, html, link, note, section, table, tile } from "./dom.js";
-import { milliseconds, number, percent, quantile } from "./format.js";
+import { counted, milliseconds, number, percent, quantile } from "./format.js";
 import { heatMap } from "./heatmap.js";
 
 const MAX_ROWS = 25;
@@ -42,12 +42,12 @@ function totals({ promises, harvest, hosts, tasks, committed, budget, leader }) 
     tile(
       "Leftover CPU harvested",
       percent(Math.min(harvest.best_effort_cpu, harvest.leftover_cpu), harvest.leftover_cpu),
-      `${number(harvest.best_effort_cpu)} of ${number(harvest.leftover_cpu)} cores; ${number(tasks.queued)} tasks queued`,
+      `${number(harvest.best_effort_cpu)} of ${number(harvest.leftover_cpu)} cores; ${counted(tasks.queued, "task")} queued`,
     ),
     tile(
       "CPU committed",
       percent(committed.cpu, budget.cpu),
-      `${number(tasks.running)} tasks running; ${leader} leads`,
+      `${counted(tasks.running, "task")} running; ${leader} leads`,
     ),
     tile("Hosts", number(hosts.total), `${hosts.throttled} throttling, ${hosts.stale} stale, ${hosts.lost} lost`),
   );
