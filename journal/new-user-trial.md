@@ -1,6 +1,6 @@
 # New users' trials
 
-Both trials were model-run, not a person's.
+All three trials were model-run, not a person's.
 
 ## Moving a real service
 
@@ -103,3 +103,23 @@ page; a JSON job file that opened with a comment was read as TOML; and a negativ
 - Markup in a task's output stayed text in Chromium.
 
 It did not try TLS on the API, systemd, cgroup v2, Traefik, or the Go and Java SDKs.
+
+## Input as people save it
+
+The third trial gave about 100 job files, and scripts, secrets, tokens and flags, as editors and web pages leave them. A Flask
+service ran beside `xz` on `tailbound dev`, through deploys, scaling and a drain. No request failed. Nothing was timed.
+
+| Input | What happened | Change |
+|---|---|---|
+| `promise` added at the end of a file that ends in `[env]` | It became a variable, and the service was best-effort | Refused |
+| A secret saved with a byte-order mark | The task got three more bytes, which no command can show | The mark is dropped, and UTF-16 is read |
+| A script with a byte-order mark | The C library ran it with `/bin/sh`, whatever its `#!` line said | It does not start, and says why |
+| A `schedule` with a sixth field | The first was read as seconds, so `30 2 * * * *` meant hourly | Refused |
+| A virtual environment whose Python is under `/root` | "try chmod a+rx", of a file that had those rights | Links and interpreters are followed to the closed folder |
+| `dev` on a folder whose host was forgotten, or whose server was removed | It waited in silence for a node with a revoked certificate | Such nodes enrol again |
+
+For the first row, refusing every field's name below a section would also refuse `cpu = "amd"` under `[require]`, and a warning
+would go unread in a script. So a line is refused only if the job would be valid with that line moved to the top.
+
+Left open: a refused `scale` counts only the added replicas ("4 of 18 fit", of 20), and `scale` on a stopped job says that there is no
+such job.
