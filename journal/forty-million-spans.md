@@ -150,7 +150,8 @@ We left both checks as they were, and report the run as they judged it.
 
 We brought the coverage failure back on one machine, with `--local 20 --tasks 60 --rate 200000 --seconds 105 --lag 75 --faults 45 --spread machine`,
 while a random quarter of the sources was stopped for 3 to 4 s, again and again. Every count was exact, and coverage never returned to 1.
-With the changes below the same run passes, even with two agents stopped for 1.6 s in each round. The large run has not been repeated.
+With the changes below the same run passes, even with two agents stopped for 1.6 s in each round. So does one with five times the agents, tasks and spans.
+The large run has not been repeated.
 
 - **A host [vouches for late seconds](counting-once.md#spans-that-came-late)** if the task's queue cannot have overflowed. Reading the code gave a second
   cause: each pause of a guard for over 1 s also marked all its tasks for good. A source has no queue to overflow, and the benchmark's jobs now declare that.
