@@ -172,3 +172,22 @@ fn followers_that_fell_behind_need_one_copy_however_slow_and_no_resends_after_it
         assert!(totals.iter().all(|total| total[0].1.count() <= totals[0][0].1.count()));
     }
 }
+
+#[test]
+fn resends_yield_while_receipts_are_slow_even_though_all_arrive() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    steady(&mut fleet, 10);
+    fleet.hosts.iter_mut().for_each(|host| host.reachable = false);
+    steady(&mut fleet, 60);
+    for host in &mut fleet.hosts {
+        (host.reachable, host.lag) = (true, Duration::from_millis(1200));
+    }
+    steady(&mut fleet, 20);
+    let before = fleet.replicas[0].resent;
+    steady(&mut fleet, 60);
+    let resent = fleet.replicas[0].resent - before;
+    assert_eq!(resent, 10 * HOSTS, "each host sends one every 6 s");
+    fleet.hosts.iter_mut().for_each(|host| host.lag = Duration::ZERO);
+    heal(&mut fleet);
+    assert_exact(&fleet, fleet.second() - 2, "once receipts are prompt");
+}
