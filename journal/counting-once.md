@@ -84,6 +84,30 @@ The new timing made two old tests fail, and both were bugs that had been there a
 restarted, and **copy its empty history**; it now refuses a copy that is smaller than the peer had announced. And the totals for
 `/metrics` skipped a repeated delta even if its second had not been totalled yet.
 
+### An overload that outlived its cause
+
+A later soak of 4,000 hosts stayed down after the machine had recovered, with followers copying a history every 20 s. To bring that back, a soak
+ran on 3 cores, of which it needs over 2. Its servers and relays shared one of them with 12 busy loops for 80 s. On 6 cores the old program recovered unaided.
+
+| Program, one run each | Copies | At the end of the run, at least 200 s later |
+|---|--:|---|
+| Before | 16 | Measurements still too old for admission, and 59 of 60 readings short |
+| A copy is given the bundles that came during it, and resends get a quarter of a relay's queue | 13 | Exact, but measurements were too old until just before that |
+| **Also, only a receipt within 1 s counts as success** | 6 | Exact. Measurements were fresh while most of the backlog was still to come |
+
+Each change breaks one loop:
+
+- *A copy made its own backlog.* What arrived during it went into the history that was then thrown away. Every host had to resend that, and began
+  from the oldest delta that it held, before a receipt could say what was missing. The server now keeps up to 64 MiB of those bundles and counts them again, and hosts wait for the receipt.
+- *Resends crowded out merged bundles,* and each of those came back as a thousand resends.
+- *The pacing took late for good.* A round succeeded if it was confirmed before the next, up to 6 s later, and any progress reset the wait.
+  So hosts settled where the queues were seconds long.
+
+**A wrong guess:** that the copies were the cause. They were what the logs showed, but a profile found every node busy decoding resent sketches.
+
+The price is that a host whose round trip is always over 1 s makes up for losses very slowly. Resends are still unmerged and go to each server apart,
+so a backlog costs several times what it did when fresh. Sending one for all servers would cut that, and was not built.
+
 ## Restarts of an agent
 
 There were three holes. A test on real processes showed the first two (12 spans counted of 11; 10 of 11 never counted):
