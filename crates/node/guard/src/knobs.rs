@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use tailbound_controller::Limits;
 use tailbound_isolation::{JobGroup, Result};
@@ -11,6 +11,10 @@ use tailbound_model::{Millicores, Mono, TaskId};
 use tailbound_transport::clock;
 
 use crate::freezer::Freezer;
+
+/// Without a cpuset, a process that starts after the cap on cores was set has them all, and any
+/// process may take them back. So the cap is set again this often.
+const CONFINE_EVERY: Duration = Duration::from_secs(1);
 
 /// One setting, whose default is no limit.
 struct Knob<T> {
@@ -51,6 +55,7 @@ pub(crate) struct Knobs {
     disk_rate: Knob<Option<u64>>,
     network_rate: Knob<Option<u64>>,
     cores: Knob<Option<usize>>,
+    confined: Mono,
     /// Whether the freezer's latest order is to thaw.
     thawed: bool,
     /// Whether signals stand in for a freeze that the kernel has not taken.
@@ -70,6 +75,7 @@ impl Knobs {
             disk_rate: Knob::new(is_new),
             network_rate: Knob::new(is_new),
             cores: Knob::new(is_new),
+            confined: Mono(0),
             thawed: false,
             stopped: Knob::new(true),
             freeze_at: None,
@@ -117,7 +123,11 @@ impl Knobs {
 
     /// Sets the caps, and then thaws the job if it may run.
     pub fn apply(&mut self, wanted: Limits) {
-        let group = &self.group;
+        let (group, now) = (&self.group, clock::now());
+        if now.since(self.confined) >= CONFINE_EVERY {
+            self.confined = now;
+            self.cores.mark_stale();
+        }
         self.cpu.ensure((wanted.cpu_quota, wanted.backstop), |(quota, backstop)| match backstop {
             Some(quota) => group.set_cpu_backstop(quota),
             None => group.set_cpu_quota(quota),

@@ -54,6 +54,12 @@ pub(crate) fn write(path: impl AsRef<Path>, value: impl Display) -> Result<()> {
         .map_err(|cause| Error::new(format!("write {value:?} to {}", path.display()), cause))
 }
 
+/// Writes a control file unless it holds the value already. Unlike a write, a read waits for no lock
+/// that a starved process could hold.
+pub(crate) fn ensure(path: impl AsRef<Path>, value: impl Display) -> Result<()> {
+    if read(&path)?.trim() == value.to_string() { Ok(()) } else { write(path, value) }
+}
+
 /// Also looks the folder up. The first to do so needs its parent's lock, which the `mkdir` of a
 /// sibling holds while it waits for the lock on all cgroups. That must not fall to the guard.
 pub(crate) fn make_dir(path: &Path) -> Result<()> {

@@ -9,7 +9,7 @@ use crate::{
     CpuSet, Error, JobGroup, Link, Result, TaskGroup, TaskKey,
     backend::{Backend, Node},
     cgroup::Cgroups,
-    error::read,
+    error::{read, unless_gone},
     group::SMOOTH_PERIOD,
     link::Shaper,
     process::Processes,
@@ -205,7 +205,7 @@ impl Isolation {
             let _uncapped_or_gone = job.set_disk_rate(None).and(job.set_cpu_quota(None));
         }
         let attempt = || {
-            self.set_batch_frozen(false).or_else(|e| if e.is_gone() { Ok(()) } else { Err(e) })?;
+            unless_gone(self.set_batch_frozen(false))?;
             self.tasks().into_iter().try_for_each(|task| self.task(task).kill())?;
             self.backend.remove(Node::BATCH).and(self.backend.remove(Node::COMMITTED))?;
             self.backend.close()
@@ -220,9 +220,13 @@ impl Isolation {
     }
 }
 
+/// Whether a name is safe in a path, and in a script for `tc` or `nft`.
+pub(crate) fn is_plain(name: &str) -> bool {
+    !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it))
+}
+
 fn check(config: &Config) -> Result<CpuSet> {
-    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-    if config.key.is_empty() || !config.key.bytes().all(plain) {
+    if !is_plain(&config.key) {
         return Err(Error::other(
             format!("use {:?} as a host key", config.key),
             "it may hold only letters, digits, '-', '_' and '.'",

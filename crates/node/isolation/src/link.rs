@@ -19,6 +19,7 @@ use crate::{
     Error, Result,
     backend::{Backend, Node, batch_job},
     error::read,
+    host::is_plain,
 };
 
 /// The handle of the queue beneath the committed class.
@@ -51,8 +52,7 @@ impl Shaper {
     pub fn open(link: &Link, backend: Arc<dyn Backend>) -> Result<Self> {
         let interface = link.interface.clone();
         let action = format!("shape {interface:?}");
-        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-        if interface.is_empty() || !interface.bytes().all(plain) {
+        if !is_plain(&interface) {
             return Err(Error::other(action, "that is not an interface name"));
         }
         if backend.unified_dir(Node::BATCH).is_none() {

@@ -48,11 +48,16 @@ impl Host {
     }
 
     fn await_stopped(&self, stopped: bool) {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while self.status("State:").starts_with('T') != stopped {
-            assert!(Instant::now() < deadline, "gave up waiting for stopped to be {stopped}");
-            sleep(Duration::from_millis(10));
-        }
+        let what = if stopped { "it to stop" } else { "it to run" };
+        eventually(what, || self.status("State:").starts_with('T') == stopped);
+    }
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        sleep(Duration::from_millis(10));
     }
 }
 
@@ -98,4 +103,17 @@ fn processes_that_an_earlier_agent_stopped_are_continued() {
     knobs.take_over();
     knobs.apply(Limits::default());
     host.await_stopped(false);
+}
+
+#[test]
+fn a_process_that_takes_every_core_after_the_cap_was_set_is_confined_again() {
+    let host = Host::start("affinity");
+    let (mut knobs, capped) =
+        (host.knobs(true, true), Limits { cores: Some(1), ..Limits::default() });
+    knobs.apply(capped);
+    host.isolation.batch_job(TASK.job).set_cores(None).unwrap();
+    eventually("one core", || {
+        knobs.apply(capped);
+        host.status("Cpus_allowed_list:") == host.isolation.cpus().last(1).to_string()
+    });
 }

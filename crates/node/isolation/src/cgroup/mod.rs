@@ -20,7 +20,7 @@ use tailbound_model::{JobId, Memory, Millicores, Resources};
 use crate::{
     CpuSet, Error, Joiner, Knobs, Result, TaskKey,
     backend::{Backend, Node, batch_job},
-    error::{field, read, try_all, unless_gone, write},
+    error::{ensure, field, read, try_all, unless_gone, write},
     group::{Signal, signal_all},
 };
 
@@ -208,9 +208,8 @@ impl Backend for Cgroups {
                 .map_err(|cause| Error::new(format!("open {}", dir.display()), cause))
         };
         joiner.unified = unified.map(open).transpose()?;
-        // Joining a frozen group stops the process before `exec`, and its parent waits for `exec`.
-        // The freezer therefore comes last, and the guard thaws a job while a task joins it. The CPU
-        // controller comes just before, so that the process keeps its priority for as long as it can.
+        // Joining a frozen group stops the process, so the freezer comes last. The CPU controller
+        // comes just before, so that the process keeps its priority for as long as it can.
         let mut dirs = Vec::from_iter(self.dirs(Node::Task(task)));
         let cpu = self.file(Controller::Cpu, Node::Task(task), "", "");
         dirs.sort_by_key(|dir| (*dir == self.members(Node::Task(task)), Some(dir) == cpu.as_ref()));
@@ -295,9 +294,7 @@ impl Backend for Cgroups {
     fn set_frozen(&self, job: Option<JobId>, frozen: bool) -> Result<()> {
         let dir = self.members(job.map_or(Node::BATCH, batch_job));
         if self.bases[&Controller::Members].v2 {
-            let (file, wanted) = (dir.join("cgroup.freeze"), if frozen { "1" } else { "0" });
-            // Most calls are made just in case. Unlike a write, a read waits for no lock.
-            if read(&file)?.trim() == wanted { Ok(()) } else { write(file, wanted) }
+            ensure(dir.join("cgroup.freeze"), u8::from(frozen))
         } else {
             write(dir.join("freezer.state"), if frozen { "FROZEN" } else { "THAWED" })
         }
@@ -305,7 +302,7 @@ impl Backend for Cgroups {
 
     fn set_cpus(&self, job: JobId, cpus: &CpuSet) -> Result<()> {
         match self.dir(Controller::Cpuset, batch_job(job)) {
-            Some((dir, _)) => write(dir.join("cpuset.cpus"), cpus),
+            Some((dir, _)) => ensure(dir.join("cpuset.cpus"), cpus),
             None => self.tasks(batch_job(job)).into_iter().try_for_each(|task| {
                 self.pids(task).map(|pids| crate::process::set_affinity(&pids, cpus))
             }),
