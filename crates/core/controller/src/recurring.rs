@@ -31,18 +31,9 @@ pub(crate) struct Count {
 
 /// The worst habit among the latest `warm` windows, in their requests or their queues.
 pub(crate) fn find(windows: &Windows, targets: &[Target], warm: i64) -> Option<Recurring> {
-    let spans = targets.iter().map(|&target| {
-        pool(target.quantile, warm, |back| {
-            let window = windows.get(back)?;
-            // Both are of the same requests.
-            let tallies =
-                [&window.spans, &window.timed].into_iter().filter_map(|s| s.tally(target));
-            Some(tallies.fold(Count::default(), |most, tally| Count {
-                judged: most.judged.max(tally.judged),
-                missed: most.missed.max(tally.missed),
-            }))
-        })
-    });
+    let spans = targets
+        .iter()
+        .map(|&target| pool(target.quantile, warm, |back| Some(windows.get(back)?.count(target))));
     // So few samples cannot show a rarer quantile.
     let rarest = targets.iter().map(|target| target.quantile).max()?.min(Quantile::P99);
     let queues = pool(rarest, warm, |back| {

@@ -46,6 +46,7 @@ pub(crate) struct View {
     pub missed: u64,
     /// Those that did so between arrival and reply. The last few tenths of a second are not in yet.
     pub late_at_port: u64,
+    pub queued: bool,
     /// As a share of the tightest target, with the waits that spans miss.
     pub tail: f64,
     /// The median span in seconds, which shows a slowdown with far less noise than the tail.
@@ -273,42 +274,72 @@ impl Service {
 
     /// The median tail of the latest windows, which one spike does not move.
     pub fn usual_tail(&self) -> f64 {
-        self.usual(|spans| evidence::tail(spans, &self.spec.targets)) + self.overhead
+        self.usual(|window| self.tail(&window.spans, &window.timed, self.overhead))
     }
 
     /// Likewise the mean span, in seconds.
     pub fn usual_mean(&self) -> f64 {
-        self.usual(mean)
+        self.usual(|window| mean(&window.spans, &window.timed))
     }
 
     /// The tails of its spans in the latest `count` windows.
     pub fn tails(&self, count: i64) -> impl Iterator<Item = f64> {
         let windows = (0..count).filter_map(|back| self.windows.get(back));
-        windows.map(|window| evidence::tail(&window.spans, &self.spec.targets))
+        windows.map(|window| self.tail(&window.spans, &window.timed, 0.0))
     }
 
-    fn usual(&self, figure: impl Fn(&Summary) -> f64) -> f64 {
+    /// How often, in the latest `count` windows, a client would have seen half the misses that a target allows.
+    pub fn near_misses(&self, count: i64) -> usize {
+        let near = |target: &Target| {
+            let (mut judged, mut missed, mut found) = (0, 0, 0);
+            for window in (0..count).filter_map(|back| self.windows.get(back)) {
+                let count = window.count(*target);
+                (judged, missed) = (judged + count.judged, missed + count.missed);
+                if judged >= 1000 {
+                    found += usize::from(target.quantile.breaks_window(2 * missed, judged));
+                    (judged, missed) = (0, 0);
+                }
+            }
+            found + usize::from(target.quantile.breaks_window(2 * missed, 1000))
+        };
+        self.spec.targets.iter().map(near).max().unwrap_or(0)
+    }
+
+    /// The tail of some requests: by their `spans` with sampled `waits` added, or as `timed` at the port.
+    fn tail(&self, spans: &Summary, timed: &Summary, waits: f64) -> f64 {
+        let targets = &self.spec.targets;
+        let late = evidence::is_late_at_port(timed, spans);
+        let at_port = if late {
+            evidence::tail(timed, targets)
+        } else if x(1) {
+            evidence::tail(timed, targets).min(1.0)
+        } else if x(2) {
+            evidence::sure_tail(timed, targets).min(1.0)
+        } else {
+            0.0
+        };
+        (evidence::tail(spans, targets) + waits).max(at_port)
+    }
+
+    fn usual(&self, figure: impl Fn(&Window) -> f64) -> f64 {
         let windows = (0..RECENT_WINDOWS).filter_map(|back| self.windows.get(back));
-        let mut figures: Vec<f64> = windows.map(|window| figure(&window.spans)).collect();
+        let mut figures: Vec<f64> = windows.map(figure).collect();
         figures.sort_by(f64::total_cmp);
         figures.get(figures.len() / 2).copied().unwrap_or(0.0)
     }
 
     pub fn view(&self, from: Mono, to: Mono) -> View {
         let (spans, timed) = (self.pieces.merged(from, to), self.timed.merged(from, to));
-        // The search's thresholds are set for spans, so the port has a say only in a plain breach.
-        let late = evidence::is_late_at_port(&timed, &spans);
-        let at_port = if late { evidence::tail(&timed, &self.spec.targets) } else { 0.0 };
         let waits = self.waits_between(from, to);
         View {
             requests: spans.count(),
             missed: missed(&spans),
             late_at_port: missed(&timed),
-            tail: (evidence::tail(&spans, &self.spec.targets) + self.typical_wait(from, to))
-                .max(at_port)
-                .max(self.waited(waits)),
+            queued: evidence::tail(&timed, &self.spec.targets)
+                > 1.2 * evidence::tail(&spans, &self.spec.targets),
+            tail: self.tail(&spans, &timed, self.typical_wait(from, to)).max(self.waited(waits)),
             median: spans.quantile(Quantile::P50).unwrap_or_default().as_secs_f64(),
-            mean: mean(&spans),
+            mean: mean(&spans, &timed),
             waits,
         }
     }
@@ -394,6 +425,12 @@ impl Service {
     }
 }
 
-fn mean(spans: &Summary) -> f64 {
-    spans.sum().as_secs_f64() / spans.count().max(1) as f64
+fn mean(spans: &Summary, timed: &Summary) -> f64 {
+    let mean = |of: &Summary| of.sum().as_secs_f64() / of.count().max(1) as f64;
+    if x(4) { mean(spans).max(mean(timed)) } else { mean(spans) }
+}
+pub fn x(bit: u32) -> bool {
+    static X: std::sync::LazyLock<u32> =
+        std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |v| v.parse().unwrap()));
+    *X & bit != 0
 }

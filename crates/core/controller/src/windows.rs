@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_model::{Millicores, Mono, WINDOW};
+use tailbound_model::{Millicores, Mono, Target, WINDOW};
 use tailbound_sketch::Summary;
 use tailbound_wire::Work;
 
-use crate::{PortReading, Use, evidence};
+use crate::{PortReading, Use, evidence, recurring::Count};
 
 /// As many as a digest's bit mask holds.
 const KEPT: i64 = 64;
@@ -63,6 +63,16 @@ pub(crate) struct Window {
 }
 
 impl Window {
+    /// Its requests, and those that missed `target` in their spans or at the port.
+    pub fn count(&self, target: Target) -> Count {
+        // Both are of the same requests.
+        let tallies = [&self.spans, &self.timed].into_iter().filter_map(|s| s.tally(target));
+        tallies.fold(Count::default(), |most, tally| Count {
+            judged: most.judged.max(tally.judged),
+            missed: most.missed.max(tally.missed),
+        })
+    }
+
     pub fn is_bad(&self) -> bool {
         evidence::is_breach(&self.spans)
             || evidence::is_late_at_port(&self.timed, &self.spans)

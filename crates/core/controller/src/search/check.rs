@@ -159,6 +159,12 @@ impl Search {
         }
         let view = service.view(seen - look, seen);
         if view.tail <= 1.0 && view.tail * SAME < check.alarm.tail {
+            if crate::service::x(128) && look == full_look && check.alarm.queued {
+                let earlier = service.view(seen - look * 2, seen - look);
+                if frozen_for < look * 2 || (earlier.tail > 1.0 && frozen_for < PATIENCE) {
+                    return Phase::Checking(check);
+                }
+            }
             self.since = seen;
             let unexplained = self.waiting.iter().all(|suspect| suspect.clue == Clue::Present);
             if check.trial.is_none() && unexplained {
@@ -254,7 +260,9 @@ impl Search {
             } else if likely || repeated || !was_over {
                 tell_of_freeze(host, suspect.job, finding);
                 // A cap under which the alarms keep coming is too high, even if a trial passes it.
-                let too_high = repeated && suspect.clue == Clue::Record && suspect.goal < 1.0;
+                let too_high = (repeated || (crate::service::x(256) && check.alarm.queued))
+                    && suspect.clue == Clue::Record
+                    && suspect.goal < 1.0;
                 let goal = if too_high { suspect.goal * BACK_OFF } else { suspect.goal };
                 self.waiting.push_back(Suspect { goal, ..suspect });
             } else {

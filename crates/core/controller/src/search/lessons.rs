@@ -105,7 +105,13 @@ impl Lessons {
     /// The highest tail that is no reason to hold batch work back.
     pub fn tolerable(&self, now: Mono, cautious: bool) -> f64 {
         let comfort = if cautious { self.comfort.min(CAUTIOUS_COMFORT) } else { self.comfort };
-        comfort.max(self.quiet(now).map_or(0.0, |quiet| quiet.tail * SAME))
+        comfort.max(self.quiet(now).map_or(0.0, |quiet| {
+            if crate::service::x(1024) {
+                (quiet.tail * SAME).min((quiet.tail + 1.0) / 2.0)
+            } else {
+                quiet.tail * SAME
+            }
+        }))
     }
 
     /// The same while a job's use of the disk rises for the first time.

@@ -84,6 +84,7 @@ impl Search {
                 let quiet = lessons.quiet(now).map_or(0.0, |quiet| quiet.tail);
                 service.windows.bad().trailing_zeros() >= SETTLE.as_secs() as u32
                     && !service.is_unmeasured(now)
+                    && (!crate::service::x(8) || service.near_misses(60) == 0)
                     && service.usual_tail() <= quiet.max(lessons.tolerable(now, false) * ROOM)
             })
     }

@@ -80,6 +80,25 @@ impl Search {
 /// Harm that is too slight for an alarm can still break a window now and then. Returns whether the
 /// cap was lowered.
 fn tighten(cap: &mut Cap, victim: &Service, now: Mono) -> bool {
+    if crate::service::x(16)
+        && !cap.is_on_bytes()
+        && cap.is_pressed()
+        && cap.level() > 0.0
+        && cap.hurt.is_some_and(|h| h.confirmed)
+    {
+        let windows = now.since(cap.settled).as_secs().saturating_sub(1).min(60);
+        let lowered = (cap.level() * 0.7).max(Cap::least_level(cap.resource));
+        if victim.near_misses(windows as i64) >= if crate::service::x(32) { 1 } else { 2 }
+            && lowered < cap.level()
+        {
+            if let Some(h) = &mut cap.hurt {
+                h.level = lowered / 0.7;
+            }
+            cap.set_level(lowered);
+            cap.settled = now;
+            return true;
+        }
+    }
     if !cap.is_on_bytes() || !cap.is_pressed() || cap.level() == 0.0 {
         return false;
     }

@@ -243,6 +243,18 @@ impl Search {
             let text = format!("raised to {speed}, and every service kept its slack");
             host.post(Topic::Restored, NoticeKind::Restored, job, text);
         }
-        self.next(host)
+        let mut next = self.next(host);
+        if let Phase::Trying(next) = &mut next
+            && next.suspect.is_by_cpu()
+            && crate::service::x(64)
+        {
+            next.before = host
+                .services
+                .iter()
+                .map(|(&task, s)| (task, s.view(trial.since, now)))
+                .filter(|(_, v)| v.requests > 0)
+                .collect();
+        }
+        next
     }
 }

@@ -6,3 +6,4 @@ mod measuring;
 mod port;
 mod search;
 mod world;
+mod xp;

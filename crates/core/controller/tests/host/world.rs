@@ -48,6 +48,8 @@ pub struct World {
     pub late_share: f64,
     /// If its requests are timed at the port, the share that wait for twice the target before their spans.
     pub queued_share: Option<f64>,
+    /// Whether its requests take turns at one worker, and so wait where only the port sees it.
+    pub one_worker: bool,
     pub service_use: Use,
     pub waits: Waits,
     pub port: PortReading,
@@ -56,6 +58,9 @@ pub struct World {
     /// The requests and late requests of each second, as a client sees them.
     pub windows: BTreeMap<u64, (u64, u64)>,
     unexported: Vec<(Duration, Duration, bool)>,
+    /// This tick's requests, as the port sees them.
+    exchanges: Vec<(Duration, Duration, bool)>,
+    worker_free_at: Duration,
     ticks: u64,
     random: SmallRng,
 }
@@ -74,12 +79,15 @@ impl World {
             delay: Duration::ZERO,
             late_share: 0.0,
             queued_share: None,
+            one_worker: false,
             service_use: Use { cpu: 1.0, ..Use::default() },
             waits: Waits::default(),
             port: PortReading::default(),
             export_every: 1,
             windows: BTreeMap::new(),
             unexported: Vec::new(),
+            exchanges: Vec::new(),
+            worker_free_at: Duration::ZERO,
             ticks: 0,
             random: SmallRng::seed_from_u64(seed),
         };
@@ -156,10 +164,9 @@ impl World {
             let wall = Duration::from_nanos(self.now.0);
             intake.record(Clocks { now: self.now, wall, fleet: wall }, self.unexported.drain(..));
         }
-        let served = self.unexported.len();
         self.serve(slowdown);
         self.now = self.now + TICK;
-        let port = PortReading { timed: self.time_at_port(served), ..self.port.clone() };
+        let port = PortReading { timed: self.time_at_port(), ..self.port.clone() };
         let service = ServiceReading {
             pieces: intake.take(),
             used: self.service_use,
@@ -173,11 +180,12 @@ impl World {
         self.evicted.extend(decision.evictions.into_iter().map(|(task, _)| task));
     }
 
-    /// The unexported requests from the `first` on, as the port sees them.
-    fn time_at_port(&mut self, first: usize) -> Vec<Piece> {
+    /// This tick's requests, if they are timed at the port.
+    fn time_at_port(&mut self) -> Vec<Piece> {
+        let exchanges = std::mem::take(&mut self.exchanges);
         let Some(share) = self.queued_share else { return Vec::new() };
         let (mut intake, wall) = (Intake::new(vec![TARGET]), Duration::from_nanos(self.now.0));
-        let timed = self.unexported[first..].iter().map(|&(end, latency, failed)| {
+        let timed = exchanges.into_iter().map(|(end, latency, failed)| {
             (end, latency + TARGET.latency * 2 * self.random.random_bool(share).into(), failed)
         });
         intake.record(Clocks { now: self.now, wall, fleet: wall }, timed);
@@ -194,9 +202,19 @@ impl World {
             let late = self.late_share > 0.0 && self.random.random_bool(self.late_share);
             let latency = if late { TARGET.latency * 2 } else { latency };
             let end = Duration::from_nanos(self.now.0) + TICK.mul_f64(self.random.random());
+            self.exchanges.push((end, latency, false));
+        }
+        self.unexported.extend(&self.exchanges);
+        if self.one_worker {
+            self.exchanges.sort();
+            for (at, latency, _) in &mut self.exchanges {
+                self.worker_free_at = self.worker_free_at.max(*at) + *latency;
+                *latency = self.worker_free_at - *at;
+            }
+        }
+        for (end, latency, _) in &self.exchanges {
             let (all, late) = self.windows.entry(end.as_secs()).or_default();
-            (*all, *late) = (*all + 1, *late + u64::from(latency > TARGET.latency));
-            self.unexported.push((end, latency, false));
+            (*all, *late) = (*all + 1, *late + u64::from(*latency > TARGET.latency));
         }
     }
 }
