@@ -94,6 +94,7 @@ pub(crate) struct Service {
     doubt: Option<Doubt>,
     work: Option<Work>,
     served_windows: i64,
+    queued_at: Option<Mono>,
     pub spikes: Spikes,
 }
 
@@ -119,6 +120,7 @@ impl Service {
             doubt: None,
             work: None,
             served_windows: 0,
+            queued_at: None,
             spikes: Spikes::default(),
         }
     }
@@ -150,6 +152,9 @@ impl Service {
             self.fresh_miss |= missed(&piece.spans) > 0;
             self.timed.add(piece);
         }
+        if self.fresh_miss && self.view(now - WINDOW, now).queued {
+            self.queued_at = Some(now);
+        }
         self.pieces.forget_before(now - HISTORY);
         self.timed.forget_before(now - HISTORY);
         while self.waits.pop_front_if(|(at, _)| now.since(*at) > HISTORY).is_some() {}
@@ -164,6 +169,10 @@ impl Service {
         self.recent = (self.recent_tail(|window| &window.spans) + self.overhead)
             .max(self.recent_tail(|window| &window.timed))
             .max(self.recent_waits(now));
+        self.queued_at.take_if(|at| now.since(*at).as_secs() > 60);
+        if self.view(now - WINDOW * RECENT_WINDOWS as u32, now).queued {
+            self.queued_at = Some(now);
+        }
         let warm = now.since(self.spec.started + self.spec.warmup).as_secs();
         self.recurring = recurring::find(&self.windows, &self.spec.targets, warm as i64);
         self.doubt = self.find_doubt(now, warm as i64);
@@ -243,7 +252,10 @@ impl Service {
 
     /// The time up to which its spans have probably all arrived.
     pub fn seen_until(&self, now: Mono) -> Mono {
-        let latest = self.pieces.latest().unwrap_or(Mono(0));
+        let mut latest = self.pieces.latest().unwrap_or(Mono(0));
+        if x(8192) && self.queued_at.is_some() {
+            latest = latest.min(self.timed.latest().unwrap_or(latest));
+        }
         latest.clamp(now - Duration::from_millis(600), now)
     }
 
@@ -279,7 +291,12 @@ impl Service {
 
     /// Likewise the mean span, in seconds.
     pub fn usual_mean(&self) -> f64 {
-        self.usual(|window| mean(&window.spans, &window.timed))
+        self.usual(|window| {
+            mean(
+                &window.spans,
+                if x(8192) && self.queued_at.is_none() { &window.spans } else { &window.timed },
+            )
+        })
     }
 
     /// The tails of its spans in the latest `count` windows.
@@ -296,11 +313,18 @@ impl Service {
                 let count = window.count(*target);
                 (judged, missed) = (judged + count.judged, missed + count.missed);
                 if judged >= 1000 {
-                    found += usize::from(target.quantile.breaks_window(2 * missed, judged));
+                    found += usize::from(
+                        target.quantile.breaks_window(2 * missed, judged)
+                            && !(x(65536) && target.quantile.breaks_window(missed / 5, judged)),
+                    );
                     (judged, missed) = (0, 0);
                 }
             }
-            found + usize::from(target.quantile.breaks_window(2 * missed, 1000))
+            found
+                + usize::from(
+                    target.quantile.breaks_window(2 * missed, 1000)
+                        && !(x(65536) && target.quantile.breaks_window(missed / 5, 1000)),
+                )
         };
         self.spec.targets.iter().map(near).max().unwrap_or(0)
     }
@@ -335,11 +359,16 @@ impl Service {
             requests: spans.count(),
             missed: missed(&spans),
             late_at_port: missed(&timed),
-            queued: evidence::tail(&timed, &self.spec.targets)
-                > 1.2 * evidence::tail(&spans, &self.spec.targets),
+            queued: if x(16384) {
+                evidence::tail(&timed, &self.spec.targets)
+                    > 0.1 + evidence::tail(&spans, &self.spec.targets)
+            } else {
+                evidence::tail(&timed, &self.spec.targets)
+                    > 1.2 * evidence::tail(&spans, &self.spec.targets)
+            },
             tail: self.tail(&spans, &timed, self.typical_wait(from, to)).max(self.waited(waits)),
             median: spans.quantile(Quantile::P50).unwrap_or_default().as_secs_f64(),
-            mean: mean(&spans, &timed),
+            mean: mean(&spans, if x(8192) && self.queued_at.is_none() { &spans } else { &timed }),
             waits,
         }
     }

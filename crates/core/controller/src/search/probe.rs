@@ -84,7 +84,6 @@ impl Search {
                 let quiet = lessons.quiet(now).map_or(0.0, |quiet| quiet.tail);
                 service.windows.bad().trailing_zeros() >= SETTLE.as_secs() as u32
                     && !service.is_unmeasured(now)
-                    && (!crate::service::x(8) || service.near_misses(60) == 0)
                     && service.usual_tail() <= quiet.max(lessons.tolerable(now, false) * ROOM)
             })
     }
@@ -103,6 +102,10 @@ impl Search {
             expired || ((lighter || well_below) && (cap.strikes <= 1 || may_retry))
         };
         let due = host.now.since(cap.settled) >= SETTLE && cap.hurt.is_none_or(allowed);
+        let due = due
+            && (!crate::service::x(8)
+                || (crate::service::x(131072) && cap.strikes <= 1)
+                || host.services.values().all(|s| s.near_misses(60) == 0));
         due.then(|| Trial::new(suspect(job, cap, level), Purpose::Probe, level, cap.level()))
     }
 }

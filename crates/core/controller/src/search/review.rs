@@ -87,7 +87,11 @@ fn tighten(cap: &mut Cap, victim: &Service, now: Mono) -> bool {
         && cap.hurt.is_some_and(|h| h.confirmed)
     {
         let windows = now.since(cap.settled).as_secs().saturating_sub(1).min(60);
-        let lowered = (cap.level() * 0.7).max(Cap::least_level(cap.resource));
+        let lowered = (cap.level() * 0.7).max(if crate::service::x(32768) {
+            Cap::first_level(cap.resource) / 3.0
+        } else {
+            Cap::least_level(cap.resource)
+        });
         if victim.near_misses(windows as i64) >= if crate::service::x(32) { 1 } else { 2 }
             && lowered < cap.level()
         {

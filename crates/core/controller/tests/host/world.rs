@@ -1,6 +1,9 @@
 //! A model of one host, for driving the controller through hours in a moment.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_controller::{
@@ -60,6 +63,8 @@ pub struct World {
     unexported: Vec<(Duration, Duration, bool)>,
     /// This tick's requests, as the port sees them.
     exchanges: Vec<(Duration, Duration, bool)>,
+    /// Those of the latest ticks, which are still being paired with their spans.
+    unpaired: VecDeque<Vec<(Duration, Duration, bool)>>,
     worker_free_at: Duration,
     ticks: u64,
     random: SmallRng,
@@ -87,6 +92,7 @@ impl World {
             windows: BTreeMap::new(),
             unexported: Vec::new(),
             exchanges: Vec::new(),
+            unpaired: vec![Vec::new(); 3].into(),
             worker_free_at: Duration::ZERO,
             ticks: 0,
             random: SmallRng::seed_from_u64(seed),
@@ -180,9 +186,10 @@ impl World {
         self.evicted.extend(decision.evictions.into_iter().map(|(task, _)| task));
     }
 
-    /// This tick's requests, if they are timed at the port.
+    /// The requests that have just been paired, if they are timed at the port.
     fn time_at_port(&mut self) -> Vec<Piece> {
-        let exchanges = std::mem::take(&mut self.exchanges);
+        self.unpaired.push_back(std::mem::take(&mut self.exchanges));
+        let exchanges = self.unpaired.pop_front().unwrap();
         let Some(share) = self.queued_share else { return Vec::new() };
         let (mut intake, wall) = (Intake::new(vec![TARGET]), Duration::from_nanos(self.now.0));
         let timed = exchanges.into_iter().map(|(end, latency, failed)| {
