@@ -19,6 +19,10 @@ const SAME_EPISODE: usize = 1;
 /// The habit is over after this many times the usual gap between episodes, and this many windows.
 const CLEAN_GAPS: usize = 4;
 const CLEAN_WINDOWS: usize = 5;
+/// A quiet service's client judges this many requests at a time.
+const CLIENT_WINDOW: u64 = 1000;
+/// With this many times the allowed misses, such a window is an incident and no near miss.
+const INCIDENT: u64 = 5;
 /// How often a window's queues are sampled.
 const SAMPLES: u64 = 10;
 
@@ -41,6 +45,24 @@ pub(crate) fn find(windows: &Windows, targets: &[Target], warm: i64) -> Option<R
     });
     let found = spans.chain([queues]).flatten();
     found.max_by(|a, b| a.sure.cmp(&b.sure).then(a.late_share.total_cmp(&b.late_share)))
+}
+
+/// In how many of a client's windows, over the latest `count` seconds, half the allowed misses or a
+/// few times that were used. A service with several of these will soon break one by chance.
+pub(crate) fn near_misses(windows: &Windows, target: Target, count: i64) -> usize {
+    let is_near = |pool: Count| {
+        let breaks = |missed| target.quantile.breaks_window(missed, pool.judged.max(CLIENT_WINDOW));
+        breaks(pool.missed * 2) && !breaks(pool.missed / INCIDENT)
+    };
+    let (mut pool, mut found) = (Count::default(), 0);
+    for window in (0..count).filter_map(|back| windows.get(back)) {
+        let Count { judged, missed } = window.count(target);
+        pool = Count { judged: pool.judged + judged, missed: pool.missed + missed };
+        if pool.judged >= CLIENT_WINDOW {
+            found += usize::from(is_near(std::mem::take(&mut pool)));
+        }
+    }
+    found + usize::from(is_near(pool))
 }
 
 /// The habit in what `count` gives for each of the latest `warm` windows, by how far back it is.

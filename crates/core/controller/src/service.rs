@@ -31,6 +31,10 @@ const COLD_WINDOWS: i64 = 10;
 const SPAN_PATIENCE: Duration = Duration::from_millis(2500);
 /// The longest that an exporter is expected to wait before it tries a lost agent again.
 const EXPORT_BACKOFF: Duration = Duration::from_secs(10);
+/// A tail that is longer at the port than in spans, by this share of the target, shows a queue.
+const QUEUE_GAP: f64 = 0.1;
+/// How long a service is then taken to have one.
+const QUEUE_MEMORY: Duration = Duration::from_secs(60);
 /// Bytes a second.
 const DISK_BOUND: f64 = 2e4;
 /// Bytes a request. A sync writes at least a page, and a line in a log far less.
@@ -46,12 +50,14 @@ pub(crate) struct View {
     pub missed: u64,
     /// Those that did so between arrival and reply. The last few tenths of a second are not in yet.
     pub late_at_port: u64,
+    /// Whether much of the tail is spent in a queue that only the port sees. Such a tail comes in
+    /// bursts, and rises far faster than the spans do.
     pub queued: bool,
     /// As a share of the tightest target, with the waits that spans miss.
     pub tail: f64,
     /// The median span in seconds, which shows a slowdown with far less noise than the tail.
     pub median: f64,
-    /// The mean span in seconds, which also shows a slowdown of only some requests.
+    /// The mean latency in seconds, which also shows a slowdown of only some requests.
     pub mean: f64,
     /// The longest waits outside the handler, leaving out what could be chance.
     pub waits: Waits,
@@ -94,7 +100,8 @@ pub(crate) struct Service {
     doubt: Option<Doubt>,
     work: Option<Work>,
     served_windows: i64,
-    queued_at: Option<Mono>,
+    /// When a view was last [`View::queued`], if lately.
+    queue_seen: Option<Mono>,
     pub spikes: Spikes,
 }
 
@@ -120,7 +127,7 @@ impl Service {
             doubt: None,
             work: None,
             served_windows: 0,
-            queued_at: None,
+            queue_seen: None,
             spikes: Spikes::default(),
         }
     }
@@ -152,8 +159,8 @@ impl Service {
             self.fresh_miss |= missed(&piece.spans) > 0;
             self.timed.add(piece);
         }
-        if self.fresh_miss && self.view(now - WINDOW, now).queued {
-            self.queued_at = Some(now);
+        if self.fresh_miss {
+            self.look_for_queue(now, WINDOW);
         }
         self.pieces.forget_before(now - HISTORY);
         self.timed.forget_before(now - HISTORY);
@@ -169,10 +176,7 @@ impl Service {
         self.recent = (self.recent_tail(|window| &window.spans) + self.overhead)
             .max(self.recent_tail(|window| &window.timed))
             .max(self.recent_waits(now));
-        self.queued_at.take_if(|at| now.since(*at).as_secs() > 60);
-        if self.view(now - WINDOW * RECENT_WINDOWS as u32, now).queued {
-            self.queued_at = Some(now);
-        }
+        self.look_for_queue(now, WINDOW * RECENT_WINDOWS as u32);
         let warm = now.since(self.spec.started + self.spec.warmup).as_secs();
         self.recurring = recurring::find(&self.windows, &self.spec.targets, warm as i64);
         self.doubt = self.find_doubt(now, warm as i64);
@@ -184,6 +188,11 @@ impl Service {
             || self.is_warming(now - WINDOW * RECENT_WINDOWS as u32);
         self.spikes
             .add(now, if cold { 0.0 } else { evidence::sure_tail(&pooled, &self.spec.targets) });
+    }
+
+    fn look_for_queue(&mut self, now: Mono, lately: Duration) {
+        let remembered = self.queue_seen.filter(|at| now.since(*at) <= QUEUE_MEMORY);
+        self.queue_seen = self.view(now - lately, now).queued.then_some(now).or(remembered);
     }
 
     /// Few requests give a noisy tail, which counts only as far as a longer stretch agrees.
@@ -250,12 +259,12 @@ impl Service {
         self.spec.started >= returned || now >= sent
     }
 
-    /// The time up to which its spans have probably all arrived.
+    /// The time up to which its spans have probably all arrived. The port's times come a few ticks
+    /// later, and are waited for only if it has a queue.
     pub fn seen_until(&self, now: Mono) -> Mono {
-        let mut latest = self.pieces.latest().unwrap_or(Mono(0));
-        if x(8192) && self.queued_at.is_some() {
-            latest = latest.min(self.timed.latest().unwrap_or(latest));
-        }
+        let spans = self.pieces.latest().unwrap_or(Mono(0));
+        let latest =
+            self.queue_seen.and(self.timed.latest()).map_or(spans, |timed| timed.min(spans));
         latest.clamp(now - Duration::from_millis(600), now)
     }
 
@@ -286,63 +295,24 @@ impl Service {
 
     /// The median tail of the latest windows, which one spike does not move.
     pub fn usual_tail(&self) -> f64 {
-        self.usual(|window| self.tail(&window.spans, &window.timed, self.overhead))
+        self.usual(|window| self.tail(&window.spans, self.overhead, &window.timed))
     }
 
-    /// Likewise the mean span, in seconds.
+    /// Likewise the mean latency, in seconds.
     pub fn usual_mean(&self) -> f64 {
-        self.usual(|window| {
-            mean(
-                &window.spans,
-                if x(8192) && self.queued_at.is_none() { &window.spans } else { &window.timed },
-            )
-        })
+        self.usual(|window| self.mean(&window.spans, &window.timed))
     }
 
-    /// The tails of its spans in the latest `count` windows.
+    /// The tails of the latest `count` windows.
     pub fn tails(&self, count: i64) -> impl Iterator<Item = f64> {
         let windows = (0..count).filter_map(|back| self.windows.get(back));
-        windows.map(|window| self.tail(&window.spans, &window.timed, 0.0))
+        windows.map(|window| self.tail(&window.spans, 0.0, &window.timed))
     }
 
-    /// How often, in the latest `count` windows, a client would have seen half the misses that a target allows.
-    pub fn near_misses(&self, count: i64) -> usize {
-        let near = |target: &Target| {
-            let (mut judged, mut missed, mut found) = (0, 0, 0);
-            for window in (0..count).filter_map(|back| self.windows.get(back)) {
-                let count = window.count(*target);
-                (judged, missed) = (judged + count.judged, missed + count.missed);
-                if judged >= 1000 {
-                    found += usize::from(
-                        target.quantile.breaks_window(2 * missed, judged)
-                            && !(x(65536) && target.quantile.breaks_window(missed / 5, judged)),
-                    );
-                    (judged, missed) = (0, 0);
-                }
-            }
-            found
-                + usize::from(
-                    target.quantile.breaks_window(2 * missed, 1000)
-                        && !(x(65536) && target.quantile.breaks_window(missed / 5, 1000)),
-                )
-        };
-        self.spec.targets.iter().map(near).max().unwrap_or(0)
-    }
-
-    /// The tail of some requests: by their `spans` with sampled `waits` added, or as `timed` at the port.
-    fn tail(&self, spans: &Summary, timed: &Summary, waits: f64) -> f64 {
-        let targets = &self.spec.targets;
-        let late = evidence::is_late_at_port(timed, spans);
-        let at_port = if late {
-            evidence::tail(timed, targets)
-        } else if x(1) {
-            evidence::tail(timed, targets).min(1.0)
-        } else if x(2) {
-            evidence::sure_tail(timed, targets).min(1.0)
-        } else {
-            0.0
-        };
-        (evidence::tail(spans, targets) + waits).max(at_port)
+    /// See [`recurring::near_misses`].
+    pub fn near_misses(&self, windows: u64) -> usize {
+        let of = |&target| recurring::near_misses(&self.windows, target, windows as i64);
+        self.spec.targets.iter().map(of).max().unwrap_or(0)
     }
 
     fn usual(&self, figure: impl Fn(&Window) -> f64) -> f64 {
@@ -352,23 +322,33 @@ impl Service {
         figures.get(figures.len() / 2).copied().unwrap_or(0.0)
     }
 
+    /// The tail of some requests: that of their `spans` plus the sampled `waits`, or as `timed` at
+    /// the port, where it passes the target only beyond chance.
+    fn tail(&self, spans: &Summary, waits: f64, timed: &Summary) -> f64 {
+        let most = if evidence::is_late_at_port(timed, spans) { f64::INFINITY } else { 1.0 };
+        let at_port = evidence::tail(timed, &self.spec.targets).min(most);
+        at_port.max(evidence::tail(spans, &self.spec.targets) + waits)
+    }
+
+    /// Their mean. A short view has no times from the port unless they are waited for, and views
+    /// must be comparable.
+    fn mean(&self, spans: &Summary, timed: &Summary) -> f64 {
+        let mean = |of: &Summary| of.sum().as_secs_f64() / of.count().max(1) as f64;
+        mean(spans).max(self.queue_seen.map_or(0.0, |_| mean(timed)))
+    }
+
     pub fn view(&self, from: Mono, to: Mono) -> View {
         let (spans, timed) = (self.pieces.merged(from, to), self.timed.merged(from, to));
+        let [in_spans, at_port] = [&spans, &timed].map(|of| evidence::tail(of, &self.spec.targets));
         let waits = self.waits_between(from, to);
         View {
             requests: spans.count(),
             missed: missed(&spans),
             late_at_port: missed(&timed),
-            queued: if x(16384) {
-                evidence::tail(&timed, &self.spec.targets)
-                    > 0.1 + evidence::tail(&spans, &self.spec.targets)
-            } else {
-                evidence::tail(&timed, &self.spec.targets)
-                    > 1.2 * evidence::tail(&spans, &self.spec.targets)
-            },
-            tail: self.tail(&spans, &timed, self.typical_wait(from, to)).max(self.waited(waits)),
+            queued: at_port > in_spans + QUEUE_GAP,
+            tail: self.tail(&spans, self.typical_wait(from, to), &timed).max(self.waited(waits)),
             median: spans.quantile(Quantile::P50).unwrap_or_default().as_secs_f64(),
-            mean: mean(&spans, if x(8192) && self.queued_at.is_none() { &spans } else { &timed }),
+            mean: self.mean(&spans, &timed),
             waits,
         }
     }
@@ -452,14 +432,4 @@ impl Service {
     fn tightest(&self) -> Duration {
         self.spec.targets.iter().map(|target| target.latency).min().unwrap_or(Duration::MAX)
     }
-}
-
-fn mean(spans: &Summary, timed: &Summary) -> f64 {
-    let mean = |of: &Summary| of.sum().as_secs_f64() / of.count().max(1) as f64;
-    if x(4) { mean(spans).max(mean(timed)) } else { mean(spans) }
-}
-pub fn x(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |v| v.parse().unwrap()));
-    *X & bit != 0
 }

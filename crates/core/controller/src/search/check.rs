@@ -35,7 +35,7 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(20);
 const START_UP: Duration = Duration::from_secs(1);
 
 /// What a culprit's cap is multiplied by when alarms repeat under it.
-const BACK_OFF: f64 = 0.7;
+pub(super) const BACK_OFF: f64 = 0.7;
 
 /// A job that stands out twice within this is guilty, even if no trial reproduces the harm.
 const SHARED_MEMORY: Duration = Duration::from_secs(120);
@@ -159,12 +159,6 @@ impl Search {
         }
         let view = service.view(seen - look, seen);
         if view.tail <= 1.0 && view.tail * SAME < check.alarm.tail {
-            if crate::service::x(128) && look == full_look && check.alarm.queued {
-                let earlier = service.view(seen - look * 2, seen - look);
-                if frozen_for < look * 2 || (earlier.tail > 1.0 && frozen_for < PATIENCE) {
-                    return Phase::Checking(check);
-                }
-            }
             self.since = seen;
             let unexplained = self.waiting.iter().all(|suspect| suspect.clue == Clue::Present);
             if check.trial.is_none() && unexplained {
@@ -260,9 +254,9 @@ impl Search {
             } else if likely || repeated || !was_over {
                 tell_of_freeze(host, suspect.job, finding);
                 // A cap under which the alarms keep coming is too high, even if a trial passes it.
-                let too_high = (repeated || (crate::service::x(256) && check.alarm.queued))
-                    && suspect.clue == Clue::Record
-                    && suspect.goal < 1.0;
+                // A queue's bursts are too rare for a trial to meet, so there one alarm is enough.
+                let recurs = repeated || check.alarm.queued;
+                let too_high = recurs && suspect.clue == Clue::Record && suspect.goal < 1.0;
                 let goal = if too_high { suspect.goal * BACK_OFF } else { suspect.goal };
                 self.waiting.push_back(Suspect { goal, ..suspect });
             } else {

@@ -14,7 +14,7 @@ pub(super) const SAME: f64 = 1.2;
 
 /// The tail, as a share of the target, up to which batch work may push a service.
 const COMFORT: f64 = 0.75;
-/// The same for a job whose cap is meagre anyway, or whose harm comes in bursts.
+/// The same for a job whose cap is meagre anyway, and where harm comes in bursts.
 const CAUTIOUS_COMFORT: f64 = 0.55;
 /// The same for a disk user with a clean record. At a fraction of its speed a writer already shows
 /// half or so of the tail that it would cause.
@@ -105,13 +105,9 @@ impl Lessons {
     /// The highest tail that is no reason to hold batch work back.
     pub fn tolerable(&self, now: Mono, cautious: bool) -> f64 {
         let comfort = if cautious { self.comfort.min(CAUTIOUS_COMFORT) } else { self.comfort };
-        comfort.max(self.quiet(now).map_or(0.0, |quiet| {
-            if crate::service::x(1024) {
-                (quiet.tail * SAME).min((quiet.tail + 1.0) / 2.0)
-            } else {
-                quiet.tail * SAME
-            }
-        }))
+        // One that is near its target by itself keeps half of what slack it has.
+        let own = |quiet: View| (quiet.tail * SAME).min(quiet.tail.midpoint(1.0));
+        comfort.max(self.quiet(now).map_or(0.0, own))
     }
 
     /// The same while a job's use of the disk rises for the first time.

@@ -79,6 +79,12 @@ impl Host<'_> {
         resource == Resource::Network && !self.shaped
     }
 
+    /// How each service that had requests has done.
+    fn views_since(&self, from: Mono) -> BTreeMap<TaskId, View> {
+        let views = self.services.iter().map(|(&task, it)| (task, it.view(from, self.now)));
+        views.filter(|(_, view)| view.requests > 0).collect()
+    }
+
     fn hold(&mut self, job: JobId, held: bool) {
         self.jobs.entry(job).and_modify(|job| job.held = held);
     }

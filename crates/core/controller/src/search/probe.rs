@@ -7,6 +7,7 @@ use tailbound_wire::NoticeKind;
 
 use super::{
     Host, Search, UNDISTURBED,
+    review::NEAR_MISS_WINDOWS,
     suspects::{Clue, Suspect},
     trial::{Purpose, Trial},
 };
@@ -45,11 +46,7 @@ impl Search {
         let (_, trial) = trials.min_by_key(|(settled, _)| *settled)?;
         let mut trial = trial.apply(host)?;
         if trial.purpose == Purpose::Explore {
-            let views = host
-                .services
-                .iter()
-                .map(|(&task, service)| (task, service.view(host.now - JUST_BEFORE, host.now)));
-            trial.before = views.filter(|(_, view)| view.requests > 0).collect();
+            trial.before = host.views_since(host.now - JUST_BEFORE);
         }
         if trial.purpose == Purpose::Meet {
             self.note_undisturbed(host);
@@ -102,11 +99,9 @@ impl Search {
             expired || ((lighter || well_below) && (cap.strikes <= 1 || may_retry))
         };
         let due = host.now.since(cap.settled) >= SETTLE && cap.hurt.is_none_or(allowed);
-        let due = due
-            && (!crate::service::x(8)
-                || (crate::service::x(131072) && cap.strikes <= 1)
-                || host.services.values().all(|s| s.near_misses(60) == 0));
-        due.then(|| Trial::new(suspect(job, cap, level), Purpose::Probe, level, cap.level()))
+        let calm = || host.services.values().all(|it| it.near_misses(NEAR_MISS_WINDOWS) == 0);
+        (due && (cap.strikes <= 1 || calm()))
+            .then(|| Trial::new(suspect(job, cap, level), Purpose::Probe, level, cap.level()))
     }
 }
 

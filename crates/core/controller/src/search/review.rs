@@ -5,10 +5,10 @@ use std::time::Duration;
 use tailbound_model::{Mono, Resource, TaskId};
 use tailbound_wire::NoticeKind;
 
-use super::{Host, Search, verdict::report_harm};
+use super::{Host, Search, check::BACK_OFF, verdict::report_harm};
 use crate::{
-    cap::Cap,
-    notices::{Topic, allowance, percent},
+    cap::{Cap, Hurt},
+    notices::{Topic, allowance},
     service::Service,
 };
 
@@ -22,6 +22,11 @@ const EVICT_AFTER: Duration = Duration::from_secs(300);
 const CLOSE_CALL: f64 = 0.8;
 /// Two close calls within this many windows halve a cap on bytes.
 const CLOSE_CALL_WINDOWS: u64 = 30;
+/// Within this many windows, one near miss keeps a cap from rising, and two lower one on the CPU.
+pub(super) const NEAR_MISS_WINDOWS: u64 = 60;
+/// Near misses alone lower it no further than this share of its first level. It stays above where
+/// the service's alarms would clear the job.
+const LEAST_AFTER_NEAR_MISSES: f64 = 1.0 / 3.0;
 /// A job that is held to this share of its disk use has too little to lose to risk a window for.
 const NEGLIGIBLE: f64 = 0.02;
 
@@ -44,13 +49,14 @@ impl Search {
                     freed.push(id);
                     continue;
                 };
+                let stood = now.since(cap.settled);
                 let tightened = tighten(cap, victim, now);
                 let (name, lasted) = (&victim.spec.name, now.since(cap.settled));
                 if tightened && hurt.confirmed {
+                    let (allowed, seconds) =
+                        (allowance(cap), NEAR_MISS_WINDOWS.min(stood.as_secs()));
                     let text = format!(
-                        "held to {}: under its former cap, {name}'s tail was above {} of its target again within {CLOSE_CALL_WINDOWS} s",
-                        allowance(cap),
-                        percent(CLOSE_CALL)
+                        "held to {allowed}: under its former cap, {name} came close to its target or missed it again within {seconds} s"
                     );
                     reminders.push((id, resource, text));
                 } else if cap.level() == 0.0
@@ -80,45 +86,34 @@ impl Search {
 /// Harm that is too slight for an alarm can still break a window now and then. Returns whether the
 /// cap was lowered.
 fn tighten(cap: &mut Cap, victim: &Service, now: Mono) -> bool {
-    if crate::service::x(16)
-        && !cap.is_on_bytes()
-        && cap.is_pressed()
-        && cap.level() > 0.0
-        && cap.hurt.is_some_and(|h| h.confirmed)
-    {
-        let windows = now.since(cap.settled).as_secs().saturating_sub(1).min(60);
-        let lowered = (cap.level() * 0.7).max(if crate::service::x(32768) {
-            Cap::first_level(cap.resource) / 3.0
-        } else {
-            Cap::least_level(cap.resource)
-        });
-        if victim.near_misses(windows as i64) >= if crate::service::x(32) { 1 } else { 2 }
-            && lowered < cap.level()
-        {
-            if let Some(h) = &mut cap.hurt {
-                h.level = lowered / 0.7;
-            }
-            cap.set_level(lowered);
-            cap.settled = now;
-            return true;
-        }
+    let windows = now.since(cap.settled).as_secs().saturating_sub(1);
+    let lower = if cap.is_on_bytes() { after_close_calls } else { after_near_misses };
+    let lowered = cap.is_pressed().then(|| lower(cap, victim, windows)).flatten();
+    let Some(lowered) = lowered.filter(|&lowered| lowered < cap.level()) else { return false };
+    if !cap.is_on_bytes() {
+        cap.hurt = cap.hurt.map(|hurt| Hurt { level: cap.level(), ..hurt });
     }
-    if !cap.is_on_bytes() || !cap.is_pressed() || cap.level() == 0.0 {
-        return false;
-    }
-    let (first, level) = (Cap::first_level(cap.resource), cap.level());
-    let windows = now.since(cap.settled).as_secs().saturating_sub(1).min(CLOSE_CALL_WINDOWS);
-    let over = |limit: f64| victim.tails(windows as i64).filter(|&tail| tail > limit).count();
-    // The kernel lets each large write through whole, so a lower cap only makes the harm rarer.
-    let fatal = if level < first { 1 } else { 2 };
-    let lowered = if cap.resource == Resource::Disk && level <= NEGLIGIBLE && over(1.0) >= fatal {
-        0.0
-    } else if level > first && over(CLOSE_CALL) >= 2 {
-        first.max(level / 2.0)
-    } else {
-        return false;
-    };
     cap.set_level(lowered);
     cap.settled = now;
     true
+}
+
+/// The level for a cap on bytes that has stood for so many `windows`.
+fn after_close_calls(cap: &Cap, victim: &Service, windows: u64) -> Option<f64> {
+    let (first, level) = (Cap::first_level(cap.resource), cap.level());
+    let tails = || victim.tails(windows.min(CLOSE_CALL_WINDOWS) as i64);
+    let over = |limit: f64| tails().filter(|&tail| tail > limit).count();
+    // The kernel lets each large write through whole, so a lower cap only makes the harm rarer.
+    let fatal = if level < first { 1 } else { 2 };
+    if cap.resource == Resource::Disk && level <= NEGLIGIBLE && over(1.0) >= fatal {
+        return Some(0.0);
+    }
+    (over(CLOSE_CALL) >= 2).then(|| first.max(level / 2.0))
+}
+
+/// Likewise for one on the CPU.
+fn after_near_misses(cap: &Cap, victim: &Service, windows: u64) -> Option<f64> {
+    let least = Cap::first_level(cap.resource) * LEAST_AFTER_NEAR_MISSES;
+    (cap.hurt?.confirmed && victim.near_misses(windows.min(NEAR_MISS_WINDOWS)) >= 2)
+        .then(|| least.max(cap.level() * BACK_OFF))
 }

@@ -65,16 +65,13 @@ impl Search {
             let cautious = trial.is_delicate() && exposed;
             let tolerable = match trial.purpose {
                 Purpose::Meet if exposed => lessons.tolerable_at_first(host.now),
-                _ => {
-                    lessons.tolerable(host.now, cautious || (crate::service::x(512) && view.queued))
-                }
+                _ => lessons.tolerable(host.now, cautious || view.queued),
             };
             let share = tail / tolerable;
             let quiet = lessons.quiet(host.now);
             let before = trial.before.get(&victim).copied().or(quiet);
             let slowed = before.is_some_and(|before| view.is_slower(&before, SAME));
-            let worse = is_worse(&view, before)
-                || (crate::service::x(4096) && trial.purpose == Purpose::Probe && share > 1.0);
+            let worse = is_worse(&view, before);
             // A disk that is already felt leaves no room for a leap, whoever uses it.
             let calm = if trial.suspect.is_by_cpu() { before } else { quiet };
             worst.moved |= is_worse(&view, calm) || calm.is_none_or(|calm| tail > calm.tail * SAME);
@@ -92,15 +89,7 @@ impl Search {
 }
 
 fn is_worse(view: &View, other: Option<View>) -> bool {
-    other.is_none_or(|other| {
-        let noise = 1.0 / (view.requests.min(other.requests).max(1) as f64).sqrt();
-        let higher = if crate::service::x(2048) {
-            HIGHER_MEAN.min(1.0 + ((1.0 - view.tail) / 2.0).max(noise))
-        } else {
-            HIGHER_MEAN
-        };
-        view.is_slower(&other, SAME) || view.mean > other.mean * higher
-    })
+    other.is_none_or(|other| view.is_slower(&other, SAME) || view.mean > other.mean * HIGHER_MEAN)
 }
 
 fn length(trial: &Trial, service: &Service) -> Duration {

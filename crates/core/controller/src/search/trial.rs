@@ -66,7 +66,7 @@ pub(super) struct Trial {
     pub since: Mono,
     /// The highest level that has passed; 0 if none has.
     pub safe: f64,
-    /// How the services did just before, if other capped jobs go on running meanwhile.
+    /// How the services did just before, if other jobs go on running meanwhile.
     pub before: BTreeMap<TaskId, View>,
     /// The strain at that level.
     strain: Option<f64>,
@@ -243,18 +243,13 @@ impl Search {
             let text = format!("raised to {speed}, and every service kept its slack");
             host.post(Topic::Restored, NoticeKind::Restored, job, text);
         }
-        let mut next = self.next(host);
-        if let Phase::Trying(next) = &mut next
+        let mut phase = self.next(host);
+        // This job goes on running, and the next is not to blame for the slack that it has taken.
+        if let Phase::Trying(next) = &mut phase
             && next.suspect.is_by_cpu()
-            && crate::service::x(64)
         {
-            next.before = host
-                .services
-                .iter()
-                .map(|(&task, s)| (task, s.view(trial.since, now)))
-                .filter(|(_, v)| v.requests > 0)
-                .collect();
+            next.before = host.views_since(trial.since);
         }
-        next
+        phase
     }
 }

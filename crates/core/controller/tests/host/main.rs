@@ -5,5 +5,5 @@ mod floor;
 mod measuring;
 mod port;
 mod search;
+mod slack;
 mod world;
-mod xp;
