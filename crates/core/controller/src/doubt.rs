@@ -22,8 +22,6 @@ const UNTIMED: Duration = Duration::from_secs(5);
 /// And that its workers were too busy, which comes and goes near the limit.
 const SATURATED: Duration = Duration::from_secs(10);
 
-/// Two plainly bad windows among this many need no pooling.
-const RECENT_WINDOWS: i64 = 5;
 /// Samples catch about one in this many of the requests that are just late.
 const CAUGHT_ONE_IN: u64 = 5;
 
@@ -73,7 +71,6 @@ pub(crate) fn overdue(windows: &Windows, quantile: Quantile, warm: i64) -> Optio
     };
     let mut pooled = (0..warm.min(recurring::POOLED.1)).filter_map(|back| windows.get(back));
     pooled.find(|window| window.suspects + window.overdue > 0)?;
-    let recent = (0..warm.min(RECENT_WINDOWS)).filter_map(count);
-    let sudden = recent.filter(|it| it.missed >= quantile.convincing(it.judged)).count() >= 2;
-    (sudden || recurring::pool(quantile, warm, count).is_some()).then_some(Doubt::Overdue)
+    let habit = recurring::sudden(quantile, warm, count);
+    habit.or_else(|| recurring::pool(quantile, warm, count)).map(|_| Doubt::Overdue)
 }

@@ -40,7 +40,7 @@ pub use controller::{Controller, Decision, Health};
 pub use deltas::Deltas;
 pub use exporter::{Flow, Sender};
 pub use intake::{Clocks, Intake, Piece};
-pub use port::{Exchange, Exchanges, Paired, Pairing, Segment, Workers};
+pub use port::{Exchange, Exchanges, Paired, Pairing, Segment, Stall, Stalls, Workers};
 pub use queues::{AcceptQueue, CLOSE_WAIT, LinkQueue, reply_wait, run_queue_wait};
 pub use reading::{Guaranteed, Limits, PortReading, Reading, ServiceReading, Use, Waits};
 

@@ -54,6 +54,8 @@ pub struct PortReading {
     pub timed: Vec<Piece>,
     /// Late exchanges that may have been requests.
     pub suspects: u64,
+    /// Requests whose replies were held back after their first packet.
+    pub stalls: Vec<crate::Stall>,
     /// For how long several connections have waited, with no reply on any.
     pub stuck_for: Duration,
     /// If requests share connections and find every worker busy, how long a slow one probably takes.

@@ -89,6 +89,8 @@ pub(crate) struct Service {
     /// What waits have lately added to its spans' tail, as a share of the tightest target.
     overhead: f64,
     pub recurring: Option<Recurring>,
+    /// The same with replies that were held back, which the search must not chase.
+    stalls: Option<Recurring>,
     doubts: Doubts,
     doubt: Option<Doubt>,
     work: Option<Work>,
@@ -114,6 +116,7 @@ impl Service {
             recent: 0.0,
             overhead: 0.0,
             recurring: None,
+            stalls: None,
             doubts: Doubts::default(),
             doubt: None,
             work: None,
@@ -144,6 +147,9 @@ impl Service {
         }
         self.doubts.observe(now, &reading.port, self.tightest());
         self.windows.add_doubtful(grid.window(now), &reading.port);
+        for stall in reading.port.stalls {
+            self.windows.add_stall(grid.window(now), stall, &self.spec.targets);
+        }
         for piece in reading.port.timed {
             self.windows.add_timed(grid.window(piece.at), &piece.spans);
             self.fresh_miss |= missed(&piece.spans) > 0;
@@ -165,6 +171,7 @@ impl Service {
             .max(self.recent_waits(now));
         let warm = now.since(self.spec.started + self.spec.warmup).as_secs();
         self.recurring = recurring::find(&self.windows, &self.spec.targets, warm as i64);
+        self.stalls = recurring::find_stalls(&self.windows, &self.spec.targets, warm as i64);
         self.doubt = self.find_doubt(now, warm as i64);
         let exporting = self.last_timely.is_some_and(|at| now.since(at) <= SPAN_PATIENCE);
         self.work = self.windows.take_work(exporting || self.used.cpu >= BUSY.cpu);
@@ -354,7 +361,7 @@ impl Service {
             work: self.work,
             bad_windows: self.windows.bad(),
             tail,
-            recurring: self.recurring,
+            recurring: recurring::worst([self.recurring, self.stalls]),
             doubt: self.doubt,
             waits_for_disk: self.waits_for_disk(),
         }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_model::{Millicores, Mono, WINDOW};
+use tailbound_model::{Millicores, Mono, Target, WINDOW};
 use tailbound_sketch::Summary;
 use tailbound_wire::Work;
 
-use crate::{PortReading, Use, evidence};
+use crate::{PortReading, Stall, Use, evidence};
 
 /// As many as a digest's bit mask holds.
 const KEPT: i64 = 64;
@@ -55,6 +55,8 @@ pub(crate) struct Window {
     pub overdue: u64,
     /// Late exchanges that may have been requests.
     pub suspects: u64,
+    /// For each target, the requests that missed it only because their replies were held back.
+    pub stalled: Vec<u64>,
     queued_ticks: u8,
     /// The ticks at which a request had waited too long, or nearly.
     pub close_ticks: u8,
@@ -116,6 +118,14 @@ impl Windows {
             let window = self.all.entry(window).or_default();
             window.overdue += port.overdue;
             window.suspects += port.suspects;
+        }
+    }
+
+    pub fn add_stall(&mut self, window: i64, stall: Stall, targets: &[Target]) {
+        let stalled = &mut self.all.entry(window).or_default().stalled;
+        stalled.resize(targets.len(), 0);
+        for (count, target) in stalled.iter_mut().zip(targets) {
+            *count += u64::from((stall.first..stall.whole).contains(&target.latency));
         }
     }
 

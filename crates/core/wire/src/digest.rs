@@ -129,6 +129,8 @@ pub struct Recurring {
     pub seconds: u8,
     /// Whether that is over the target beyond chance.
     pub sure: bool,
+    /// Whether most of them began on time, and then waited for the client's acknowledgement.
+    pub stalled: bool,
 }
 
 /// A task's tail as a share of its tightest target: above 1 is a breach.

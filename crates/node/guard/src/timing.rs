@@ -166,13 +166,16 @@ impl Timing {
         let spans = spans.take_times();
         port.workers.add(&spans);
         port.spans += spans.len();
+        port.exchanges.stalls.take_new().into_iter().for_each(|it| port.pairing.defer(it));
         let Paired { requests, suspects } = port.pairing.settle(wall, &spans);
+        let stalls = port.exchanges.stalls.settle(wall, &requests);
         let requests = requests.iter().map(|request| (request.answered, request.took, false));
         port.timed.record(Clocks { now, wall, fleet: wall }, requests);
         let stuck_for = wall.saturating_sub(port.exchanges.stuck_since().unwrap_or(wall));
         PortReading {
             timed: port.timed.take(),
             suspects,
+            stalls,
             stuck_for,
             likely_tail: port.review(now, wall),
             ..PortReading::default()

@@ -5,7 +5,7 @@
 
 use std::{collections::HashMap, net::SocketAddr, time::Duration};
 
-use super::Segment;
+use super::{Segment, Stalls, stalls::Reply};
 
 /// Past this many on one port, new connections are not followed.
 const MAX_CONNECTIONS: usize = 8192;
@@ -38,6 +38,7 @@ struct Connection {
     /// The sequence number of the latest data in, and of the latest data out.
     latest: [Option<u32>; 2],
     seen: Duration,
+    reply: Reply,
 }
 
 impl Connection {
@@ -63,6 +64,8 @@ pub struct Exchanges {
     /// When each of the first few connections asked, since the last reply on any.
     unanswered: Vec<Duration>,
     overlaps: usize,
+    /// The replies that paused after their first packet.
+    pub stalls: Stalls,
 }
 
 impl Exchanges {
@@ -93,9 +96,12 @@ impl Exchanges {
                 connection.asked = Some((at, at));
                 self.unanswered.extend((self.unanswered.len() < STUCK_CONNECTIONS).then_some(at));
             }
+            let reply = self.stalls.follow(connection.reply, at, segment, ended);
+            connection.reply = reply.unwrap_or_default();
         }
         // A client that has finished sending may still be waiting.
         if segment.resets || (segment.finishes && segment.outgoing) {
+            self.stalls.end(connection.reply);
             ended = ended.or(self.connections.remove(&segment.client)?.answer(at));
         }
         ended
@@ -147,6 +153,7 @@ mod tests {
             client: ([10, 0, 0, 1], client).into(),
             outgoing: text.starts_with('<'),
             sequence: text[2..].parse().unwrap_or(0),
+            client_clock: None,
             has_data: text.contains('D'),
             opens: text.contains('S'),
             finishes: text.contains('F'),

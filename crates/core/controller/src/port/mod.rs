@@ -6,15 +6,18 @@
 //!   spans --------------------------------------------------+
 //! ```
 //!
-//! Where requests share connections that fails, and [`Workers`] guesses from the spans alone.
+//! [`Stalls`] finds the replies whose second half then waited for an acknowledgement.
+//! Where requests share connections all that fails, and [`Workers`] guesses from the spans alone.
 //! Times here are on the host's wall clock, since 1970, as both packets and spans are stamped.
 
 mod exchanges;
 mod pairing;
 mod segment;
+mod stalls;
 mod workers;
 
 pub use exchanges::{Exchange, Exchanges};
 pub use pairing::{Paired, Pairing};
 pub use segment::Segment;
+pub use stalls::{Stall, Stalls};
 pub use workers::Workers;

@@ -6,7 +6,9 @@
 //! exchange, nothing is late, whatever else the port carries.
 //!
 //! A span may also lack an exchange, and a long poll would then claim it. So late requests are
-//! certain only while they account for nearly all that is left over on both sides.
+//! certain only while they account for nearly all that is left over on both sides. That can
+//! happen by chance, so a long wait is never certain if later requests were answered meanwhile:
+//! a busy CPU, a full link or a shared queue would have held those up too.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -23,8 +25,15 @@ const EXPORTED: Duration = Duration::from_millis(250);
 const LEFT_OVER: Duration = Duration::from_millis(300);
 /// Among many requests at once, the span that is left over is a later one than the late request's own.
 const DRIFT: Duration = Duration::from_secs(1);
+/// Likewise for a reply that stalled, whose span started at once and is not displaced by a queue.
+const STALLED_DRIFT: Duration = Duration::from_millis(50);
 /// How long an exchange waits for a span, and a span for a reply that is behind a full link.
 const PATIENCE: Duration = Duration::from_millis(2500);
+/// Threads take turns, and a backlog drains in any order. So a request has overtaken another only
+/// if it came this much later, and was answered this much sooner.
+const OVERTAKING: Duration = Duration::from_millis(125);
+/// One timely request is remembered in each stretch of this length.
+const SAMPLE_EVERY: Duration = Duration::from_millis(10);
 /// The most spans, and the most exchanges of each kind, that wait. The oldest make way.
 const MAX_WAITING: usize = 1 << 15;
 
@@ -44,9 +53,13 @@ struct Share {
 impl Share {
     /// Adds one tick's counts, and says whether enough are paired.
     fn is_enough_with(&mut self, paired: usize, all: usize) -> bool {
+        self.add(paired, all);
+        self.paired >= LEAST_PAIRED * self.all
+    }
+
+    fn add(&mut self, paired: usize, all: usize) {
         self.paired = self.paired * FADE + paired as f64;
         self.all = self.all * FADE + all as f64;
-        self.paired >= LEAST_PAIRED * self.all
     }
 }
 
@@ -71,6 +84,12 @@ pub struct Pairing {
     fresh: VecDeque<Exchange>,
     unpaired: VecDeque<Exchange>,
     late: VecDeque<Exchange>,
+    /// Those that began on time and then stalled. They claim after the timely and before the late.
+    stalled: VecDeque<Exchange>,
+    /// Some of the latest timely requests, in order of their answers.
+    served: VecDeque<Exchange>,
+    /// The timely requests among all.
+    punctual: Share,
     /// The exchanges since the last tick.
     added: usize,
     /// The most that could be paired, which is known at once, and what was, which takes seconds.
@@ -92,6 +111,9 @@ impl Pairing {
             fresh: VecDeque::new(),
             unpaired: VecDeque::new(),
             late: VecDeque::new(),
+            stalled: VecDeque::new(),
+            served: VecDeque::new(),
+            punctual: Share::default(),
             added: 0,
             possible: Share::default(),
             achieved: Share::default(),
@@ -105,6 +127,15 @@ impl Pairing {
         self.added += 1;
         let queue = if exchange.took > self.limit { &mut self.late } else { &mut self.fresh };
         push_bounded(queue, exchange);
+    }
+
+    /// Takes an exchange that was added as timely, and whose reply has since stalled.
+    pub fn defer(&mut self, exchange: Exchange) {
+        // Packets from several CPUs are not quite in order, so this is no binary search.
+        if let Some(place) = self.fresh.iter().rposition(|fresh| *fresh == exchange) {
+            self.fresh.remove(place);
+            push_bounded(&mut self.stalled, exchange);
+        }
     }
 
     /// Takes the start and end of each span that has arrived since the last call, which should be a
@@ -129,14 +160,12 @@ impl Pairing {
                 push_bounded(&mut self.unpaired, exchange);
             }
         }
+        requests.extend(claim_left_over(&mut self.spans, &mut self.stalled, STALLED_DRIFT, now));
         let timely = requests.len();
-        self.late.retain(|exchange| {
-            let claimed = exchange.answered + EXPORTED <= now
-                && claim(&mut self.spans, exchange, DRIFT, now.saturating_sub(LEFT_OVER));
-            requests.extend(claimed.then_some(*exchange));
-            !claimed
-        });
+        self.remember(&requests);
+        requests.extend(claim_left_over(&mut self.spans, &mut self.late, DRIFT, now));
         let late = requests.len() - timely;
+        self.punctual.add(timely, requests.len());
         self.first_span = self.first_span.or((!spans.is_empty()).then_some(now));
         let seasoned = self.first_span.is_some_and(|at| now.abs_diff(at) > 2 * PATIENCE + DRIFT);
         let counted = if seasoned { late } else { 0 };
@@ -145,16 +174,41 @@ impl Pairing {
         if !self.achieved.is_enough_with(requests.len(), requests.len() + unclaimed) {
             return Paired::default();
         }
-        let suspects = if certain { 0 } else { requests.drain(timely..).len() as u64 };
+        let suspects = requests.extract_if(timely.., |late| !certain || self.was_overtaken(late));
+        let suspects = suspects.count() as u64;
         Paired { requests, suspects }
+    }
+
+    fn remember(&mut self, timely: &[Exchange]) {
+        for request in timely {
+            if self
+                .served
+                .back()
+                .is_none_or(|last| last.answered + SAMPLE_EVERY <= request.answered)
+            {
+                self.served.push_back(*request);
+            }
+        }
+    }
+
+    /// Whether requests that came long after `late` were answered long before it. Where most are late,
+    /// the few timely ones may be health checks that took a span by chance.
+    fn was_overtaken(&self, late: &Exchange) -> bool {
+        let before =
+            self.served.partition_point(|timely| timely.answered + OVERTAKING <= late.answered);
+        let last = self.served.range(..before).next_back();
+        2.0 * self.punctual.paired > self.punctual.all
+            && last.is_some_and(|timely| timely.opened > late.opened + OVERTAKING)
     }
 
     /// Returns how many spans and late exchanges it gave up on. The wall clock may also have stepped back.
     fn expire(&mut self, now: Duration) -> (usize, usize) {
         let held = (self.spans.len(), self.late.len());
-        for queue in [&mut self.fresh, &mut self.unpaired, &mut self.late] {
+        for queue in [&mut self.fresh, &mut self.unpaired, &mut self.stalled, &mut self.late] {
             while queue.pop_front_if(|old| now.abs_diff(old.answered) > PATIENCE).is_some() {}
         }
+        // The last ones are still wanted by a late exchange that is about to be given up on.
+        while self.served.pop_front_if(|old| now.abs_diff(old.answered) > 2 * PATIENCE).is_some() {}
         while let Some((_, &end)) = self.spans.first_key_value()
             && (now.abs_diff(end) > PATIENCE || self.spans.len() > MAX_WAITING)
         {
@@ -175,6 +229,23 @@ fn claim(
     let first = spans.range((exchange.opened.saturating_sub(SKEW), 0)..).next();
     let fits = first.filter(|((start, _), end)| *start <= exchange.answered + slack && **end <= by);
     fits.map(|(&key, _)| key).is_some_and(|key| spans.remove(&key).is_some())
+}
+
+/// Takes out those of `waiting` that find a span which no timely exchange has claimed.
+fn claim_left_over(
+    spans: &mut BTreeMap<(Duration, u32), Duration>,
+    waiting: &mut VecDeque<Exchange>,
+    drift: Duration,
+    now: Duration,
+) -> Vec<Exchange> {
+    let mut found = Vec::new();
+    waiting.retain(|exchange| {
+        let claimed = exchange.answered + EXPORTED <= now
+            && claim(spans, exchange, drift, now.saturating_sub(LEFT_OVER));
+        found.extend(claimed.then_some(*exchange));
+        !claimed
+    });
+    found
 }
 
 fn push_bounded(queue: &mut VecDeque<Exchange>, exchange: Exchange) {

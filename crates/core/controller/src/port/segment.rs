@@ -5,6 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 const FIN: u8 = 1;
 const SYN: u8 = 2;
 const RST: u8 = 4;
+/// How TCP's options begin when timestamps come first, as RFC 7323 advises.
+const TIMESTAMPS: [u8; 4] = [1, 1, 8, 10];
 
 /// What one packet says about its connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +17,8 @@ pub struct Segment {
     /// Whether the service sent it.
     pub(super) outgoing: bool,
     pub(super) sequence: u32,
+    /// The client's clock in milliseconds. The service echoes the last reading that it received.
+    pub(super) client_clock: Option<u32>,
     pub(super) has_data: bool,
     pub(super) opens: bool,
     /// Its sender will send no more.
@@ -37,11 +41,14 @@ impl Segment {
         let (from, to) = (word(tcp)?, word(tcp + 2)?);
         let (port, client_port) = if outgoing { (from, to) } else { (to, from) };
         let [data_offset, flags] = field(headers, tcp + 12)?;
+        let stamped = field(headers, tcp + 20) == Some(TIMESTAMPS);
+        let clock = field(headers, tcp + if outgoing { 28 } else { 24 }).filter(|_| stamped);
         Some(Self {
             port,
             client: SocketAddr::new(client, client_port),
             outgoing,
             sequence: u32::from_be_bytes(field(headers, tcp + 4)?),
+            client_clock: clock.map(u32::from_be_bytes),
             // A packet of over 64 kB gives its length as zero.
             has_data: length != tcp + usize::from(data_offset >> 4) * 4,
             opens: flags & SYN != 0,
@@ -75,6 +82,17 @@ mod tests {
         assert_eq!((reply.port, reply.client), (40000, "[::1]:80".parse().unwrap()));
         assert!(!reply.has_data && !reply.opens && !reply.resets);
         assert!((0..v6.len()).all(|cut| Segment::parse(&v6[..cut], true).is_none()));
+    }
+
+    #[test]
+    fn reads_the_clients_clock_from_its_timestamp_or_from_the_echo() {
+        let ip = [0x45, 0, 0, 60, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
+        let clock = |options: [u8; 4], outgoing| {
+            let headers = [&ip[..], &TCP, &[0; 6], &options, &[0, 0, 0, 7, 0, 0, 0, 9]].concat();
+            Segment::parse(&headers, outgoing).unwrap().client_clock
+        };
+        assert_eq!((clock(TIMESTAMPS, false), clock(TIMESTAMPS, true)), (Some(7), Some(9)));
+        assert_eq!(clock([1, 1, 5, 10], false), None);
     }
 
     #[test]

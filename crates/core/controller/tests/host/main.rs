@@ -5,4 +5,5 @@ mod floor;
 mod measuring;
 mod port;
 mod search;
+mod stalls;
 mod world;

@@ -110,6 +110,32 @@ fn a_long_poll_that_claims_a_stray_span_is_only_a_suspect() {
 }
 
 #[test]
+fn long_polls_are_only_suspects_even_beside_just_as_many_stray_spans() {
+    for (rate, stray) in [(40.0, 0.2), (200.0, 0.17), (200.0, 0.2), (200.0, 0.23), (8000.0, 0.2)] {
+        let (sure, suspects) = with_long_polls(rate).with_orphans(rate * stray).late_rates(0, 1);
+        assert!(sure == 0.0 && suspects > 0.0, "{rate}, {stray}: {sure}, {suspects}");
+    }
+}
+
+#[test]
+fn long_waits_that_hold_up_every_request_are_sure() {
+    let overloaded = Traffic::new().with(200.0, 700 * MS, true).with(5.0, Duration::ZERO, false);
+    let (sure, _) = overloaded.late_rates(70, 1);
+    assert!(sure > 0.9 * 200.0, "{sure}");
+
+    // The task stands still for 0.7 s in every five.
+    let mut frozen = Traffic::new().with(200.0, Duration::ZERO, true);
+    for (exchange, span) in frozen.exchanges.iter_mut().zip(&mut frozen.spans) {
+        let phase = MS * ((exchange.opened - START).as_millis() % 5000) as u32;
+        let wait = (700 * MS).saturating_sub(phase);
+        (exchange.answered, exchange.took) = (exchange.answered + wait, exchange.took + wait);
+        *span = (span.0 + wait, span.1 + wait);
+    }
+    let (sure, suspects) = frozen.late_rates(100, 1);
+    assert!(sure > 0.85 * 200.0 * 0.14 && suspects == 0.0, "{sure}, {suspects}");
+}
+
+#[test]
 fn spans_that_are_made_up_or_of_other_work_are_left_to_speak_for_themselves() {
     let made_up = Traffic::new().with_orphans(500.0).with(10.0, 50 * MS, false);
     assert_eq!(made_up.late_rates(0, 1), (0.0, 0.0));

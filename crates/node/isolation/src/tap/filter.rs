@@ -1,27 +1,27 @@
 //! The classic BPF program that picks a tap's packets. It sees each from its IP header on.
 
 use libc::{
-    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JMP,
-    BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM, BPF_MISC, BPF_MSH, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB,
-    BPF_X, sock_filter,
+    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGT,
+    BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM, BPF_MSH, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_X,
+    sock_filter,
 };
 
-/// `linux/filter.h` has these, and the `libc` crate has not.
+/// `linux/filter.h` has this, and the `libc` crate has not.
 const BPF_A: u32 = 0x10;
-const BPF_TAX: u32 = 0x00;
-const BPF_TXA: u32 = 0x80;
 
 const ETHER_TYPE: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_PROTOCOL) as u32;
 const DIRECTION: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
 const TCP: u32 = libc::IPPROTO_TCP as u32;
 const FRAGMENT_OFFSET: u32 = 0x1fff;
 const FIN_SYN_RST: u32 = 0b111;
-/// As much of a TCP header as ends with its flags.
-const TCP_BYTES: u32 = 14;
+/// As much of a TCP header as ends with its timestamps, if it has them.
+const TCP_BYTES: u32 = 32;
 
-/// Scratch words: the length of the TCP header and its data, and how much of the packet to copy.
+/// Scratch words: the length of the TCP header and its data, and of the header alone, and how much of
+/// the packet to copy.
 const TCP_LENGTH: u32 = 0;
-const COPIED: u32 = 1;
+const TCP_HEADER: u32 = 1;
+const COPIED: u32 = 2;
 
 const DROP: sock_filter = step(BPF_RET, 0);
 
@@ -68,16 +68,18 @@ const LOCAL_PORT: [sock_filter; 8] = [
 ];
 
 /// Passes the headers, unless the packet is a bare acknowledgement.
-const PASS: [sock_filter; 14] = [
-    step(BPF_MISC | BPF_TXA, 0),
-    step(BPF_ALU | BPF_ADD, TCP_BYTES),
-    step(BPF_ST, COPIED),
-    step(BPF_LD | BPF_B | BPF_IND, 13),
-    branch(BPF_JSET, FIN_SYN_RST, 7, 0),
+const PASS: [sock_filter; 16] = [
     step(BPF_LD | BPF_B | BPF_IND, 12),
     step(BPF_ALU | BPF_AND, 0xf0),
     step(BPF_ALU | BPF_RSH, 2),
-    step(BPF_MISC | BPF_TAX, 0),
+    step(BPF_ST, TCP_HEADER),
+    branch(BPF_JGT, TCP_BYTES, 0, 1),
+    step(BPF_LD | BPF_IMM, TCP_BYTES),
+    step(BPF_ALU | BPF_ADD | BPF_X, 0),
+    step(BPF_ST, COPIED),
+    step(BPF_LD | BPF_B | BPF_IND, 13),
+    branch(BPF_JSET, FIN_SYN_RST, 4, 0),
+    step(BPF_LDX | BPF_MEM, TCP_HEADER),
     step(BPF_LD | BPF_MEM, TCP_LENGTH),
     branch(BPF_JEQ | BPF_X, 0, 0, 1),
     DROP,

@@ -37,7 +37,7 @@ pub struct Packet<'a> {
     pub at: Duration,
     /// Whether it was sent from a watched port, and not to one.
     pub outgoing: bool,
-    /// Its IP header and the first 14 bytes of its TCP header.
+    /// Its IP header and its TCP header, up to the 32nd byte.
     pub headers: &'a [u8],
 }
 
@@ -187,7 +187,7 @@ mod tests {
         let privileged = capabilities(None).unwrap().effective.contains(CapabilitySet::NET_RAW);
         assert_eq!(Tap::open().is_ok(), privileged);
         let Ok(mut tap) = Tap::open() else { return };
-        for (address, header_bytes) in [("127.0.0.1:0", 34), ("[::1]:0", 54)] {
+        for (address, header_bytes) in [("127.0.0.1:0", 52), ("[::1]:0", 72)] {
             // A machine may have no IPv6.
             let [Ok(watched), Ok(other)] = [address; 2].map(TcpListener::bind) else { continue };
             tap.watch(&[watched.local_addr().unwrap().port()]).unwrap();
