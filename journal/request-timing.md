@@ -57,6 +57,33 @@ With the pools added together (3cdac30) it was for none of 60, though we did not
 
 The price is that a real queue beside many long polls is only `at_risk` (23% late in our run), and throttles nobody.
 
+That still left a coincidence. A real service with 10 untraced polls and 10 spans of background work a second was `broken`, and held batch work at the
+floor for 55 s of 60, while no request was late. Asking that some span end at each late answer was considered and not built: at a few hundred requests a
+second one nearly always does. What tells a poll apart at any rate is that later requests come and go while it waits, which a busy CPU, a
+full link or a shared queue does not allow. So an overtaken wait is only a suspect, and the same service was `at_risk` with no throttle.
+The first version demoted a quarter of the requests in a modelled freeze, whose backlog is answered together with newcomers. Overtaking now takes 125 ms at each end.
+
+## Stalls after the first byte
+
+Python's `http.server` on keep-alive connections was `holding` at 4% of a 25 ms target while every request took 44 ms. The body waited for
+the acknowledgement of the headers, which the client delayed.
+
+| Option | Outcome |
+|---|---|
+| End each exchange at its last byte | Not built: every stream and download would be late |
+| Count any pause of about 40 ms | Not built: so does a stream of 25 events a second, and other systems delay for longer |
+| Read bare acknowledgements | Not built: downloads would fill the ring that all ports share |
+| **Read the timestamp that the second packet echoes** | Chosen. It dates the acknowledgement to a millisecond, for 18 more bytes of each header and no more packets |
+
+A stalled exchange claims its span after the timely ones, so that a websocket's messages take none, and before the late ones, so that long polls
+do not take its span and throttle. Stalls are kept out of the windows' verdicts, since those set off the floor, moves and new replicas, and none of these helps.
+
+## Over the rate, and broken
+
+`over_rate` was decided first, on one second's requests, so a backlog or retries could turn `broken` into it. Putting `broken` first would blame the
+cluster for every flash crowd. So each replica remembers the lowest median rate of its present breach, and only a breach that has never been
+within the promised rate is `over_rate`. In a real run the first version took the idle seconds before a crowd for that rate.
+
 ## How much say the port has
 
 One late request makes a quiet service's window bad. Had timed requests counted that way, the floor would have come on for

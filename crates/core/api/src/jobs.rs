@@ -114,6 +114,9 @@ bodies! {
         pub promise: Option<String>,
         /// How the promise is doing.
         pub promise_state: Option<PromiseState>,
+        /// Whether its replicas stay over target, which `over_rate` does not say.
+        #[serde(default)]
+        pub over_target: bool,
         /// The number of replicas wanted, or of tasks in a run.
         pub wanted: u32,
         /// The tasks that may get traffic.

@@ -33,6 +33,8 @@ pub struct Assessment {
     pub state: Option<PromiseState>,
     /// The evidence, as a sentence.
     pub reason: String,
+    /// Whether its replicas stay over target, at whatever rate.
+    pub over_target: bool,
     /// The worst replica's recent tail, as a share of its target.
     pub tail: Option<f32>,
     /// Requests in the latest window, over all measured replicas.
@@ -60,6 +62,40 @@ fn stays_over(replica: &Replica) -> bool {
     replica.is_breaching() || recurring(replica).is_some_and(|misses| misses.sure)
 }
 
+/// The least traffic to the whole service with which its breaching replicas have been over target.
+fn rate_of_breach(replicas: &[Replica]) -> f64 {
+    let least = |replica: &Replica| replica.measured?.1.breach.least_rate.map(f64::from);
+    let breaching: Vec<f64> = replicas.iter().filter_map(least).collect();
+    let as_it_is: f64 = replicas.iter().map(|it| least(it).unwrap_or(requests(it))).sum();
+    // The others' traffic may have risen since.
+    let if_even = breaching.iter().sum::<f64>() / breaching.len() as f64 * replicas.len() as f64;
+    if breaching.is_empty() { as_it_is } else { as_it_is.min(if_even) }
+}
+
+/// Traffic above the promised rate excuses a breach, unless that began without it. Both are told.
+fn allow_for_rate(
+    (state, reason): (PromiseState, String),
+    promise: &Promise,
+    replicas: &[Replica],
+    rate: f64,
+) -> (PromiseState, String) {
+    let promised = promise.rate as f64;
+    let is_over = |rate| rate > promised * RATE_TOLERANCE + 3.0 * promised.sqrt();
+    if !is_over(rate) {
+        return (state, reason);
+    }
+    let traffic = format!("{rate:.0} requests a second arrive, and {promised} were promised");
+    match state {
+        PromiseState::Broken if !is_over(rate_of_breach(replicas)) => {
+            (state, format!("{reason}; {traffic}, but it was over target within that rate too"))
+        }
+        PromiseState::Broken | PromiseState::AtRisk => {
+            (PromiseState::OverRate, format!("{traffic}; {reason}"))
+        }
+        _ => (PromiseState::OverRate, traffic),
+    }
+}
+
 impl<'a> Survey<'a> {
     /// Judges the job's promise on the hosts' digests, which include queueing that spans miss.
     pub fn assess(&self, job: &'a Job) -> Assessment {
@@ -78,18 +114,15 @@ impl<'a> Survey<'a> {
         replicas.retain(|replica| replica.is_ready() || replica.is_breaching());
         let tail = replicas.iter().filter_map(Replica::tail).reduce(f32::max);
         let rate = replicas.iter().map(requests).sum();
-        let (state, reason) = self.judge(job, promise, &replicas, rate);
+        let verdict = self.judge(job, &replicas, rate);
+        let over_target = verdict.0 == PromiseState::Broken && !replicas.is_empty();
+        let (state, reason) = allow_for_rate(verdict, promise, &replicas, rate);
         let ready = replicas.iter().filter(|replica| replica.is_ready()).count() as u32;
-        Assessment { state: Some(state), reason, tail, rate, ready }
+        Assessment { state: Some(state), reason, over_target, tail, rate, ready }
     }
 
-    fn judge(
-        &self,
-        job: &'a Job,
-        promise: &Promise,
-        replicas: &[Replica],
-        rate: f64,
-    ) -> (PromiseState, String) {
+    /// The state that its latency alone would give it.
+    fn judge(&self, job: &'a Job, replicas: &[Replica], rate: f64) -> (PromiseState, String) {
         let count = replicas.len();
         if count == 0 {
             let young = self.since(job.declared) < START_GRACE + job.spec().template.warmup;
@@ -100,12 +133,6 @@ impl<'a> Survey<'a> {
             };
             let cause = self.hindrance(job).map(|cause| format!(": {cause}"));
             return (state, format!("no replica is ready{}", cause.unwrap_or_default()));
-        }
-        let promised = promise.rate as f64;
-        if rate > promised * RATE_TOLERANCE + 3.0 * promised.sqrt() {
-            let reason =
-                format!("{rate:.0} requests a second arrive, and {promised} were promised");
-            return (PromiseState::OverRate, reason);
         }
         let breaching: Vec<_> = replicas.iter().filter(|replica| stays_over(replica)).collect();
         if let Some(example) = breaching.first() {
@@ -173,13 +200,18 @@ impl<'a> Survey<'a> {
     }
 }
 
+const STALLED: &str = "; its replies start on time, and the rest waits for the client's \
+    acknowledgement (Nagle's algorithm), which no throttle can cure: set TCP_NODELAY on its \
+    sockets, or send headers and body in one write";
+
 /// One replica's measurements, as a clause.
 pub(crate) fn describe(replica: &Replica) -> String {
     let place = format!("task {} on {}", replica.task.id, replica.host.name());
     let Some((resident, _)) = replica.measured else { return format!("{place} is not measured") };
-    if let Some(Recurring { late_share, seconds, .. }) = resident.recurring {
+    if let Some(Recurring { late_share, seconds, stalled, .. }) = resident.recurring {
+        let cause = if stalled { STALLED } else { "" };
         return format!(
-            "{place} was late with {:.2}% of its requests in the last {seconds} s, at {} requests a second on {}",
+            "{place} was late with {:.2}% of its requests in the last {seconds} s, at {} requests a second on {}{cause}",
             late_share * 100.0,
             resident.requests,
             resident.cpu

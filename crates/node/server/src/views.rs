@@ -57,6 +57,7 @@ pub fn job_summary<'a>(survey: &Survey<'a>, job: &'a Job) -> api::JobSummary {
         counts.placed += u64::from(task.state(host) == TaskState::Placed);
         counts.running += u64::from(task.state(host) == TaskState::Running);
     }
+    let assessment = survey.assess(job);
     api::JobSummary {
         name: job.name().clone(),
         version: job.current.version.into(),
@@ -73,7 +74,8 @@ pub fn job_summary<'a>(survey: &Survey<'a>, job: &'a Job) -> api::JobSummary {
             JobState::Stopped => api::JobState::Stopped,
         },
         promise: job.spec().template.promise.as_ref().map(ToString::to_string),
-        promise_state: survey.assess(job).state,
+        promise_state: assessment.state,
+        over_target: assessment.over_target,
         wanted: job.current.replicas,
         ready,
         counts,

@@ -1,7 +1,7 @@
 //! `status`.
 
 use tailbound_client::api::{Job, JobList, JobSummary, LatencyQuery, RolloutState, Task, Window};
-use tailbound_model::{JobName, Memory, TaskState};
+use tailbound_model::{JobName, Memory, PromiseState, TaskState};
 
 use super::{Reading, Session};
 use crate::{
@@ -112,6 +112,14 @@ pub fn progress(job: &JobSummary) -> String {
     rest.fold(done, |text, (count, state)| format!("{text}, {} {state}", grouped(count)))
 }
 
+/// The job's promise, after how it is doing.
+fn standing(job: &JobSummary) -> Option<Text> {
+    let (state, promise) = (job.promise_state?, job.promise.as_ref()?);
+    let hidden = job.over_target && state == PromiseState::OverRate;
+    let also = if hidden { " and over target" } else { "" };
+    Some(words::promise_state(state).then(format!("{also}: {promise}")))
+}
+
 fn print_jobs(list: JobList) {
     if list.jobs.is_empty() {
         return say(
@@ -119,9 +127,7 @@ fn print_jobs(list: JobList) {
         );
     }
     let rows = list.jobs.iter().map(|job| {
-        let promise = job.promise_state.map(|state| {
-            words::promise_state(state).then(format!(": {}", or_blank(job.promise.as_ref())))
-        });
+        let promise = standing(job);
         let state = words::name(job.state);
         row![&job.name, job.class, job.version, state, progress(job), promise.unwrap_or_default()]
     });
@@ -134,8 +140,8 @@ fn print_job(job: &Job, recent: Option<Window>, tasks_shown: usize) {
     let kind = format!("  version {}, {}", summary.version, summary.class);
     say(Text::styled(BOLD, &summary.name).then(kind));
     fact("State", format!("{}: {}", words::name(summary.state), progress(summary)).into());
-    if let (Some(promise), Some(state)) = (&summary.promise, summary.promise_state) {
-        fact("Promise", words::promise_state(state).then(format!(": {promise}")));
+    if let Some(promise) = standing(summary) {
+        fact("Promise", promise);
         fact("Measured", measured(recent));
     }
     if let Some(schedule) = job.spec["schedule"].as_str() {

@@ -3,7 +3,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use tailbound_client::api::LatencyQuery;
+use tailbound_client::api::{LatencyQuery, WhyQuery};
 use tailbound_devcluster::Cluster;
 use tailbound_isolation::Tap;
 use tailbound_model::{PromiseState, Quantile, Target};
@@ -27,6 +27,10 @@ struct Shop {
 
 impl Shop {
     async fn start(script: &str, arguments: &str) -> Self {
+        Self::promising(TARGET.latency.as_millis(), script, arguments).await
+    }
+
+    async fn promising(millis: u128, script: &str, arguments: &str) -> Self {
         let folder = python::install(script);
         let (python, path) = (python::PYTHON, folder.path().display());
         let cluster = common::start(common::small_config(1)).await;
@@ -34,7 +38,7 @@ impl Shop {
             r#"name = "shop"
                command = ["{python}", "-m", {arguments}]
                env = {{ PYTHONPATH = "{path}:{path}/packages" }}
-               promise = "p99 under 500 ms at 100 requests per second""#
+               promise = "p99 under {millis} ms at 100 requests per second""#
         );
         common::submit(&cluster, &job).await;
         let task = common::ready_tasks(&cluster, "shop", 1).await.remove(0);
@@ -98,6 +102,32 @@ async fn a_queue_inside_the_process_is_seen_and_long_polls_are_not_taken_for_one
     }
     shop.overload(PromiseState::Broken).await;
     assert!(polls.iter().all(|poll| !poll.is_finished()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_that_nagle_holds_back_break_the_promise_and_why_names_the_cure() {
+    // An agent that may not read packets cannot see this.
+    if Tap::open().is_err() {
+        return;
+    }
+    let shop = Shop::promising(30, "nagle_service.py", r#""nagle_service""#).await;
+    let connect = async || TcpStream::connect(shop.address).await.ok();
+    let mut stream = common::eventually("the service to listen", connect).await;
+    let client = tokio::spawn(async move {
+        loop {
+            stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            let mut reply = Vec::new();
+            while !reply.ends_with(b"\r\n\r\nok") {
+                assert_ne!(stream.read_buf(&mut reply).await.unwrap(), 0);
+            }
+        }
+    });
+    let explained = async || {
+        let summary = shop.cluster.client().why("shop", WhyQuery::default()).await.ok()?.summary;
+        (summary.contains("is broken") && summary.contains("TCP_NODELAY")).then_some(())
+    };
+    common::eventually("why to name the stall", explained).await;
+    client.abort();
 }
 
 async fn poll_for_ever(mut stream: TcpStream) -> std::io::Result<()> {

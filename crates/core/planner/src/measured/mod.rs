@@ -1,5 +1,6 @@
 //! What the hosts' digests say, and what has been learned from them.
 
+mod breach;
 mod fleet;
 mod survey;
 mod usage;

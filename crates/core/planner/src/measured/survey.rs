@@ -6,7 +6,11 @@ use tailbound_ledger::{Host, Job, Ledger, Steady, Task};
 use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Promise, Version};
 use tailbound_wire::{Digest, Resident, Tail};
 
-use super::{Fleet, HostView, usage::Usage};
+use super::{
+    Fleet, HostView,
+    breach::{BAD_WINDOWS, JUDGED_WINDOWS},
+    usage::Usage,
+};
 
 /// The age that a punctual host's measurements reach just before its next digest.
 const USUAL_AGE: Duration = Duration::from_millis(1700);
@@ -67,8 +71,12 @@ impl Replica<'_> {
     pub(crate) fn is_breaching(&self) -> bool {
         self.measured.is_some_and(|(resident, usage)| {
             // A task that answers nothing has no windows of its own to count.
-            let judged = if resident.requests == 0 { 8 } else { usage.windows.clamp(1, 8) };
-            !resident.warming && bad_of_last(resident, judged) >= 5
+            let judged = if resident.requests == 0 {
+                JUDGED_WINDOWS
+            } else {
+                usage.windows.clamp(1, JUDGED_WINDOWS)
+            };
+            !resident.warming && bad_of_last(resident, judged) >= BAD_WINDOWS
         })
     }
 }

@@ -6,6 +6,8 @@
 
 use tailbound_wire::{Resident, Tail, Work};
 
+use super::breach::Breach;
+
 /// Means follow enough windows to hold this many requests, within the next two bounds.
 const MEMORY_REQUESTS: f32 = 3000.0;
 const MEMORY_WINDOWS: [f32; 2] = [15.0, 60.0];
@@ -90,6 +92,7 @@ pub(crate) struct Usage {
     idle_cores: Option<f32>,
     /// The CPU of the latest window without requests.
     quiet_cores: Option<f32>,
+    pub(crate) breach: Breach,
 }
 
 impl Means {
@@ -132,9 +135,10 @@ impl Usage {
             return self;
         }
         self.windows = self.windows.saturating_add((window.requests > 0).into());
+        self.breach.add(window);
         if self.has_just_recovered(window) {
-            let Self { windows, idle_cores, .. } = self;
-            self = Self { windows, idle_cores, ..Self::default() };
+            let Self { windows, idle_cores, breach, .. } = self;
+            self = Self { windows, idle_cores, breach, ..Self::default() };
         }
         match window.work {
             None => {}

@@ -9,5 +9,6 @@ mod overpacked;
 mod prepared;
 mod random;
 mod sizing;
+mod states;
 mod trickles;
 mod world;

@@ -12,8 +12,8 @@ use tailbound_ledger::{
 use tailbound_model::{Class, Incarnation, Memory, Millicores, Mono, Resources, UnixMillis};
 use tailbound_planner::{Dispatcher, Fleet, Planner, Request, Survey, Tenure};
 use tailbound_wire::{
-    BatchUse, Desired, Digest, Doubt, Ending, Hello, Notice, Phase, Report, Resident, Tail,
-    TaskAssignment, TaskStatus, Throttle, Work,
+    BatchUse, Desired, Digest, Doubt, Ending, Hello, Notice, Phase, Recurring, Report, Resident,
+    Tail, TaskAssignment, TaskStatus, Throttle, Work,
 };
 
 const STEP: Duration = Duration::from_millis(250);
@@ -31,6 +31,7 @@ pub struct Program {
     /// Its bad windows, if its tail is not over target now.
     pub earlier_bad: u64,
     pub doubt: Option<Doubt>,
+    pub recurring: Option<Recurring>,
     pub syncs: bool,
     pub starts: bool,
     /// Whether its host ever reports it running.
@@ -47,6 +48,7 @@ pub const IDLE: Program = Program {
     worst: 0.0,
     earlier_bad: 0,
     doubt: None,
+    recurring: None,
     syncs: false,
     starts: true,
     heard: true,
@@ -310,7 +312,7 @@ impl World {
                 }),
                 bad_windows,
                 tail,
-                recurring: None,
+                recurring: self.program(&task).recurring,
                 doubt: self.program(&task).doubt,
                 waits_for_disk: syncs,
             };

@@ -112,8 +112,10 @@ fn of_task(survey: &Survey, job: &Job, task: &Task, host: &Host, in_full: bool) 
             let spike = (worst > recent)
                 .then(|| format!(" ({} in its worst recent window)", percent(worst)));
             let response = (recent > 1.0).then(|| format!("; {}", response(host, digest)));
+            let stalled = resident.recurring.is_some_and(|misses| misses.stalled);
+            let until = if stalled { " before its replies stall" } else { "" };
             format!(
-                "task {id} has its tail at {} of its target{}, \
+                "task {id} has its tail at {} of its target{}{until}, \
                  at {} requests a second on {} of the {} reserved{}",
                 percent(recent),
                 spike.unwrap_or_default(),

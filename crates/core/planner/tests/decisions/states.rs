@@ -1,0 +1,66 @@
+//! What a promise's state and its reason tell, when several things are wrong at once.
+
+use tailbound_model::PromiseState;
+use tailbound_planner::Assessment;
+use tailbound_wire::Recurring;
+
+use crate::world::{HEALTHY, Program, World};
+
+const SLOW: Program = Program { tail: 3.0, ..HEALTHY };
+
+/// How a service that was promised 100 requests a second is doing after each of `phases` in turn.
+fn after(phases: &[(Program, u32)]) -> Assessment {
+    let mut world = World::new(1, 4.0);
+    world.accept("web web; promise");
+    for &(program, seconds) in [(HEALTHY, 12)].iter().chain(phases) {
+        world.programs.insert("web", program);
+        world.run(seconds);
+    }
+    world.survey().assess(world.job("web"))
+}
+
+fn tells_both(assessment: &Assessment) -> bool {
+    let told = |fact| assessment.reason.contains(fact);
+    assessment.over_target && told("300 requests a second arrive") && told("stay over target")
+}
+
+#[test]
+fn a_breach_that_came_with_too_much_traffic_is_over_rate_and_says_both() {
+    let crowded = after(&[(Program { requests: 300, ..SLOW }, 10)]);
+    assert!(crowded.state == Some(PromiseState::OverRate) && tells_both(&crowded), "{crowded:?}");
+    let coping = after(&[(Program { requests: 300, ..HEALTHY }, 10)]);
+    assert_eq!((coping.state, coping.over_target), (Some(PromiseState::OverRate), false));
+}
+
+#[test]
+fn a_service_that_broke_within_its_rate_stays_broken_through_a_backlog_or_retries() {
+    for seconds in [1, 60] {
+        let broken = after(&[(SLOW, 10), (Program { requests: 300, ..SLOW }, seconds)]);
+        assert!(broken.state == Some(PromiseState::Broken) && tells_both(&broken), "{broken:?}");
+    }
+}
+
+#[test]
+fn a_breach_that_has_ended_is_not_held_against_the_next() {
+    let later = after(&[(SLOW, 10), (HEALTHY, 10), (Program { requests: 300, ..SLOW }, 10)]);
+    assert_eq!(later.state, Some(PromiseState::OverRate));
+}
+
+#[test]
+fn the_quiet_before_a_crowd_is_not_taken_for_the_rate_of_its_breach() {
+    let crowd = Program { requests: 300, ..HEALTHY };
+    let recurring = Some(Recurring { late_share: 0.9, seconds: 5, sure: true, stalled: true });
+    let idle = Program { requests: 0, ..HEALTHY };
+    let late = after(&[(idle, 10), (crowd, 2), (Program { recurring, ..crowd }, 10)]);
+    assert!(late.state == Some(PromiseState::OverRate) && tells_both(&late), "{late:?}");
+}
+
+#[test]
+fn stalled_replies_are_broken_with_their_cure() {
+    for stalled in [false, true] {
+        let recurring = Some(Recurring { late_share: 0.9, seconds: 10, sure: true, stalled });
+        let late = after(&[(Program { recurring, ..HEALTHY }, 2)]);
+        assert_eq!(late.state, Some(PromiseState::Broken));
+        assert_eq!(late.reason.contains("TCP_NODELAY"), stalled);
+    }
+}
