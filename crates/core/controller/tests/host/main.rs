@@ -6,4 +6,5 @@ mod measuring;
 mod port;
 mod search;
 mod slack;
+mod stalls;
 mod world;
