@@ -91,7 +91,12 @@ impl Planner {
         job: Option<&Job>,
     ) -> Result<Vec<Change>, Refusal> {
         let active = job.filter(|job| !job.stopped);
-        let named = |name: &JobName| active.ok_or_else(|| Refusal::UnknownJob(name.clone()));
+        let named = |name: &JobName| {
+            job.ok_or_else(|| Refusal::UnknownJob(name.clone()))?;
+            active.ok_or_else(|| {
+                Refusal::Invalid(format!("{name} is stopped; apply its file to start it again"))
+            })
+        };
         let host = |name: &HostName| -> Result<HostId, Refusal> {
             let host = survey.ledger.host_named(name.as_str());
             Ok(host.ok_or_else(|| Refusal::UnknownHost(name.clone()))?.id)
@@ -236,8 +241,16 @@ fn starting_size(before: Option<&Job>, spec: &JobSpec) -> (Millicores, u32) {
     if let Some(release) = learned {
         return (release.cpu, release.replicas);
     }
-    // Another rate or number of replicas does not make a guess right that was found too small.
+    // Another rate or number of replicas does not make a guess right that was found wrong.
     let same_guess = before.filter(|job| job.spec().cpu == spec.cpu);
+    let shrunk =
+        same_guess.filter(|job| job.current.cpu < spec.cpu && rate(job.spec()) == rate(spec));
+    if let Some(Job { current, .. }) = shrunk {
+        // Part of a replica's use does not fall with its rate, so more replicas take nothing off.
+        let share = f64::from(current.replicas) / f64::from(spec.shape.count().max(1));
+        let cpu = Millicores::from_cores(current.cpu.cores() * share.max(1.0));
+        return (cpu.min(spec.cpu), spec.shape.count());
+    }
     let needed = same_guess.and_then(|job| twins::need_going_by(job, spec));
     (needed.unwrap_or(spec.cpu).max(spec.cpu), spec.shape.count())
 }

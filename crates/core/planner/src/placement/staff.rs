@@ -88,17 +88,21 @@ pub(crate) fn staff_version(
     let places = Places::new(&declared, job);
     let serving = places.outgoing.iter().any(|tasks| !tasks.is_empty());
     let urgency = if serving { Urgency::Owed } else { urgency };
-    let mut staff = |surge| {
+    let mut staff = |reuse| {
         let mut trial = transaction.clone();
-        let openings = places.pass_on_room(survey, &mut trial, job, surge);
+        let openings = places.pass_on_room(survey, &mut trial, job, reuse);
         grant_openings(survey, rng, &mut trial, (job, urgency), &openings).map(|()| trial)
     };
     // New room starts sooner than room that is being given up, so it is tried first.
-    let (surge, spare) = (places.outgoing.len().div_ceil(SURGE_DIVISOR), places.spare.len());
-    *transaction = match staff(surge + spare) {
-        Err(_) if spare > 0 => staff(surge.saturating_sub(spare)),
+    let staffed = match staff(false) {
+        Err(_) if !places.spare.is_empty() => staff(true),
         staffed => staffed,
-    }?;
+    };
+    *transaction = staffed.map_err(|no_room| {
+        // Without a rollout, the replicas that stay are among those that were asked for, and fit.
+        let kept = if serving { 0 } else { job.current.replicas - no_room.wanted };
+        NoRoom { wanted: no_room.wanted + kept, fitting: no_room.fitting + kept, ..no_room }
+    })?;
     Ok(())
 }
 
@@ -135,21 +139,38 @@ impl<'a> Places<'a> {
         Self { empty, outgoing, spare }
     }
 
-    /// Lets every place after the first `surge` inherit room, and returns those that need new room.
+    /// Lets every place after the surge inherit room, and returns those that need new room.
+    ///
+    /// Spare room is free at once, so it goes to the surge and to places that nothing serves. Those
+    /// get new room in its stead, unless they must `reuse` it.
     fn pass_on_room(
         &self,
         survey: &Survey,
         transaction: &mut Transaction,
         job: &Job,
-        surge: usize,
+        reuse: bool,
     ) -> Vec<Opening> {
-        let mut donors: VecDeque<_> = self.spare.iter().copied().collect();
+        let mut surge = self.outgoing.len().div_ceil(SURGE_DIVISOR);
+        let mut spare: VecDeque<_> = self.spare.iter().copied().collect();
+        let mut donors: VecDeque<_> =
+            spare.drain(..if reuse { surge.min(spare.len()) } else { 0 }).collect();
+        surge -= donors.len();
         let mut openings = Vec::new();
         for &index in &self.empty {
             let opening = Opening { index, replaces: None, reason: None };
-            let inherited = openings.len() >= surge
-                && std::iter::from_fn(|| donors.pop_front())
-                    .any(|donor| inherit(survey, transaction, job, &opening, donor));
+            let mut inherit_from = |tasks: &mut VecDeque<&Task>| {
+                std::iter::from_fn(|| tasks.pop_front())
+                    .any(|donor| inherit(survey, transaction, job, &opening, donor))
+            };
+            let inherited = if openings.len() < surge {
+                false
+            } else if !self.outgoing[index as usize].is_empty() {
+                inherit_from(&mut donors) || reuse && inherit_from(&mut spare)
+            } else if reuse {
+                inherit_from(&mut spare) || inherit_from(&mut donors)
+            } else {
+                spare.pop_front().is_none() && inherit_from(&mut donors)
+            };
             if !inherited {
                 openings.push(opening);
             }

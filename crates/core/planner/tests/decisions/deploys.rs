@@ -1,6 +1,6 @@
 //! Rolling deploys, rollbacks and changes that need no restart.
 
-use tailbound_ledger::{JobState, Outcome, Rollout};
+use tailbound_ledger::{Intent, JobState, Outcome, Rollout};
 use tailbound_model::Millicores;
 use tailbound_planner::Request;
 
@@ -232,5 +232,57 @@ fn replicas_stay_on_separate_hosts_through_deploys() {
         world.run(60);
         let counts = ["h1", "h2", "h3"].map(|host| world.host(host).tasks.len());
         assert_eq!(counts, [1; 3]);
+    }
+}
+
+#[test]
+fn a_deploy_at_any_moment_of_another_starts_only_a_quarter_of_its_replicas() {
+    for (replicas, quarter) in [(2, 1), (8, 2)] {
+        for seconds in 0..30 {
+            let mut world = World::new(5, 8.0);
+            world.programs.extend([("v1", HEALTHY), ("v2", HEALTHY)]);
+            world.programs.insert("bad", Program { heard: false, ..IDLE });
+            let web = format!("promise = 'p99 under 25 ms at 200 rps'; replicas = {replicas}");
+            world.accept(&format!("web v1; {web}"));
+            world.run(10);
+            world.accept(&format!("web v2; {web}"));
+            world.run(seconds);
+            world.accept(&format!("web bad; {web}"));
+            world.run_checking(5, |world| {
+                let started = world
+                    .tasks("web")
+                    .into_iter()
+                    .filter(|task| world.job("web").is_current(task) && task.intent == Intent::Run);
+                assert_eq!(started.count(), quarter, "after {seconds} s");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_fix_for_replicas_that_are_all_down_starts_all_at_once() {
+    for cores in [8.0, 32.0] {
+        let mut world = World::new(1, cores);
+        world.programs.insert("bad", Program { starts: false, ..IDLE });
+        world.accept("web bad; class = 'reserved'; replicas = 8");
+        world.run(2);
+        world.accept("web v2; class = 'reserved'; replicas = 8");
+        world.run(1);
+        assert_eq!(world.ready("web").len(), 8);
+    }
+}
+
+#[test]
+fn a_change_to_a_stopped_job_is_refused_as_such() {
+    let mut world = serving();
+    let job = || "web".parse().unwrap();
+    world.request(Request::Stop { job: job() });
+    for request in [
+        Request::Scale { job: job(), replicas: 2 },
+        Request::Restart { job: job() },
+        Request::Rollback { job: job() },
+    ] {
+        let Outcome::Refused(refusal) = world.request(request) else { panic!("accepted") };
+        assert_eq!(refusal.to_string(), "web is stopped; apply its file to start it again");
     }
 }

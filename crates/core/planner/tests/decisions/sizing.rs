@@ -205,3 +205,22 @@ fn scaling_keeps_what_was_learned_about_a_replicas_size() {
         assert_eq!(sizes, vec![Millicores(cpu); replicas as usize]);
     }
 }
+
+#[test]
+fn scaling_goes_by_the_size_that_was_learned_and_a_refusal_counts_every_replica() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("web", Program { cores: 0.34, requests: 50, ..HEALTHY });
+    world.accept("web web; promise; replicas = 2");
+    world.run(60);
+    let learned = world.job("web").current.cpu;
+    assert!(learned < Millicores(500));
+    let refusal = world.refuse("web web; promise; replicas = 20");
+    assert_eq!((refusal.wanted, refusal.size.cpu), (20, learned));
+    assert!(refusal.advice.contains(&format!("replicas = {} ", refusal.fitting)), "{refusal}");
+
+    for (replicas, cpu) in [(6, learned), (3, Millicores(2 * learned.0)), (1, Millicores(1000))] {
+        world.request(Request::Scale { job: "web".parse().unwrap(), replicas });
+        let current = &world.job("web").current;
+        assert_eq!((current.replicas, current.cpu), (replicas, cpu));
+    }
+}
