@@ -36,7 +36,9 @@ impl Prober {
                     .map_or_else(|e| failure(&e), |_| Reply::Passed);
             };
             let url = format!("http://{address}/{}", path.strip_prefix('/').unwrap_or(path));
-            match self.http.get(url).header("connection", "close").send().await {
+            let request = self.http.get(url).header("connection", "close");
+            match request.header("traceparent", tailbound_ingest::check_traceparent()).send().await
+            {
                 Ok(mut response) => {
                     // Closing with the body unread would reset the connection under the service.
                     let _ = response.chunk().await;

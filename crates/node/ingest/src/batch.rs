@@ -9,6 +9,15 @@ use crate::decode::RawSpan;
 /// A trace's randomness and a sampler's threshold are both numbers below this.
 pub(crate) const SAMPLING_RANGE: u64 = 1 << 56;
 
+/// The span that the agent's health checks name as their caller, as bytes and in hex.
+pub(crate) const CHECK_SPAN: (&[u8], &str) = (b"tb-check", "74622d636865636b");
+
+/// A `traceparent` header for a health check. An SDK copies its span ID into the check's own span,
+/// which is then not taken for a request. Calls that the check causes have other parents, and count.
+pub fn check_traceparent() -> String {
+    format!("00-{:032x}-{}-00", rand::random::<u128>().max(1), CHECK_SPAN.1)
+}
+
 /// One request that a task served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span {
@@ -64,6 +73,7 @@ fn is_request(filter: &SpanFilter, span: &RawSpan<'_>) -> bool {
         None => span.name == pattern.as_bytes(),
     };
     filter.kinds.contains(&kind)
+        && !span.is_check
         && (filter.include.is_empty() || filter.include.iter().any(matches))
         && !filter.exclude.iter().any(matches)
 }

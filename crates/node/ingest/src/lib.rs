@@ -19,7 +19,7 @@ mod reply;
 mod request;
 mod task;
 
-pub use batch::Span;
+pub use batch::{Span, check_traceparent};
 pub use body::MAX_EXPORT_BYTES;
 pub use env::{TOKEN_HEADER, TaskEnv, new_token, queue_size, task_env};
 pub use forward::{Forward, ForwardArgs, TraceShare};

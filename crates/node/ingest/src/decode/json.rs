@@ -11,7 +11,7 @@ use serde::{
 };
 
 use super::{Malformed, RawSpan, STATUS_ERROR};
-use crate::request::Signal;
+use crate::{batch::CHECK_SPAN, request::Signal};
 
 /// A key in its two spellings.
 pub(crate) type Key = [&'static str; 2];
@@ -50,6 +50,8 @@ struct Span<'a> {
     name: Option<Text<'a>>,
     #[serde(borrow, alias = "trace_state")]
     trace_state: Option<Text<'a>>,
+    #[serde(borrow, alias = "parent_span_id")]
+    parent_span_id: Option<Text<'a>>,
     kind: Option<Number>,
     #[serde(alias = "start_time_unix_nano")]
     start_time_unix_nano: Option<Number>,
@@ -73,6 +75,7 @@ pub(super) fn spans(export: &[u8], mut visit: impl FnMut(RawSpan<'_>)) -> Result
             start_unix_nanos: number(span.start_time_unix_nano),
             end_unix_nanos: number(span.end_time_unix_nano),
             failed: number(span.status.and_then(|status| status.code)) as i32 == STATUS_ERROR,
+            is_check: span.parent_span_id.is_some_and(|id| id.0.eq_ignore_ascii_case(CHECK_SPAN.1)),
         });
     })
 }

@@ -22,6 +22,8 @@ pub(crate) struct RawSpan<'a> {
     pub start_unix_nanos: u64,
     pub end_unix_nanos: u64,
     pub failed: bool,
+    /// Whether its parent is the agent's health check.
+    pub is_check: bool,
 }
 
 /// Why a body is not an OTLP export.

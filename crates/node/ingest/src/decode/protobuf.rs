@@ -4,6 +4,7 @@
 //! long, so one legal export could make it allocate a gigabyte.
 
 use super::{Malformed, RawSpan, STATUS_ERROR};
+use crate::batch::CHECK_SPAN;
 
 /// The field numbers that lead from an export through resources and scopes to its items. They are
 /// the same for spans, metrics and log records.
@@ -13,6 +14,7 @@ pub(crate) const PATH_TO_ITEMS: [u64; 3] = [1, 2, 2];
 pub(crate) mod number {
     pub const TRACE_ID: u64 = 1;
     pub const TRACE_STATE: u64 = 3;
+    pub const PARENT_SPAN_ID: u64 = 4;
     pub const NAME: u64 = 5;
     pub const KIND: u64 = 6;
     pub const START_TIME: u64 = 7;
@@ -134,6 +136,7 @@ fn span(mut message: &[u8]) -> Result<RawSpan<'_>, Malformed> {
         let (field, value) = take_field(&mut message)?;
         match field {
             number::TRACE_STATE => span.trace_state = value.bytes()?,
+            number::PARENT_SPAN_ID => span.is_check = value.bytes()? == CHECK_SPAN.0,
             number::NAME => span.name = value.bytes()?,
             number::KIND => span.kind = value.enumeration()?,
             number::START_TIME => span.start_unix_nanos = value.fixed64()?,

@@ -19,7 +19,8 @@ fn scanned(encoding: Encoding, body: &[u8]) -> Result<Vec<Fields>, Malformed> {
     let (mut found, mut batch) = (Vec::new(), Batch::default());
     spans(encoding, body, |span| {
         batch.add(&SpanFilter::default(), span);
-        let RawSpan { name, trace_state, kind, start_unix_nanos, end_unix_nanos, failed } = span;
+        let RawSpan { name, trace_state, kind, start_unix_nanos, end_unix_nanos, failed, .. } =
+            span;
         found.push((
             name.into(),
             trace_state.into(),
@@ -40,6 +41,28 @@ fn expected(export: Export) -> Vec<Fields> {
         (span.name.into(), span.trace_state.into(), span.kind, start, end, failed)
     };
     scopes.flat_map(|scope| scope.spans).map(fields).collect()
+}
+
+#[test]
+fn the_span_of_a_health_check_is_no_request_in_either_encoding() {
+    let header = crate::check_traceparent();
+    let check = hex::decode(header.split('-').nth(2).unwrap()).unwrap();
+    let spans = [check, vec![7; 8], Vec::new()].map(|parent_span_id| Span {
+        parent_span_id,
+        kind: 2,
+        start_time_unix_nano: 5,
+        end_time_unix_nano: 6,
+        ..Default::default()
+    });
+    let scope_spans = vec![ScopeSpans { spans: spans.into(), ..Default::default() }];
+    let export =
+        Export { resource_spans: vec![ResourceSpans { scope_spans, ..Default::default() }] };
+    let json = serde_json::to_vec(&export).unwrap();
+    for (encoding, body) in [(Encoding::Protobuf, export.encode_to_vec()), (Encoding::Json, json)] {
+        let mut batch = Batch::default();
+        super::spans(encoding, &body, |span| batch.add(&SpanFilter::default(), span)).unwrap();
+        assert_eq!((batch.requests.len(), batch.ignored), (2, 1));
+    }
 }
 
 fn any_attributes() -> impl Strategy<Value = Vec<KeyValue>> {
