@@ -63,9 +63,12 @@ impl From<Error> for Failure {
     }
 }
 
-/// A fault of this machine, such as a node that will not start.
+/// A fault of this machine, such as a node that will not start, or else a backup that is no good.
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
+        if error.is::<tailbound_server::BadBackup>() {
+            return Self::bad_input(format!("{error:#}"));
+        }
         Self::new(Exit::Refused, LOCAL_FAULT, format!("{error:#}"))
     }
 }

@@ -240,9 +240,13 @@ async fn a_restored_backup_has_the_jobs_of_its_time() {
 
     cluster.wipe("server-1").unwrap();
     let flags = cluster.node("server-1").argv[2..].join(" ");
-    run(cluster.command(), &format!("snapshot restore {backup} {flags}"), "")
-        .exits(0)
-        .says("1 job and 1 host.");
+    let restore =
+        |file: &str| run(cluster.command(), &format!("snapshot restore {file} {flags}"), "");
+    let (cut, bytes) = (format!("{backup}.cut"), std::fs::read(&backup).unwrap());
+    restore(&cut).exits(2).says("No such file");
+    std::fs::write(&cut, &bytes[..bytes.len() / 2]).unwrap();
+    restore(&cut).exits(2).says("is damaged");
+    restore(&backup).exits(0).says("1 job and 1 host.");
     cluster.restart("server-1").unwrap();
     common::ready_tasks(&cluster, "web", 1).await;
 }

@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use tailbound_api::Health;
-use tailbound_consensus::{Consensus, OldServers, Source};
+use tailbound_consensus::{Consensus, OldServers, Source, StorageError};
 use tailbound_ledger::{AccessChange, Change, Command, Entry, Stamp, Token};
 use tailbound_model::{Secret, counted};
 use tailbound_transport::{
@@ -156,7 +156,8 @@ impl Folder {
                 state.0.replace_authority(Secret::new(new.to_pem()));
             }
         };
-        let restored = tailbound_consensus::restore(&self.log_path(), source, &me, old, amend)?;
+        let restored = tailbound_consensus::restore(&self.log_path(), source, &me, old, amend)
+            .map_err(|error| blame_backup(error, source))?;
         let ledger = restored.state.0;
         let pem = ledger.access().authority.as_ref().context("the data holds no authority")?;
         self.authority.keep(pem.expose())?;
@@ -175,5 +176,21 @@ impl Folder {
             counted(ledger.hosts_after("").count(), "host"),
         );
         Ok(())
+    }
+}
+
+/// The file that was given to restore is missing, damaged or from another version.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct BadBackup(StorageError);
+
+fn blame_backup(error: StorageError, source: &Source) -> anyhow::Error {
+    use StorageError::{Damaged, Io, Unsupported};
+    match (&error, source) {
+        (
+            Damaged { path, .. } | Unsupported { path, .. } | Io { path, .. },
+            Source::Backup(file),
+        ) if path == file => BadBackup(error).into(),
+        _ => error.into(),
     }
 }

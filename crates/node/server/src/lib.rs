@@ -30,6 +30,7 @@ mod views;
 
 use std::process::ExitCode;
 
+pub use folder::BadBackup;
 use tailbound_transport::daemon;
 
 /// The subcommands that this crate adds to the program.
