@@ -30,6 +30,13 @@ impl Deltas {
         self.window(piece.second, job).sketch.merge(&piece.spans);
     }
 
+    /// The task has a new process, whose spans say nothing of those that an earlier one held.
+    pub fn started(&mut self, task: TaskId) {
+        if let Some(exporter) = self.exporters.get_mut(&task) {
+            exporter.lose_backlog();
+        }
+    }
+
     fn window(&mut self, second: u64, job: JobId) -> &mut JobWindow {
         let empty =
             || JobWindow { job, second, sketch: Summary::default(), tasks: 0, measured: 0.0 };
@@ -172,6 +179,30 @@ mod tests {
             assert!(uncovered(resumes, Flow::Late, 50, drop_newest) > 0);
             assert!(uncovered(resumes, Flow::Late, 50, drop_oldest) > 0);
         }
+    }
+
+    #[test]
+    fn a_restarted_task_does_not_vouch_for_the_backlog_that_died_with_it() {
+        let mut recorder = Recorder::default();
+        recorder.record(Duration::from_millis(1), false);
+        let (mut deltas, mut covered) = (Deltas::default(), Vec::new());
+        for second in 0..30 {
+            let late = (10..15).contains(&second);
+            if second == 15 {
+                deltas.started(TaskId(1));
+            }
+            if !late {
+                let piece = Piece { second, at: Mono(0), spans: recorder.summary() };
+                deltas.add(Mono(0), TaskId(1), JobId(1), &piece);
+            }
+            let flow = if late { Flow::Late } else { Flow::Timely };
+            let windows = deltas.close(second, [Sender { flow, ..SENDER }]);
+            covered.extend(windows.iter().filter(|it| it.measured > 0.0).map(|it| it.second));
+        }
+        assert!(
+            covered.contains(&15) && !covered.iter().any(|second| (10..15).contains(second)),
+            "{covered:?}"
+        );
     }
 
     #[test]

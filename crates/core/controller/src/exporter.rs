@@ -37,7 +37,7 @@ pub struct Sender {
     pub share: f32,
     /// How its spans are arriving.
     pub flow: Flow,
-    /// How many spans its SDK holds before it drops any.
+    /// How many requests' spans its SDK holds before it drops any.
     pub queue: u64,
 }
 
@@ -109,11 +109,17 @@ impl Exporter {
     }
 
     /// The seconds that can be vouched for when the task has ended, and so has sent all that it
-    /// will. One that was behind may have been killed with its last spans.
+    /// will.
     pub fn end(mut self) -> Vec<Pending> {
+        self.lose_backlog();
+        self.pending
+    }
+
+    /// Its process has ended. One that was behind may have been killed with its last spans.
+    pub fn lose_backlog(&mut self) {
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|one| one.flow == Flow::Timely || self.has_passed(one, 0));
-        pending
+        self.pending = pending;
     }
 
     /// Whether no more spans of `second` are to be expected when `closing` closes. A steady stream

@@ -117,6 +117,7 @@ impl Control {
         match command {
             Command::Watch(task, spans) => {
                 self.watch(now, &task);
+                self.reporter.started(task.key.task);
                 self.sensors.add(task, *spans);
             }
             Command::AdoptedAll => self.adopting = false,

@@ -68,6 +68,10 @@ impl Reporter {
         self.deltas.add(now, task, job, piece);
     }
 
+    pub fn started(&mut self, task: TaskId) {
+        self.deltas.started(task);
+    }
+
     /// Sends the sketches of each window that is due.
     pub fn close_windows(
         &mut self,

@@ -34,7 +34,7 @@ pub(crate) struct Review {
     pub coverage: f32,
     /// Whether any export or span was turned away.
     pub rejected: bool,
-    /// How many spans its SDK holds before it drops any.
+    /// How many requests' spans its SDK holds before it drops any.
     pub queue: u64,
     /// What was wrong, for users.
     pub complaint: Option<String>,
@@ -93,6 +93,7 @@ impl Spans {
         totals.unforwarded_exports += now.unforwarded_exports - before.unforwarded_exports;
         let rejections = |stats: &Stats| stats.rejected_exports + stats.reversed_spans;
         let rejected = rejections(&now) > rejections(&before);
+        let queue = requests_held(self.queue, &now);
         let complaint = if rejected {
             now.last_rejection.map(|reason| format!("spans were rejected: {reason}"))
         } else {
@@ -101,6 +102,20 @@ impl Spans {
             })
         };
         let coverage = if hidden == 0 { 1.0 } else { seen as f32 / (seen + hidden) as f32 };
-        Review { coverage, rejected, queue: self.queue, complaint }
+        Review { coverage, rejected, queue, complaint }
     }
+}
+
+/// A request's other spans, such as those of its queries, wait in the same `queue`.
+fn requests_held(queue: u64, stats: &Stats) -> u64 {
+    let others = stats.ignored_spans as f64 / stats.spans.max(1) as f64;
+    (queue as f64 / (1.0 + others)) as u64
+}
+
+#[test]
+fn spans_that_are_not_requests_take_their_part_of_the_queue() {
+    let held = |spans, ignored_spans| {
+        requests_held(1000, &Stats { spans, ignored_spans, ..Stats::default() })
+    };
+    assert_eq!([held(0, 0), held(50, 0), held(50, 450)], [1000, 1000, 100]);
 }
