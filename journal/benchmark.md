@@ -184,4 +184,4 @@ hosts' own measure no two windows in a row were bad. Request timing acts only on
 the difference. We kept no record of the hosts' windows, and cannot say which.
 
 The lesson is about the margin. A service that sits at 50 to 60% of its target beside batch work has no room for a machine that becomes twice as slow, and the search acts at 92%.
-Cutting batch work when a service's CPU time for each request rises is the next design to try. It needs a machine on which cache interference can be switched on and off.
+We first meant to cut batch work when a service's CPU time for each request rises. [Modelling the case](little-slack.md) pointed at the port's times instead.

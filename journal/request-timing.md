@@ -88,7 +88,8 @@ within the promised rate is `over_rate`. In a real run the first version took th
 
 One late request makes a quiet service's window bad. Had timed requests counted that way, the floor would have come on for
 every hiccup outside a span, and the search's thresholds, which were tuned on spans, would all have moved. So they
-set the promise's state and the tail that admission sees, but throttle only when a target is broken beyond chance.
+set the promise's state and the tail that admission sees, but at first throttled only when a target was broken beyond chance.
+That [left a hole](little-slack.md), and the search now weighs them below the target too.
 
 Beside `xz`, healthy services caused no cut in one run, and one cut in each of three. The two whose reasons we read were freezes
 of 1 and 2 s, as the first traffic met a cold Node.js and a cold Java service. The earlier build made no cut in its one run.

@@ -117,8 +117,8 @@ at a go, and again if late spans change it. The price is a few milliseconds more
 
 ### The hour after these changes
 
-At 854748c memory passed on every node, and **the disk failed on two servers**; [Performance](../docs/performance.md#memory-and-disk)
-has the figures. The leader gained 12 MiB where it had gained 49, and a follower 16 where it had gained 28. About 8 of those 16 are
+At 854748c memory passed on every node, and **the disk failed on two servers**; they went from 89 to 106 MiB and
+from 80 to 98. The leader gained 12 MiB where it had gained 49, and a follower 16 where it had gained 28. About 8 of those 16 are
 keys and events. It is one run, on 6 cores of a machine that was building and testing, where submitting a batch job took 832 ms at p99
 (26 ms at 0d9edb4, on an idle one). Three earlier attempts collapsed at a machine load over 200, before the soak had cores of its own.
 
@@ -127,13 +127,22 @@ file, and does not always take the lowest free page, so blocks in use wander bet
 servers held the same entries in 55, 62 and 70 MiB at minute 34. Raising the log's allowance from 32 to 40 MiB was meant to stop keys
 from counting twice, and probably gave that wandering more room instead.
 
-| Option, none of them built | Expected |
+### The log as a ring
+
+We had called segment files the real fix. Working it through showed that they would have failed the same check: the log would take what it holds,
+which swings from 0 to 40 MiB every seven minutes, so a five-minute median would depend on the phase. The wandering was also cheap to
+reproduce. A replay wrote 400 MiB, an hour's worth, of a real soak's entry sizes into redb on tmpfs, in 20 s.
+
+| Option | MiB of disk after 90 MiB of entries, and after 390; three seeds |
 |---|---|
-| Allocate the file's whole length | Flat only on the graph, and with a step at each doubling |
-| Compact it after each snapshot | A sawtooth between the snapshot's size and three times that |
-| A smaller log | Less wandering, but more snapshots, and keys count twice again |
-| Entries in segment files, deleted whole | The log takes what it holds. This is the real fix, and means a new format |
-| Shorter hashes in keys | About 30 bytes a key, not 42. Also a new format |
+| Delete all that a snapshot covers, 128 entries to a write | 60.0 and 60.0; 60.0 and 60.5; **56.0 and 72.0** |
+| **Delete a covered entry only when the table is over 48 MiB** (c379602) | 64.8 and 64.8; 64.9 and 65.0; 64.8 and 64.9 |
+| Allocate the file's whole length | Not built. Flat only on the graph, and with a step at each doubling |
+| Segment files, by hand or with `raft-log` | Not built. A sawtooth, a new format, and an append syncs in 1.46 ms where redb takes 1.0 |
+| Shorter hashes in keys | Not built. It would save 1 MiB an hour, for a new format |
+
+The file grew only just after a purge, when thousands of pages were free at once. In a ring, each write frees about what it needs, and redb takes that first.
+The price is 5 MiB, and that entries outlive their snapshot on disk by a few minutes under load. No stored format changed.
 
 ## A limit on specifications
 
