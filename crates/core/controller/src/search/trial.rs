@@ -180,7 +180,9 @@ impl Search {
         };
         let stride = if risky {
             GENTLE
-        } else if unnoticed {
+        } else if unnoticed
+            && !(crate::service::x(1) && host.services.values().any(Service::has_queue))
+        {
             LEAP
         } else {
             STRIDE

@@ -8,3 +8,4 @@ mod search;
 mod slack;
 mod stalls;
 mod world;
+mod xp;
