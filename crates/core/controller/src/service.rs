@@ -237,6 +237,10 @@ impl Service {
         now < self.spec.started + self.spec.warmup
     }
 
+    pub fn has_queue(&self) -> bool {
+        self.queue_seen.is_some()
+    }
+
     pub fn has_spans(&self) -> bool {
         self.last_timely.is_some()
     }
@@ -439,15 +443,4 @@ impl Service {
     fn tightest(&self) -> Duration {
         self.spec.targets.iter().map(|target| target.latency).min().unwrap_or(Duration::MAX)
     }
-}
-
-impl Service {
-    pub fn has_queue(&self) -> bool {
-        self.queue_seen.is_some()
-    }
-}
-pub fn x(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |v| v.parse().unwrap()));
-    *X & bit != 0
 }

@@ -177,13 +177,6 @@ impl Search {
             // Slower than both before and after, so that a drifting machine convicts nobody.
             let slowed =
                 quiet_before.iter().chain([&view]).all(|quiet| check.alarm.is_slower(quiet, SAME));
-            if crate::service::x(16)
-                && check.alarm.queued
-                && let Some(q) = quiet_before
-                && q.mean < view.mean
-            {
-                self.lessons(check.victim).set_quiet(host.now, q);
-            }
             let finding = Finding { victim: check.victim, view: check.alarm, slowed };
             return self.relieved(host, *check, finding, view);
         }

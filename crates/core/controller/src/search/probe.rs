@@ -100,10 +100,8 @@ impl Search {
         };
         let due = host.now.since(cap.settled) >= SETTLE && cap.hurt.is_none_or(allowed);
         let calm = || host.services.values().all(|it| it.near_misses(NEAR_MISS_WINDOWS) == 0);
-        (due && ((cap.strikes <= 1
-            && !(crate::service::x(32) && host.services.values().any(|s| s.has_queue())))
-            || calm()))
-        .then(|| Trial::new(suspect(job, cap, level), Purpose::Probe, level, cap.level()))
+        (due && (cap.strikes <= 1 || calm()))
+            .then(|| Trial::new(suspect(job, cap, level), Purpose::Probe, level, cap.level()))
     }
 }
 

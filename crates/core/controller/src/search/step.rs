@@ -61,11 +61,9 @@ impl Search {
                 continue;
             }
             let view = service.view(trial.since, seen);
-            let tail = if crate::service::x(8) && view.queued {
-                view.tail
-            } else {
-                view.tail.min(service.view(seen - step, seen).tail)
-            };
+            // A hiccup is waited out, but a lull in a queue proves nothing.
+            let latest = if view.queued { view } else { service.view(seen - step, seen) };
+            let tail = view.tail.min(latest.tail);
             let cautious = trial.is_delicate() && exposed;
             let tolerable = match trial.purpose {
                 Purpose::Meet if exposed => lessons.tolerable_at_first(host.now),
@@ -100,7 +98,6 @@ fn length(trial: &Trial, service: &Service) -> Duration {
     let bursty = trial.suspect.resource == Resource::Disk || trial.suspect.clue == Clue::Surge;
     let least = if bursty { SHORTEST_FOR_BURSTS } else { SHORTEST };
     let seconds = if service.rate() == 0.0 { 0.0 } else { REQUESTS / service.rate() };
-    let length = Duration::from_secs_f64(seconds).clamp(least, LONGEST)
-        * if crate::service::x(2) && service.has_queue() { 2 } else { 1 };
+    let length = Duration::from_secs_f64(seconds).clamp(least, LONGEST);
     if trial.purpose == Purpose::Probe { length * PROBE_STEPS } else { length }
 }

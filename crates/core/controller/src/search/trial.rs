@@ -178,11 +178,11 @@ impl Search {
         } else {
             !strain.moved || strain.share < UNNOTICED
         };
+        // A queue's tail gives little warning before it soars.
+        let unnoticed = unnoticed && !host.services.values().any(Service::has_queue);
         let stride = if risky {
             GENTLE
-        } else if unnoticed
-            && !(crate::service::x(1) && host.services.values().any(Service::has_queue))
-        {
+        } else if unnoticed {
             LEAP
         } else {
             STRIDE

@@ -102,8 +102,7 @@ impl Search {
         };
         // One alarm may be chance. Harm through the CPU grows smoothly, so it is safe to look again.
         let first_alarm = |cap: &mut Cap| alarmed && cap.strikes == 0 && !cap.is_on_bytes();
-        let may_be_chance = host.cap(trial.suspect).is_some_and(first_alarm)
-            && !(crate::service::x(4) && finding.view.queued && finding.slowed);
+        let may_be_chance = host.cap(trial.suspect).is_some_and(first_alarm);
         let tried = host.cap(trial.suspect).map(|cap| allowance(cap)).unwrap_or_default();
         let sentence = Sentence {
             because: match sign {

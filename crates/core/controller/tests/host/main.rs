@@ -8,4 +8,3 @@ mod search;
 mod slack;
 mod stalls;
 mod world;
-mod xp;
