@@ -19,7 +19,7 @@ A case holds by the benchmark's rule. Commit 6aef004 has every rule below behind
 | Queues | One worker, 7 to 78% busy | Choosing the rules |
 | Spans | No queue, and a tail at 50 to 86% of the target | The same |
 | Tight | Queues that break up to 2.5% of windows with no batch work | The same |
-| New | Queues at other rates and loads | Only the final figures, though it was run twice |
+| New | Queues at other rates and loads | Only the final figures, though it was run three times |
 
 ## Rules tried
 
@@ -46,16 +46,20 @@ only for a minute after a queue was seen, so other services' freezes stay as sho
 
 A queue was first any tail 1.2 times longer at the port. That is true of nearly every real service, whose spans take a fraction of a millisecond, so it became a tenth of the target.
 
+Six more rules were then tried (5523e3e). Two together took 42 to 46, and were kept: beside a queue a cap never quadruples, and a step is judged over its whole length,
+not by its latest stretch. Steps twice as long, with an older baseline where that is lower, gave 49, but more bad windows, and cost the harmless job 0.02.
+Two limits on second looks gave 43 each. Differences of two or three cases are noise.
+
 ## Result
 
 With the lag, before and after:
 
 | Set | Held, of 56 | Bad windows | Harmful job kept | Harmless job kept |
 |---|---|---|---|---|
-| Queues | 28, then 42 | 3.6%, then 0.9% | 0.71, then 0.64 | 0.94, then 0.97 |
-| Spans | 39, then 42 | 3.2%, then 1.1% | 0.65, then 0.59 | 0.93, then 0.96 |
-| Tight | 8, then 8 | 20%, then 8.5% | 0.45, then 0.33 | 0.83, then 0.88 |
-| New | 25, then 33 | 4.6%, then 1.0% | 0.71, then 0.63 | 0.93, then 0.97 |
+| Queues | 28, then 46 | 3.6%, then 0.7% | 0.71, then 0.62 | 0.94, then 0.97 |
+| Spans | 39, then 42 | 3.2%, then 1.0% | 0.65, then 0.59 | 0.93, then 0.97 |
+| Tight | 8, then 9 | 20%, then 8.6% | 0.45, then 0.31 | 0.83, then 0.82 |
+| New | 25, then 42 | 4.6%, then 0.8% | 0.71, then 0.60 | 0.93, then 0.96 |
 
 ## What is still weak
 
