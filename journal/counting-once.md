@@ -92,7 +92,7 @@ ran on 3 cores, of which it needs over 2. Its servers and relays shared one of t
 | Program, one run each | Copies | At the end of the run, at least 200 s later |
 |---|--:|---|
 | Before | 16 | Measurements still too old for admission, and 59 of 60 readings short |
-| A copy is given the bundles that came during it, and resends get a quarter of a relay's queue | 13 | Exact, but measurements were too old until just before that |
+| A copy is given the bundles that came during it, and resends get a quarter of a relay's queue | 13 | No reading short, but measurements were too old until just before that |
 | **Also, only a receipt within 1 s counts as success** | 6 | Exact. Measurements were fresh while most of the backlog was still to come |
 
 Each change breaks one loop:
@@ -103,7 +103,11 @@ Each change breaks one loop:
 - *The pacing took late for good.* A round succeeded if it was confirmed before the next, up to 6 s later, and any progress reset the wait.
   So hosts settled where the queues were seconds long.
 
-**A wrong guess:** that the copies were the cause. They were what the logs showed, but a profile found every node busy decoding resent sketches.
+**A wrong guess:** that the copies were the whole cause. They were what the logs showed, but a profile found every node busy decoding resent sketches.
+
+Those runs began with under a minute of history. With nine minutes of it, two servers still copied the third every 20 s or so, as they are resent nothing during a copy and so
+fell behind again. When that run ended, 1 of 60 readings was short and measurements were often still too old. A copy is now followed by a rest ten times as long,
+up to 2 minutes. In the simulated fleet, a swamped server makes 3 slow copies in 5 minutes. The long run was not repeated.
 
 The price is that a host whose round trip is always over 1 s makes up for losses very slowly. Resends are still unmerged and go to each server apart,
 so a backlog costs several times what it did when fresh. Sending one for all servers would cut that, and was not built.

@@ -26,6 +26,9 @@ const STARTING_SECONDS: u64 = 30;
 const TOTALS_SECONDS: u64 = 600;
 /// A replica that falls behind again and again may be overloaded, and copies would add to that.
 const COPY_INTERVAL: Duration = Duration::from_secs(20);
+/// A slow copy is followed by a rest this many times as long, in which resends can do their work.
+const REST_PER_COPY: u32 = 10;
+const LONGEST_REST: Duration = Duration::from_secs(120);
 
 /// Figures about a [`History`], for metrics.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,6 +59,8 @@ pub struct History {
     meanwhile: Meanwhile,
     /// No copy begins before this.
     next_copy: Mono,
+    /// When the last copy began, until its rest has been set.
+    copy_began: Option<Mono>,
     /// The deltas that the peer had counted when it was chosen for the copy under way.
     offered: u64,
     /// Each job's requests since this replica started, with the last second that added to them.
@@ -85,6 +90,7 @@ impl History {
             copying: false,
             meanwhile: Meanwhile::default(),
             next_copy: Mono(0),
+            copy_began: None,
             offered: 0,
             totals: BTreeMap::new(),
             totalled: settled,
@@ -293,9 +299,13 @@ impl History {
         if self.is_filling() {
             return None;
         }
+        if let Some(began) = self.copy_began.take() {
+            let rest = (now.since(began) * REST_PER_COPY).min(LONGEST_REST);
+            self.next_copy = (began + COPY_INTERVAL).max(now + rest);
+        }
         let (peer, theirs) =
             self.comparison.poll(now, self.progress()).filter(|_| now >= self.next_copy)?;
-        (self.copying, self.next_copy) = (true, now + COPY_INTERVAL);
+        (self.copying, self.copy_began) = (true, Some(now));
         self.offered = theirs.admitted;
         Some(peer)
     }
@@ -309,7 +319,7 @@ impl History {
         let copy = copy.filter(|copy| copy.admission.admitted >= offered);
         match copy {
             Some(_) => self.counts.refills += 1,
-            None => (self.next_copy, self.meanwhile) = (Mono(0), Meanwhile::default()),
+            None => (self.copy_began, self.meanwhile) = (None, Meanwhile::default()),
         }
         let replaced = std::mem::replace(&mut self.state, copy?);
         // The ledger's tasks were sifted against the rosters that have just gone.

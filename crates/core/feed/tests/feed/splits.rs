@@ -191,3 +191,16 @@ fn resends_yield_while_receipts_are_slow_even_though_all_arrive() {
     heal(&mut fleet);
     assert_exact(&fleet, fleet.second() - 2, "once receipts are prompt");
 }
+
+#[test]
+fn a_replica_that_keeps_falling_behind_spends_little_of_its_time_on_slow_copies() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    fleet.copy_time = Duration::from_secs(9);
+    steady(&mut fleet, 10);
+    fleet.replicas[2].swamped = Some(0);
+    steady(&mut fleet, 300);
+    assert_eq!(fleet.replicas[2].history.counts().refills, 3);
+    fleet.replicas[2].swamped = None;
+    heal(&mut fleet);
+    assert_exact(&fleet, fleet.second() - 2, "once it keeps up");
+}
