@@ -106,7 +106,7 @@ impl Lessons {
     pub fn tolerable(&self, now: Mono, cautious: bool) -> f64 {
         let comfort = if cautious { self.comfort.min(CAUTIOUS_COMFORT) } else { self.comfort };
         // One that is near its target by itself keeps half of what slack it has.
-        let own = |quiet: View| (quiet.tail * SAME).min(quiet.tail.midpoint(1.0));
+        let own = |quiet: View| quiet.tail.midpoint(1.0).clamp(quiet.tail, quiet.tail * SAME);
         comfort.max(self.quiet(now).map_or(0.0, own))
     }
 

@@ -12,7 +12,7 @@ use super::{
     trial::{Purpose, Trial},
 };
 use crate::{
-    cap::{Basis, Cap, Hurt, MEAGRE},
+    cap::{Basis, Cap, Hurt, LONG_MEMORY, MEAGRE},
     notices::{Topic, amount},
 };
 
@@ -100,7 +100,9 @@ impl Search {
         };
         let due = host.now.since(cap.settled) >= SETTLE && cap.hurt.is_none_or(allowed);
         let calm = || host.services.values().all(|it| it.near_misses(NEAR_MISS_WINDOWS) == 0);
-        (due && (cap.strikes <= 1 || calm()))
+        // Near misses that go on for long may be a service's own, which only a trial can show.
+        let fresh = cap.hurt.is_some_and(|hurt| host.now.since(hurt.at) < LONG_MEMORY);
+        (due && (cap.strikes <= 1 || !fresh || calm()))
             .then(|| Trial::new(suspect(job, cap, level), Purpose::Probe, level, cap.level()))
     }
 }

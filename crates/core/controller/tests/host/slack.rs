@@ -50,3 +50,17 @@ fn a_service_near_its_target_by_itself_keeps_some_slack() {
     let (bad, _, harmless) = beside_two_jobs(near_its_target, 0.5);
     assert!(bad <= 18.0 && harmless > 0.9, "{bad} {harmless}");
 }
+
+#[test]
+fn near_misses_of_a_services_own_hold_no_job_for_good() {
+    for seed in 1..=SEEDS {
+        let mut world = World::new(seed, 1000.0);
+        world.run(20.0);
+        let job = world.add(CPU, 3.0);
+        assert!(world.run(1500.0)[&job] < 0.5);
+        (world.late_share, world.job(job).harm) = (0.004, 0.0);
+        world.run(3000.0);
+        let speed = world.run(600.0)[&job];
+        assert!(speed > 0.95, "seed {seed}: {speed}");
+    }
+}
