@@ -62,6 +62,8 @@ pub struct Stage {
     pub counted_hosts: Vec<String>,
     /// How many of those spans end in each second.
     pub spans_per_second: u64,
+    /// A job that makes as many, but drops those that it cannot export in time.
+    pub lossy_counter: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

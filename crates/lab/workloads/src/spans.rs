@@ -22,7 +22,7 @@ use tailbound_sketch::{Recorder, Summary};
 
 use crate::{
     flags::{self, unix_now},
-    otlp::{Exporter, Span},
+    otlp::{Exporter, Span, SpanQueue},
 };
 
 /// The flags of `lab spans`.
@@ -49,6 +49,9 @@ pub struct Options {
     /// Stop after this many seconds' spans.
     #[arg(long)]
     seconds: Option<u64>,
+    /// Drop spans as an SDK does: when OTEL_BSP_MAX_QUEUE_SIZE are waiting, or an export fails.
+    #[arg(long, conflicts_with = "batch")]
+    lossy: bool,
 }
 
 /// What tells one source's spans from another's.
@@ -139,6 +142,9 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<()> {
 
     let seconds = until_stopped(from..to, || stop.load(Relaxed).then(|| unix_now().as_secs()));
     let mut spans = seconds.flat_map(|second| source.spans(second)).peekable();
+    if options.lossy {
+        return send_through_queue(exporter, spans);
+    }
     let mut batch = Vec::new();
     while let Some(first) = spans.next() {
         batch.clear();
@@ -152,6 +158,16 @@ pub(crate) fn run(options: &Options) -> anyhow::Result<()> {
     let to = Some(batch.last().map_or(from, |last| last.end.as_secs() + 1));
     println!("{}", serde_json::to_string(&Sent { to, ..sent })?);
     Ok(())
+}
+
+fn send_through_queue(exporter: Exporter, spans: impl Iterator<Item = Span>) -> anyhow::Result<()> {
+    let (queue, thread) = SpanQueue::start(exporter);
+    for span in spans {
+        thread::sleep(span.end.saturating_sub(unix_now()));
+        queue.push(span);
+    }
+    queue.close();
+    thread.join().ok().context("the export thread panicked")
 }
 
 #[cfg(test)]

@@ -48,6 +48,8 @@ pub enum Fault {
     OldDisk,
     /// The same with an empty disk.
     EmptyDisk,
+    /// Bulky writes fill the log twice over: first with a follower dead, then through a power loss of all.
+    LogWrap,
     /// The leader dies and is removed, and a new server with its name joins.
     ServerReplace,
     /// A copy of the leader starts on another machine, and then the first is cut off and comes back.
@@ -64,6 +66,8 @@ pub enum Fault {
     RelayDeaf,
     /// Each relay in turn is revoked while it runs, and then enrolled again.
     RelayRevoke,
+    /// All relays run for only a tenth of the time, while a follower restarts and copies the history.
+    RelaysCrawl,
     /// All relays are killed.
     RelaysDown,
     /// Each agent is killed in turn.

@@ -2,13 +2,14 @@
 
 use std::{ops::Range, slice};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::RngExt;
 use serde_json::json;
+use tokio::task::JoinSet;
 
 use super::{catalogue::Fault, clocks, rig::Rig};
 use crate::{
-    history::{Condition, Request},
+    history::{Condition, Journal, Request},
     record::Api,
     sleep,
 };
@@ -36,6 +37,9 @@ const LASTING_OUTAGE: Range<f64> = 145.0..155.0;
 /// Long enough that the first windows come as a backlog of minutes.
 const LASTING_SPLIT: Range<f64> = 310.0..330.0;
 const BACKLOG_SPEED: f64 = 10.0;
+/// With 60 kB each, these are more than a server's log holds between two snapshots.
+const BULKY_WRITES: usize = 1000;
+const BULKY_WRITERS: usize = 10;
 const CLOCK_ERROR_SECONDS: Range<f64> = 120.0..600.0;
 /// Within half a second of fleet time, a host counts each span in the second of its timestamp.
 const CLOCK_DRIFT_SECONDS: Range<f64> = 0.3..0.45;
@@ -52,13 +56,7 @@ impl Fault {
             Self::LeaderPause => pause(rig, leader, LONG).await,
             Self::LeaderStutter => blink(rig, &servers, pause).await,
             Self::LeaderFlap => blink(rig, &servers, isolate).await,
-            Self::FollowersStall => {
-                for seconds in [BLINK, BLINK, RESTART, LONG] {
-                    pause(rig, followers, seconds).await?;
-                    rig.wait(BLINK).await;
-                }
-                Ok(())
-            }
+            Self::FollowersStall => stall(rig, followers).await,
             Self::MinorityDown => kill(rig, minority, LONG).await,
             Self::MajorityDown => strand(rig, majority, minority).await,
             Self::MinorityPartition => isolate(rig, minority, LONG).await,
@@ -89,6 +87,7 @@ impl Fault {
                 catch_up(rig, LASTING_OUTAGE).await
             }
             Self::OldDisk | Self::EmptyDisk => amnesia(rig, &servers, self == Self::OldDisk).await,
+            Self::LogWrap => wrap_log(rig, api, &servers).await,
             Self::ServerReplace => replace(rig, leader).await,
             Self::Namesake => namesake(rig, leader).await,
             Self::RollingRestart => roll(rig, api, &[servers, relays, hosts].concat()).await,
@@ -102,6 +101,7 @@ impl Fault {
                 Ok(())
             }
             Self::RelayRevoke => in_turn(rig, &relays, LONG, revoke).await,
+            Self::RelaysCrawl => crawl(rig, &relays, &followers[..1]).await,
             Self::RelaysDown => strand(rig, &relays, &hosts).await,
             Self::AgentKill => in_turn(rig, &hosts, RESTART, kill).await,
             Self::AgentPause => in_turn(rig, &hosts, LONG, pause).await,
@@ -132,6 +132,14 @@ async fn pause(rig: &mut Rig, nodes: &[String], seconds: Range<f64>) -> Result<(
     rig.pause(nodes)?;
     rig.wait(seconds).await;
     rig.resume(nodes)
+}
+
+async fn stall(rig: &mut Rig, nodes: &[String]) -> Result<()> {
+    for seconds in [BLINK, BLINK, RESTART, LONG] {
+        pause(rig, nodes, seconds).await?;
+        rig.wait(BLINK).await;
+    }
+    Ok(())
 }
 
 async fn isolate(rig: &mut Rig, nodes: &[String], seconds: Range<f64>) -> Result<()> {
@@ -165,6 +173,57 @@ async fn cold_start(rig: &mut Rig, servers: &[String], host: &[String]) -> Resul
     power_loss(rig, servers, BLINK).await?;
     rig.wait(0.0..0.4).await;
     pause(rig, host, LONG).await
+}
+
+/// The follower can catch up only by a snapshot, and the power fails while old entries make way.
+async fn wrap_log(rig: &mut Rig, api: &Api, servers: &[String]) -> Result<()> {
+    let name = format!("bulky-{}", rig.random.random::<u32>());
+    // These writes would be most of the history. The other clients' lie between them in the log.
+    let mut unrecorded = api.clone();
+    unrecorded.journal = Journal::create("/dev/null".as_ref())?;
+    rig.kill(&servers[1..2])?;
+    api.in_time("bulky writes", write_bulk(&unrecorded, &name, 0)).await??;
+    rig.restart(&servers[1..2])?;
+    let outage = async {
+        rig.wait(LAG).await;
+        power_loss(rig, servers, BLINK).await
+    };
+    let writes = api.in_time("more bulky writes", write_bulk(&unrecorded, &name, BULKY_WRITES));
+    tokio::try_join!(async { writes.await? }, outage)?;
+    api.in_time(&name, unrecorded.settle(&Request::stop(&name))).await.map(drop)
+}
+
+/// Deploys version after version of a job that no host may run, marking them from `first` on.
+async fn write_bulk(api: &Api, name: &str, first: usize) -> Result<()> {
+    for first in (first..first + BULKY_WRITES).step_by(BULKY_WRITERS) {
+        let write = |mark| {
+            let spec = json!({
+                "name": name, "command": ["true"], "require": { "host": "none" },
+                "env": { "BULK": format!("{mark:060000}") },
+            });
+            let request = Request { key: Some(format!("{name}-{mark}")), ..Request::submit(spec) };
+            let api = api.clone();
+            async move { api.settle(&request).await }
+        };
+        let writes: JoinSet<_> = (first..first + BULKY_WRITERS).map(write).collect();
+        for outcome in writes.join_all().await {
+            ensure!(outcome.success().is_some(), "a bulky write gave {outcome:?}");
+        }
+    }
+    Ok(())
+}
+
+/// Receipts come late, so hosts resend, and the follower needs what passes during its copy.
+async fn crawl(rig: &mut Rig, relays: &[String], follower: &[String]) -> Result<()> {
+    rig.kill(follower)?;
+    for round in 0..3 * BLINKS {
+        if round == BLINKS {
+            rig.restart(follower)?;
+        }
+        pause(rig, relays, ONE_REPORT).await?;
+        sleep(ONE_REPORT.end / 10.0).await;
+    }
+    Ok(())
 }
 
 async fn replace(rig: &mut Rig, server: &[String]) -> Result<()> {

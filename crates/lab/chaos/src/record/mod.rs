@@ -77,8 +77,10 @@ impl Recorder {
         recorder.repeat(5.0, 4, &clients, move |clients| clients.deploy_shared(shared.clone()));
         let shared = recorder.residents.stage.shared_job.clone();
         recorder.repeat(0.1, 16, &clients, move |clients| clients.read_version(shared.clone()));
-        for (every, seconds) in LATENCY_READS {
-            let counter = recorder.residents.counter.clone();
+        let reads = LATENCY_READS.map(|read| (&recorder.residents.counter, read));
+        let lossy = (&recorder.residents.stage.lossy_counter, LATENCY_READS[0]);
+        for (counter, (every, seconds)) in reads.into_iter().chain([lossy]) {
+            let counter = counter.clone();
             recorder
                 .repeat(every, 8, &clients, move |it| it.read_latency(counter.clone(), seconds));
         }

@@ -28,6 +28,8 @@ const BREACH_GAP_SECONDS: f64 = 1.0;
 const SPANS_PER_SECOND: u64 = 500;
 /// Nothing listens on it. It keeps a lost host's counter from being replaced beside another one.
 const COUNTER_PORT: u16 = 7499;
+/// It overflows in most pauses of an agent, even those that an exporter outwaits.
+const LOSSY_QUEUE: u64 = 2 * SPANS_PER_SECOND;
 
 pub struct Residents {
     pub jobs: Vec<String>,
@@ -43,7 +45,7 @@ pub struct Residents {
 }
 
 impl Residents {
-    /// Puts a loaded service on every host, a hog on every other one, one counter across hosts,
+    /// Puts a loaded service on every host, a hog on every other one, two counters across hosts,
     /// and the shared job.
     pub async fn admit(api: &Api, run: &str, options: &Options) -> Result<Self> {
         let hosts = api.hosts().await?;
@@ -60,6 +62,7 @@ impl Residents {
             breach_delay: BREACH_DELAY.as_secs_f64(),
             spans_per_second: SPANS_PER_SECOND * counted_hosts.len() as u64,
             counted_hosts,
+            lossy_counter: format!("{run}-lossy"),
         };
         let counter = json!({
             "name": format!("{run}-counter"), "replicas": stage.counted_hosts.len(),
@@ -68,6 +71,11 @@ impl Residents {
             "cpu": 0.05, "memory": "64MiB", "require": { label: steady },
             "ports": { "only": COUNTER_PORT },
         });
+        let mut lossy = counter.clone();
+        lossy["name"] = stage.lossy_counter.clone().into();
+        lossy["command"].as_array_mut().expect("it is a list").push("--lossy".into());
+        lossy["env"] = json!({ "OTEL_BSP_MAX_QUEUE_SIZE": LOSSY_QUEUE.to_string() });
+        lossy["ports"]["only"] = (COUNTER_PORT - 1).into();
         let (jobs, shared, breached, contested, load) = Default::default();
         let mut residents =
             Self { jobs, counter: name(&counter), shared, stage, breached, contested, load };
@@ -100,6 +108,7 @@ impl Residents {
             residents.breached.push((host, address));
         }
         residents.start(api, counter).await?;
+        residents.start(api, lossy).await?;
         residents.shared = json!({
             "name": residents.stage.shared_job, "command": ["sleep", "100000"], "replicas": 2,
             "class": "reserved", "cpu": 0.001, "memory": "16MiB",

@@ -243,3 +243,24 @@ fn a_window_must_count_each_span_once() {
     assert_eq!(short_after(Condition::Down, 1.0), ["latency counts"]);
     assert_eq!(short_after(Condition::Stopped, 0.5), ["latency counts"]);
 }
+
+#[test]
+fn spans_that_a_task_dropped_must_show_in_the_coverage() {
+    let read = |count, coverage| broken(|it| it.window_of("lossy", END + 1.0, 20, count, coverage));
+    assert_eq!(read(SPANS - 1, 0.5), NONE);
+    assert_eq!(read(SPANS - 1, 1.0), ["latency counts"]);
+    assert_eq!(read(SPANS + 1, 1.0), ["latency counts"]);
+}
+
+#[test]
+fn coverage_must_come_back_after_a_brief_pause() {
+    let after_pause = |seconds: Time, coverage| {
+        broken(|story| {
+            story.spell(HOST, Condition::Paused, 20.0..20.0 + seconds);
+            (20..28).for_each(|second| story.window(END + 1.0, second, SPANS, coverage));
+        })
+    };
+    assert_eq!(after_pause(3.0, 1.0), NONE);
+    assert_eq!(after_pause(3.0, 0.5), ["latency counts"]);
+    assert_eq!(after_pause(7.0, 0.5), NONE);
+}

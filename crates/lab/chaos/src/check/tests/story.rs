@@ -45,6 +45,7 @@ impl Story {
             breach_delay: 0.3,
             counted_hosts: vec![HOST.into()],
             spans_per_second: SPANS,
+            lossy_counter: "lossy".into(),
         };
         story.add(1.0, Entry::Began(stage));
         story.window(END + 1.0, 5, SPANS, 1.0);
@@ -118,8 +119,12 @@ impl Story {
     }
 
     pub fn window(&mut self, read_at: Time, start: u64, count: u64, coverage: f64) {
+        self.window_of("counter", read_at, start, count, coverage);
+    }
+
+    pub fn window_of(&mut self, job: &str, read_at: Time, start: u64, count: u64, coverage: f64) {
         let body = json!({ "windows": [{ "start": start, "count": count, "coverage": coverage }] });
-        self.answer(read_at, Request::get("/v1/jobs/counter/latency"), 200, body);
+        self.answer(read_at, Request::get(format!("/v1/jobs/{job}/latency")), 200, body);
     }
 
     pub fn spell(&mut self, node: &str, condition: Condition, during: Range<Time>) {
