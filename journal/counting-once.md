@@ -93,7 +93,7 @@ ran on 3 cores, of which it needs over 2. Its servers and relays shared one of t
 |---|--:|---|
 | Before | 16 | Measurements still too old for admission, and 59 of 60 readings short |
 | A copy is given the bundles that came during it, and resends get a quarter of a relay's queue | 13 | No reading short, but measurements were too old until just before that |
-| **Also, only a receipt within 1 s counts as success** | 6 | Exact. Measurements were fresh while most of the backlog was still to come |
+| **Also, only a receipt within 1 s counts as success** | 6 | Resends had stopped, and no reading was wrong or short. Measurements were fresh while most of the backlog was still to come |
 
 Each change breaks one loop:
 
@@ -107,7 +107,11 @@ Each change breaks one loop:
 
 Those runs began with under a minute of history. With nine minutes of it, two servers still copied the third every 20 s or so, as they are resent nothing during a copy and so
 fell behind again. When that run ended, 1 of 60 readings was short and measurements were often still too old. A copy is now followed by a rest ten times as long,
-up to 2 minutes. In the simulated fleet, a swamped server makes 3 slow copies in 5 minutes. The long run was not repeated.
+up to 2 minutes. In the simulated fleet, a swamped server makes 3 slow copies in 5 minutes. The long run was not repeated. The short one was, on a busier
+machine: it made 8 copies and ended with no reading short, but with resends still going and ages near the limit. A reading covers only recent windows.
+
+In three of these five runs, the old program's among them, a few readings during the recovery were off by less than a task's window, in soaks that had replaced tasks. That
+would fit a task that sent twice while another was missing, but we did not trace them.
 
 The price is that a host whose round trip is always over 1 s makes up for losses very slowly. Resends are still unmerged and go to each server apart,
 so a backlog costs several times what it did when fresh. Sending one for all servers would cut that, and was not built.
