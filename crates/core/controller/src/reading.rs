@@ -56,6 +56,8 @@ pub struct PortReading {
     pub suspects: u64,
     /// Requests whose replies were held back after their first packet.
     pub stalls: Vec<crate::Stall>,
+    /// Whether the spans that those found may not have been theirs.
+    pub stalls_in_doubt: bool,
     /// For how long several connections have waited, with no reply on any.
     pub stuck_for: Duration,
     /// If requests share connections and find every worker busy, how long a slow one probably takes.

@@ -66,7 +66,7 @@ pub(crate) fn find_stalls(windows: &Windows, targets: &[Target], warm: i64) -> O
         let pooled = || 0..i64::from(habit.seconds);
         let missed: u64 = pooled().filter_map(count).map(|count| count.missed).sum();
         let mostly = 2 * pooled().filter_map(stalled).sum::<u64>() > missed;
-        Some(Recurring { stalled: mostly, ..habit })
+        Some(Recurring { stalled: mostly, sure: habit.sure && !windows.stalls_in_doubt, ..habit })
     }))
 }
 

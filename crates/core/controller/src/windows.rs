@@ -74,6 +74,8 @@ impl Window {
 
 #[derive(Debug, Default)]
 pub(crate) struct Windows {
+    /// Whether the latest stalls may not have been of requests.
+    pub stalls_in_doubt: bool,
     all: BTreeMap<i64, Window>,
     /// For the latest windows: the mean use, and the seconds that it covers.
     used: BTreeMap<i64, (Use, f64)>,
@@ -114,6 +116,9 @@ impl Windows {
     }
 
     pub fn add_doubtful(&mut self, window: i64, port: &PortReading) {
+        if !port.stalls.is_empty() {
+            self.stalls_in_doubt = port.stalls_in_doubt;
+        }
         if port.overdue + port.suspects > 0 {
             let window = self.all.entry(window).or_default();
             window.overdue += port.overdue;

@@ -167,7 +167,7 @@ impl Timing {
         port.workers.add(&spans);
         port.spans += spans.len();
         port.exchanges.stalls.take_new().into_iter().for_each(|it| port.pairing.defer(it));
-        let Paired { requests, suspects } = port.pairing.settle(wall, &spans);
+        let Paired { requests, suspects, stalls_in_doubt } = port.pairing.settle(wall, &spans);
         let stalls = port.exchanges.stalls.settle(wall, &requests);
         let requests = requests.iter().map(|request| (request.answered, request.took, false));
         port.timed.record(Clocks { now, wall, fleet: wall }, requests);
@@ -176,6 +176,7 @@ impl Timing {
             timed: port.timed.take(),
             suspects,
             stalls,
+            stalls_in_doubt,
             stuck_for,
             likely_tail: port.review(now, wall),
             ..PortReading::default()

@@ -70,6 +70,8 @@ pub struct Paired {
     pub requests: Vec<Exchange>,
     /// How many late ones found a span that may not have been theirs.
     pub suspects: u64,
+    /// Whether the same goes for the replies that have lately stalled.
+    pub stalls_in_doubt: bool,
 }
 
 /// One task's spans and exchanges that have yet to be paired.
@@ -97,6 +99,8 @@ pub struct Pairing {
     achieved: Share,
     /// The late exchanges that found a span, among all that the timely ones left over.
     explained: Share,
+    /// The same for the stalled ones.
+    stalls_explained: Share,
     /// When spans first came. Until some could have been given up on, that share means nothing.
     first_span: Option<Duration>,
 }
@@ -118,6 +122,7 @@ impl Pairing {
             possible: Share::default(),
             achieved: Share::default(),
             explained: Share::default(),
+            stalls_explained: Share::default(),
             first_span: None,
         }
     }
@@ -146,7 +151,7 @@ impl Pairing {
             self.serial = self.serial.wrapping_add(1);
             self.spans.insert((start, self.serial), end);
         }
-        let (unclaimed, unfounded) = self.expire(now);
+        let (unclaimed, unfounded, unfounded_stalls) = self.expire(now);
 
         let mut requests = Vec::new();
         let earliest = spans.iter().map(|&(start, _)| start).min().unwrap_or(Duration::MAX);
@@ -160,7 +165,10 @@ impl Pairing {
                 push_bounded(&mut self.unpaired, exchange);
             }
         }
-        requests.extend(claim_left_over(&mut self.spans, &mut self.stalled, STALLED_DRIFT, now));
+        let stalled = claim_left_over(&mut self.spans, &mut self.stalled, STALLED_DRIFT, now);
+        let left_over = stalled.len() + unclaimed + unfounded_stalls;
+        let stalls_in_doubt = !self.stalls_explained.is_enough_with(stalled.len(), left_over);
+        requests.extend(stalled);
         let timely = requests.len();
         self.remember(&requests);
         requests.extend(claim_left_over(&mut self.spans, &mut self.late, DRIFT, now));
@@ -172,11 +180,11 @@ impl Pairing {
         let certain =
             self.explained.is_enough_with(counted, counted + unclaimed + unfounded) && seasoned;
         if !self.achieved.is_enough_with(requests.len(), requests.len() + unclaimed) {
-            return Paired::default();
+            return Paired { stalls_in_doubt, ..Paired::default() };
         }
         let suspects = requests.extract_if(timely.., |late| !certain || self.was_overtaken(late));
         let suspects = suspects.count() as u64;
-        Paired { requests, suspects }
+        Paired { requests, suspects, stalls_in_doubt }
     }
 
     fn remember(&mut self, timely: &[Exchange]) {
@@ -201,9 +209,10 @@ impl Pairing {
             && last.is_some_and(|timely| timely.opened > late.opened + OVERTAKING)
     }
 
-    /// Returns how many spans and late exchanges it gave up on. The wall clock may also have stepped back.
-    fn expire(&mut self, now: Duration) -> (usize, usize) {
-        let held = (self.spans.len(), self.late.len());
+    /// Returns how many spans, late exchanges and stalled ones it gave up on. The wall clock may also
+    /// have stepped back.
+    fn expire(&mut self, now: Duration) -> (usize, usize, usize) {
+        let held = (self.spans.len(), self.late.len(), self.stalled.len());
         for queue in [&mut self.fresh, &mut self.unpaired, &mut self.stalled, &mut self.late] {
             while queue.pop_front_if(|old| now.abs_diff(old.answered) > PATIENCE).is_some() {}
         }
@@ -214,7 +223,7 @@ impl Pairing {
         {
             self.spans.pop_first();
         }
-        (held.0 - self.spans.len(), held.1 - self.late.len())
+        (held.0 - self.spans.len(), held.1 - self.late.len(), held.2 - self.stalled.len())
     }
 }
 

@@ -58,12 +58,25 @@ impl Traffic {
         self
     }
 
-    /// The stalls in a second. No request may be found late otherwise, as that would throttle.
-    fn stall_rate(mut self) -> f64 {
+    /// Adds spans of work that does not come through the port.
+    fn with_consumer(mut self, rate: u32) -> Self {
+        let starts = (0..rate * SECONDS).map(|count| START + 1000 * MS * count / rate);
+        self.spans.extend(starts.map(|start| (start, start + MS)));
+        self
+    }
+
+    /// The stalls in a second.
+    fn stall_rate(self) -> f64 {
+        self.follow().0
+    }
+
+    /// Also says whether they were in doubt in the last second of traffic. No request may be found
+    /// late otherwise, as that would throttle.
+    fn follow(mut self) -> (f64, bool) {
         self.packets.sort_by_key(|&(at, _)| at);
         self.spans.sort_by_key(|&(_, end)| end);
         let (mut exchanges, mut pairing) = (Exchanges::default(), Pairing::new(TARGET.latency));
-        let mut stalls = Vec::new();
+        let (mut stalls, mut in_doubt) = (Vec::new(), false);
         for now in (0..10 * (SECONDS + 5)).map(|tick| START + TICK * tick) {
             let seen = self.packets.partition_point(|&(at, _)| at <= now);
             let ended = self.packets.drain(..seen).filter_map(|(at, it)| exchanges.follow(at, &it));
@@ -73,10 +86,11 @@ impl Traffic {
             let paired = pairing.settle(now, self.spans.drain(..arrived).as_slice());
             assert!(paired.requests.iter().all(|request| request.took <= TARGET.latency));
             stalls.extend(exchanges.stalls.settle(now, &paired.requests));
+            in_doubt |= paired.stalls_in_doubt && (now - START).as_secs() + 1 == u64::from(SECONDS);
             exchanges.sweep(now);
         }
         assert!(stalls.iter().all(|stall| *stall == Stall { first: MS, whole: 42 * MS }));
-        stalls.len() as f64 / f64::from(SECONDS)
+        (stalls.len() as f64 / f64::from(SECONDS), in_doubt)
     }
 }
 
@@ -84,8 +98,9 @@ impl Traffic {
 fn a_body_that_waits_for_the_acknowledgement_of_its_headers_is_found() {
     for (whole, stalled, polls) in [(0, 40, 0), (0, 200, 20), (200, 6, 40), (3000, 90, 0)] {
         let traffic = Traffic::default().with(whole, WHOLE, true).with(stalled, NAGLE, true);
-        let found = traffic.with(polls, &[(700, 0, 300)], false).stall_rate() / f64::from(stalled);
-        assert!((0.85..=1.0).contains(&found), "{whole}, {stalled}, {polls}: {found}");
+        let (rate, in_doubt) = traffic.with(polls, &[(700, 0, 300)], false).follow();
+        let found = rate / f64::from(stalled);
+        assert!((0.85..=1.0).contains(&found) && !in_doubt, "{whole}, {stalled}, {polls}: {found}");
     }
 }
 
@@ -110,6 +125,26 @@ fn stalls_without_spans_are_not_requests() {
     for rate in [0, 40, 2000] {
         let messages = Traffic::default().with(rate, WHOLE, true).with(50, NAGLE, false);
         assert_eq!(messages.stall_rate(), 0.0, "{rate}");
+    }
+}
+
+#[test]
+fn stalls_that_find_the_spans_of_other_work_are_in_doubt() {
+    for (whole, stalled, consumed) in [(200, 20, 30), (200, 20, 3), (40, 2, 5), (2000, 50, 100)] {
+        let traffic = Traffic::default().with(whole, WHOLE, true).with(stalled, NAGLE, false);
+        let (rate, in_doubt) = traffic.with_consumer(consumed).follow();
+        assert!(rate > 0.0 && in_doubt, "{whole}, {stalled}, {consumed}: {rate}");
+    }
+}
+
+#[test]
+fn stalls_in_doubt_put_the_promise_at_risk_and_do_not_break_it() {
+    let mut world = World::new(1, 40.0);
+    world.port.stalls = vec![Stall { first: MS, whole: 42 * MS }; 4];
+    for in_doubt in [true, false] {
+        world.port.stalls_in_doubt = in_doubt;
+        world.run(20.0);
+        assert_eq!(world.controller.residents()[0].recurring.map(|it| it.sure), Some(!in_doubt));
     }
 }
 
