@@ -12,7 +12,7 @@ service by 35%, 198 windows of 600 were bad.
 ## Method
 
 A *set* is eight services, at 25 to 3,000 requests a second, each beside a harmless job and one that slows it by 0 to 150%: 56 cases, of five seeds and 600 s each.
-A case holds by the benchmark's rule. Commit 6aef004 has every rule below behind a switch, and the sets in `tests/host/xp.rs`. All figures are modelled.
+A case holds by the benchmark's rule. Commit 6aef004 has every rule below behind a switch, and the sets in `tests/host/xp.rs`. Figures are modelled unless stated.
 
 | Set | Services | Used for |
 |---|---|---|
@@ -60,6 +60,23 @@ With the lag, before and after:
 | Spans | 39, then 42 | 3.2%, then 1.0% | 0.65, then 0.59 | 0.93, then 0.97 |
 | Tight | 8, then 9 | 20%, then 8.6% | 0.45, then 0.31 | 0.83, then 0.82 |
 | New | 25, then 42 | 4.6%, then 0.8% | 0.71, then 0.60 | 0.93, then 0.96 |
+
+A model-run review then found that near misses could hold a job for good after it had become harmless, if the service had a few misses of its own. They now bar probes only
+while a verdict is fresh (faca828). Three more ways to convict sooner beside a queue each held the same 46, and were not committed.
+
+## On a real host
+
+Cache interference was too weak and erratic on the machine to build this case from the lab's programs. So the harm was staged, and all else was real. A Python service
+with one thread and an unchanged SDK took 400 requests a second, with a target of 12 ms and a p99 of 6 to 8 ms alone. Its 1.1 ms handler slowed by up to half with the progress
+of one of two busy loops, which it read from shared memory. The builds ran in turn on an idle machine, for the first 60 s after the jobs came. The scripts were not kept.
+
+| Build | Bad windows of 20, three seeds | Late requests | Harmful job kept | Harmless job kept |
+|---|---|---|---|---|
+| a9ba68d | 14, 17, 19 | 2.5-3.5% | 0.63-0.73 | 0.32-0.53 |
+| faca828 | 4, 3, 2 | 0.35-0.45% | 0.20-0.40 | 0.76-0.87 |
+
+In the two old runs whose events we read, the culprit was acquitted each time, "and every service kept its slack", and the harmless job was once convicted.
+The new build still breaks windows while it settles, and a run of ten minutes was not made.
 
 ## What is still weak
 
