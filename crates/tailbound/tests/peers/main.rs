@@ -14,3 +14,4 @@ mod knobs;
 mod otel;
 mod python;
 mod queueing;
+mod tap;
