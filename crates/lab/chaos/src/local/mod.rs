@@ -2,6 +2,7 @@
 
 mod catalogue;
 mod clocks;
+mod cpus;
 mod disks;
 mod faults;
 mod network;

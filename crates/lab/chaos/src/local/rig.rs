@@ -14,14 +14,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
-use rustix::{
-    process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
-    thread::{CpuSet, sched_getaffinity},
-};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tailbound_devcluster::{Cluster, Config, NodeOptions};
 use tokio::process::{Child, Command};
 
-use super::{Options, clocks, disks::Disk, execute, network::Network, output, scratch};
+use super::{Options, clocks, cpus::Cpus, disks::Disk, execute, network::Network, output, scratch};
 use crate::{
     history::{Condition, Entry, Journal},
     record::STEADY_CLOCK,
@@ -64,16 +61,19 @@ impl Rig {
         for server in &servers {
             disks.insert(server.clone(), Disk::create(server, &dir.join(server))?);
         }
+        let cpus = Cpus::choose()?;
         let mut config = Config {
             dir: Some(dir),
             servers: servers.len(),
             relays: RELAYS,
             hosts: HOSTS,
-            host_cpus: host_cpus()?,
+            host_cpus: (0..HOSTS).map(|host| cpus.of_host(host).to_string()).collect(),
             ..Config::new(options.program.clone().map_or_else(env::current_exe, Ok)?)
         };
         for node in &nodes {
             let mut prefix = vec!["nsenter".into(), format!("--net={}", Network::namespace(node))];
+            let allowed = if hosts.contains(node) { cpus.all() } else { cpus.without_hogs() };
+            prefix.extend(["taskset".into(), "--cpu-list".into(), allowed]);
             let mut args = Vec::new();
             if hosts[..STEADY_HOSTS].contains(node) {
                 args.push(format!("--label={}={}", STEADY_CLOCK.0, STEADY_CLOCK.1));
@@ -89,8 +89,11 @@ impl Rig {
         let witness = |host: &String| {
             Witness::start(host, Network::namespace(host).as_ref(), journal.clone())
         };
+        let cluster = Cluster::start(config).await?;
+        let (clients, this) = (cpus.without_hogs(), std::process::id().to_string());
+        execute("taskset", ["--all-tasks", "--pid", "--cpu-list", &clients, &this])?;
         Ok(Self {
-            cluster: Cluster::start(config).await?,
+            cluster,
             _witnesses: hosts.iter().map(witness).collect::<Result<_>>()?,
             random: Xoshiro256PlusPlus::seed_from_u64(options.seed),
             cut_off: Vec::new(),
@@ -270,14 +273,4 @@ impl Rig {
         }
         Ok(())
     }
-}
-
-/// One CPU for each host, chosen at random so that concurrent runs seldom share them.
-fn host_cpus() -> Result<Vec<String>> {
-    let allowed = sched_getaffinity(None)?;
-    let mut cpus: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect();
-    cpus.shuffle(&mut rand::rng());
-    // On a machine with two, this still parts the hosts that have hogs.
-    let cpu_of = |host: usize| cpus[[0, 2, 1, 3][host] % cpus.len()].to_string();
-    Ok((0..HOSTS).map(cpu_of).collect())
 }
