@@ -100,7 +100,7 @@ async fn a_dev_cluster_is_found_removed_and_started_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_dev_cluster_starts_again_with_the_nodes_that_were_forgotten() {
+async fn dev_starts_again_with_the_nodes_that_were_forgotten() {
     let home = tempfile::tempdir().unwrap();
     let (mut first, _) = dev(home.path()).await;
     for line in [

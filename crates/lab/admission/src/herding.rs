@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use serde_json::json;
 use tailbound_devcluster::{Cluster, Config};
 use tokio::{sync::watch, time::sleep};
 
-use crate::rig::{submit, until};
+use crate::rig::{own_cpus, submit, until};
 
 const HOSTS: usize = 6;
 const HOT_HOSTS: [&str; 2] = ["host-1", "host-2"];
@@ -31,7 +31,8 @@ pub struct Options {
 }
 
 pub async fn run(options: &Options) -> Result<bool> {
-    let host_cpus = (0..HOSTS).map(|cpu| cpu.to_string()).collect();
+    let host_cpus: Vec<_> = own_cpus().iter().take(HOSTS).map(usize::to_string).collect();
+    ensure!(host_cpus.len() == HOSTS, "this trial needs {HOSTS} CPUs, one for each host");
     let config =
         Config { relays: 1, hosts: HOSTS, host_cpus, ..Config::new(std::env::current_exe()?) };
     let mut cluster = Cluster::start(config).await?;
