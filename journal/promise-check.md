@@ -157,6 +157,35 @@ seconds around the copy are settled. The regression test is `a_silent_host_is_st
 `cold-start` is this very fault, and none of this pass's five runs of it on one machine showed it before the fix. So runs 401 and 402 show
 that the fix broke nothing they check, and the evidence that it works is the test. The ten-machine run was not repeated.
 
+## A fourth pass
+
+Hosts had begun to vouch for late seconds, the feed had new rules for an overload, and the log had become a ring.
+
+| Promise | Check | Found |
+|---|---|---|
+| `coverage` shows spans that an SDK dropped | A second counter, with a bounded queue. The first never drops one, so no wrong vouch could have shown | **One bug** |
+| Coverage comes back after a brief pause | Each such window must be read at a coverage of 1 | Nothing |
+| Writes survive snapshots and the reuse of the log's room | `log-wrap` | Nothing |
+| Counts heal after slow receipts | `relays-crawl`. It starves relays of time, and is no overload by volume | Nothing |
+| A limit that the kernel refuses is set later | None here. The floor's tests cover it | |
+
+Only 9 to 19 breaches in a run used to meet a hog at full speed. With the servers, relays and clients kept off the hogs' CPUs, 75 and 98 did.
+
+[The results](../docs/fault-runs.md#results) have the four runs of 5870183. Of four trials before them, two passed and two stopped on our own mistakes:
+a clash of flags, and bulky writes sent one at a time. The report's count of short lossy windows includes those that a split hid until
+the reader had moved on. In the two full runs, 35 and 42 were short by dropped spans.
+
+Searching the logs showed what no check looks for: a leader's planning lane can poll a timer after its runtime has shut down, and panics on the way out.
+
+### The second in which an agent wakes
+
+Both full runs passed, and the fourth run failed. An agent was paused for 2.3 s and woke 0.108 s into a second. The counter's queue was full, and its
+spans of that second start at 0.1 s, so it dropped six. The two windows before said 0.5, and this one said 1.
+
+We traced it by reading. The host doubts a task until one second after its exporter is heard again, but closes a window 1.25 s after its start. So a second
+in whose first quarter the agent wakes is closed as timely, and the rule on full queues is skipped. The counter sends nothing in a second's
+first tenth, which is partly why the other pauses missed it.
+
 ## False alarms
 
 - The lab's service timed a breach by its wall clock, so a clock step ended the breach early and the hog was rightly let go.
