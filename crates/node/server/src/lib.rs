@@ -48,7 +48,7 @@ pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
     threads::go_first();
     let api = daemon::runtime("api")?;
     let result = api.block_on(startup::run(options, feed.handle()));
-    // The lanes' threads never end, and hold nothing that is not in the log.
+    // A lane may be in the middle of a plan, but holds nothing that is not in the log.
     api.shutdown_background();
     feed.shutdown_background();
     result.map(|()| ExitCode::SUCCESS)

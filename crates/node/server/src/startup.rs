@@ -7,6 +7,7 @@ use tailbound_consensus::{Config, Consensus, Source};
 use tailbound_hierarchy::{Hub, HubEvents};
 use tailbound_transport::{Listener, clock, daemon, enrol, https};
 use tokio::{runtime::Handle, task::JoinSet};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     credentials::AuthorityCopy,
@@ -79,8 +80,10 @@ pub async fn run(options: Options, feed: &Handle) -> Result<()> {
         established_term: Default::default(),
         request_slots: tokio::sync::Semaphore::new(MAX_REQUESTS),
     });
-    let result = serve(&replica, &ports, feed, events, submissions).await;
+    let stopped = CancellationToken::new();
+    let result = serve(&replica, &ports, feed, events, submissions, &stopped).await;
     replica.consensus.shutdown().await;
+    stopped.cancel();
     result
 }
 
@@ -90,6 +93,7 @@ async fn serve(
     feed: &Handle,
     events: HubEvents,
     submissions: lanes::Submissions,
+    stopped: &CancellationToken,
 ) -> Result<()> {
     let api = http::listen::bind(ports.api.bind).with_context(|| busy("--api", &ports.api))?;
     let tls = ports.api_has_tls().then(|| https::server_config(&replica.identity));
@@ -105,7 +109,7 @@ async fn serve(
     parts.spawn_on(publisher::run(replica.clone()), feed);
     parts.spawn_on(publisher::expect_spans(replica.clone()), feed);
     parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
-    lanes::spawn(&mut parts, replica, submissions, events.requests);
+    lanes::spawn(&mut parts, replica, submissions, events.requests, stopped);
     tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);
 
     tokio::select! {
