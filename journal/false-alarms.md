@@ -61,6 +61,9 @@ innocent job's first step, and the job was held to 3% for 1,100 s. Harm through 
 from below seldom breaks a window. A first verdict of that kind now stands for 15 s (778002e). Late requests in the 20 cases above rose
 by 0.02 points at most. A disk verdict still stands for the full time, since there the second look is as risky as the first.
 
+That covered only alarms. While a service's trouble is excused it raises none, and a step then fails on its tail alone. Seed 48703 of 100,000 found that way round at 5870183,
+and held a harmless job to 3% for minutes. Any first verdict on a breach now gets the second look.
+
 ## The wrong job in the dock
 
 Four simulator seeds in 100,000 still left a harmless job at 2 to 9% of its speed for minutes. We assumed the same cause, a slow

@@ -88,7 +88,8 @@ impl Search {
         let leaks = host.cap(trial.suspect).is_some_and(|cap| cap.overdrawn);
         let at_first_step = trial.safe == 0.0 && trial.level <= Cap::first_level(Resource::Disk);
         let bursts = trial.suspect.resource == Resource::Disk && (leaks || at_first_step);
-        let level = match (trial.safe > 0.0 || probing, alarmed || finding.view.tail > 1.0) {
+        let breached = alarmed || finding.view.tail > 1.0;
+        let level = match (trial.safe > 0.0 || probing, breached) {
             _ if alarmed && bursts => 0.0,
             // Its steps were let come closer to the target than a culprit may stay.
             _ if trial.purpose == Purpose::Meet => trial.level / 8.0,
@@ -100,9 +101,9 @@ impl Search {
             (true, true) => trial.safe.min(trial.level / 1.5),
             (true, false) => trial.safe,
         };
-        // One alarm may be chance. Harm through the CPU grows smoothly, so it is safe to look again.
-        let first_alarm = |cap: &mut Cap| alarmed && cap.strikes == 0 && !cap.is_on_bytes();
-        let may_be_chance = host.cap(trial.suspect).is_some_and(first_alarm);
+        // One breach may be chance. Harm through the CPU grows smoothly, so it is safe to look again.
+        let first_breach = |cap: &mut Cap| breached && cap.strikes == 0 && !cap.is_on_bytes();
+        let may_be_chance = host.cap(trial.suspect).is_some_and(first_breach);
         let tried = host.cap(trial.suspect).map(|cap| allowance(cap)).unwrap_or_default();
         let sentence = Sentence {
             because: match sign {
