@@ -7,7 +7,7 @@ use tailbound_sketch::Summary;
 use tailbound_wire::{Doubt, Recurring, Resident, Tail, Work};
 
 use crate::{
-    CLOSE_WAIT, Flow, Guaranteed, ServiceReading, Use, Waits,
+    CLOSE_WAIT, Flow, GRACE, Guaranteed, ServiceReading, TICK, Use, Waits,
     doubt::{self, Doubts},
     evidence::{self, missed},
     pieces::Pieces,
@@ -266,7 +266,9 @@ impl Service {
     /// Whether its exporter can be trusted to have sent what it held while the agent was away, which
     /// was until `returned`. An exporter backs off for seconds, and an idle task never sends.
     pub fn has_caught_up(&self, now: Mono, returned: Mono) -> bool {
-        let sent = self.heard_again.map_or(returned + EXPORT_BACKOFF, |at| at + WINDOW);
+        // The doubt lasts until the window in which it was heard again has been closed.
+        let closed = WINDOW + GRACE + TICK;
+        let sent = self.heard_again.map_or(returned + EXPORT_BACKOFF, |at| at + closed);
         self.spec.started >= returned || now >= sent
     }
 

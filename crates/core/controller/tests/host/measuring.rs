@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tailbound_controller::{Controller, Flow, Use};
+use tailbound_controller::{Controller, Flow, GRACE, TICK, Use};
+use tailbound_model::WINDOW;
 use tailbound_wire::{Tail, Throttle};
 
 use crate::world::{SERVICE, World};
@@ -70,6 +71,19 @@ fn only_a_brief_pause_of_the_agent_is_trusted_to_have_lost_no_spans() {
         assert_eq!(world.controller.flow(SERVICE.0), flow);
         world.run(10.0);
         assert_eq!(world.controller.flow(SERVICE.0), Flow::Timely);
+    }
+}
+
+#[test]
+fn the_second_in_which_the_agent_wakes_is_still_in_doubt_when_it_closes() {
+    for woken_after in (10..1000).step_by(30).map(Duration::from_millis) {
+        let mut world = World::new(1, 500.0);
+        let second = world.now + 3 * WINDOW;
+        world.now = second + woken_after - TICK;
+        while world.now < second + WINDOW + GRACE {
+            world.run(0.1);
+        }
+        assert_eq!(world.controller.flow(SERVICE.0), Flow::Late, "{woken_after:?}");
     }
 }
 
