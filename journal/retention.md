@@ -144,6 +144,10 @@ reproduce. A replay wrote 400 MiB, an hour's worth, of a real soak's entry sizes
 The file grew only just after a purge, when thousands of pages were free at once. In a ring, each write frees about what it needs, and redb takes that first.
 The price is 5 MiB, and that entries outlive their snapshot on disk by a few minutes under load. No stored format changed.
 
+In the hour's soak at 5870183 the disks rose by 4, 4 and 10 MiB, the last exactly at the bound. The soak still failed, on something new: a top relay that had been idle
+took over when its peer was killed, and kept 14 MiB more. The judge tells a leader from a follower, but not a busy relay from an idle one. We left it as it is, since changing
+it after the result would prove nothing. The fix is either to give that memory back, or a judge that compares like with like, and then another hour.
+
 ## A limit on specifications
 
 A million jobs could each hold 100 KiB, so the ledger had no bound in bytes. It now keeps their sum, and checks it when it applies a
