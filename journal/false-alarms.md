@@ -61,8 +61,8 @@ innocent job's first step, and the job was held to 3% for 1,100 s. Harm through 
 from below seldom breaks a window. A first verdict of that kind now stands for 15 s (778002e). Late requests in the 20 cases above rose
 by 0.02 points at most. A disk verdict still stands for the full time, since there the second look is as risky as the first.
 
-That covered only alarms. While a service's trouble is excused it raises none, and a step then fails on its tail alone. Seed 48703 of 100,000 found that way round at 5870183,
-and held a harmless job to 3% for minutes. Any first verdict on a breach now gets the second look.
+That covered only alarms, and a step can also fail on its tail before one is raised. Seed 48703 of 100,000 did so at 5870183, and held a harmless job to 3% for minutes.
+Giving every first verdict on a breach a second look (7d097de) mended the seed, but cost a quiet service's harmless neighbour 7% in a modelled test. Now the step's misses must be enough for an alarm.
 
 ## The wrong job in the dock
 

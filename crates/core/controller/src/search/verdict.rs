@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_model::{JobId, Resource, TaskId};
+use tailbound_model::{JobId, Quantile, Resource, TaskId};
 use tailbound_wire::{Harm, NoticeKind};
 
 use super::{
@@ -101,8 +101,11 @@ impl Search {
             (true, true) => trial.safe.min(trial.level / 1.5),
             (true, false) => trial.safe,
         };
-        // One breach may be chance. Harm through the CPU grows smoothly, so it is safe to look again.
-        let first_breach = |cap: &mut Cap| breached && cap.strikes == 0 && !cap.is_on_bytes();
+        // One alarm may be chance. Harm through the CPU grows smoothly, so it is safe to look again.
+        // A step can also end in misses that would have raised one.
+        let alarming = finding.view.missed >= Quantile::P99.convincing(finding.view.requests);
+        let first_breach =
+            |cap: &mut Cap| (alarmed || alarming) && cap.strikes == 0 && !cap.is_on_bytes();
         let may_be_chance = host.cap(trial.suspect).is_some_and(first_breach);
         let tried = host.cap(trial.suspect).map(|cap| allowance(cap)).unwrap_or_default();
         let sentence = Sentence {
