@@ -175,16 +175,36 @@ Only 9 to 19 breaches in a run used to meet a hog at full speed. With the server
 a clash of flags, and bulky writes sent one at a time. The report's count of short lossy windows includes those that a split hid until
 the reader had moved on. In the two full runs, 35 and 42 were short by dropped spans.
 
-Searching the logs showed what no check looks for: a leader's planning lane can poll a timer after its runtime has shut down, and panics on the way out.
+Searching the logs showed what no check looks for: on 5870183, four leaders that were stopped with SIGTERM logged a panic after they had handed over.
+A planning lane had polled a timer after its runtime shut down. 5bd62a3 stops the lanes first.
 
 ### The second in which an agent wakes
 
 Both full runs passed, and the fourth run failed. An agent was paused for 2.3 s and woke 0.108 s into a second. The counter's queue was full, and its
 spans of that second start at 0.1 s, so it dropped six. The two windows before said 0.5, and this one said 1.
 
-We traced it by reading. The host doubts a task until one second after its exporter is heard again, but closes a window 1.25 s after its start. So a second
-in whose first quarter the agent wakes is closed as timely, and the rule on full queues is skipped. The counter sends nothing in a second's
+We traced it by reading. The host doubted a task until one second after its exporter was heard again, but closes a window 1.25 s after its start. So a second
+in whose first quarter the agent woke was closed as timely, and the rule on full queues was skipped. The counter sends nothing in a second's
 first tenth, which is partly why the other pauses missed it.
+
+12d74b6 keeps the doubt for 1.35 s, until that second has closed. The regression test is `the_second_in_which_the_agent_wakes_is_still_in_doubt_when_it_closes`.
+
+### After the fixes
+
+Two runs of e633cae, each made once, passed all ten checks. No node logged a panic.
+
+| Seed | Servers | Faults |
+|---|---|---|
+| 522 | 5 | The failed command, unchanged |
+| 601 | 3 | `leader-kill,leader-vanish,leader-pause,leader-stutter,leader-flap,minority-down,majority-down,minority-partition,split,partial-partition,power-loss-one,power-loss-all,cold-start,outage,old-disk,empty-disk,server-replace,rolling-restart,pile-up,relay-kill,relay-pause,relays-down,agent-kill,agent-pause,agent-stutter,hosts-lost,host-clock` |
+
+They show that the fixes broke nothing they check, and little more:
+
+- Twice in 522, agents woke in a second's first quarter after spans of it were dropped, and neither window was vouched for. But both were in `agent-stutter`, where
+  5870183 got such windows right too. Its failure came in `pile-up`, and that timing did not recur. So the evidence for 12d74b6 is its test.
+- Only three servers were stopped with SIGTERM, and 5bd62a3 has no test. By our reading, a lane that is in mid-plan at the stop can still reach a timer in the
+  moment before the process ends. Each of the three also logged one or two `ERROR` lines from openraft as it stopped.
+- No check judges the second look at a first verdict (7d097de). `throttling` shows only that the guarantee holds beside it.
 
 ## False alarms
 
