@@ -78,7 +78,7 @@ fn only_a_brief_pause_of_the_agent_is_trusted_to_have_lost_no_spans() {
 fn the_second_in_which_the_agent_wakes_is_still_in_doubt_when_it_closes() {
     for woken_after in (10..1000).step_by(30).map(Duration::from_millis) {
         let mut world = World::new(1, 500.0);
-        let second = world.now + 3 * WINDOW;
+        let second = world.now + 2 * WINDOW;
         world.now = second + woken_after - TICK;
         while world.now < second + WINDOW + GRACE {
             world.run(0.1);
