@@ -15,18 +15,13 @@
 
 mod cap;
 mod controller;
-mod deltas;
 mod doubt;
 mod evidence;
-mod exporter;
 mod floor;
-mod intake;
 mod job;
 mod notices;
 mod pacer;
 mod pieces;
-mod port;
-mod queues;
 mod reading;
 mod recurring;
 mod search;
@@ -37,12 +32,9 @@ mod windows;
 use std::time::Duration;
 
 pub use controller::{Controller, Decision, Health};
-pub use deltas::Deltas;
-pub use exporter::{Flow, Sender};
-pub use intake::{Clocks, Intake, Piece};
-pub use port::{Exchange, Exchanges, Paired, Pairing, Segment, Stall, Stalls, Workers};
-pub use queues::{AcceptQueue, CLOSE_WAIT, LinkQueue, reply_wait, run_queue_wait};
 pub use reading::{Guaranteed, Limits, PortReading, Reading, ServiceReading, Use, Waits};
+pub use tailbound_coverage::Flow;
+pub use tailbound_requests::{CLOSE_WAIT, Clocks, Intake, Piece, Stall};
 
 /// How often the controller is told the counters and decides.
 pub const TICK: Duration = Duration::from_millis(100);

@@ -10,9 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tailbound_controller::{AcceptQueue, CLOSE_WAIT, LinkQueue};
 use tailbound_isolation::{Qdiscs, Socket, SocketId, Sockets};
 use tailbound_model::Mono;
+use tailbound_requests::{AcceptQueue, CLOSE_WAIT, LinkQueue};
 
 /// The sockets of one task or job that are looked up at each tick.
 const FOLLOWED: usize = 6;

@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 
-use tailbound_controller::{BRIEF_PAUSE, Controller, Deltas, Flow, GRACE, Piece, Sender};
+use tailbound_controller::{BRIEF_PAUSE, Controller, GRACE};
+use tailbound_coverage::{Deltas, Flow, Sender};
 use tailbound_hierarchy::{FleetTime, Uplink};
 use tailbound_isolation::Isolation;
 use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, TaskId, Version, WINDOW};
+use tailbound_requests::Piece;
 use tailbound_wire::Digest;
 
 use crate::{Stats, meters::Growth, sensors::Sensors};

@@ -2,11 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_controller::{
-    Piece, PortReading, Reading, ServiceReading, Waits, reply_wait, run_queue_wait,
-};
+use tailbound_controller::{PortReading, Reading, ServiceReading, Waits};
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, Socket, TaskGroup, socket_inodes};
 use tailbound_model::{JobId, Memory, Millicores, Mono, Promise, TaskId};
+use tailbound_requests::{Piece, reply_wait, run_queue_wait};
 
 use crate::{
     Stats, Watched,

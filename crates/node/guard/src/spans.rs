@@ -3,10 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tailbound_controller::{Intake, Piece};
 use tailbound_hierarchy::Uplink;
 use tailbound_ingest::{Receiver, Registration, Span, Stats};
 use tailbound_model::SpanFilter;
+use tailbound_requests::{Intake, Piece};
 use tailbound_transport::clock;
 
 use crate::Watched;
@@ -58,7 +58,7 @@ impl Spans {
                 let spans = chunk
                     .iter()
                     .map(|s| (Duration::from_nanos(s.end_unix_nanos), s.duration, s.failed));
-                sink.lock().record(tailbound_controller::Clocks { now, wall, fleet }, spans);
+                sink.lock().record(tailbound_requests::Clocks { now, wall, fleet }, spans);
             }
             if let Some(times) = &mut *time_sink.lock() {
                 times.extend(spans.iter().take(MAX_TIMES - times.len()).map(|span| {

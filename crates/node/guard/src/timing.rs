@@ -6,11 +6,10 @@ use std::{
     time::Duration,
 };
 
-use tailbound_controller::{
-    Clocks, Exchanges, Intake, Paired, Pairing, PortReading, Segment, Workers,
-};
+use tailbound_controller::PortReading;
 use tailbound_isolation::{Result, Tap};
 use tailbound_model::{Mono, Promise};
+use tailbound_requests::{Clocks, Exchanges, Intake, Paired, Pairing, Segment, Workers};
 use tailbound_transport::clock;
 
 use crate::spans::Spans;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tailbound_controller::{Exchange, Pairing, TICK, Workers};
+use tailbound_controller::TICK;
+use tailbound_requests::{Exchange, Pairing, Workers};
 use tailbound_wire::{Doubt, Tail, Throttle};
 
 use crate::world::{CPU, TARGET, World};

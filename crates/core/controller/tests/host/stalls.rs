@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tailbound_controller::{Exchanges, Pairing, Segment, Stall, TICK};
+use tailbound_controller::TICK;
+use tailbound_requests::{Exchanges, Pairing, Segment, Stall};
 use tailbound_wire::Throttle;
 
 use crate::world::{CPU, TARGET, World};

@@ -5,12 +5,12 @@ use std::{
     time::Duration,
 };
 
-use tailbound_controller::{
-    Clocks, Controller, Deltas, Flow, GRACE, Guaranteed, Intake, Reading, Sender, TICK,
-};
+use tailbound_controller::{Controller, GRACE, Guaranteed, Reading, TICK};
+use tailbound_coverage::{Deltas, Flow, Sender};
 use tailbound_feed::HostFeed;
 use tailbound_lifecycle::Conditions;
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId, Version, WINDOW};
+use tailbound_requests::{Clocks, Intake};
 use tailbound_wire::{Digest, Hello, Throttle};
 
 use super::machine::{Machine, Process};

@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 
 use tailbound_feed::JobWindow;
 use tailbound_model::{JobId, Mono, TaskId};
+use tailbound_requests::Piece;
 use tailbound_sketch::Summary;
 
 use crate::{
-    Piece, Sender,
+    Sender,
     exporter::{Exporter, Pending},
 };
 
