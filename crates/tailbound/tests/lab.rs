@@ -28,7 +28,7 @@ fn unix_second() -> u64 {
 async fn measured(cluster: &Cluster, job: &str, seconds: Range<u64>, count: u64) -> Vec<Window> {
     common::eventually(&format!("exactly {count} measured requests"), async || {
         let (from, to) = (Some(seconds.start as f64), Some(seconds.end as f64));
-        let query = LatencyQuery { from, to, step: Some(1), page: None };
+        let query = LatencyQuery { from, to, step: Some(1), ..Default::default() };
         let windows = cluster.client().latency(job, query).await.ok()?;
         (windows.iter().map(|window| window.count).sum::<u64>() == count).then_some(windows)
     })

@@ -14,6 +14,8 @@ inputs! {
         pub to: Option<f64>,
         /// The length of a window in whole seconds; by default 1.
         pub step: Option<u64>,
+        /// What is timed; by default `requests`.
+        pub source: Option<LatencySeries>,
         /// The `next` of the previous answer.
         pub page: Option<String>,
     }
@@ -54,8 +56,42 @@ inputs! {
     }
 }
 
+impl Source {
+    /// The source of `count` requests, of which `at_port` were timed at the port.
+    pub fn of(at_port: u64, count: u64) -> Option<Self> {
+        (count > 0).then_some(match at_port {
+            0 => Self::Spans,
+            _ if at_port == count => Self::Port,
+            _ => Self::Mixed,
+        })
+    }
+}
+
 bodies! {
-    /// The answer to `GET /v1/jobs/NAME/latency`: span durations, merged over all replicas.
+    /// Which durations are asked for.
+    #[derive(Copy, Default, Eq)]
+    #[serde(rename_all = "snake_case")]
+    pub enum LatencySeries {
+        /// Requests, from their arrival to their answer. Promises are judged by these.
+        #[default]
+        Requests,
+        /// The durations of the job's spans.
+        Spans,
+    }
+
+    /// What timed some requests.
+    #[derive(Copy, Eq)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Source {
+        /// The host, from each one's arrival at the port to its answer.
+        Port,
+        /// Their spans, which leave out any wait before the handler.
+        Spans,
+        /// The port for some, and spans for the rest.
+        Mixed,
+    }
+
+    /// The answer to `GET /v1/jobs/NAME/latency`, merged over all replicas.
     pub struct Latency {
         /// Oldest first.
         pub windows: Vec<Window>,
@@ -74,6 +110,8 @@ bodies! {
         pub count: u64,
         /// The failed ones.
         pub errors: u64,
+        /// What timed them; absent if there were none.
+        pub source: Option<Source>,
         /// The median.
         pub p50_ms: Option<f64>,
         /// The 99th percentile.
@@ -96,8 +134,11 @@ bodies! {
         pub quantile: f64,
         /// The bound on it.
         pub target_ms: f64,
-        /// The exact number of requests that took longer.
+        /// The exact number of requests that took longer, whether or not they failed.
         pub over: u64,
+        /// The exact number that took longer or failed. All the others were good.
+        #[serde(default)]
+        pub missed: u64,
         /// The measured value of the quantile.
         pub measured_ms: Option<f64>,
     }

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use tailbound_feed::JobWindow;
 use tailbound_model::{JobId, Mono, TaskId};
 use tailbound_requests::Piece;
-use tailbound_sketch::Summary;
 
 use crate::{
     Sender,
@@ -28,7 +27,7 @@ impl Deltas {
     pub fn add(&mut self, now: Mono, task: TaskId, job: JobId, piece: &Piece) {
         let exporter = self.exporters.entry(task).or_default();
         exporter.hear(piece.second, piece.spans.count(), now.since(piece.at), self.closed);
-        self.window(piece.second, job).sketch.merge(&piece.spans);
+        self.window(piece.second, job).series.add_both(&piece.spans);
     }
 
     /// The task has a new process, whose spans say nothing of those that an earlier one held.
@@ -39,9 +38,7 @@ impl Deltas {
     }
 
     fn window(&mut self, second: u64, job: JobId) -> &mut JobWindow {
-        let empty =
-            || JobWindow { job, second, sketch: Summary::default(), tasks: 0, measured: 0.0 };
-        self.unsent.entry((second, job)).or_insert_with(empty)
+        self.unsent.entry((second, job)).or_insert_with(|| JobWindow::empty(job, second))
     }
 
     /// Takes every span, and closes no window.
@@ -66,7 +63,9 @@ impl Deltas {
         }
         vouched.extend(before.into_values().flat_map(Exporter::end));
         for Pending { second, job, share, .. } in vouched.into_iter().filter(|it| it.share > 0.0) {
-            self.window(second, job).measured += share;
+            let window = self.window(second, job);
+            window.measured += share;
+            window.spans_measured += share;
         }
         let later = self.unsent.split_off(&(second + 1, JobId(0)));
         std::mem::replace(&mut self.unsent, later).into_values().collect()
@@ -155,7 +154,7 @@ mod tests {
                 let flow = if (130..resumes + 50).contains(&tenth) { flow } else { Flow::Timely };
                 for window in deltas.close(tenth / 10 - 1, [Sender { flow, queue, ..SENDER }]) {
                     let (count, measured) = windows.entry(window.second).or_default();
-                    *count += window.sketch.count();
+                    *count += window.series.requests().count();
                     *measured += window.measured;
                     assert!(*measured == 0.0 || (*count, *measured) == (10, 1.0), "{window:?}");
                 }

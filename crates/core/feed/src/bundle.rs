@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId};
-use tailbound_sketch::{Summary, Tally};
+use tailbound_sketch::{Series, Summary, Tally};
 
 /// Requests of one job that ended in one fleet second on one host, and were not handed over before.
 #[derive(Clone, Debug, PartialEq)]
@@ -13,23 +13,41 @@ pub struct JobWindow {
     pub job: JobId,
     /// The fleet second.
     pub second: u64,
-    /// The requests.
-    pub sketch: Summary,
+    /// The requests and the spans.
+    pub series: Series,
     /// How many of the job's tasks the host ran in that second; 0 if it was closed before.
     pub tasks: u32,
     /// The tasks that the host now vouches for, each as the share of its requests that was seen.
     pub measured: f32,
+    /// The same for their spans, which may come later than the port's timings, or never.
+    pub spans_measured: f32,
+}
+
+impl JobWindow {
+    /// A window that says nothing yet.
+    pub fn empty(job: JobId, second: u64) -> Self {
+        let series = Series::default();
+        Self { job, second, series, tasks: 0, measured: 0.0, spans_measured: 0.0 }
+    }
+
+    /// All of one task's second, timed by its spans.
+    pub fn of_spans(job: JobId, second: u64, spans: Summary) -> Self {
+        let series = Series::of_spans(spans);
+        Self { job, second, series, tasks: 1, measured: 1.0, spans_measured: 1.0 }
+    }
 }
 
 /// The requests of one job in one window, over any number of hosts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cell {
-    /// The requests.
-    pub sketch: Summary,
+    /// The requests and the spans.
+    pub series: Series,
     /// The tasks that have reported.
     pub tasks: u64,
     /// How much of them was measured, in thousandths of a task, so that sums are exact.
     pub measured: u64,
+    /// The same for the spans.
+    pub spans_measured: u64,
 }
 
 impl Cell {
@@ -37,16 +55,23 @@ impl Cell {
     pub(crate) fn is_bad(&self) -> bool {
         let breaks =
             |tally: &Tally| tally.target.quantile.breaks_window(tally.missed, tally.judged);
-        self.sketch.tallies().iter().any(breaks)
+        self.series.requests().tallies().iter().any(breaks)
     }
 
     /// Takes one of the tasks to be unmeasured after all.
     pub(crate) fn doubt_one_task(&mut self) {
         self.measured = self.measured.saturating_sub(1000);
+        self.spans_measured = self.spans_measured.saturating_sub(1000);
     }
 
     pub(crate) fn merge(&mut self, other: &Cell) {
-        self.sketch.merge(&other.sketch);
+        self.series.merge(&other.series);
+        self.add_tasks(other);
+    }
+
+    /// Adds everything of `other` but its series.
+    pub(crate) fn add_tasks(&mut self, other: &Cell) {
+        self.spans_measured = self.spans_measured.saturating_add(other.spans_measured);
         self.tasks = self.tasks.saturating_add(other.tasks);
         self.measured = self.measured.saturating_add(other.measured);
     }
@@ -61,6 +86,8 @@ pub struct Vouch {
     pub job: JobId,
     /// As in [`Cell::measured`].
     pub measured: u64,
+    /// As in [`Cell::spans_measured`].
+    pub spans_measured: u64,
 }
 
 /// The name of one immutable delta, and what must be known of it after it is merged.

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId, Mono, TaskId, UnixMillis, Version};
+use tailbound_sketch::Which;
 use tailbound_wire::{Assignment, Digest, Hello, Report};
 
 use crate::{AssignmentDiff, Bundle};
@@ -46,6 +47,8 @@ pub struct WindowQuery {
     pub to: u64,
     /// The length of a window in seconds.
     pub step: u64,
+    /// The requests or the spans.
+    pub which: Which,
 }
 
 /// A message towards the servers.

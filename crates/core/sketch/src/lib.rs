@@ -8,11 +8,13 @@
 mod bucket;
 mod histogram;
 mod recorder;
+mod series;
 mod summary;
 
 pub use bucket::{Bucket, SCALE};
 pub use histogram::Histogram;
 pub use recorder::Recorder;
+pub use series::{Series, SeriesSum, Source, Which};
 pub use summary::{MAX_TALLIES, Summary, Tally};
 
 /// Why decoded bytes are not a histogram or a summary.

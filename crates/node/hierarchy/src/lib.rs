@@ -17,7 +17,7 @@ pub use hub::{Hub, HubEvents, HubStats, LogError};
 pub use link::parse_address;
 pub use tailbound_feed::{
     Excerpt, FleetTime, FloorOrder, JobWindow, LogChunk, LogQuery, Measured, Member, Request,
-    Window, Worst,
+    Window, WindowQuery, Worst,
 };
 pub use uplink::{LogRequest, Uplink, UplinkStats};
 

@@ -8,11 +8,11 @@ use std::{
 
 use tailbound_feed::{Down, FromHost, Lane, Opening, Up};
 use tailbound_hierarchy::{
-    Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, Member, Request, Uplink,
+    Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, Member, Request, Uplink, WindowQuery,
     relay::{Above, Relay},
 };
 use tailbound_model::{Incarnation, JobId, Resources, TaskId, Version};
-use tailbound_sketch::Recorder;
+use tailbound_sketch::{Recorder, Which};
 use tailbound_transport::{Listener, Role, connect, testing::TestAuthority};
 use tailbound_wire::{Assignment, Hello};
 use tokio::{runtime::Runtime, time::sleep};
@@ -105,13 +105,12 @@ fn hello(name: &str) -> Hello {
 fn close(hosts: &[Uplink], second: u64) {
     let mut recorder = Recorder::default();
     recorder.record_many(Duration::from_millis(3), false, 100);
-    let window =
-        JobWindow { job: JOB, second, sketch: recorder.summary(), tasks: 1, measured: 1.0 };
+    let window = JobWindow::of_spans(JOB, second, recorder.summary());
     hosts.iter().for_each(|host| host.sketches(Some(second), vec![window.clone()]));
 }
 
 fn counted(server: &Server) -> u64 {
-    server.hub.excerpt(0, u64::MAX).requests(JOB).count()
+    server.hub.excerpt(0, u64::MAX).series(JOB).requests().count()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -249,7 +248,14 @@ async fn a_server_that_misses_a_host_answers_with_its_peers_count() {
 
     let fullest = async {
         loop {
-            let windows = servers[0].hub.latency(JOB, second, second + 2, 1).await;
+            let query = WindowQuery {
+                job: JOB,
+                from: second,
+                to: second + 2,
+                step: 1,
+                which: Which::Requests,
+            };
+            let windows = servers[0].hub.latency(query).await;
             if windows.iter().map(|w| (w.sketch.count(), w.coverage)).eq([(100, 1.0); 2]) {
                 return;
             }

@@ -63,7 +63,7 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     let share = all_hosts.len().div_ceil(rayon::current_num_threads()).max(1);
     let censuses: Vec<_> = all_hosts.par_chunks(share).map(|hosts| survey.census(hosts)).collect();
     let promises = one_by_one(services).filter_map(|job| {
-        promise(job, survey.assess_from(&censuses, job), &recent.requests(job.id))
+        promise(job, survey.assess_from(&censuses, job), recent.series(job.id).requests())
     });
     let mut promises: Vec<_> = promises.collect();
     let severity = |promise: &PromiseStatus| WORST_FIRST.iter().position(|it| *it == promise.state);

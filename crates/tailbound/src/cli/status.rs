@@ -84,7 +84,7 @@ async fn recent_window(session: &Session, job: &JobName) -> Outcome<Option<Windo
     let to = tailbound_transport::clock::wall().0 / 1000 - SETTLING_SECONDS;
     let first_window = async |from: u64, step| {
         let (from, to) = (Some(from as f64), Some(to as f64));
-        let query = LatencyQuery { from, to, step: Some(step), page: None };
+        let query = LatencyQuery { from, to, step: Some(step), ..Default::default() };
         session.client.latency(job.as_str(), query).await.map(|list| list.into_iter().next())
     };
     let Some(first) = first_window(to - RECENT_SECONDS, 1).await? else { return Ok(None) };

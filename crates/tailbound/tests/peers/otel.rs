@@ -71,8 +71,12 @@ async fn send_bad_exports(http: &reqwest::Client, task: &Task) {
 
 async fn assert_measured(cluster: &Cluster, job: &str, from: f64, mut sent: Vec<Request>) {
     let window = common::eventually(&format!("all the spans of {job}"), async || {
-        let query =
-            LatencyQuery { from: Some(from), to: Some(from + 600.0), step: Some(600), page: None };
+        let query = LatencyQuery {
+            from: Some(from),
+            to: Some(from + 600.0),
+            step: Some(600),
+            ..Default::default()
+        };
         let window = cluster.client().latency(job, query).await.ok()?.into_iter().next()?;
         (window.count >= sent.len() as u64).then_some(window)
     })

@@ -142,7 +142,7 @@ impl HostFeed {
     }
 
     /// Takes requests that were not handed over before. `closed` names a fleet second for which
-    /// `windows` lists every guaranteed task; each second is closed once, even if it is empty.
+    /// `windows` lists every measured task; each second is closed once, even if it is empty.
     pub fn push_sketches(&mut self, now: Mono, closed: Option<u64>, windows: Vec<JobWindow>) {
         let sender = (&self.hello.host, self.hello.incarnation);
         self.outbox.push((now, self.clock.time().second(now)), sender, closed, windows);

@@ -83,19 +83,19 @@ impl Outbox {
             return;
         }
         let (mut bundle, mut roster, mut vouches) = (Bundle::default(), Vec::new(), Vec::new());
-        for JobWindow { job, second, sketch, tasks, measured } in windows {
+        for JobWindow { job, second, series, tasks, measured, spans_measured } in windows {
             if closed == Some(second) {
                 roster.extend(iter::repeat_n(job, tasks as usize));
             }
-            let (tasks, measured) = (u64::from(tasks), (measured * 1000.0).round() as u64);
-            if tasks == 0 && measured > 0 {
-                vouches.push(Vouch { second, job, measured });
+            let tasks = u64::from(tasks);
+            let shares = [measured, spans_measured].map(|share| (share * 1000.0).round() as u64);
+            if tasks == 0 && shares != [0, 0] {
+                let [measured, spans_measured] = shares;
+                vouches.push(Vouch { second, job, measured, spans_measured });
             }
-            if tasks > 0 || !sketch.is_empty() {
-                bundle.add(
-                    (second, job),
-                    Cell { sketch, tasks, measured: measured.min(tasks * 1000) },
-                );
+            if tasks > 0 || !series.is_empty() {
+                let [measured, spans_measured] = shares.map(|share| share.min(tasks * 1000));
+                bundle.add((second, job), Cell { series, tasks, measured, spans_measured });
             }
         }
         if closed.is_some() {

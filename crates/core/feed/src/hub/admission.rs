@@ -140,7 +140,8 @@ mod tests {
     fn no_vouch_holds_for_a_second_whose_spans_may_have_been_in_a_lost_delta() {
         let mut admission = Admission::default();
         let mut admit = |sequence: u64, kept_from, seconds: &[u64]| {
-            let vouch = |&second: &u64| Vouch { second, job: JobId(1), measured: 1000 };
+            let vouch =
+                |&second: &u64| Vouch { second, job: JobId(1), measured: 1000, spans_measured: 0 };
             let delta = Contributor {
                 host: "host".parse().unwrap(),
                 incarnation: Incarnation(1),

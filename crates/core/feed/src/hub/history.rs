@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tailbound_model::{HostName, Incarnation, JobId, Mono};
-use tailbound_sketch::Summary;
+use tailbound_sketch::{Series, Which};
 
 use super::{
     admission::Admission,
@@ -12,7 +12,9 @@ use super::{
     rosters::Running,
     store::{Excerpt, Window},
 };
-use crate::{Beacon, Bundle, Cell, Contributor, Down, FloorOrder, Progress, ToHost, Vouch};
+use crate::{
+    Beacon, Bundle, Cell, Contributor, Down, FloorOrder, Progress, ToHost, Vouch, WindowQuery,
+};
 
 /// By this many seconds after its start, a window lacks only what was lost or is very late.
 const SETTLE_SECONDS: u64 = 4;
@@ -65,7 +67,7 @@ pub struct History {
     offered: u64,
     /// Each job's requests since this replica started, with the last second that added to them.
     /// They are not copied from a peer, since a counter must neither leap nor fall.
-    totals: BTreeMap<JobId, (Summary, u64)>,
+    totals: BTreeMap<JobId, (Series, u64)>,
     totalled: u64,
     /// The deltas of the histories that copies have replaced. A copy may lack some, which then come
     /// again but are in the totals already.
@@ -139,20 +141,24 @@ impl History {
                 jobs.into_iter().for_each(|job| store.entry(last, job).cell.doubt_one_task());
             }
         }
-        for Vouch { second, job, measured } in vouches.into_iter().filter(|it| it.second <= horizon)
-        {
-            self.add(second, job, &Cell { measured, ..Cell::default() });
+        let vouches = vouches.into_iter().filter(|it| it.second <= horizon);
+        for Vouch { second, job, measured, spans_measured } in vouches {
+            self.add(second, job, &Cell { measured, spans_measured, ..Cell::default() });
         }
         for ((second, job), cell) in cells {
             if second > horizon {
                 let misdated = &mut self.counts.misdated_requests;
-                *misdated = misdated.saturating_add(if repeated { 0 } else { cell.sketch.count() });
+                *misdated = misdated.saturating_add(if repeated {
+                    0
+                } else {
+                    cell.series.requests().count()
+                });
                 continue;
             }
             self.add(second, job, &cell);
             if second <= self.totalled && !(repeated && second <= self.totalled_from_replaced) {
                 let (total, last) = self.totals.entry(job).or_default();
-                total.merge(&cell.sketch);
+                total.merge(&cell.series);
                 *last = self.totalled;
             }
         }
@@ -223,7 +229,7 @@ impl History {
         for (&second, slice) in self.state.store.slices.range(self.totalled + 1..=due) {
             for (job, stored) in slice.cells() {
                 let (total, last) = self.totals.entry(job).or_default();
-                total.merge(&stored.cell.sketch);
+                total.merge(&stored.cell.series);
                 *last = second;
             }
         }
@@ -231,9 +237,15 @@ impl History {
         self.totals.retain(|_, (_, last)| *last + TOTALS_SECONDS > due);
     }
 
-    /// A job's windows of `step` seconds, counted from the start of `range`. Windows in which it
-    /// had no tasks are left out.
+    /// A job's requests, as [`History::windows`] gives them.
     pub fn latency(&self, job: JobId, range: Range<u64>, step: u64) -> Vec<Window> {
+        let Range { start: from, end: to } = range;
+        self.windows(WindowQuery { job, from, to, step, which: Which::Requests })
+    }
+
+    /// A job's windows, counted from the start of the range. Those in which it had no tasks are left out.
+    pub fn windows(&self, query: WindowQuery) -> Vec<Window> {
+        let WindowQuery { job, from, to, step, which } = query;
         let tasks = self.state.rosters.tasks(job);
         // Before a job's first report it is not known to have had any tasks.
         let settled = self.state.settled;
@@ -247,7 +259,7 @@ impl History {
             let listed = if began.is_some_and(|began| second >= began) { tasks } else { 0 };
             listed + unlisted.into_iter().filter(|other| *other == job).count() as u64
         };
-        self.state.store.query(job, range, step.max(1), unsettled)
+        self.state.store.query((job, which), from..to, step.max(1), unsettled)
     }
 
     /// Whether a host's part of the job's windows in `range` is overdue, so that a peer may have it.
@@ -261,7 +273,7 @@ impl History {
     }
 
     /// Each job's requests since this replica started, up to a few seconds ago.
-    pub fn totals(&self) -> Vec<(JobId, Summary)> {
+    pub fn totals(&self) -> Vec<(JobId, Series)> {
         self.totals.iter().map(|(job, (total, _))| (*job, total.clone())).collect()
     }
 

@@ -37,7 +37,7 @@ impl Stored {
     pub fn verdicts(&self, second: u64) -> (u32, Option<Worst>) {
         (
             self.cell.is_bad().into(),
-            self.cell.sketch.quantile(Quantile::P99).map(|p99| Worst { second, p99 }),
+            self.cell.series.requests().quantile(Quantile::P99).map(|p99| Worst { second, p99 }),
         )
     }
 
@@ -195,7 +195,7 @@ impl<'de> Deserialize<'de> for Packed {
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::SmallRng};
-    use tailbound_sketch::Recorder;
+    use tailbound_sketch::{Recorder, Series};
 
     use super::*;
 
@@ -207,7 +207,8 @@ mod tests {
             let (job, mut recorder) =
                 (JobId(random.random_range(0..300) * 99), Recorder::default());
             recorder.record(Duration::from_micros(random.random_range(1..99_999)), false);
-            let cell = Cell { sketch: recorder.summary(), tasks: 1, measured: 1000 };
+            let cell =
+                Cell { series: Series::of_spans(recorder.summary()), tasks: 1, ..Cell::default() };
             slice.entry(job).cell.merge(&cell);
             plain.entry(job).or_default().cell.merge(&cell);
             if random.random_ratio(1, 10) {

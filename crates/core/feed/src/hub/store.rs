@@ -12,7 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
-use tailbound_sketch::{Recorder, Summary};
+use tailbound_sketch::{Series, SeriesSum, Summary, Which};
 
 use super::slice::{Slice, Stored, Worst};
 
@@ -41,8 +41,10 @@ pub struct Window {
     pub start: u64,
     /// The length: the step, unless the range ends sooner or the seconds have been rolled up.
     pub seconds: u64,
-    /// The requests.
+    /// The requests, or the spans.
     pub sketch: Summary,
+    /// How many of them were timed at the port.
+    pub at_port: u64,
     /// The share of the job's task-seconds that was measured, from 0 to 1.
     pub coverage: f64,
     /// How many task-seconds were measured.
@@ -75,9 +77,10 @@ pub struct Excerpt(Vec<Arc<Slice>>);
 
 impl Excerpt {
     /// The job's requests in all of them.
-    pub fn requests(&self, job: JobId) -> Summary {
-        let cells: Vec<_> = self.0.iter().filter_map(|slice| slice.get(job)).collect();
-        cells.iter().map(|stored| &stored.cell.sketch).collect()
+    pub fn series(&self, job: JobId) -> Series {
+        let mut sum = SeriesSum::default();
+        self.0.iter().filter_map(|slice| slice.get(job)).for_each(|it| sum.add(&it.cell.series));
+        sum.series()
     }
 }
 
@@ -182,7 +185,7 @@ impl Store {
     /// had no tasks. `unsettled` gives the tasks expected in seconds that have no figure yet.
     pub fn query(
         &self,
-        job: JobId,
+        (job, which): (JobId, Which),
         range: Range<u64>,
         step: u64,
         unsettled: impl Fn(u64) -> u64,
@@ -219,7 +222,7 @@ impl Store {
         }
         let window = |(span, sum): (Range<u64>, Sum)| {
             let seen = span.end.saturating_sub(self.blind_until.max(span.start));
-            let window = sum.window(span);
+            let window = sum.window(span, which);
             Window { coverage: window.coverage * (seen as f64 / window.seconds as f64), ..window }
         };
         sums.into_iter().map(window).collect()
@@ -254,33 +257,37 @@ impl Rollup {
 /// Many cells being merged into one.
 #[derive(Clone, Debug, Default)]
 struct Sum {
-    requests: Recorder,
+    series: SeriesSum,
     rest: Stored,
 }
 
 impl Sum {
     fn add(&mut self, stored: &Stored, verdicts: (u32, Option<Worst>), expected: u64) {
         let rest = &mut self.rest;
-        self.requests.merge(&stored.cell.sketch);
-        rest.cell.tasks = rest.cell.tasks.saturating_add(stored.cell.tasks);
-        rest.cell.measured = rest.cell.measured.saturating_add(stored.cell.measured);
+        self.series.add(&stored.cell.series);
+        rest.cell.add_tasks(&stored.cell);
         let expected = expected.max(stored.expected).max(stored.cell.tasks);
         rest.expected = rest.expected.saturating_add(expected);
         rest.add_verdicts(verdicts);
     }
 
     fn finish(mut self) -> Stored {
-        self.rest.cell.sketch = self.requests.summary();
+        self.rest.cell.series = self.series.series();
         self.rest
     }
 
-    fn window(self, span: Range<u64>) -> Window {
+    fn window(self, span: Range<u64>, which: Which) -> Window {
         let Stored { cell, expected, bad_seconds, worst } = self.finish();
-        let measured = cell.measured as f64 / 1000.0;
+        let (sketch, at_port, measured) = match which {
+            Which::Requests => (cell.series.requests(), cell.series.at_port(), cell.measured),
+            Which::Spans => (cell.series.spans(), 0, cell.spans_measured),
+        };
+        let measured = measured as f64 / 1000.0;
         Window {
             start: span.start,
             seconds: span.end - span.start,
-            sketch: cell.sketch,
+            sketch: sketch.clone(),
+            at_port,
             coverage: (measured / expected.max(1) as f64).min(1.0),
             measured,
             bad_seconds,
@@ -293,6 +300,8 @@ impl Sum {
 mod tests {
     use std::time::Duration;
 
+    use tailbound_sketch::Recorder;
+
     use super::*;
     use crate::Cell;
 
@@ -302,7 +311,12 @@ mod tests {
     fn one_request() -> Cell {
         let mut recorder = Recorder::default();
         recorder.record(Duration::from_millis(3), false);
-        Cell { sketch: recorder.summary(), tasks: 1, measured: 1000 }
+        Cell {
+            series: Series::of_spans(recorder.summary()),
+            tasks: 1,
+            measured: 1000,
+            spans_measured: 1000,
+        }
     }
 
     #[test]
@@ -321,7 +335,7 @@ mod tests {
         assert!(
             (minutes_share(BUDGET) - 2 * second_bytes..=minutes_share(BUDGET)).contains(&minutes)
         );
-        let windows = store.query(JobId(1), 0..u64::MAX, 1, |_| 0);
+        let windows = store.query((JobId(1), Which::Requests), 0..u64::MAX, 1, |_| 0);
         assert!(windows.windows(2).all(|pair| pair[0].start + pair[0].seconds == pair[1].start));
         assert!(windows.iter().all(|window| window.sketch.count() == window.seconds));
     }
@@ -338,7 +352,7 @@ mod tests {
         }
         assert!(store.rolled_until > START);
         let all = store.excerpt(0..u64::MAX);
-        assert_eq!([1, 2].map(|job| all.requests(JobId(job)).count()), [600, 600]);
+        assert_eq!([1, 2].map(|job| all.series(JobId(job)).requests().count()), [600, 600]);
     }
 
     #[test]
@@ -351,7 +365,7 @@ mod tests {
         assert_eq!(store.next_minute.seconds.len() as u64, MINUTE);
         store.entry(START + 7, JobId(1)).cell.merge(&one_request());
         store.trim_to(store.bytes() - 1, START + 120);
-        let first = &store.query(JobId(1), START..START + 1, 1, |_| 0)[0];
+        let first = &store.query((JobId(1), Which::Requests), START..START + 1, 1, |_| 0)[0];
         assert_eq!((first.seconds, first.sketch.count()), (MINUTE, MINUTE + 1));
     }
 }

@@ -76,11 +76,10 @@ fn a_late_vouch_counts_only_with_the_spans_that_went_before_it() {
         // Each second's spans go up in three deltas, and some of those are lost at first.
         let second = fleet.second() - 1;
         let part = |back: u64| JobWindow {
-            job: JOB,
-            second: second - back,
-            sketch: requests(10, 0),
             tasks: u32::from(back == 0),
             measured: f32::from(u8::from(back == 2)),
+            spans_measured: 0.0,
+            ..JobWindow::of_spans(JOB, second - back, requests(10, 0))
         };
         let parts = (0..=round.min(2)).map(part).collect();
         fleet.hosts[0].reachable = round % 5 != 3;

@@ -182,7 +182,7 @@ impl Fleet {
     /// Has a host close the second before this one, with one task of [`JOB`].
     pub fn close(&mut self, host: usize, sketch: Summary) {
         let second = self.second() - 1;
-        let window = JobWindow { job: JOB, second, sketch, tasks: 1, measured: 1.0 };
+        let window = JobWindow::of_spans(JOB, second, sketch);
         self.hosts[host].feed.push_sketches(self.now, Some(second), vec![window]);
     }
 

@@ -93,13 +93,7 @@ fn a_split_beyond_what_hosts_can_hold_takes_bounded_memory_and_shows_in_coverage
     steady(&mut fleet, 10);
     fleet.in_ledger = HOSTS;
     split(&mut fleet);
-    let bulky = |job, second| JobWindow {
-        job: JobId(job),
-        second,
-        sketch: spread(),
-        tasks: 1,
-        measured: 1.0,
-    };
+    let bulky = |job, second| JobWindow::of_spans(JobId(job), second, spread());
     let others: Vec<_> = (2..200).map(|job| bulky(job, 0)).collect();
     for _ in 0..600 {
         steady(&mut fleet, 1);
@@ -169,7 +163,11 @@ fn followers_that_fell_behind_need_one_copy_however_slow_and_no_resends_after_it
         assert_exact(&fleet, fleet.second() - 2, &format!("copies of {copy_seconds} s"));
         assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)));
         let totals: Vec<_> = fleet.replicas.iter().map(|it| it.history.totals()).collect();
-        assert!(totals.iter().all(|total| total[0].1.count() <= totals[0][0].1.count()));
+        assert!(
+            totals
+                .iter()
+                .all(|total| total[0].1.requests().count() <= totals[0][0].1.requests().count())
+        );
     }
 }
 

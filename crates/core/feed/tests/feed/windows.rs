@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tailbound_feed::{FloorOrder, HostEvent, JobWindow, Window};
 use tailbound_model::Quantile;
+use tailbound_sketch::Series;
 
 use crate::fleet::{EPOCH, Fleet, Host, JOB, RELAYS, requests};
 
@@ -166,7 +167,10 @@ fn totals_do_not_repeat_what_a_copied_history_lacked() {
     steady(&mut fleet, 10);
     fleet.run(8000);
     assert_exact(&fleet, EPOCH + 28, "after the copy");
-    assert_eq!(fleet.replicas[0].history.totals()[0].1.count(), 28 * HOSTS as u64 * PER_HOST);
+    assert_eq!(
+        fleet.replicas[0].history.totals()[0].1.requests().count(),
+        28 * HOSTS as u64 * PER_HOST
+    );
 }
 
 #[test]
@@ -174,13 +178,13 @@ fn late_spans_join_their_own_window_and_the_totals() {
     let mut fleet = Fleet::new(1, 1);
     steady(&mut fleet, 20);
     let sketch = requests(7, 7);
-    let late = JobWindow { job: JOB, second: EPOCH + 3, sketch, tasks: 0, measured: 0.0 };
+    let late = JobWindow { series: Series::of_spans(sketch), ..JobWindow::empty(JOB, EPOCH + 3) };
     fleet.hosts[0].feed.push_sketches(fleet.now, None, vec![late]);
     fleet.run(6000);
 
     let window = &seconds(&fleet, 1, EPOCH + 4)[3];
     assert_eq!((window.sketch.count(), window.coverage), (PER_HOST + 7, 1.0));
-    assert_eq!(fleet.replicas[1].history.totals()[0].1.count(), 20 * PER_HOST + 7);
+    assert_eq!(fleet.replicas[1].history.totals()[0].1.requests().count(), 20 * PER_HOST + 7);
 }
 
 #[test]

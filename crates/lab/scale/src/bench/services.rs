@@ -125,7 +125,7 @@ impl Services {
         let seconds = self.since.max(to - SECONDS_CHECKED)..to;
         let (from, to) =
             (Some(seconds.start as f64), Some(seconds.end.max(seconds.start + 1) as f64));
-        let query = LatencyQuery { from, to, step: Some(1), page: None };
+        let query = LatencyQuery { from, to, step: Some(1), ..Default::default() };
         let windows = server.latency(spec.name.as_str(), query).await.ok()?;
         let traffic = Traffic::new(spec.template.promise.as_ref()?, spec.shape.count());
         let (mut short, mut replaced) = (0, None);

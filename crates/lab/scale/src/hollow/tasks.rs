@@ -171,7 +171,7 @@ impl Tasks {
                 doubt: None,
                 waits_for_disk: false,
             });
-            sketches.push(JobWindow { job: task.job, second, sketch, tasks: 1, measured: 1.0 });
+            sketches.push(JobWindow::of_spans(task.job, second, sketch));
         }
         let wanted: Millicores = batch.values().copied().sum();
         digest.best_effort_cpu = wanted.min(self.capacity.cpu - digest.committed_cpu);

@@ -22,7 +22,7 @@ use tailbound_feed::{
     Measured, Member, Progress, Request, ToHost, Window, WindowQuery,
 };
 use tailbound_model::{HostName, Incarnation, JobId, UnixMillis};
-use tailbound_sketch::Summary;
+use tailbound_sketch::Series;
 use tailbound_transport::{Identity, Listener, Role, clock};
 use tailbound_wire::Assignment;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -196,8 +196,8 @@ impl Hub {
     /// A job's windows of `step` seconds, from fleet second `from` up to but not including `to`.
     /// Windows in which the job had no tasks are left out. Where this server lacks some hosts' spans,
     /// it gives the fullest window that any peer in reach has.
-    pub async fn latency(&self, job: JobId, from: u64, to: u64, step: u64) -> Vec<Window> {
-        self.shared.fullest_windows(WindowQuery { job, from, to, step }).await
+    pub async fn latency(&self, query: WindowQuery) -> Vec<Window> {
+        self.shared.fullest_windows(query).await
     }
 
     /// See [`History::handle_ledger`].
@@ -215,7 +215,7 @@ impl Hub {
     }
 
     /// Each job's requests since this server started, up to a few seconds ago.
-    pub fn totals(&self) -> Vec<(JobId, Summary)> {
+    pub fn totals(&self) -> Vec<(JobId, Series)> {
         self.shared.history.lock().totals()
     }
 

@@ -37,10 +37,10 @@ impl Shared {
 
     /// With whether they lack any host's part. A long range takes a while, so it gets its own thread.
     async fn own_windows(self: &Arc<Self>, query: WindowQuery) -> (Vec<Window>, bool) {
-        let (hub, WindowQuery { job, from, to, step }) = (self.clone(), query);
+        let (hub, WindowQuery { job, from, to, .. }) = (self.clone(), query);
         let read = spawn_blocking(move || {
             let history = hub.history.lock();
-            (history.latency(job, from..to, step), history.lacks(job, from..to))
+            (history.windows(query), history.lacks(job, from..to))
         });
         read.await.expect("reading the history does not panic")
     }

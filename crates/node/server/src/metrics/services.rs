@@ -9,7 +9,7 @@ use prometheus_client::{
 use tailbound_api::{Fleet, PromiseStatus};
 use tailbound_ledger::Ledger;
 use tailbound_model::{JobId, Target};
-use tailbound_sketch::{Bucket, SCALE, Summary, Tally};
+use tailbound_sketch::{Bucket, SCALE, Series, Summary, Tally};
 
 use super::writer::{Labels, Writer, by};
 use crate::{fleet::WORST_FIRST, views};
@@ -29,13 +29,13 @@ pub fn write(
     out: &mut Writer,
     fleet: &Fleet,
     ledger: &Ledger,
-    totals: Vec<(JobId, Summary)>,
+    totals: Vec<(JobId, Series)>,
 ) -> fmt::Result {
     standings(out, &fleet.promises)?;
     let mut totals: BTreeMap<_, _> = totals.into_iter().collect();
     let services = views::services(ledger).filter_map(|job| {
         let targets = &job.spec().template.promise.as_ref()?.targets;
-        let requests = totals.remove(&job.id).unwrap_or_default();
+        let requests = totals.remove(&job.id).unwrap_or_default().requests().clone();
         Some(Service { labels: by("service", job.name()), targets, requests })
     });
     let services: Vec<_> = services.collect();

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use axum::{Extension, extract::State, response::Response};
-use tailbound_api::{Latency, LatencyQuery, TargetCount, Window};
+use tailbound_api::{Latency, LatencyQuery, LatencySeries, Source, TargetCount, Window};
+use tailbound_hierarchy::WindowQuery;
 use tailbound_model::{JobName, Quantile, Target};
+use tailbound_sketch::Which;
 
 use super::find_job;
 use crate::{
@@ -44,7 +46,12 @@ pub async fn read(
         .unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
     replica.hub.caught_up().await;
     let (job, template) = (job.id, job.spec().template.clone());
-    let stored = replica.hub.latency(job, from.min(to), to, step).await;
+    let which = match query.source.unwrap_or_default() {
+        LatencySeries::Requests => Which::Requests,
+        LatencySeries::Spans => Which::Spans,
+    };
+    let stored =
+        replica.hub.latency(WindowQuery { job, from: from.min(to), to, step, which }).await;
     json_aside(move || {
         let targets = template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);
         let next = stored.get(PAGE_WINDOWS).map(|first_left_out| first_left_out.start.to_string());
@@ -69,23 +76,25 @@ fn time(field: &str, given: Option<f64>) -> ApiResult<Option<f64>> {
 fn window(stored: &tailbound_hierarchy::Window, promised: &[Target]) -> Window {
     let sketch = &stored.sketch;
     let quantile = |quantile| sketch.quantile(quantile).map(millis);
-    let count = |target: Target, over| TargetCount {
+    let count = |target: Target, over, missed| TargetCount {
         quantile: target.quantile.share(),
         target_ms: millis(target.latency),
         over,
+        missed,
         measured_ms: quantile(target.quantile),
     };
     let targets = if sketch.is_empty() {
-        promised.iter().map(|target| count(*target, 0)).collect()
+        promised.iter().map(|target| count(*target, 0, 0)).collect()
     } else {
         let whole = sketch.tallies().iter().filter(|tally| tally.judged == sketch.count());
-        whole.map(|tally| count(tally.target, tally.over)).collect()
+        whole.map(|tally| count(tally.target, tally.over, tally.missed)).collect()
     };
     Window {
         start: stored.start,
         seconds: stored.seconds,
         count: sketch.count(),
         errors: sketch.errors(),
+        source: Source::of(stored.at_port, sketch.count()),
         p50_ms: quantile(Quantile::P50),
         p99_ms: quantile(Quantile::P99),
         p999_ms: quantile(Quantile::P999),

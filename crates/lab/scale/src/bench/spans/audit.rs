@@ -68,7 +68,7 @@ impl Audit {
         for (position, service) in services.iter().enumerate() {
             let (job, mut answered) = (&service.spec.name, false);
             for server in &servers.0 {
-                let query = LatencyQuery { from, to, step: Some(1), page: None };
+                let query = LatencyQuery { from, to, step: Some(1), ..Default::default() };
                 let Ok(windows) = server.latency(job.as_str(), query).await else {
                     findings.count("queries_unanswered", 1);
                     continue;

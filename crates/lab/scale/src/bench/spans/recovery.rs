@@ -51,7 +51,7 @@ pub(super) async fn watch(
         let (from, to) = (Some(seconds.start as f64), Some(seconds.end as f64));
         let read = async |(server, client): (usize, &Client)| {
             for (position, Service { spec, .. }) in services.iter().enumerate() {
-                let query = LatencyQuery { from, to, step: Some(1), page: None };
+                let query = LatencyQuery { from, to, step: Some(1), ..Default::default() };
                 let windows = client.latency(spec.name.as_str(), query).await.unwrap_or_default();
                 recovery.borrow_mut().note((position, server), windows, clock::wall().seconds());
             }

@@ -117,7 +117,7 @@ async fn is_covered(servers: &Servers, services: &[Service], seconds: Range<u64>
     let (from, to) = (Some(seconds.start as f64), Some(seconds.end as f64));
     for Service { spec, .. } in services {
         for server in &servers.0 {
-            let query = LatencyQuery { from, to, step: Some(1), page: None };
+            let query = LatencyQuery { from, to, step: Some(1), ..Default::default() };
             let windows = server.latency(spec.name.as_str(), query).await.unwrap_or_default();
             let whole = windows.iter().filter(|window| window.coverage >= 1.0);
             if !whole.map(|window| window.start).eq(seconds.clone()) {
