@@ -6,7 +6,7 @@ use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Resource, TaskId, WINDOW
 use tailbound_wire::{BatchUse, Notice, NoticeKind, Resident, Throttle};
 
 use crate::{
-    BRIEF_PAUSE, Flow, GRACE, Guaranteed, Limits, Reading,
+    BRIEF_PAUSE, Flow, GRACE, Guaranteed, Halver, Limits, Reading, Use,
     cap::Hurt,
     floor::{self, Floor},
     job::Job,
@@ -120,6 +120,17 @@ impl Controller {
         Limits { frozen, disk_rate, ..Limits::default() }
     }
 
+    /// What each best-effort job uses when it is free, for whoever holds the floor after this agent.
+    pub fn speeds(&self) -> BTreeMap<JobId, Use> {
+        let present = self.jobs.iter().filter(|(_, job)| job.is_present());
+        present.filter_map(|(&id, job)| Some((id, job.halver.unthrottled()?))).collect()
+    }
+
+    /// Takes an adopted job's entry in an earlier agent's [`Controller::speeds`].
+    pub fn recall(&mut self, job: JobId, speed: Use) {
+        self.jobs.entry(job).and_modify(|job| job.halver = Halver::knowing(speed));
+    }
+
     /// Lets a best-effort task's job run, within the floor, so that the task can shut down.
     pub fn stopping(&mut self, task: TaskId) {
         self.jobs.values_mut().filter_map(|job| job.tasks.get_mut(&task)).for_each(|s| *s = true);
@@ -131,6 +142,7 @@ impl Controller {
         let job = self.jobs.values_mut().find(|job| job.tasks.contains_key(&task));
         let Some(job) = job else { return };
         job.tasks.remove(&task);
+        job.halver.shrink(job.tasks.len() as f64 / (job.tasks.len() + 1) as f64);
         job.changed = now;
         if !job.is_present() {
             let harms: Vec<Hurt> = job.caps.values().filter_map(|cap| cap.hurt).collect();

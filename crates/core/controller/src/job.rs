@@ -8,7 +8,8 @@ use tailbound_wire::BatchUse;
 use crate::{
     Limits, TICK, Use,
     cap::{Basis, Cap},
-    floor::{self, Halver},
+    floor,
+    halver::Halver,
     pacer::Slice,
 };
 
@@ -37,7 +38,7 @@ pub(crate) struct Job {
     latest: Use,
     /// Its use over the last minute of running, and the seconds behind that.
     usual: (Use, f64),
-    halver: Halver,
+    pub halver: Halver,
     slice: Slice,
     /// The share of this tick for which it runs.
     running: f64,
@@ -71,7 +72,8 @@ impl Job {
         self.latest.blend(used, seconds / 0.2);
         self.used.blend(used, seconds);
         self.peak = self.peak.zip(self.latest, |peak, now| now.max(peak * (1.0 - seconds / 10.0)));
-        let mut cost = self.halver.observe(seconds, self.running, used);
+        self.halver.observe(seconds, self.running, used);
+        let mut cost: f64 = 0.0;
         for cap in self.caps.values_mut() {
             cost = cost.max(cap.observe(seconds, used, self.latest));
         }
@@ -128,17 +130,17 @@ impl Job {
         // Bytes can get past their knobs, so a job that is capped on them starts with short runs.
         let on_bytes = || self.caps.values().filter(|cap| cap.is_on_bytes());
         let leaky = on_bytes().any(|cap| cap.binds() || self.held);
-        if (floor_on && !self.halver.is_on()) || (self.held && leaky) {
+        if self.held && leaky {
             self.slice = Slice::CAUTIOUS;
-        } else if !floor_on && !leaky {
+        } else if !leaky {
             self.slice = Slice::WHOLE;
         }
         self.halver.set(floor_on);
         // A task that is stopping must run to shut down, so only the floor holds its job back.
         let stopping = self.tasks.values().any(|&stopping| stopping);
         let stopped = self.held || self.level() == 0.0 || self.caps.values().any(Cap::is_in_debt);
-        let frozen = self.halver.is_in_debt() || (stopped && !stopping);
-        self.running = if frozen { 0.0 } else { self.slice.share() };
+        let frozen = self.halver.share() == 0.0 || (stopped && !stopping);
+        self.running = if frozen { 0.0 } else { self.slice.share().min(self.halver.share()) };
         let least_disk = if stopping { STOPPING_DISK_RATE } else { 0.0 };
         let cpu = self.cpu_cap();
         let backstop =

@@ -18,6 +18,7 @@ mod controller;
 mod doubt;
 mod evidence;
 mod floor;
+mod halver;
 mod job;
 mod notices;
 mod pacer;
@@ -32,6 +33,7 @@ mod windows;
 use std::time::Duration;
 
 pub use controller::{Controller, Decision, Health};
+pub use halver::Halver;
 pub use reading::{Guaranteed, Limits, PortReading, Reading, ServiceReading, Use, Waits};
 pub use tailbound_coverage::Flow;
 pub use tailbound_requests::{CLOSE_WAIT, Clocks, Intake, Piece, Stall};

@@ -34,7 +34,7 @@ impl Slice {
     pub const WHOLE: Self = Self(1.0);
     /// For a job whose speed when thawed is not known yet.
     pub const CAUTIOUS: Self = Self(0.1);
-    const SHORTEST: f64 = 0.04;
+    const SHORTEST: f64 = 0.01;
     /// The seconds of its allowance that one run should cost a job.
     const COST: f64 = 0.15;
 
