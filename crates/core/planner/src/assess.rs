@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_ledger::Job;
 use tailbound_model::{Promise, PromiseState};
-use tailbound_wire::{Doubt, Recurring, Tail};
+use tailbound_wire::{Recurring, Tail};
 
 use crate::{
     Survey,
@@ -222,7 +222,7 @@ pub(crate) fn describe(replica: &Replica) -> String {
     });
     let doubt = match bouts(replica) {
         bouts @ HABITUAL_BOUTS.. => &format!("; it was over {bouts} times in the last minute"),
-        _ => resident.doubt.map_or("", describe_doubt),
+        _ => &resident.doubt.map(|doubt| format!("; {doubt}")).unwrap_or_default(),
     };
     format!(
         "{place} has {tail} and {} of its last 10 windows over, at {} requests a second on {}{doubt}",
@@ -230,22 +230,4 @@ pub(crate) fn describe(replica: &Replica) -> String {
         resident.requests,
         resident.cpu
     )
-}
-
-fn describe_doubt(doubt: Doubt) -> &'static str {
-    match doubt {
-        Doubt::Unanswered => "; requests wait at its port, and it has stopped answering",
-        Doubt::Saturated => {
-            "; all its workers are often busy, and requests that share a connection cannot be \
-             timed while they wait for one"
-        }
-        Doubt::Overdue => {
-            "; connections keep waiting past the target for a reply, and its agent cannot tell \
-             whether they are long polls or requests that queue before their spans"
-        }
-        Doubt::TooClose => {
-            "; that is within 2 ms of the target, and its agent cannot time what spans miss \
-             (that needs CAP_NET_RAW, and under 160,000 packets a second)"
-        }
-    }
 }

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId, Memory, Millicores, TaskId, Version};
 
+use crate::{Calls, Doubt, Remark};
+
 /// The state of one host over its latest complete window.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Digest {
@@ -32,6 +34,10 @@ pub struct Digest {
     pub residents: Vec<Resident>,
     /// The best-effort jobs that use the most, and any that are throttled.
     pub batch: Vec<BatchUse>,
+    /// What to know about its jobs' figures. Each is repeated for as long as it is true.
+    pub remarks: Vec<Remark>,
+    /// Whom its committed tasks call. Only one digest in ten or so has them, and the rest none.
+    pub calls: Vec<Calls>,
 }
 
 impl Digest {
@@ -51,6 +57,8 @@ impl Digest {
             throttle: Throttle::None,
             residents: Vec::new(),
             batch: Vec::new(),
+            remarks: Vec::new(),
+            calls: Vec::new(),
         }
     }
 }
@@ -88,23 +96,10 @@ pub struct Resident {
     pub tail: Tail,
     /// Present while its misses keep coming, and are near or past what its promise allows.
     pub recurring: Option<Recurring>,
-    /// Present while its host cannot tell whether requests are late outside their spans.
+    /// Present while its host cannot tell whether more requests are late or failed.
     pub doubt: Option<Doubt>,
     /// Whether most of its requests go to the disk.
     pub waits_for_disk: bool,
-}
-
-/// Why a task's requests may be late although its spans are not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Doubt {
-    /// Data arrives at its port, and neither replies nor spans have followed for seconds.
-    Unanswered,
-    /// Its requests share connections, so a wait for a worker cannot be timed, and one is likely.
-    Saturated,
-    /// Connections keep waiting past the target for a reply, and may or may not carry requests.
-    Overdue,
-    /// Its requests cannot be timed, and its tail is nearer the target than samples can resolve.
-    TooClose,
 }
 
 /// What a task did in one window, and what that took.

@@ -7,7 +7,9 @@
 mod assignment;
 mod digest;
 mod report;
+mod timing;
 
 pub use assignment::{Assignment, Desired, TaskAssignment};
-pub use digest::{BatchUse, Digest, Doubt, Recurring, Resident, Tail, Throttle, Work};
+pub use digest::{BatchUse, Digest, Recurring, Resident, Tail, Throttle, Work};
 pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};
+pub use timing::{Calls, Caveat, Doubt, Remark};

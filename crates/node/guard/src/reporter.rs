@@ -147,6 +147,8 @@ impl Reporter {
             throttle: controller.throttle(),
             residents: controller.residents(),
             batch: controller.batch(),
+            remarks: Vec::new(),
+            calls: Vec::new(),
         };
         self.uplink.digest(digest, measured);
     }

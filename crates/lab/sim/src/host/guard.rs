@@ -183,6 +183,8 @@ impl Guard {
             throttle: self.controller.throttle(),
             residents: self.controller.residents(),
             batch: self.controller.batch(),
+            remarks: Vec::new(),
+            calls: Vec::new(),
         }
     }
 }
