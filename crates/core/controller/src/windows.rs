@@ -103,8 +103,13 @@ impl Windows {
         let spans = self.all.get(&number).map(|window| &window.spans);
         let requests = spans.map_or(0, |spans| spans.count() as u32);
         let mean_span = spans.and_then(|spans| spans.sum().checked_div(requests));
+        let missed = spans.and_then(|spans| spans.tallies().iter().map(|it| it.missed).max());
+        let p90 = spans.and_then(|spans| spans.quantile(tailbound_model::Quantile(900_000)));
         Some(Work {
             requests,
+            failed: spans.map_or(0, |spans| spans.errors() as u32),
+            missed: missed.unwrap_or(0) as u32,
+            p90_us: p90.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX),
             cpu: Millicores::from_cores(used.cpu),
             mean_span_us: mean_span.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX),
             sent_bytes: used.network as u64,
@@ -204,7 +209,13 @@ mod tests {
         }
         [1, 1, 2].into_iter().for_each(|window| windows.add_spans(window, &spans));
         windows.judge(3);
-        let work = Work { requests: 2, cpu: Millicores(1000), mean_span_us: 2000, sent_bytes: 0 };
+        let work = Work {
+            requests: 2,
+            cpu: Millicores(1000),
+            mean_span_us: 2000,
+            p90_us: 2000,
+            ..Work::default()
+        };
         assert_eq!(windows.take_work(true), Some(work));
         assert_eq!(windows.take_work(true), None);
         assert_eq!(windows.take_work(false).unwrap().cpu, Millicores(3000));

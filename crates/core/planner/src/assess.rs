@@ -8,7 +8,7 @@ use tailbound_wire::{Recurring, Tail};
 
 use crate::{
     Survey,
-    measured::{Replica, bad_of_last},
+    measured::{Outcomes, Replica, bad_of_last},
 };
 
 /// A promise is on probation until a replica has served this many windows after its warm-up.
@@ -23,6 +23,8 @@ const RISKY_TAIL: f32 = 0.9;
 const HABITUAL_BOUTS: u32 = 3;
 /// Below this share of replicas measured, the service as a whole is unmeasured.
 const MIN_COVERAGE: f64 = 0.9;
+/// A smaller share of failed requests is not worth a mention.
+const NOTABLE_FAILURES: f32 = 0.0005;
 /// Breaching replicas that carry this share of the traffic break the promise as a whole.
 const BROKEN_SHARE: f64 = 0.05;
 
@@ -45,6 +47,10 @@ pub struct Assessment {
 
 fn requests(replica: &Replica) -> f64 {
     replica.measured.map_or(0.0, |(resident, _)| resident.requests.into())
+}
+
+fn outcomes(replica: &Replica) -> Outcomes {
+    replica.measured.map(|(_, usage)| usage.breach.outcomes).unwrap_or_default()
 }
 
 fn recurring(replica: &Replica) -> Option<Recurring> {
@@ -72,7 +78,8 @@ fn rate_of_breach(replicas: &[Replica]) -> f64 {
     if breaching.is_empty() { as_it_is } else { as_it_is.min(if_even) }
 }
 
-/// Traffic above the promised rate excuses a breach, unless that began without it. Both are told.
+/// Traffic above the promised rate excuses a breach only while the promised rate is still served in
+/// time, and not if the breach began without it. Both are told.
 fn allow_for_rate(
     (state, reason): (PromiseState, String),
     promise: &Promise,
@@ -85,7 +92,11 @@ fn allow_for_rate(
         return (state, reason);
     }
     let traffic = format!("{rate:.0} requests a second arrive, and {promised} were promised");
+    let good: f64 = replicas.iter().map(|replica| f64::from(outcomes(replica).good)).sum();
     match state {
+        PromiseState::Broken if good * RATE_TOLERANCE < promised => {
+            (state, format!("{reason}; {traffic}, but only {good:.0} are answered in time"))
+        }
         PromiseState::Broken if !is_over(rate_of_breach(replicas)) => {
             (state, format!("{reason}; {traffic}, but it was over target within that rate too"))
         }
@@ -140,11 +151,10 @@ impl<'a> Survey<'a> {
             let share = (traffic / rate.max(1.0)).max(breaching.len() as f64 / count as f64);
             let state =
                 if share >= BROKEN_SHARE { PromiseState::Broken } else { PromiseState::AtRisk };
-            let reason = format!(
-                "{} of {count} replicas stay over target; {}",
-                breaching.len(),
-                describe(example)
-            );
+            let Outcomes { late, failed, .. } = outcomes(example);
+            let fault = if failed > late { "keep failing requests" } else { "stay over target" };
+            let reason =
+                format!("{} of {count} replicas {fault}; {}", breaching.len(), describe(example));
             return (state, reason);
         }
         let measured = replicas.iter().filter_map(|replica| replica.measured);
@@ -155,11 +165,12 @@ impl<'a> Survey<'a> {
         let due =
             replicas.iter().filter(|replica| self.since(replica.task.since).as_secs() >= 3).count();
         if (measured.len() as f64) < MIN_COVERAGE * due as f64 {
-            let reason = format!(
-                "only {} of {count} replicas have fresh measurements and spans",
-                measured.len()
-            );
+            let reason =
+                format!("only {} of {count} replicas have fresh measurements", measured.len());
             return (PromiseState::Unmeasured, reason);
+        }
+        if let Some(reason) = replicas.iter().find_map(|replica| self.unheard(replica)) {
+            return (PromiseState::AtRisk, reason);
         }
         if !settled {
             let reason = format!(
@@ -168,6 +179,19 @@ impl<'a> Survey<'a> {
             return (PromiseState::Probation, reason);
         }
         self.judge_slack(job, replicas)
+    }
+
+    /// Says so if nothing is known of the requests that `replica` may be getting.
+    fn unheard(&self, replica: &Replica) -> Option<String> {
+        let Replica { task, host, measured } = replica;
+        let cause = match measured {
+            Some((resident, _)) if resident.tail == Tail::Unmeasured => {
+                "its requests cannot be timed"
+            }
+            None if self.fresh(host).is_none() => "its host has not been heard for 3 s",
+            _ => return None,
+        };
+        Some(format!("task {} on {} may be getting traffic, and {cause}", task.id, host.name()))
     }
 
     /// What keeps a replica from starting, or from having room.
@@ -208,13 +232,23 @@ const STALLED: &str = "; its replies start on time, and the rest waits for the c
 pub(crate) fn describe(replica: &Replica) -> String {
     let place = format!("task {} on {}", replica.task.id, replica.host.name());
     let Some((resident, _)) = replica.measured else { return format!("{place} is not measured") };
+    let outcomes = outcomes(replica);
+    let failures = outcomes.failed_share();
+    let load = format!("at {} requests a second on {}", resident.requests, resident.cpu);
+    if outcomes.failed > outcomes.late && failures >= NOTABLE_FAILURES {
+        return format!("{place} failed {:.2}% of its latest requests, {load}", failures * 100.0);
+    }
+    let load = match failures {
+        NOTABLE_FAILURES.. => {
+            format!("and {:.2}% of its requests failed, {load}", failures * 100.0)
+        }
+        _ => load,
+    };
     if let Some(Recurring { late_share, seconds, stalled, .. }) = resident.recurring {
         let cause = if stalled { STALLED } else { "" };
         return format!(
-            "{place} was late with {:.2}% of its requests in the last {seconds} s, at {} requests a second on {}{cause}",
-            late_share * 100.0,
-            resident.requests,
-            resident.cpu
+            "{place} was late with {:.2}% of its requests in the last {seconds} s, {load}{cause}",
+            (late_share - failures).max(0.0) * 100.0,
         );
     }
     let tail = replica.tail().map_or("no measured tail".into(), |tail| {
@@ -225,9 +259,7 @@ pub(crate) fn describe(replica: &Replica) -> String {
         _ => &resident.doubt.map(|doubt| format!("; {doubt}")).unwrap_or_default(),
     };
     format!(
-        "{place} has {tail} and {} of its last 10 windows over, at {} requests a second on {}{doubt}",
+        "{place} has {tail} and {} of its last 10 windows over, {load}{doubt}",
         bad_of_last(resident, 10),
-        resident.requests,
-        resident.cpu
     )
 }

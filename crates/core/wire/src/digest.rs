@@ -105,8 +105,14 @@ pub struct Resident {
 /// What a task did in one window, and what that took.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Work {
-    /// Requests answered.
+    /// Requests that ended, failed ones included.
     pub requests: u32,
+    /// Those that failed.
+    pub failed: u32,
+    /// Those that failed or were late, for the target that most missed.
+    pub missed: u32,
+    /// Their 90th percentile, in microseconds.
+    pub p90_us: u32,
     /// CPU used.
     pub cpu: Millicores,
     /// The mean span, in microseconds.

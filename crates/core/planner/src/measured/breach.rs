@@ -1,9 +1,9 @@
-//! Remembers how little traffic a replica's present breach has needed.
+//! Remembers what a replica's present breach consists of, and how little traffic it has needed.
 //!
 //! The latest window's requests do not say. A backlog drains faster than it came, and a broken
 //! service draws retries.
 
-use tailbound_wire::Resident;
+use tailbound_wire::{Resident, Work};
 
 /// A replica is breaching when this many of its last so many windows were over a target.
 pub(super) const BAD_WINDOWS: u32 = 5;
@@ -19,10 +19,33 @@ pub(crate) struct Breach {
     counted_bad: u8,
     /// The lowest rate at which it has stayed over target, since it last did not.
     pub(crate) least_rate: Option<u32>,
+    pub(crate) outcomes: Outcomes,
+}
+
+/// Requests a second over the last few windows, by what became of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Outcomes {
+    pub(crate) good: f32,
+    pub(crate) late: f32,
+    pub(crate) failed: f32,
+}
+
+impl Outcomes {
+    fn add(&mut self, work: Work) {
+        let follow = |mean: &mut f32, latest: u32| *mean += (latest as f32 - *mean) / 3.0;
+        follow(&mut self.good, work.requests.saturating_sub(work.missed));
+        follow(&mut self.late, work.missed.saturating_sub(work.failed));
+        follow(&mut self.failed, work.failed);
+    }
+
+    pub(crate) fn failed_share(&self) -> f32 {
+        self.failed / (self.good + self.late + self.failed).max(f32::MIN_POSITIVE)
+    }
 }
 
 impl Breach {
     pub(super) fn add(&mut self, window: &Resident) {
+        window.work.into_iter().for_each(|work| self.outcomes.add(work));
         self.requests.rotate_right(1);
         self.requests[0] = Some(window.requests);
         self.counted_bad = self.counted_bad << 1 | (window.bad_windows & 1) as u8;

@@ -5,6 +5,7 @@ mod fleet;
 mod survey;
 mod usage;
 
+pub(crate) use breach::Outcomes;
 pub use fleet::Fleet;
 pub(crate) use fleet::HostView;
 pub use survey::Survey;

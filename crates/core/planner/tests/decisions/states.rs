@@ -64,3 +64,41 @@ fn stalled_replies_are_broken_with_their_cure() {
         assert_eq!(late.reason.contains("TCP_NODELAY"), stalled);
     }
 }
+
+#[test]
+fn an_overload_that_leaves_less_than_the_promised_rate_served_in_time_is_broken() {
+    for (failed, late) in [(290, 0), (0, 290), (120, 120)] {
+        let crowd = after(&[(Program { requests: 300, failed, late, ..SLOW }, 10)]);
+        assert_eq!(crowd.state, Some(PromiseState::Broken));
+        assert!(crowd.reason.contains("are answered in time"), "{crowd:?}");
+    }
+    let shedding = after(&[(Program { requests: 300, failed: 190, ..HEALTHY }, 10)]);
+    assert_eq!(shedding.state, Some(PromiseState::OverRate));
+}
+
+#[test]
+fn failures_are_called_failures() {
+    let recurring = Some(Recurring { late_share: 0.3, seconds: 10, sure: true, stalled: false });
+    for recurring in [None, recurring] {
+        let failing = after(&[(Program { failed: 30, recurring, ..HEALTHY }, 30)]);
+        assert_eq!(failing.state, Some(PromiseState::Broken));
+        let said = |word| failing.reason.contains(word);
+        assert!(said("failed 30.00%") && !said("late ") && !said("tail"), "{failing:?}");
+    }
+}
+
+#[test]
+fn one_unheard_replica_among_many_keeps_a_promise_from_holding() {
+    let mut world = World::new(12, 4.0);
+    world.programs.insert("web", HEALTHY);
+    world.accept("web web; promise = 'p99 under 25 ms at 1200 rps'; replicas = 12");
+    let state = |world: &World| world.survey().assess(world.job("web")).state;
+    world.run(12);
+    assert_eq!(state(&world), Some(PromiseState::Holding));
+    world.silent.insert("h7".into());
+    world.run(4);
+    world.run_checking(8, |world| assert_eq!(state(world), Some(PromiseState::AtRisk)));
+    world.silent.clear();
+    world.run(1);
+    assert_eq!(state(&world), Some(PromiseState::Holding));
+}

@@ -25,6 +25,9 @@ pub struct Program {
     pub requests: u32,
     /// The part of `cores` that its spans cover. Above 1, they also wait.
     pub in_spans: f64,
+    /// The requests of each window that fail, and those that are answered late.
+    pub failed: u32,
+    pub late: u32,
     pub reply_bytes: u64,
     pub tail: f32,
     pub worst: f32,
@@ -43,6 +46,8 @@ pub const IDLE: Program = Program {
     cores: 0.0,
     requests: 0,
     in_spans: 1.0,
+    failed: 0,
+    late: 0,
     reply_bytes: 0,
     tail: 0.0,
     worst: 0.0,
@@ -276,6 +281,8 @@ impl World {
                 cores,
                 requests,
                 in_spans,
+                failed,
+                late,
                 reply_bytes,
                 tail,
                 worst,
@@ -292,7 +299,7 @@ impl World {
                 continue;
             }
             digest.committed_cpu += cpu;
-            let bad_windows = if tail > 1.0 { u64::MAX } else { earlier_bad };
+            let bad_windows = if tail > 1.0 || failed > 0 { u64::MAX } else { earlier_bad };
             let tail = match requests {
                 0 if cores > 0.5 => Tail::Unmeasured,
                 0 => Tail::Idle,
@@ -306,6 +313,9 @@ impl World {
                 requests,
                 work: Some(Work {
                     requests,
+                    failed,
+                    missed: failed + late,
+                    p90_us: 0,
                     cpu,
                     mean_span_us: (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32,
                     sent_bytes: reply_bytes * u64::from(requests),
