@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_ledger::Job;
 use tailbound_model::{Promise, PromiseState};
-use tailbound_wire::{Recurring, Tail};
+use tailbound_wire::{Doubt, Recurring, Resident, Tail};
 
 use crate::{
     Survey,
@@ -51,6 +51,10 @@ fn requests(replica: &Replica) -> f64 {
 
 fn outcomes(replica: &Replica) -> Outcomes {
     replica.measured.map(|(_, usage)| usage.breach.outcomes).unwrap_or_default()
+}
+
+fn is_blind(resident: &Resident) -> bool {
+    resident.tail == Tail::Unmeasured || resident.doubt.is_some_and(Doubt::is_blind)
 }
 
 fn recurring(replica: &Replica) -> Option<Recurring> {
@@ -127,7 +131,10 @@ impl<'a> Survey<'a> {
         let rate = replicas.iter().map(requests).sum();
         let verdict = self.judge(job, &replicas, rate);
         let over_target = verdict.0 == PromiseState::Broken && !replicas.is_empty();
-        let (state, reason) = allow_for_rate(verdict, promise, &replicas, rate);
+        let (state, mut reason) = allow_for_rate(verdict, promise, &replicas, rate);
+        if let Some((task, doubt)) = replicas.iter().find_map(|it| Some((it.task, it.doubt()?))) {
+            reason += &format!("; task {} is in doubt, since {doubt}", task.id);
+        }
         let ready = replicas.iter().filter(|replica| replica.is_ready()).count() as u32;
         Assessment { state: Some(state), reason, over_target, tail, rate, ready }
     }
@@ -158,8 +165,7 @@ impl<'a> Survey<'a> {
             return (state, reason);
         }
         let measured = replicas.iter().filter_map(|replica| replica.measured);
-        let measured: Vec<_> =
-            measured.filter(|(resident, _)| resident.tail != Tail::Unmeasured).collect();
+        let measured: Vec<_> = measured.filter(|(resident, _)| !is_blind(resident)).collect();
         let settled = measured.iter().any(|(_, usage)| usage.windows >= PROBATION_WINDOWS);
         // A replica that has only just become ready is in no digest yet.
         let due =
@@ -185,9 +191,7 @@ impl<'a> Survey<'a> {
     fn unheard(&self, replica: &Replica) -> Option<String> {
         let Replica { task, host, measured } = replica;
         let cause = match measured {
-            Some((resident, _)) if resident.tail == Tail::Unmeasured => {
-                "its requests cannot be timed"
-            }
+            Some((resident, _)) if is_blind(resident) => "its requests cannot be timed",
             None if self.fresh(host).is_none() => "its host has not been heard for 3 s",
             _ => return None,
         };
@@ -209,7 +213,7 @@ impl<'a> Survey<'a> {
             recurring(replica).is_some()
                 || replica.measured.is_some_and(|(resident, _)| {
                     let bad = bad_of_last(resident, 5) >= 2 || bouts(replica) >= HABITUAL_BOUTS;
-                    !resident.warming && (bad || resident.doubt.is_some())
+                    !resident.warming && bad || resident.doubt.is_some()
                 })
         });
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
@@ -254,12 +258,12 @@ pub(crate) fn describe(replica: &Replica) -> String {
     let tail = replica.tail().map_or("no measured tail".into(), |tail| {
         format!("its latest tail at {:.0}% of its target", tail * 100.0)
     });
-    let doubt = match bouts(replica) {
-        bouts @ HABITUAL_BOUTS.. => &format!("; it was over {bouts} times in the last minute"),
-        _ => &resident.doubt.map(|doubt| format!("; {doubt}")).unwrap_or_default(),
+    let habit = match bouts(replica) {
+        bouts @ HABITUAL_BOUTS.. => format!("; it was over {bouts} times in the last minute"),
+        _ => String::new(),
     };
     format!(
-        "{place} has {tail} and {} of its last 10 windows over, {load}{doubt}",
+        "{place} has {tail} and {} of its last 10 windows over, {load}{habit}",
         bad_of_last(resident, 10),
     )
 }

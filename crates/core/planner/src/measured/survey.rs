@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_ledger::{Host, Job, Ledger, Steady, Task};
 use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Promise, Version};
-use tailbound_wire::{Digest, Resident, Tail};
+use tailbound_wire::{Digest, Doubt, Resident, Tail};
 
 use super::{
     Fleet, HostView,
@@ -59,6 +59,10 @@ impl Replica<'_> {
             }
             _ => None,
         }
+    }
+
+    pub(crate) fn doubt(&self) -> Option<Doubt> {
+        self.measured?.0.doubt
     }
 
     /// Whether committed tasks use so much of its host that they must wait for each other.
