@@ -79,7 +79,8 @@ fn main() -> ExitCode {
     let filter =
         EnvFilter::try_from_env("TAILBOUND_LOG").unwrap_or_else(|_| "info,openraft=error".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    logs.with_ansi(std::io::stderr().is_terminal()).init();
+    // It would report a full disk to that same disk, and panic.
+    logs.log_internal_errors(false).with_ansi(std::io::stderr().is_terminal()).init();
 
     let matches =
         Program::command().try_get_matches().unwrap_or_else(|error| blame_dash(error).exit());

@@ -81,8 +81,8 @@ pub enum Action {
     Launch { attempt: u32 },
     /// Run `check` once against that `attempt`, for this `purpose`; answer with `handle_answer`.
     Probe { attempt: u32, purpose: Purpose, check: Check },
-    /// Send SIGTERM to it. `main` is the id of its main process.
-    Terminate { main: u32 },
+    /// Ask its `main` process to stop, or with that gone, every process that it has left behind.
+    Terminate { main: Option<u32> },
     /// Send SIGKILL to all its processes. Repeated until they are gone. `main` is set while the
     /// main process lives, which may not have reached the task's group yet.
     Kill { attempt: u32, main: bool },

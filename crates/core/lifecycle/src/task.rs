@@ -56,6 +56,8 @@ struct Exiting {
     /// When SIGTERM is due, if it is still to be sent.
     terminate_at: Option<Mono>,
     kill_at: Mono,
+    /// Whether the main process has been asked to stop, and the others have not.
+    others_unasked: bool,
     /// Whether to ask if it listens at all: if not, no router needs time to notice.
     ask_port: bool,
     exit: Option<Exit>,
@@ -65,7 +67,8 @@ struct Exiting {
 
 impl Exiting {
     fn at_once(now: Mono, process: Option<Process>, exit: Option<Exit>) -> Self {
-        Self { process, terminate_at: None, kill_at: now, ask_port: false, exit, cause: None }
+        let (terminate_at, others_unasked, ask_port, cause) = Default::default();
+        Self { process, terminate_at, kill_at: now, others_unasked, ask_port, exit, cause }
     }
 
     /// A graceful end that first gives routers `drain_delay`, unless none can be sending to it.
@@ -217,7 +220,7 @@ impl Task {
             Stage::Running { process, .. } => Some(process.clone()),
             Stage::Exiting(exiting) => {
                 exiting.exit.get_or_insert(exit);
-                // Its other processes keep the rest of their time only if they were sent SIGTERM.
+                // Its other processes keep the rest of their time only if it was sent SIGTERM.
                 if exiting.terminate_at.take().is_some() {
                     exiting.kill_at = now;
                 }
@@ -300,7 +303,12 @@ impl Task {
                 actions.push(Action::Probe { attempt, purpose, check });
             }
             if exiting.terminate_at.take_if(|due| *due <= now).is_some() {
-                actions.extend(exiting.process.as_ref().map(|p| Action::Terminate { main: p.pid }));
+                let main = exiting.process.as_ref().map(|process| process.pid);
+                actions.extend(main.is_some().then_some(Action::Terminate { main }));
+                exiting.others_unasked = true;
+            } else if exiting.exit.is_some() && std::mem::take(&mut exiting.others_unasked) {
+                // A shell that wraps the real program dies without passing the signal on.
+                actions.push(Action::Terminate { main: None });
             }
             if exiting.kill_at <= now {
                 exiting.kill_at = now + KILL_INTERVAL;

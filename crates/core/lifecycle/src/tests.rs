@@ -124,6 +124,7 @@ impl Host {
                 }
                 Action::Launch { .. } => "launch".into(),
                 Action::Probe { purpose, .. } => format!("probe {purpose:?}"),
+                Action::Terminate { main: None } => "terminate the rest".into(),
                 Action::Terminate { .. } => "terminate".into(),
                 Action::Kill { .. } => "kill".into(),
                 Action::Report(status) => match status.phase {
@@ -209,6 +210,7 @@ fn a_replica_that_does_not_listen_needs_no_drain_and_its_children_keep_their_tim
     host.assign(&[&stopped(&service)]);
     assert_eq!(host.answer(Purpose::Listening, Reply::Refused), "1 terminate");
     host.life.handle_exit(host.now, ONE, 1, Exit::Signal(15));
+    assert_eq!(host.wait(0), "1 terminate the rest, 1 reap");
     assert_eq!(host.wait(9999), "1 reap");
     assert_eq!(host.wait(1), "1 kill, 1 reap");
 }

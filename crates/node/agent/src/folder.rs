@@ -34,8 +34,8 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_model::{HostName, TaskId};
 
-/// Leads every stored value, and every message between an agent and its keeper.
-pub const FORMAT: u8 = 1;
+/// Leads every stored value that has not changed since the first release.
+const FORMAT: u8 = 1;
 
 /// What the keeper and a teardown need to know of the host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,9 +70,8 @@ impl Folder {
     pub fn create(&self) -> anyhow::Result<()> {
         let parent = self.0.parent().context("the task folder has no parent")?;
         let attempt = || {
-            if !parent.exists() {
-                make_folder(parent, 0o711)?;
-            }
+            let missing: Vec<_> = parent.ancestors().take_while(|path| !path.exists()).collect();
+            missing.into_iter().rev().try_for_each(|path| make_folder(path, 0o711))?;
             let owner = fs::symlink_metadata(parent)?.uid();
             if owner != geteuid().as_raw() && owner != 0 {
                 return Err(io::Error::other(format!("its parent belongs to user {owner}")));
@@ -86,6 +85,13 @@ impl Folder {
             make_folder(&path, 0o700)?;
         }
         Ok(())
+    }
+
+    /// A folder above this one that the jobs' users may not pass through.
+    pub fn closed_parent(&self) -> Option<PathBuf> {
+        let is_closed = |path: &&Path| fs::metadata(path).is_ok_and(|it| it.mode() & 0o001 == 0);
+        let resolved = resolve(&self.0);
+        self.0.ancestors().chain(resolved.ancestors()).find(is_closed).map(Path::to_owned)
     }
 
     /// Deletes the folder, and the default parent if no other host is left in it.
@@ -225,13 +231,21 @@ pub fn numbered(folder: &Path) -> Vec<u64> {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![FORMAT]).expect("every stored type can be encoded")
+    encode_as(FORMAT, value)
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    match bytes.split_first() {
-        Some((&FORMAT, rest)) => postcard::from_bytes(rest).map_err(io::Error::other),
-        _ => Err(io::Error::other(format!("it is not in format {FORMAT}"))),
+    decode_as(FORMAT, bytes)
+}
+
+pub fn encode_as(format: u8, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![format]).expect("every stored type can be encoded")
+}
+
+pub fn decode_as<T: DeserializeOwned>(format: u8, bytes: &[u8]) -> io::Result<T> {
+    match bytes.strip_prefix(&[format]) {
+        Some(rest) => postcard::from_bytes(rest).map_err(io::Error::other),
+        None => Err(io::Error::other(format!("it is not in format {format}"))),
     }
 }
 

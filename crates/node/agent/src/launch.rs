@@ -12,7 +12,7 @@ use tailbound_lifecycle::Ports;
 use tailbound_model::{HostName, JobId, Secret, TaskId};
 use tailbound_wire::TaskAssignment;
 
-use crate::{container, keeper::Launch};
+use crate::{container, keeper::Launch, ports::PortRange};
 
 pub const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
@@ -26,6 +26,10 @@ pub struct Launcher {
     pub address: String,
     /// Whether each job gets its own user.
     pub separate_users: bool,
+    /// Whether each bare task gets its own shared memory, and a name for its user.
+    pub namespaces: bool,
+    /// Where tasks' ports come from.
+    pub ports: PortRange,
 }
 
 /// The name of a task's group.
@@ -113,6 +117,8 @@ impl Launcher {
             command,
             environment,
             user: self.user(assignment.job),
+            job_name: assignment.job_name.clone(),
+            namespaces: self.namespaces,
             container: false,
             secrets: assignment.secrets.values().cloned().collect(),
         }

@@ -11,6 +11,7 @@
 //! decisions out. The `keeper` is a separate process and the tasks' parent, so either of the two
 //! can be killed and replaced while the tasks run on. Both keep their state in the task `folder`.
 
+mod accounts;
 mod container;
 mod disk;
 mod folder;

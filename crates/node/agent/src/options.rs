@@ -8,6 +8,8 @@ use tailbound_jobfile::{parse_duration, parse_memory};
 use tailbound_model::Memory;
 use tailbound_transport::enrol::NodeArgs;
 
+use crate::ports::PortRange;
+
 /// The flags of `tailbound agent`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -36,6 +38,10 @@ pub struct Options {
     /// the way to its relays]
     #[arg(long, value_name = "HOST", env = "TAILBOUND_ADVERTISE", value_parser = parse_advertised)]
     pub(crate) advertise: Option<String>,
+
+    /// The ports for tasks' PORT and other free ports; the agent takes one, for spans
+    #[arg(long, value_name = "FIRST-LAST", env = "TAILBOUND_PORTS", default_value = PortRange::DEFAULT)]
+    pub(crate) ports: PortRange,
 
     /// The network interface on which best-effort traffic gives way; its qdisc is replaced
     #[arg(long, value_name = "INTERFACE", env = "TAILBOUND_SHAPE")]

@@ -3,19 +3,59 @@
 use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
-    ops::Range,
     os::{
         linux::net::SocketAddrExt,
         unix::net::{self, UnixDatagram},
     },
+    str::FromStr,
 };
 
 use anyhow::{Context, anyhow};
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 
-/// Below the kernel's ephemeral range, so no outgoing connection takes a port while its task starts.
-const RANGE: Range<u16> = 20_000..32_768;
-const TRIES: usize = 500;
+/// The ports that a host gives out, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PortRange {
+    first: u16,
+    last: u16,
+}
+
+/// Every port of the range is taken, which is no fault of the task that wanted one.
+#[derive(Debug, thiserror::Error)]
+#[error("the host has no free port from {} to {}; see the agent's --ports", .0.first, .0.last)]
+pub struct Exhausted(PortRange);
+
+impl PortRange {
+    /// Below the kernel's usual ephemeral range, so no outgoing connection takes a task's port.
+    pub const DEFAULT: &str = "20000-32767";
+
+    /// Whether the kernel may give some of these ports to outgoing connections.
+    pub fn is_ephemeral(self) -> bool {
+        let kernel = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+        let kernel = kernel.ok().and_then(|text| text.trim().replace('\t', "-").parse().ok());
+        kernel.is_some_and(|Self { first, last }| first <= self.last && self.first <= last)
+    }
+}
+
+impl FromStr for PortRange {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let ends = text.split_once(['-', '–', '—', ':']).and_then(|(first, last)| {
+            Some(Self { first: first.trim().parse().ok()?, last: last.trim().parse().ok()? })
+        });
+        match ends {
+            None => Err("write the first and the last port, such as 9000-15999".into()),
+            Some(Self { first, .. }) if first < 1024 => {
+                Err("tasks may not listen below port 1024".into())
+            }
+            Some(Self { first, last }) if first >= last => {
+                Err("give the lower port first, and two ports or more: the agent takes one".into())
+            }
+            Some(range) => Ok(range),
+        }
+    }
+}
 
 /// A port, held against other agents until dropped.
 ///
@@ -40,17 +80,16 @@ impl Claim {
     }
 
     /// Claims a port that nothing is using.
-    pub fn any() -> anyhow::Result<Self> {
-        Self::first_of((0..TRIES).map(|_| rand::random_range(RANGE)))
+    pub fn any(range: PortRange) -> anyhow::Result<Self> {
+        let start = rand::random_range(range.first..=range.last);
+        Ok(Self::first_of((start..=range.last).chain(range.first..start))
+            .ok_or(Exhausted(range))?)
     }
 
-    fn first_of(ports: impl Iterator<Item = u16>) -> anyhow::Result<Self> {
+    fn first_of(ports: impl Iterator<Item = u16>) -> Option<Self> {
         let claims =
             ports.filter(|port| !is_set_aside(*port)).filter_map(|port| Self::exactly(port).ok());
-        let free = claims.into_iter().find(|claim| is_free(claim.port));
-        free.with_context(|| {
-            format!("found no free port from {} to {}", RANGE.start, RANGE.end - 1)
-        })
+        claims.into_iter().find(|claim| is_free(claim.port))
     }
 }
 
@@ -84,18 +123,32 @@ mod tests {
 
     use super::*;
 
+    fn any() -> Claim {
+        Claim::any(PortRange::DEFAULT.parse().unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_range_is_tidied_or_refused() {
+        for text in ["9000-15999", " 9000 – 15999 ", "9000:15999"] {
+            assert_eq!(text.parse(), Ok(PortRange { first: 9000, last: 15999 }));
+        }
+        for text in ["9000", "80-9000", "9001-9000", "9000-70000", ""] {
+            assert!(text.parse::<PortRange>().is_err(), "{text}");
+        }
+    }
+
     #[test]
     fn a_port_that_is_set_aside_goes_only_to_who_asks_for_it() {
-        let claim = Claim::any().unwrap();
+        let claim = any();
         let (port, _aside) = (claim.port, set_aside(claim.port).unwrap());
         drop(claim);
-        assert!(Claim::first_of([port].into_iter()).is_err());
+        assert!(Claim::first_of([port].into_iter()).is_none());
         Claim::exactly(port).unwrap();
     }
 
     #[test]
     fn a_claimed_port_is_not_given_again() {
-        let claims: Vec<Claim> = (0..500).map(|_| Claim::any().unwrap()).collect();
+        let claims: Vec<Claim> = (0..500).map(|_| any()).collect();
         assert_eq!(claims.iter().map(|claim| claim.port).collect::<BTreeSet<_>>().len(), 500);
         let refusal = Claim::exactly(claims[0].port).err().unwrap();
         assert!(refusal.to_string().contains("belongs to another task"), "{refusal}");

@@ -21,7 +21,7 @@ use crate::{
     keeper::Launch,
     launch::{self, Launcher},
     logs::Retention,
-    ports::Claim,
+    ports::{Claim, PortRange},
 };
 
 /// A task's `record` file. It is stored before each launch, so no process is ever without one.
@@ -153,7 +153,7 @@ impl Residents {
         }
         let ports = match resident.record.ports.clone() {
             Some(ports) => ports,
-            None => resident.claim_ports()?,
+            None => resident.claim_ports(self.launcher.ports)?,
         };
         resident.record.ports = Some(ports.clone());
         let logs = self.folder.logs(task);
@@ -193,15 +193,20 @@ impl Residents {
         failure.map_or(exit, Exit::NotStarted)
     }
 
-    pub fn terminate(&self, task: TaskId, main: u32) -> anyhow::Result<()> {
+    /// Asks the task's command to stop. It alone knows when its workers have finished.
+    pub fn terminate(&self, task: TaskId, main: Option<u32>) -> anyhow::Result<()> {
         self.guard.stopping(task);
-        if !self.is_container(task) {
-            return Ok(self.group(task)?.signal(Signal::TERM)?);
+        let Some(main) = main else { return Ok(self.group(task)?.signal(Signal::TERM)?) };
+        let processes = self.group(task)?.pids()?;
+        let (signal, command) = match self.is_container(task) {
+            true => container::stop_signal(&self.folder.bundle(task), &processes),
+            false => (libc::SIGTERM, None),
+        };
+        if let Some(pid) = command.or(processes.contains(&main).then_some(main)) {
+            // SAFETY: `kill` takes no pointers. It fails only if the process has just ended.
+            unsafe { libc::kill(pid as i32, signal) };
         }
-        // runc passes it on, and many programs take a second SIGTERM as an order to quit at once.
-        let runc = self.group(task)?.pids()?.into_iter().find(|pid| *pid == main);
-        let runc = runc.and_then(|pid| rustix::process::Pid::from_raw(pid as i32));
-        Ok(runc.map_or(Ok(()), |runc| rustix::process::kill_process(runc, Signal::TERM))?)
+        Ok(())
     }
 
     pub fn kill(&self, task: TaskId) -> anyhow::Result<()> {
@@ -255,11 +260,11 @@ impl Resident {
         Self { record, group, claims, watched, overrun, weight, weight_failing }
     }
 
-    fn claim_ports(&mut self) -> anyhow::Result<Ports> {
-        let mut claims = vec![Claim::any()?];
+    fn claim_ports(&mut self, range: PortRange) -> anyhow::Result<Ports> {
+        let mut claims = vec![Claim::any(range)?];
         let mut ports = Ports { main: claims[0].port, named: BTreeMap::new() };
         for (name, &wanted) in &self.record.memo.assignment.template.ports {
-            let claim = if wanted == 0 { Claim::any() } else { Claim::exactly(wanted) }?;
+            let claim = if wanted == 0 { Claim::any(range) } else { Claim::exactly(wanted) }?;
             ports.named.insert(name.clone(), claim.port);
             claims.push(claim);
         }

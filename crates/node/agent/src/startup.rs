@@ -64,7 +64,7 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
     let adopting = !folder::numbered(&folder.tasks()).is_empty();
     let held = earlier.as_ref().filter(|_| adopting).map(|setup| Claim::exactly(setup.otlp_port));
     let otlp = held.transpose().context("running tasks cannot send spans")?;
-    let otlp = otlp.map_or_else(Claim::any, Ok)?;
+    let otlp = otlp.map_or_else(|| Claim::any(options.ports), Ok)?;
     let link = options.shape.clone().map(|interface| Link { interface, mbit: options.shape_mbit });
     let config =
         tailbound_isolation::Config { key: folder.key(), cpus: options.cpus.clone(), link };
@@ -77,8 +77,10 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
         Some(address) => address.clone(),
         None => address_towards(&options.relays).await?,
     };
-    let launcher = Launcher { host, address, separate_users: launch::can_separate_users() };
-    let hello = hello(&options, &launcher, &isolation);
+    let separate_users = launch::can_separate_users();
+    let namespaces = separate_users && keeper::has_namespaces();
+    let launcher = Launcher { host, address, separate_users, namespaces, ports: options.ports };
+    let hello = hello(&options, &launcher, &isolation, &folder);
     let lifecycle = Lifecycle::new(hello.capacity.memory, options.drain_delay);
     let (host, incarnation) = (hello.host.clone(), hello.incarnation);
     let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello)?;
@@ -144,7 +146,7 @@ fn open_groups(
     Ok((isolation, earlier.home))
 }
 
-fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation) -> Hello {
+fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation, folder: &Folder) -> Hello {
     let capacity = Resources {
         cpu: isolation.cpu(),
         memory: options.memory.unwrap_or_else(|| Memory(isolation.memory().0 / 10 * 9)),
@@ -152,6 +154,22 @@ fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation) -> Hello
     let mut missing_controls = isolation.missing_controls();
     if !launcher.separate_users {
         missing_controls.push("a user for each job (tasks can read the agent's keys)".into());
+    }
+    if !launcher.namespaces {
+        missing_controls.push("shared memory that ends with its task (needs CAP_SYS_ADMIN)".into());
+    }
+    if let Some(closed) = folder.closed_parent().filter(|_| launcher.separate_users) {
+        let closed = closed.display();
+        let gap = format!("a usable HOME and TMPDIR for tasks ({closed} is closed: chmod o+x it)");
+        tracing::warn!(
+            "tasks cannot reach their folders by name, since {closed} is closed to them"
+        );
+        missing_controls.push(gap);
+    }
+    if options.ports.is_ephemeral() {
+        tracing::warn!(
+            "outgoing connections may take tasks' ports: --ports overlaps ip_local_port_range"
+        );
     }
     let (host, address) = (launcher.host.clone(), launcher.address.clone());
     tracing::info!("{host} offers {capacity} at {address}, using {}", isolation.backend());

@@ -125,6 +125,14 @@ pub(crate) trait Backend: Debug + Send + Sync {
         0
     }
 
+    fn limit_processes(&self, _task: TaskKey, _limit: u32) -> Result<()> {
+        Ok(())
+    }
+
+    fn refused_forks(&self, _task: TaskKey) -> u64 {
+        0
+    }
+
     fn use_lowest_weight(&self) -> Result<()> {
         Ok(())
     }

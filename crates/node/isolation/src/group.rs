@@ -95,6 +95,16 @@ impl TaskGroup {
         self.host.backend.oom_kills(self.key)
     }
 
+    /// Limits its processes and threads together.
+    pub fn limit_processes(&self, limit: u32) -> Result<()> {
+        self.host.backend.limit_processes(self.key, limit)
+    }
+
+    /// How often that limit has kept it from starting one.
+    pub fn refused_forks(&self) -> u64 {
+        self.host.backend.refused_forks(self.key)
+    }
+
     /// The CPU time that it has used.
     pub fn cpu_time(&self) -> Result<Duration> {
         self.host.backend.cpu_time(Node::Task(self.key))

@@ -102,11 +102,11 @@ impl Joiner {
 
     /// Starts a new session and takes on the class's priorities, in a process that is in its cgroups.
     pub fn settle(&self) -> io::Result<()> {
-        let session = process::setsid()?;
+        process::setsid()?;
         if let Some(record) = &self.session_record {
             let now = time::clock_gettime(time::ClockId::Boottime);
             let mut bytes = [0; 12];
-            bytes[..4].copy_from_slice(&session.as_raw_nonzero().get().to_le_bytes());
+            bytes[..4].copy_from_slice(&id_on_host()?.to_le_bytes());
             bytes[4..].copy_from_slice(&now.tv_sec.to_le_bytes());
             rustix::io::pwrite(record, &bytes, 0)?;
         }
@@ -121,6 +121,14 @@ impl Joiner {
         }
         Ok(())
     }
+}
+
+/// This process's id as `/proc` has it. A container's runtime knows itself as process 1.
+fn id_on_host() -> io::Result<u32> {
+    let mut link = [0; 16];
+    let length = rustix::fs::readlinkat_raw(rustix::fs::CWD, c"/proc/self", &mut link[..])?;
+    let id = str::from_utf8(&link[..length]).ok().and_then(|id| id.parse().ok());
+    Ok(id.ok_or(io::ErrorKind::InvalidData)?)
 }
 
 fn write_own(path: &std::ffi::CStr, value: &[u8]) -> rustix::io::Result<usize> {

@@ -1,18 +1,41 @@
 //! A container's OCI runtime configuration. It gets what a bare command gets, and no more: the
 //! job's user, no capabilities, the host's network, and its working folder.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, fs, io, os::unix::fs::PermissionsExt, path::Path};
 
 use anyhow::ensure;
 use serde_json::{Value, json};
 
 use super::ImageConfig;
-use crate::{keeper::Launch, launch::PATH};
+use crate::{
+    accounts,
+    keeper::{self, Launch},
+    launch::PATH,
+};
 
 /// Where the task's working folder appears in its container.
 pub const WORK: &str = "/task";
 
+/// An image's list of users or groups that is longer than this is none.
+const MAX_ACCOUNTS_BYTES: u64 = 8 << 20;
+
+/// Writes into `bundle` the image's users and groups, and the job's.
+pub fn write_accounts(bundle: &Path, root: &str, launch: &Launch, user: u32) -> io::Result<()> {
+    let etc = Path::new(root).join("etc");
+    for (name, entry) in accounts::entries(launch, user) {
+        // A link in the image would lead to the host's files. Nothing runs there yet to swap one in.
+        let is_plain = fs::symlink_metadata(&etc).is_ok_and(|etc| etc.is_dir())
+            && fs::symlink_metadata(etc.join(name))
+                .is_ok_and(|file| file.is_file() && file.len() <= MAX_ACCOUNTS_BYTES);
+        let others = if is_plain { fs::read(etc.join(name))? } else { Vec::new() };
+        fs::write(bundle.join(name), [entry.as_bytes(), &others].concat())?;
+        fs::set_permissions(bundle.join(name), fs::Permissions::from_mode(0o644))?;
+    }
+    Ok(())
+}
+
 pub fn spec(
+    bundle: &Path,
     root: &str,
     image: ImageConfig,
     launch: &Launch,
@@ -41,16 +64,21 @@ pub fn spec(
     let mut mounts = vec![
         mount("/proc", "proc", "nosuid,noexec,nodev"),
         mount("/sys", "sysfs", "nosuid,noexec,nodev,ro"),
+        // Runtimes size their heaps from the limits that they find here.
+        mount("/sys/fs/cgroup", "cgroup", "nosuid,noexec,nodev,ro"),
         mount("/dev", "tmpfs", "nosuid,mode=755,size=64m"),
         mount("/dev/pts", "devpts", "nosuid,noexec,newinstance,ptmxmode=0666,mode=0620"),
         // Both count against the task's memory limit.
         mount("/dev/shm", "tmpfs", "nosuid,noexec,nodev,mode=1777"),
         mount("/tmp", "tmpfs", "nosuid,nodev,mode=1777,tmpcopyup"),
         bind(WORK, work, "rw"),
+        bind("/etc/passwd", &bundle.join("passwd"), "ro"),
+        bind("/etc/group", &bundle.join("group"), "ro"),
     ];
     let resolver = ["/etc/resolv.conf", "/etc/hosts"].into_iter().filter(|f| Path::new(f).exists());
     mounts.extend(resolver.map(|file| bind(file, Path::new(file), "ro")));
 
+    let files = keeper::open_files();
     Ok(json!({
         "ociVersion": "1.0.2",
         "root": {"path": root},
@@ -60,10 +88,12 @@ pub fn spec(
             "args": args,
             "env": env,
             "cwd": cwd,
+            "rlimits": [{"type": "RLIMIT_NOFILE", "soft": files.current, "hard": files.maximum}],
             "capabilities": {},
             "noNewPrivileges": true,
         },
         "mounts": mounts,
-        "linux": {"namespaces": [{"type": "pid"}, {"type": "mount"}, {"type": "ipc"}]},
+        // The keeper makes the namespace for process ids, so that runc is in it to reap orphans.
+        "linux": {"namespaces": [{"type": "mount"}, {"type": "ipc"}, {"type": "cgroup"}]},
     }))
 }

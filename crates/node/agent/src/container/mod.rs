@@ -6,6 +6,7 @@
 //! in that group and is measured, throttled and killed with no special case.
 
 mod bundle;
+mod signal;
 
 use std::{
     ffi::OsStr,
@@ -18,6 +19,7 @@ use std::{
 use anyhow::{Context, anyhow, ensure};
 pub use bundle::WORK;
 use serde::Deserialize;
+pub use signal::target as stop_signal;
 use tailbound_model::{Secret, TaskId};
 
 use crate::{
@@ -55,6 +57,7 @@ struct ImageConfig {
     entrypoint: Option<Vec<String>>,
     cmd: Option<Vec<String>>,
     working_dir: Option<String>,
+    stop_signal: Option<String>,
 }
 
 /// Readies a fresh copy of `image`, and turns `launch` into the runc command that runs in it.
@@ -92,7 +95,9 @@ pub async fn prepare(folder: &Folder, image: &str, launch: Launch) -> anyhow::Re
     let bundle = folder.bundle(task);
     folder::remove(&bundle)?;
     fs::create_dir(&bundle)?;
-    let spec = bundle::spec(&root, config, &launch, user, &folder.work(task))?;
+    signal::remember(&bundle, config.stop_signal.as_deref())?;
+    bundle::write_accounts(&bundle, &root, &launch, user)?;
+    let spec = bundle::spec(&bundle, &root, config, &launch, user, &folder.work(task))?;
     fs::write(bundle.join("config.json"), spec.to_string())?;
     let bundle = bundle.display();
     let command = [
@@ -104,6 +109,7 @@ pub async fn prepare(folder: &Folder, image: &str, launch: Launch) -> anyhow::Re
         "--rootless=true".into(),
         "run".into(),
         format!("--bundle={bundle}"),
+        format!("--pid-file={bundle}/{}", signal::PID_FILE),
         name,
     ];
     Ok(Launch {

@@ -6,6 +6,7 @@
 
 mod client;
 mod floor;
+mod namespaces;
 mod output;
 mod process;
 mod protocol;
@@ -19,6 +20,7 @@ pub use client::{Client, dismiss};
 pub use floor::lease_renewal;
 use floor::{Floor, LEASE, Leases};
 use futures::{SinkExt, StreamExt, stream::LocalBoxStream};
+pub use namespaces::are_available as has_namespaces;
 use process::Identity;
 pub use protocol::{Launch, Request, Run, RunState, Update};
 use runs::Runs;
@@ -39,17 +41,22 @@ use crate::folder::{self, Folder, Setup};
 const ABANDONED: Duration = Duration::from_secs(300);
 const TICK: Duration = Duration::from_secs(1);
 const FLOOR_RETRY: Duration = Duration::from_millis(250);
-/// The soft limit on open files, for the keeper and for tasks.
+/// The soft limit on open files, for the keeper and for tasks. As under Docker it is high, since few
+/// servers raise it themselves.
 const OPEN_FILES: u64 = 65_536;
+
+/// The limits on open files that every task starts with, whatever the agent's own soft limit is.
+pub fn open_files() -> Rlimit {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    Rlimit { current: Some(maximum.map_or(OPEN_FILES, |maximum| maximum.min(OPEN_FILES))), maximum }
+}
 
 /// Runs the keeper of `folder` until it is no longer needed.
 pub fn run(folder: Folder) -> anyhow::Result<()> {
     // SAFETY: nothing is open yet but what the agent's own parent leaked.
     unsafe { spawn::close_from(libc::STDERR_FILENO + 1) };
     rustix::process::setsid().context("cannot leave the agent's session")?;
-    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    let current = Some(maximum.map_or(OPEN_FILES, |maximum| maximum.min(OPEN_FILES)));
-    rustix::process::setrlimit(Resource::Nofile, Rlimit { current, maximum })?;
+    rustix::process::setrlimit(Resource::Nofile, open_files())?;
 
     let Some(lock) = folder::try_lock(&folder.keeper_lock())? else { return Ok(()) };
     fs::write(folder.keeper_lock(), folder::encode(&Identity::of(rustix::process::getpid())?))?;

@@ -6,14 +6,17 @@ use futures::{Sink, SinkExt, Stream, StreamExt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_isolation::TaskKey;
 use tailbound_lifecycle::Exit;
-use tailbound_model::{Mono, Secret, TaskId};
+use tailbound_model::{JobName, Mono, Secret, TaskId};
 use tokio::net::UnixStream;
 use tokio_util::{
     bytes::Bytes,
     codec::{FramedRead, FramedWrite, LengthDelimitedCodec},
 };
 
-use crate::folder::{decode, encode};
+use crate::folder::{decode_as, encode_as};
+
+/// Leads every message. Raise it whenever an agent must not go on with an older keeper.
+const FORMAT: u8 = 2;
 
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,6 +53,10 @@ pub struct Launch {
     pub environment: BTreeMap<String, Secret>,
     /// The user and group to run as; the keeper's own if absent.
     pub user: Option<u32>,
+    /// That user's name.
+    pub job_name: JobName,
+    /// Whether the host lets a bare command have namespaces of its own.
+    pub namespaces: bool,
     /// Whether the command is a container runtime, which starts as root and becomes `user` itself.
     pub container: bool,
     /// Masked in the task's log.
@@ -80,7 +87,7 @@ pub fn split<Out: Serialize, In: DeserializeOwned>(
 ) -> (impl Sink<Out, Error = io::Error> + Unpin, impl Stream<Item = io::Result<In>> + Unpin) {
     let (reader, writer) = stream.into_split();
     let outgoing = FramedWrite::new(writer, LengthDelimitedCodec::new())
-        .with(|message: Out| std::future::ready(Ok(Bytes::from(encode(&message)))));
+        .with(|message: Out| std::future::ready(Ok(Bytes::from(encode_as(FORMAT, &message)))));
     let incoming = FramedRead::new(reader, LengthDelimitedCodec::new());
-    (outgoing, incoming.map(|frame| decode(&frame?)))
+    (outgoing, incoming.map(|frame| decode_as(FORMAT, &frame?)))
 }

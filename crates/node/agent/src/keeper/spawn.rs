@@ -23,12 +23,11 @@ use std::{
 use anyhow::{Context, anyhow};
 use rustix::{
     fs::{Access, Mode, OFlags},
-    mount::{self, MountFlags, MountPropagationFlags},
     process::{Gid, Pid, Uid, WaitOptions},
 };
 use tailbound_isolation::{Isolation, Joiner};
 
-use super::protocol::Launch;
+use super::{namespaces, protocol::Launch};
 
 /// Where the child keeps its socket to the keeper: the first descriptor after stderr.
 const FAILURE_FD: RawFd = 3;
@@ -63,13 +62,13 @@ pub unsafe fn fork(
                 std::os::fd::FromRawFd::from_raw_fd(FAILURE_FD)
             };
             // SAFETY: the helper has one thread too.
-            let _ = match unsafe { fork_task(launch, isolation) } {
+            let _ = match unsafe { fork_task(launch, isolation, work) } {
                 Ok(Forked::Helper(pid, refusal)) => writeln!(report, "{pid} {refusal}"),
                 Ok(Forked::Task(joiner)) => {
                     let Err(error) = become_task(launch, &joiner, work, &report);
                     write!(report, "{error:#}")
                 }
-                Err(error) => writeln!(report, "0 {error}"),
+                Err(error) => writeln!(report, "0 {error:#}"),
             };
             // SAFETY: `_exit` runs none of the keeper's clean-up.
             unsafe { libc::_exit(127) }
@@ -97,8 +96,14 @@ enum Forked {
 /// # Safety
 ///
 /// The process must have only one thread.
-unsafe fn fork_task(launch: &Launch, isolation: &Isolation) -> anyhow::Result<Forked> {
+unsafe fn fork_task(launch: &Launch, isolation: &Isolation, work: &Path) -> anyhow::Result<Forked> {
     let mut joiner = isolation.task(launch.key).joiner()?;
+    // Mounting takes a machine-wide lock, which the task's process would hold at idle priority.
+    if launch.container {
+        namespaces::prepare_runtime().context("cannot keep the container in its group")?;
+    } else if let Some(user) = launch.user.filter(|_| launch.namespaces) {
+        namespaces::prepare_command(launch, user, work).context("cannot make its namespaces")?;
+    }
     // SAFETY: passed on to the caller.
     let Some(pid) = unsafe { joiner.fork_sibling() }? else { return Ok(Forked::Task(joiner)) };
     let refusal = joiner.move_in(pid).err().map(|error| error.to_string());
@@ -153,7 +158,7 @@ fn become_task(
     reset_signals();
     rustix::process::umask(Mode::from_raw_mode(0o022));
     if launch.container {
-        seal_cgroups().context("cannot keep the container in its group")?;
+        namespaces::mount_own_processes().context("cannot mount /proc")?;
     } else if let Some(user) = launch.user {
         drop_privileges(user).with_context(|| format!("cannot become user {user}"))?;
     }
@@ -184,20 +189,6 @@ fn reset_signals() {
         // library's wrapper would refuse the two signals that its `posix_spawn` leaves ignored.
         unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, &default_action, 0usize, 8usize) };
     }
-}
-
-/// Makes the cgroup file systems read-only for this process and its children, so that a container
-/// runtime cannot move the container out of the task's group.
-fn seal_cgroups() -> io::Result<()> {
-    // SAFETY: only the mount namespace is unshared, not the table of descriptors.
-    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }?;
-    mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-    for line in fs::read_to_string("/proc/self/mounts")?.lines() {
-        if let [_, point, "cgroup" | "cgroup2", ..] = line.split(' ').collect::<Vec<_>>()[..] {
-            mount::mount_remount(point, MountFlags::BIND | MountFlags::RDONLY, "")?;
-        }
-    }
-    Ok(())
 }
 
 fn drop_privileges(user: u32) -> io::Result<()> {

@@ -39,11 +39,12 @@ enum Controller {
     Cpuset,
     Memory,
     Disk,
+    Pids,
 }
 
 impl Controller {
-    const ALL: [Self; 6] =
-        [Self::Members, Self::Usage, Self::Cpu, Self::Cpuset, Self::Memory, Self::Disk];
+    const ALL: [Self; 7] =
+        [Self::Members, Self::Usage, Self::Cpu, Self::Cpuset, Self::Memory, Self::Disk, Self::Pids];
 
     fn v1_name(self) -> &'static str {
         match self {
@@ -53,6 +54,7 @@ impl Controller {
             Self::Cpuset => "cpuset",
             Self::Memory => "memory",
             Self::Disk => "blkio",
+            Self::Pids => "pids",
         }
     }
 
@@ -170,6 +172,7 @@ impl Backend for Cgroups {
             (!self.knobs().cpu_quota, "CPU quotas"),
             (!self.bases.contains_key(&Controller::Cpuset), "CPU sets"),
             (!self.bases.contains_key(&Controller::Memory), "memory limits"),
+            (!self.bases.contains_key(&Controller::Pids), "process limits"),
             (!self.knobs().disk_rate, "disk caps"),
             (v1_disk, "disk caps on buffered writes (needs cgroup v2)"),
         ];
@@ -289,6 +292,16 @@ impl Backend for Cgroups {
         let events =
             self.file(Controller::Memory, Node::Task(task), "memory.oom_control", "memory.events");
         events.and_then(|file| field(&read(file).ok()?, "oom_kill")).unwrap_or(0)
+    }
+
+    fn limit_processes(&self, task: TaskKey, limit: u32) -> Result<()> {
+        let file = self.file(Controller::Pids, Node::Task(task), "pids.max", "pids.max");
+        file.map_or(Ok(()), |file| write(file, limit))
+    }
+
+    fn refused_forks(&self, task: TaskKey) -> u64 {
+        let events = self.file(Controller::Pids, Node::Task(task), "pids.events", "pids.events");
+        events.and_then(|file| field(&read(file).ok()?, "max")).unwrap_or(0)
     }
 
     fn set_frozen(&self, job: Option<JobId>, frozen: bool) -> Result<()> {

@@ -1,0 +1,80 @@
+//! The namespaces that a task gets. The kernel frees all that is in them with the task's last
+//! process, whatever has become of the agent and the keeper by then.
+
+use std::{
+    fs, io,
+    os::{fd::AsRawFd, unix::fs::PermissionsExt},
+    path::Path,
+};
+
+use rustix::{
+    mount::{self, MountFlags, MountPropagationFlags},
+    thread::UnshareFlags,
+};
+
+use super::protocol::Launch;
+use crate::accounts;
+
+const SHARED_MEMORY: &str = "/dev/shm";
+const HARMLESS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
+
+/// Whether this process may make them. Root may not in most containers.
+pub fn are_available() -> bool {
+    let trial = || leave_host(UnshareFlags::NEWIPC | UnshareFlags::FS).is_ok();
+    std::thread::spawn(trial).join().unwrap_or(false)
+}
+
+/// Gives this process's next child a bare command's view of the host: shared memory of its own, and
+/// a name for its user.
+pub fn prepare_command(launch: &Launch, user: u32, work: &Path) -> io::Result<()> {
+    leave_host(UnshareFlags::NEWIPC)?;
+    let shared = Path::new(SHARED_MEMORY);
+    let of_host = fs::File::open(shared)?;
+    mount::mount("tmpfs", shared, "tmpfs", HARMLESS, c"mode=1777")?;
+    // A host that is kept in memory has its task folder, or the program, beneath the new mount.
+    for needed in [work, Path::new(&launch.command[0])] {
+        let Some(top) = needed.strip_prefix(shared).ok().and_then(|rest| rest.iter().next()) else {
+            continue;
+        };
+        let source = Path::new("/proc/self/fd").join(of_host.as_raw_fd().to_string()).join(top);
+        match fs::metadata(&source) {
+            Ok(found) if found.is_dir() => fs::create_dir_all(shared.join(top))?,
+            Ok(_) => fs::write(shared.join(top), "")?,
+            Err(_) => continue,
+        }
+        mount::mount_bind_recursive(source, shared.join(top))?;
+    }
+    for (name, entry) in accounts::entries(launch, user) {
+        // In memory, so that a replica can restart on a full disk.
+        let (draft, file) = (shared.join(".tailbound-accounts"), Path::new("/etc").join(name));
+        let Ok(others) = fs::read(&file) else { continue };
+        fs::write(&draft, [entry.as_bytes(), &others].concat())?;
+        fs::set_permissions(&draft, fs::Permissions::from_mode(0o644))?;
+        mount::mount_bind(&draft, file)?;
+        fs::remove_file(draft)?;
+    }
+    Ok(())
+}
+
+/// Makes this process's next child, a container runtime, process 1 of its container, where it reaps
+/// orphans. The cgroup file systems turn read-only, so that it cannot leave the task's group.
+pub fn prepare_runtime() -> io::Result<()> {
+    leave_host(UnshareFlags::NEWPID)?;
+    for line in fs::read_to_string("/proc/self/mounts")?.lines() {
+        if let [_, point, "cgroup" | "cgroup2", ..] = line.split(' ').collect::<Vec<_>>()[..] {
+            mount::mount_remount(point, MountFlags::BIND | MountFlags::RDONLY, "")?;
+        }
+    }
+    Ok(())
+}
+
+/// Has `/proc` number processes as the runtime does. Call it in that child.
+pub fn mount_own_processes() -> io::Result<()> {
+    Ok(mount::mount("proc", "/proc", "proc", HARMLESS | MountFlags::NOEXEC, None)?)
+}
+
+fn leave_host(also: UnshareFlags) -> io::Result<()> {
+    // SAFETY: no caller unshares the table of descriptors.
+    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS | also) }?;
+    Ok(mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
+}
