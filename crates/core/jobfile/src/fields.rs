@@ -2,7 +2,7 @@
 
 use serde_json::{Map, Value, json};
 
-use crate::limits::{MAX_REPLICAS, MAX_RETRIES, MAX_TASKS};
+use crate::limits::{MAX_PRIORITY, MAX_PROCESSES, MAX_REPLICAS, MAX_RETRIES, MAX_TASKS};
 
 pub(crate) struct Field {
     pub name: &'static str,
@@ -17,6 +17,7 @@ enum Kind {
     Flag,
     Choice(&'static [&'static str]),
     Count(u32, u32),
+    Signed(u32),
     Amount,
     List,
     Map,
@@ -40,14 +41,21 @@ pub(crate) const JOB: &[Field] = &[
     field("command", Kind::List, "The program and its arguments. ${PORT} expands; no shell is involved.").known_as(&["cmd", "args", "entrypoint", "exec"]),
     field("image", Kind::Text, "An OCI image to run the command in.").known_as(&["container"]),
     field("promise", Kind::Text, "Makes the job guaranteed: \"p99 under 25 ms at 8,000 requests per second\".").known_as(&["slo", "sla", "latency", "target"]),
-    field("class", Kind::Choice(&["guaranteed", "reserved", "best-effort"]), "Guaranteed if there is a promise, else best-effort unless set to reserved.").known_as(&["qos", "priority"]),
+    field("class", Kind::Choice(&["guaranteed", "reserved", "best-effort"]), "Guaranteed if there is a promise, else best-effort unless set to reserved.").known_as(&["qos"]),
     field("replicas", Kind::Count(1, MAX_REPLICAS), "Copies that keep running. Default 1.").known_as(&["count", "instances", "scale"]),
     field("max_replicas", Kind::Count(1, MAX_REPLICAS), "The scheduler may add replicas up to this. By default it adds none."),
     field("tasks", Kind::Count(1, MAX_TASKS), "In place of replicas: a batch job of this many tasks that run to completion.").known_as(&["completions", "parallelism"]),
     field("retries", Kind::Count(0, MAX_RETRIES), "How often a failed batch task is run again. Default 0.").known_as(&["attempts", "backoff_limit", "max_retries"]),
     field("schedule", Kind::Text, "A cron expression in UTC; each time that it names starts a run.").known_as(&["cron", "periodic"]),
+    field("priority", Kind::Signed(MAX_PRIORITY), "Batch jobs with a higher one are placed first. Default 0."),
+    field("timeout", Kind::Text, "How long each attempt of a batch task may run, such as \"2h\".").known_as(&["deadline", "time_limit", "active_deadline_seconds"]),
     field("cpu", Kind::Amount, "Cores per task, such as 2, 0.5 or \"500m\". Default 1.").known_as(&["cores", "cpus", "resources"]),
     field("memory", Kind::Amount, "A hard limit per task, such as \"1GiB\", or bytes. Default 512MiB.").known_as(&["mem", "ram"]),
+    field("max_processes", Kind::Count(1, MAX_PROCESSES), "A hard limit on a task's processes and threads together. Default 16,384.").known_as(&["pids", "pids_limit", "nproc", "max_threads"]),
+    field("volumes", Kind::List, "Lasting folders for each replica, on its host: \"data\" sets VOLUME_DATA.").known_as(&["mounts", "storage", "disks"]),
+    field("replace", Kind::Choice(&["stop-first", "start-first"]), "Whether a replica ends before its successor starts. Default stop-first for a reserved job or one with volumes.").known_as(&["strategy", "update", "order", "start_first", "stop_first"]),
+    field("depends_on", Kind::List, "The jobs that its requests wait for.").known_as(&["dependencies", "needs", "upstreams"]),
+    field("load_test", Kind::Table(LOAD_TEST), "A request that may be sent at any rate, to prove a new version."),
     field("require", Kind::Map, "Labels that a host must have.").known_as(&["constraints", "node_selector", "labels"]),
     field("spread", Kind::Text, "A host label, such as \"zone\", whose values the replicas are spread over."),
     field("env", Kind::Map, "Environment variables.").known_as(&["environment"]),
@@ -69,6 +77,9 @@ pub(crate) const CHECK: &[Field] = &[
     field("failures", Kind::Count(1, 1_000), "How many failures in a row fail the check.")
         .known_as(&["retries", "failure_threshold"]),
 ];
+
+pub(crate) const LOAD_TEST: &[Field] =
+    &[field("http", Kind::Text, "The path of a GET that is safe to repeat.").known_as(&["path"])];
 
 pub(crate) const SPANS: &[Field] = &[
     field("kinds", Kind::List, "The span kinds that count. Default [\"server\"]."),
@@ -120,6 +131,9 @@ fn field_schema(field: &Field) -> Value {
         Kind::Flag => json!({"type": "boolean"}),
         Kind::Choice(choices) => json!({"enum": choices}),
         Kind::Count(least, most) => json!({"type": "integer", "minimum": least, "maximum": most}),
+        Kind::Signed(most) => {
+            json!({"type": "integer", "minimum": -i64::from(most), "maximum": most})
+        }
         Kind::Amount => json!({"type": ["number", "string"], "exclusiveMinimum": 0}),
         Kind::List => json!({"type": "array", "items": scalar}),
         Kind::Map => json!({"type": "object", "additionalProperties": scalar}),

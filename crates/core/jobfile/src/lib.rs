@@ -22,7 +22,7 @@ pub use error::{Error, Location};
 pub use fields::schema;
 pub use quantity::{parse_duration, parse_memory};
 pub use render::{Change, diff, to_json};
-pub use template::port_variable;
+pub use template::{port_variable, volume_variable};
 
 use crate::tree::Node;
 

@@ -38,3 +38,9 @@ pub const MAX_CPU: Millicores = Millicores(1_024_000);
 pub const MIN_MEMORY: Memory = Memory::mib(1);
 /// Memory for one task.
 pub const MAX_MEMORY: Memory = Memory::mib(64 << 20);
+/// The most that Linux allows a machine.
+pub const MAX_PROCESSES: u32 = 4_194_304;
+/// Either side of 0.
+pub const MAX_PRIORITY: u32 = i32::MAX as u32;
+/// One attempt of a batch task.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(366 * 24 * 3_600);

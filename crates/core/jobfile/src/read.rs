@@ -1,18 +1,21 @@
 //! Reads a job's name, shape and placement rules.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use croner::Cron;
-use tailbound_model::{JobName, JobSpec, Millicores, Shape};
+use tailbound_model::{JobName, JobSpec, LoadTest, Millicores, Replace, Shape, Template};
 
 use crate::{
     Error,
     error::quoted,
     fields,
-    limits::{MAX_REPLICAS, MAX_RETRIES, MAX_SHORT_ENTRIES, MAX_TASKS, MAX_TEXT_BYTES},
-    quantity::parse_cpu,
-    template::template,
-    tree::{Fields, Node},
+    limits::{
+        MAX_PRIORITY, MAX_REPLICAS, MAX_RETRIES, MAX_SHORT_ENTRIES, MAX_TASKS, MAX_TEXT_BYTES,
+        MAX_TIMEOUT,
+    },
+    quantity::{parse_count, parse_cpu, parse_duration},
+    template::{http_path, set, template},
+    tree::{Fields, Node, Value},
 };
 
 pub(crate) const DEFAULT_CPU: Millicores = Millicores(1_000);
@@ -32,6 +35,11 @@ pub(crate) fn job(root: &Node, name_in_url: Option<&JobName>) -> Result<JobSpec,
         None => service(&job)?,
     };
     Ok(JobSpec {
+        replace: job.read("replace", |node| replace(node, &template))?.flatten(),
+        depends_on: job.read("depends_on", |node| depends_on(node, &name))?.unwrap_or_default(),
+        load_test: job.read("load_test", load_test)?,
+        priority: job.read("priority", |node| node.parse(priority))?.unwrap_or(0),
+        timeout: job.read("timeout", |node| node.parse(timeout))?,
         name,
         shape,
         cpu: job.read("cpu", |node| node.parse(parse_cpu))?.unwrap_or(DEFAULT_CPU),
@@ -63,7 +71,7 @@ fn refuse_any(job: &Fields, keys: &[&str], message: &str) -> Result<(), Error> {
 fn service(job: &Fields) -> Result<Shape, Error> {
     refuse_any(
         job,
-        &["retries", "schedule"],
+        &["retries", "schedule", "priority", "timeout"],
         "is for batch jobs; write `tasks = 1` in place of `replicas`, or remove it",
     )?;
     let replicas = job.read("replicas", |node| node.count(1..=MAX_REPLICAS))?.unwrap_or(1);
@@ -79,7 +87,7 @@ fn service(job: &Fields) -> Result<Shape, Error> {
 fn batch(job: &Fields, tasks: &Node) -> Result<Shape, Error> {
     refuse_any(
         job,
-        &["replicas", "max_replicas", "spread"],
+        &["replicas", "max_replicas", "spread", "volumes", "replace", "load_test"],
         "is for services, but `tasks` makes this a batch job; remove one of the two",
     )?;
     Ok(Shape::Batch {
@@ -87,6 +95,55 @@ fn batch(job: &Fields, tasks: &Node) -> Result<Shape, Error> {
         retries: job.read("retries", |node| node.count(0..=MAX_RETRIES))?.unwrap_or(0),
         schedule: job.read("schedule", |node| node.parse(schedule))?,
     })
+}
+
+/// `None` for what the job gets anyway, so that spelling that out makes no new version.
+fn replace(node: &Node, template: &Template) -> Result<Option<Replace>, Error> {
+    let order =
+        node.parse(|text| match text.to_lowercase().replace(['-', '_', ' '], "").as_str() {
+            "stopfirst" => Ok(Replace::StopFirst),
+            "startfirst" if template.volumes.is_empty() => Ok(Replace::StartFirst),
+            "startfirst" => {
+                Err("two copies of a replica would share its volumes; remove this".into())
+            }
+            _ => Err(format!("expected \"stop-first\" or \"start-first\", not {}", quoted(text))),
+        })?;
+    Ok((order != template.default_replace()).then_some(order))
+}
+
+fn depends_on(node: &Node, own: &JobName) -> Result<Vec<JobName>, Error> {
+    let jobs = set(node, |text| text.parse::<JobName>().map_err(|cause| cause.to_string()))?;
+    if jobs.contains(own) {
+        return Err(node.error(format!("names this job itself; remove \"{own}\"")));
+    }
+    Ok(jobs)
+}
+
+fn load_test(node: &Node) -> Result<LoadTest, Error> {
+    let missing = || node.error("needs a request; write { http = \"/path\" }");
+    if !matches!(node.value, Value::Table(_)) {
+        return Err(missing());
+    }
+    let http = node.fields(fields::LOAD_TEST)?.read("http", |node| node.parse(http_path))?;
+    Ok(LoadTest { http: http.ok_or_else(missing)? })
+}
+
+fn priority(text: &str) -> Result<i32, String> {
+    let (sign, size) = match text.strip_prefix(['-', '−']) {
+        Some(size) => (-1, size),
+        None => (1, text.strip_prefix('+').unwrap_or(text)),
+    };
+    let size = parse_count(size, 0..=MAX_PRIORITY).map_err(|_| {
+        format!("expected a whole number such as 10 or -1, higher first, not {}", quoted(text))
+    })?;
+    Ok(sign * size as i32)
+}
+
+fn timeout(text: &str) -> Result<Duration, String> {
+    match parse_duration(text)? {
+        time if (Duration::from_millis(1)..=MAX_TIMEOUT).contains(&time) => Ok(time),
+        _ => Err("expected a time from 1 ms to 366 days; leave it out for no limit".into()),
+    }
 }
 
 fn schedule(text: &str) -> Result<String, String> {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tailbound_model::{Check, JobSpec, Probe, Shape, SpanFilter};
+use tailbound_model::{Check, JobSpec, Probe, Shape, SpanFilter, Template};
 
 /// One field that differs between two versions of a job.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub struct Change {
 }
 
 /// The JSON form, which reads back as the same job. CPU is in cores and memory in bytes.
+///
+/// A stored idempotency key holds a hash of it, so a new field is left out while it has its default.
 pub fn to_json(spec: &JobSpec) -> Value {
     let template = &spec.template;
     let mut job = json!({
@@ -37,6 +39,13 @@ pub fn to_json(spec: &JobSpec) -> Value {
         "ports": template.ports,
         "ready": template.ready.as_ref().map(check),
         "live": template.live.as_ref().map(check),
+        "volumes": template.volumes,
+        "max_processes": Some(template.max_processes).filter(|most| *most != Template::DEFAULT_MAX_PROCESSES),
+        "replace": spec.replace,
+        "depends_on": spec.depends_on,
+        "load_test": spec.load_test.as_ref().map(|test| json!({"http": test.http})),
+        "priority": (spec.priority != 0).then_some(spec.priority),
+        "timeout": spec.timeout.map(time),
         "warmup": time(template.warmup),
         "stop_timeout": time(template.stop_timeout),
     });

@@ -20,7 +20,9 @@ pub(crate) fn check(root: &Node, text: &str) -> Result<(), Error> {
             read::job(&Node { path: String::new(), span: root.span.clone(), value }, None).is_ok()
         }
     };
-    for section in job.iter().filter(|field| text[field.node.span.clone()].starts_with('[')) {
+    let sections = job.iter().filter(|field| text[field.node.span.clone()].starts_with('['));
+    // A check has a `timeout` of its own, and no field of the job is valid in it otherwise.
+    for section in sections.filter(|section| !matches!(&*section.key, "ready" | "live")) {
         if let Value::Table(entries) = &section.node.value
             && let Some(stray) = entries.iter().find(is_stray)
         {

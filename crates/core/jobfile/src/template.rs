@@ -9,8 +9,8 @@ use crate::{
     error::quoted,
     fields,
     limits::{
-        MAX_COMMAND_BYTES, MAX_DURATION, MAX_ENTRIES, MAX_ENV_BYTES, MAX_SHORT_ENTRIES,
-        MAX_TEXT_BYTES, MIN_CHECK_INTERVAL,
+        MAX_COMMAND_BYTES, MAX_DURATION, MAX_ENTRIES, MAX_ENV_BYTES, MAX_PROCESSES,
+        MAX_SHORT_ENTRIES, MAX_TEXT_BYTES, MIN_CHECK_INTERVAL,
     },
     promise::parse_promise,
     quantity::{parse_duration, parse_memory},
@@ -19,6 +19,22 @@ use crate::{
 
 type Ports = BTreeMap<String, u16>;
 type Variables = BTreeMap<String, String>;
+
+/// What the host fills variables in for.
+#[derive(Clone, Copy)]
+struct Given<'a> {
+    ports: &'a Ports,
+    volumes: &'a [String],
+}
+
+impl Given<'_> {
+    fn sets(self, variable: &str) -> bool {
+        let ports = self.ports.keys().map(|port| port_variable(port));
+        ports
+            .chain(self.volumes.iter().map(|name| volume_variable(name)))
+            .any(|set| set == variable)
+    }
+}
 
 /// Quick, because a deploy waits for it and traffic should leave a sick task soon.
 const READY: Check = default_check(1, 1);
@@ -38,10 +54,12 @@ const fn default_check(interval_seconds: u64, timeout_seconds: u64) -> Check {
 pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
     let defaults = Template::new(Vec::new());
     let ports = job.read("ports", ports)?.unwrap_or_default();
-    let env = job.read("env", |node| env(node, &ports))?.unwrap_or_default();
-    let secrets = job.read("secrets", |node| secrets(node, &ports, &env))?.unwrap_or_default();
+    let volumes = job.read("volumes", volumes)?.unwrap_or_default();
+    let given = Given { ports: &ports, volumes: &volumes };
+    let env = job.read("env", |node| env(node, given))?.unwrap_or_default();
+    let secrets = job.read("secrets", |node| secrets(node, given, &env))?.unwrap_or_default();
     let image = job.read("image", |node| node.parse(image))?;
-    let command = job.read("command", |node| command(node, &ports, &env))?.unwrap_or_default();
+    let command = job.read("command", |node| command(node, given, &env))?.unwrap_or_default();
     if command.is_empty() && image.is_none() {
         let span = job.get("command").map(|node| node.span.clone());
         let fix = "is missing or empty; add command = [\"/path/to/program\", \"argument\"]";
@@ -66,6 +84,10 @@ pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
         ports,
         warmup: time("warmup")?.unwrap_or(defaults.warmup),
         stop_timeout: time("stop_timeout")?.unwrap_or(defaults.stop_timeout),
+        volumes,
+        max_processes: job
+            .read("max_processes", |node| node.count(1..=MAX_PROCESSES))?
+            .unwrap_or(defaults.max_processes),
     })
 }
 
@@ -100,7 +122,7 @@ fn duration(node: &Node, least: Duration) -> Result<Duration, Error> {
     Ok(duration)
 }
 
-fn command(node: &Node, ports: &Ports, env: &Variables) -> Result<Vec<String>, Error> {
+fn command(node: &Node, given: Given, env: &Variables) -> Result<Vec<String>, Error> {
     if let Value::Text(line) = &node.value {
         let words: Vec<String> = line.split_whitespace().take(8).map(quoted).collect();
         return Err(node.error(format!(
@@ -114,7 +136,7 @@ fn command(node: &Node, ports: &Ports, env: &Variables) -> Result<Vec<String>, E
     }
     let mut words = Vec::new();
     for item in node.items(MAX_ENTRIES)? {
-        check_port_references(item, ports, |name| env.contains_key(name))?;
+        check_references(item, given, |name| env.contains_key(name))?;
         let word = item.verbatim()?;
         if words.is_empty() && word.trim().is_empty() {
             return Err(item.error("starts with an empty word; name the program first"));
@@ -151,8 +173,7 @@ pub fn port_variable(name: &str) -> String {
 fn ports(node: &Node) -> Result<Ports, Error> {
     let mut ports = Ports::new();
     for entry in node.entries(MAX_SHORT_ENTRIES)? {
-        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-".contains(&byte);
-        if !(1..=32).contains(&entry.key.len()) || !entry.key.bytes().all(allowed) {
+        if !is_short_name(&entry.key) {
             return Err(entry.key_error("a port's name has 1 to 32 letters, digits, '-' or '_'"));
         }
         let number = entry.node.count(0..=u16::MAX.into())? as u16;
@@ -171,22 +192,51 @@ fn ports(node: &Node) -> Result<Ports, Error> {
     Ok(ports)
 }
 
-/// An undeclared `${PORT_X}` would reach the program unexpanded.
-fn check_port_references(
+/// The environment variable that holds the path of the volume called `name`.
+pub fn volume_variable(name: &str) -> String {
+    format!("VOLUME_{}", name.to_ascii_uppercase().replace('-', "_"))
+}
+
+fn volumes(node: &Node) -> Result<Vec<String>, Error> {
+    const FIX: &str = "write volumes = [\"data\"], and point the program at ${VOLUME_DATA}";
+    if matches!(node.value, Value::Table(_)) {
+        return Err(node.error(format!("is a list of names; {FIX}")));
+    }
+    let names = set(node, |name| match is_short_name(name) {
+        true => Ok(name.to_owned()),
+        false => Err(format!("a volume's name has 1 to 32 letters, digits, '-' or '_'; {FIX}")),
+    })?;
+    for (at, name) in names.iter().enumerate() {
+        let variable = volume_variable(name);
+        if let Some(other) = names[..at].iter().find(|other| volume_variable(other) == variable) {
+            return Err(
+                node.error(format!("`{other}` and `{name}` both set {variable}; rename one"))
+            );
+        }
+    }
+    Ok(names)
+}
+
+fn is_short_name(name: &str) -> bool {
+    (1..=32).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte))
+}
+
+/// An undeclared `${PORT_X}` or `${VOLUME_X}` would reach the program unexpanded.
+fn check_references(
     node: &Node,
-    ports: &Ports,
+    given: Given,
     is_own_variable: impl Fn(&str) -> bool,
 ) -> Result<(), Error> {
     let names = node.verbatim()?.split("${").skip(1).filter_map(|after| after.split_once('}'));
     for (name, _) in names {
-        let Some(port) = name.strip_prefix("PORT_").filter(|_| is_variable_name(name)) else {
-            continue;
-        };
-        if !is_own_variable(name) && ports.keys().all(|known| port_variable(known) != name) {
-            let port = quoted(&port.to_lowercase());
-            return Err(
-                node.error(format!("uses an undeclared port; add ports = {{ {port} = 0 }}"))
-            );
+        let Some((kind @ ("PORT" | "VOLUME"), short)) = name.split_once('_') else { continue };
+        if is_variable_name(name) && !is_own_variable(name) && !given.sets(name) {
+            let short = quoted(&short.to_lowercase());
+            return Err(node.error(match kind {
+                "PORT" => format!("uses an undeclared port; add ports = {{ {short} = 0 }}"),
+                _ => format!("uses an undeclared volume; add volumes = [{short}]"),
+            }));
         }
     }
     Ok(())
@@ -198,7 +248,7 @@ fn is_variable_name(name: &str) -> bool {
         && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_.".contains(&byte))
 }
 
-fn variable_name(entry: &Entry, ports: &Ports) -> Result<String, Error> {
+fn variable_name(entry: &Entry, given: Given) -> Result<String, Error> {
     const SET_BY_THE_AGENT: [&str; 4] =
         ["PORT", "TAILBOUND_TASK_INDEX", "TAILBOUND_TASK_COUNT", "TAILBOUND_CPU"];
     let name = entry.key.as_str();
@@ -206,17 +256,17 @@ fn variable_name(entry: &Entry, ports: &Ports) -> Result<String, Error> {
         let rule = "a variable's name has letters, digits, '_' or '.', and starts with a letter";
         return Err(entry.key_error(rule));
     }
-    if SET_BY_THE_AGENT.contains(&name) || ports.keys().any(|port| port_variable(port) == name) {
+    if SET_BY_THE_AGENT.contains(&name) || given.sets(name) {
         return Err(entry.key_error("is set for each task by its host; remove it"));
     }
     Ok(name.to_owned())
 }
 
-fn env(node: &Node, ports: &Ports) -> Result<Variables, Error> {
+fn env(node: &Node, given: Given) -> Result<Variables, Error> {
     let mut env = Variables::new();
     for entry in node.entries(MAX_ENTRIES)? {
-        check_port_references(&entry.node, ports, |_| false)?;
-        env.insert(variable_name(entry, ports)?, entry.node.verbatim()?.to_owned());
+        check_references(&entry.node, given, |_| false)?;
+        env.insert(variable_name(entry, given)?, entry.node.verbatim()?.to_owned());
     }
     check_size(
         node,
@@ -226,7 +276,7 @@ fn env(node: &Node, ports: &Ports) -> Result<Variables, Error> {
     Ok(env)
 }
 
-fn secrets(node: &Node, ports: &Ports, env: &Variables) -> Result<Variables, Error> {
+fn secrets(node: &Node, given: Given, env: &Variables) -> Result<Variables, Error> {
     let mut secrets = Variables::new();
     for entry in node.entries(MAX_ENTRIES)? {
         if env.contains_key(&entry.key) {
@@ -236,7 +286,7 @@ fn secrets(node: &Node, ports: &Ports, env: &Variables) -> Result<Variables, Err
         let secret: JobName = entry.node.parse(|text| {
             text.parse().map_err(|_| "expected the name of a secret; see `tailbound secret set`")
         })?;
-        secrets.insert(variable_name(entry, ports)?, secret.to_string());
+        secrets.insert(variable_name(entry, given)?, secret.to_string());
     }
     Ok(secrets)
 }
@@ -276,7 +326,7 @@ fn check(node: &Node, ports: &Ports, defaults: Check) -> Result<Check, Error> {
     })
 }
 
-fn http_path(text: &str) -> Result<String, String> {
+pub(crate) fn http_path(text: &str) -> Result<String, String> {
     if !text.starts_with('/') || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
         let rule = "a path such as \"/ready\", with no host and no spaces";
         return Err(format!("expected {rule}, not {}", quoted(text)));
@@ -299,7 +349,10 @@ fn spans(node: &Node) -> Result<SpanFilter, Error> {
 }
 
 /// Sorted, so that reordering a list does not make a new version.
-fn set<T: Ord>(node: &Node, parse: fn(&str) -> Result<T, String>) -> Result<Vec<T>, Error> {
+pub(crate) fn set<T: Ord>(
+    node: &Node,
+    parse: fn(&str) -> Result<T, String>,
+) -> Result<Vec<T>, Error> {
     let items = node.items(MAX_SHORT_ENTRIES)?.iter().map(|item| item.parse(parse));
     let mut items = items.collect::<Result<Vec<T>, Error>>()?;
     items.sort();

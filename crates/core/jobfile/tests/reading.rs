@@ -22,6 +22,10 @@ secrets = { PASSWORD = "db-password" }
 ports = { admin = 0 }
 ready = { http = "/ready" }
 live = { tcp = true, port = "admin", interval = "1.5s" }
+volumes = ["wal", "data"]
+max_processes = 500
+depends_on = ["orders-db", "cache"]
+load_test = { http = "/item/1" }
 warmup = "60s"
 stop_timeout = "30s"
 spans = { kinds = ["consumer", "server"], exclude = ["GET /health*"] }
@@ -52,7 +56,48 @@ fn every_field_is_read() {
     assert_eq!(template.ready.as_ref().unwrap().probe, Probe::Http("/ready".into()));
     assert_eq!(template.live.as_ref().unwrap().interval, Duration::from_millis(1_500));
     assert_eq!((template.warmup.as_secs(), template.stop_timeout.as_secs()), (60, 30));
+    assert_eq!((template.volumes.join(" "), template.max_processes), ("data wal".into(), 500));
+    assert_eq!(spec.depends_on, ["cache".parse().unwrap(), "orders-db".parse().unwrap()]);
+    assert_eq!(spec.load_test.as_ref().unwrap().http, "/item/1");
     assert_eq!(parse(to_json(&spec).to_string()), Ok(spec));
+}
+
+#[test]
+fn a_batch_job_has_a_priority_and_a_timeout() {
+    let spec =
+        with("tasks = 1\npriority = -3\ntimeout = \"36h\"\n[ready]\ntcp = true\ntimeout = \"2s\"")
+            .unwrap();
+    assert_eq!((spec.priority, spec.timeout), (-3, Some(Duration::from_secs(36 * 3600))));
+    assert_eq!(parse(to_json(&spec).to_string()), Ok(spec));
+}
+
+#[test]
+fn reserved_jobs_and_those_with_volumes_stop_first() {
+    let stops_first = |lines| with(lines).unwrap().stops_first();
+    assert!(stops_first("class = 'reserved'") && stops_first("volumes = 'data'"));
+    assert!(!stops_first("") && !stops_first("class = 'reserved'\nreplace = 'Start first'"));
+    assert_eq!(with("class = 'reserved'\nreplace = 'stop-first'"), with("class = 'reserved'"));
+}
+
+#[test]
+fn fields_that_cannot_work_say_why() {
+    for (lines, cause) in [
+        ("volumes = ['/var/lib/data']", "${VOLUME_DATA}"),
+        ("volumes = ['a-b', 'A_B']", "both set VOLUME_A_B"),
+        ("volumes = ['data']\nreplace = 'start-first'", "would share its volumes"),
+        ("volumes = ['data']\nenv = { VOLUME_DATA = '/x' }", "set for each task"),
+        ("volumes = ['data']\ntasks = 2", "is for services"),
+        ("env = { DIR = '${VOLUME_DATA}/db' }", "add volumes = [\"data\"]"),
+        ("priority = 1", "is for batch jobs"),
+        ("tasks = 1\npriority = 'high'", "a whole number"),
+        ("tasks = 1\ntimeout = 0", "leave it out"),
+        ("depends_on = ['job']", "this job itself"),
+        ("load_test = '/item/1'", "{ http = "),
+        ("max_processes = 0", "from 1 to"),
+    ] {
+        let error = with(lines).unwrap_err().to_string();
+        assert!(error.contains(cause), "{lines}: {error}");
+    }
 }
 
 #[test]

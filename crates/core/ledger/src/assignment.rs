@@ -39,6 +39,7 @@ impl Ledger {
             index: task.index,
             count: job.current.replicas,
             batch: task.batch,
+            timeout: job.spec().timeout.filter(|_| task.batch),
             cpu: task.size.cpu,
             secrets: secrets.collect(),
             template,

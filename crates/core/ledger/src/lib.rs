@@ -24,6 +24,7 @@ mod outcome;
 mod queue;
 mod specs;
 mod state;
+mod stored;
 mod task;
 mod time;
 
@@ -40,5 +41,6 @@ pub use outcome::{
 };
 pub use queue::Queued;
 pub use state::{Ledger, TaskCounts};
+pub use stored::Stored;
 pub use task::{Afterwards, Intent, Task};
 pub use time::{Stamp, Steady};

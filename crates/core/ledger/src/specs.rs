@@ -22,13 +22,14 @@ fn keys_and_values(map: &BTreeMap<String, String>) -> impl Iterator<Item = &Stri
 }
 
 fn template_bytes(template: &Template) -> u64 {
-    let Template { command, image, env, secrets, ports, ready, live, spans, .. } = template;
+    let Template { command, image, env, secrets, ports, ready, live, spans, volumes, .. } =
+        template;
     let SpanFilter { include, exclude, .. } = spans;
     let checks = ready.iter().chain(live).flat_map(|Check { probe, port, .. }| match probe {
         Probe::Http(path) => port.iter().chain(Some(path)),
         Probe::Tcp => port.iter().chain(None),
     });
-    let lists = [command, include, exclude].into_iter().flatten();
+    let lists = [command, include, exclude, volumes].into_iter().flatten();
     let maps = [env, secrets].into_iter().flat_map(keys_and_values);
     bytes_of(lists.chain(maps).chain(image).chain(ports.keys()).chain(checks))
 }
@@ -39,7 +40,10 @@ fn placement_bytes(spec: &JobSpec) -> u64 {
         Shape::Batch { schedule, .. } => schedule.as_ref(),
         Shape::Service { .. } => None,
     };
-    bytes_of(keys_and_values(&spec.require).chain(&spec.spread).chain(schedule))
+    let load_test = spec.load_test.as_ref().map(|test| &test.http);
+    let dependencies = spec.depends_on.iter().map(|job| STRING_BYTES + job.as_str().len() as u64);
+    bytes_of(keys_and_values(&spec.require).chain(&spec.spread).chain(schedule).chain(load_test))
+        + dependencies.sum::<u64>()
 }
 
 impl Job {

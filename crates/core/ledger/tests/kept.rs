@@ -53,12 +53,8 @@ impl Cluster {
     fn declaration(&self, name: &str, template: &Arc<Template>, shape: Shape) -> Declaration {
         let (cpu, replicas) = (Millicores(250), shape.count());
         let spec = Arc::new(JobSpec {
-            name: name.parse().unwrap(),
-            shape,
             cpu,
-            require: Default::default(),
-            spread: None,
-            template: template.clone(),
+            ..JobSpec::new(name.parse().unwrap(), shape, template.clone())
         });
         let parent = self.ledger.job_named(name).map_or(0, |job| job.current.version);
         Declaration { spec, parent, cpu, replicas, cause: Cause::Submit }

@@ -43,6 +43,7 @@ fn task(class: Class, batch: bool) -> TaskAssignment {
         index: 0,
         count: 1,
         batch,
+        timeout: None,
         cpu: Millicores(1000),
         template: Arc::new(Template { class, ..Template::new(vec!["run".into()]) }),
         secrets: BTreeMap::new(),

@@ -38,15 +38,66 @@ pub struct JobSpec {
     pub require: BTreeMap<String, String>,
     /// The host label, such as `zone`, whose values the replicas are spread over.
     pub spread: Option<String>,
+    /// How a service's replicas are replaced, if not as [`JobSpec::stops_first`] has it by default.
+    pub replace: Option<Replace>,
+    /// The jobs that a service's requests wait for, in order of name. They need not exist.
+    #[serde(default)]
+    pub depends_on: Vec<JobName>,
+    /// A request that may be sent to a service at any rate, to prove a new version.
+    pub load_test: Option<LoadTest>,
+    /// Batch jobs with a higher one are placed first.
+    #[serde(default)]
+    pub priority: i32,
+    /// How long each attempt of a batch task may run.
+    pub timeout: Option<Duration>,
     /// What each task runs. Changing it replaces the tasks; changing the rest does not.
     pub template: Arc<Template>,
 }
 
 impl JobSpec {
+    /// A job with every other field at its default.
+    pub fn new(name: JobName, shape: Shape, template: Arc<Template>) -> Self {
+        Self {
+            name,
+            shape,
+            cpu: Millicores(1_000),
+            require: BTreeMap::new(),
+            spread: None,
+            replace: None,
+            depends_on: Vec::new(),
+            load_test: None,
+            priority: 0,
+            timeout: None,
+            template,
+        }
+    }
+
+    /// Whether a replica must have ended before its successor starts.
+    pub fn stops_first(&self) -> bool {
+        self.replace.unwrap_or(self.template.default_replace()) == Replace::StopFirst
+    }
+
     /// What one task was declared to need.
     pub fn size(&self) -> Resources {
         Resources { cpu: self.cpu, memory: self.template.memory }
     }
+}
+
+named! {
+    /// The order in which a replica gives way to its successor.
+    Replace {
+        /// The two never run together, so the replica is down in between.
+        StopFirst = "stop-first",
+        /// The old one is stopped once the new one is ready, if there is room for both.
+        StartFirst = "start-first",
+    }
+}
+
+/// A request that is safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadTest {
+    /// The path of a GET to `PORT`.
+    pub http: String,
 }
 
 /// How many tasks a job has, and whether they end.
@@ -113,9 +164,23 @@ pub struct Template {
     pub warmup: Duration,
     /// The time between SIGTERM and SIGKILL.
     pub stop_timeout: Duration,
+    /// The names of each replica's lasting folders, in order.
+    #[serde(default)]
+    pub volumes: Vec<String>,
+    /// A hard limit on processes and threads together.
+    #[serde(default = "default_max_processes")]
+    pub max_processes: u32,
+}
+
+fn default_max_processes() -> u32 {
+    Template::DEFAULT_MAX_PROCESSES
 }
 
 impl Template {
+    /// Far more than servers with a thread or process for each connection are run with, and half of
+    /// the smallest `kernel.pid_max` that Linux defaults to.
+    pub const DEFAULT_MAX_PROCESSES: u32 = 16_384;
+
     /// A best-effort task that runs `command`, with every other field at its default.
     pub fn new(command: Vec<String>) -> Self {
         Self {
@@ -132,6 +197,16 @@ impl Template {
             live: None,
             warmup: Duration::ZERO,
             stop_timeout: Duration::from_secs(10),
+            volumes: Vec::new(),
+            max_processes: Self::DEFAULT_MAX_PROCESSES,
+        }
+    }
+
+    /// Databases, caches and whatever keeps files are not safe to run twice.
+    pub fn default_replace(&self) -> Replace {
+        match self.class == Class::Reserved || !self.volumes.is_empty() {
+            true => Replace::StopFirst,
+            false => Replace::StartFirst,
         }
     }
 }

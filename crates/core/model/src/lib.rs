@@ -12,7 +12,9 @@ mod units;
 mod words;
 
 pub use ids::{HostName, Incarnation, InvalidName, JobId, JobName, TaskId, Version};
-pub use job::{Check, Class, JobSpec, Probe, Secret, Shape, SpanFilter, SpanKind, Template};
+pub use job::{
+    Check, Class, JobSpec, LoadTest, Probe, Replace, Secret, Shape, SpanFilter, SpanKind, Template,
+};
 pub use promise::{Promise, Quantile, Target};
 pub use state::{PromiseState, Resource, TaskState};
 pub use time::{MAX_MEASUREMENT_AGE, Mono, UnixMillis, WINDOW};

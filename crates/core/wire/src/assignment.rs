@@ -1,6 +1,6 @@
 //! A host's desired state.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{Incarnation, JobId, JobName, Millicores, Secret, TaskId, Template, Version};
@@ -30,6 +30,8 @@ pub struct TaskAssignment {
     pub count: u32,
     /// Whether it runs to completion. Otherwise the host restarts it when it exits.
     pub batch: bool,
+    /// How long a batch task may run.
+    pub timeout: Option<Duration>,
     /// Its present reservation, which may change while it runs.
     pub cpu: Millicores,
     /// What it runs.

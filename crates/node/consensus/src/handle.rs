@@ -20,7 +20,7 @@ use crate::{
     StateMachine, Status, history,
     lifecycle::{self, Running},
     machine, membership,
-    raft_types::{Command, write_outcome},
+    raft_types::{COMMAND_MARK, Command, write_outcome},
     reads::Reads,
     replica::Replica,
 };
@@ -87,7 +87,7 @@ impl<S: StateMachine> Consensus<S> {
         &self,
         command: &S::Command,
     ) -> Result<Committed<S::Output>, ProposeError> {
-        let encoded = postcard::to_stdvec(command)
+        let encoded = postcard::to_extend(command, vec![COMMAND_MARK])
             .map_err(|error| Refusal::Invalid(format!("the write cannot be encoded: {error}")))?;
         if encoded.len() > MAX_COMMAND_BYTES {
             let (size, most) = (encoded.len() >> 20, MAX_COMMAND_BYTES >> 20);

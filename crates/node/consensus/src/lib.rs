@@ -31,4 +31,5 @@ pub use history::{OldServers, Source, restore};
 pub use machine::{Applied, StateMachine};
 pub use member::{Leader, Member, Seat};
 pub use outcome::{BackupError, Committed, Hold, ProposeError, Refusal, StartError, StorageError};
+pub use postcard::Error as DecodeError;
 pub use status::Status;

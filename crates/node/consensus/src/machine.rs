@@ -15,7 +15,9 @@ use tokio::{sync::watch, task::spawn_blocking};
 use crate::{
     StorageError,
     disk::{Image, SnapshotData, Snapshots},
-    raft_types::{Entry, LogId, Output, SnapshotMeta, StoredMembership, Types, entry_bytes},
+    raft_types::{
+        COMMAND_MARK, Entry, LogId, Output, SnapshotMeta, StoredMembership, Types, entry_bytes,
+    },
 };
 
 /// What the cluster replicates. It is cloned after every batch of entries, so cloning must be cheap.
@@ -32,6 +34,17 @@ pub trait StateMachine:
 
     /// Tells a restored state its new epoch. A new cluster is in epoch 0.
     fn begin_epoch(&mut self, epoch: u64);
+
+    /// Reads the state in a snapshot or backup of disk format 1.
+    fn decode_format_1(state: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(state)
+    }
+
+    /// Applies a command of disk format 1. None follows one of a later format, and nobody waits for
+    /// its output.
+    fn apply_format_1(&mut self, index: u64, command: &[u8]) -> postcard::Result<()> {
+        postcard::from_bytes(command).map(|command| drop(self.apply(index, &command)))
+    }
 }
 
 /// The state after some prefix of the log.
@@ -67,10 +80,14 @@ pub(crate) fn watched<S: StateMachine>() -> (Box<dyn Replicated>, watch::Receive
 
 impl<S: StateMachine> Replicated for Watched<S> {
     fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>> {
-        let command = postcard::from_bytes(command).map_err(|error| {
+        let output: postcard::Result<Box<dyn Any + Send + Sync>> = match command {
+            [COMMAND_MARK, command @ ..] => postcard::from_bytes(command)
+                .map(|command| Box::new(self.state.apply(index, &command)) as _),
+            _ => self.state.apply_format_1(index, command).map(|()| Box::new(()) as _),
+        };
+        output.map_err(|error| {
             io::Error::other(format!("entry {index} is from another version of Tailbound: {error}"))
-        })?;
-        Ok(Box::new(self.state.apply(index, &command)))
+        })
     }
 
     fn publish(&self, version: Version) {

@@ -153,12 +153,12 @@ impl Folder {
         let authority = options.new_authority.then(Authority::generate).transpose()?;
         let amend = |state: &mut Replicated| {
             if let Some(new) = authority {
-                state.0.replace_authority(Secret::new(new.to_pem()));
+                state.0.ledger_mut().replace_authority(Secret::new(new.to_pem()));
             }
         };
         let restored = tailbound_consensus::restore(&self.log_path(), source, &me, old, amend)
             .map_err(|error| blame_backup(error, source))?;
-        let ledger = restored.state.0;
+        let ledger = restored.state.0.ledger();
         let pem = ledger.access().authority.as_ref().context("the data holds no authority")?;
         self.authority.keep(pem.expose())?;
         // The folder may have belonged to another cluster, whose authority is still held in memory.

@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
-use tailbound_consensus::{Consensus, Member, StateMachine};
+use tailbound_consensus::{Consensus, DecodeError, Member, StateMachine};
 use tailbound_hierarchy::Hub;
-use tailbound_ledger::{Entry, Ledger, Outcome};
+use tailbound_ledger::{Entry, Ledger, Outcome, Stored};
 use tailbound_transport::Identity;
 use tokio::sync::Semaphore;
 
@@ -19,18 +19,26 @@ use crate::{
 
 /// The ledger, as the consensus crate replicates it.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Replicated(pub Ledger);
+pub struct Replicated(pub Stored);
 
 impl StateMachine for Replicated {
     type Command = Entry;
     type Output = Vec<Outcome>;
 
     fn apply(&mut self, index: u64, entry: &Entry) -> Vec<Outcome> {
-        self.0.apply(index, entry)
+        self.0.ledger_mut().apply(index, entry)
     }
 
     fn begin_epoch(&mut self, epoch: u64) {
-        self.0.begin_epoch(epoch);
+        self.0.ledger_mut().begin_epoch(epoch);
+    }
+
+    fn decode_format_1(state: &[u8]) -> Result<Self, DecodeError> {
+        Stored::decode_format_1(state).map(Self)
+    }
+
+    fn apply_format_1(&mut self, index: u64, entry: &[u8]) -> Result<(), DecodeError> {
+        self.0.apply_format_1(index, entry)
     }
 }
 
@@ -54,12 +62,12 @@ pub struct Replica {
 impl Replica {
     /// What this replica has applied, which may lag by any amount.
     pub fn applied(&self) -> Ledger {
-        self.consensus.applied().borrow().state.0.clone()
+        self.consensus.applied().borrow().state.0.ledger().clone()
     }
 
     /// Confirms the quorum, and returns a ledger with everything committed before the call.
     pub async fn confirmed(&self) -> ApiResult<Ledger> {
-        Ok(self.consensus.read().await.map_err(ApiError::no_quorum)?.state.0)
+        Ok(self.consensus.read().await.map_err(ApiError::no_quorum)?.state.0.ledger().clone())
     }
 
     /// The term in which this replica believes that it leads.

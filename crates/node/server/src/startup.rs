@@ -57,7 +57,7 @@ pub async fn run(options: Options, feed: &Handle) -> Result<()> {
         return Ok(());
     }
 
-    let applied = consensus.applied().borrow().state.0.access().clone();
+    let applied = consensus.applied().borrow().state.0.ledger().access().clone();
     identity.revoke(applied.revoked_since(&Default::default()));
     let (hub, events) = {
         let _on_feed = feed.enter();

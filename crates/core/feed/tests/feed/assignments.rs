@@ -68,6 +68,7 @@ fn task(cpu: u32) -> TaskAssignment {
         index: 0,
         count: 1,
         batch: false,
+        timeout: None,
         cpu: Millicores(cpu),
         template: Arc::new(Template::new(Vec::new())),
         secrets: BTreeMap::new(),

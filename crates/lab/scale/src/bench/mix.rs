@@ -1,6 +1,6 @@
 //! The uneven mix of jobs that a large fleet sees.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use tailbound_model::{
@@ -13,14 +13,7 @@ const LARGEST_ARRAY: f64 = 5000.0;
 
 fn spec(name: String, shape: Shape, cpu: Millicores, template: Template) -> JobSpec {
     let name = name.parse().expect("the benchmarks' names are valid");
-    JobSpec {
-        name,
-        shape,
-        cpu,
-        require: BTreeMap::new(),
-        spread: None,
-        template: Arc::new(template),
-    }
+    JobSpec { cpu, ..JobSpec::new(name, shape, Arc::new(template)) }
 }
 
 /// Replica counts that add up to `tasks`, falling by a power law from about 4,000 of every 60,000

@@ -195,6 +195,7 @@ mod tests {
             index: 0,
             count: 1,
             batch: true,
+            timeout: None,
             cpu: Millicores(1000),
             template: Arc::new(Template::new(
                 command.iter().map(|word| word.to_string()).collect(),

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 
 use super::{
     Image, Log, Record, Snapshots,
@@ -129,7 +129,7 @@ impl Folder {
     pub fn begin_history(
         &self,
         record: &Record,
-        image: &Image<impl Serialize + DeserializeOwned>,
+        image: &Image<impl Serialize>,
     ) -> Result<(), StorageError> {
         let last = image.meta.last_log_id;
         let vote = last.map(|last| ballot(&last.leader_id));

@@ -23,5 +23,7 @@ pub(crate) use log::Log;
 pub(crate) use record::Record;
 pub(crate) use snapshot::{Image, SnapshotData, Snapshots};
 
-/// The version of every file's layout.
-const FORMAT: u32 = 1;
+/// The version of every file's layout, and of the state and the commands in them.
+pub(crate) const FORMAT: u32 = 2;
+/// It differs only in the state and the commands, which the state machine still reads.
+const OLDEST_FORMAT: u32 = 1;

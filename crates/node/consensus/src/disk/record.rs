@@ -26,7 +26,7 @@ pub(crate) struct Record {
 impl Record {
     pub(super) fn load(path: &Path) -> Result<Self, StorageError> {
         match fs::read(path) {
-            Ok(bytes) => sealed::decode(path, sealed::unseal(path, &bytes)?),
+            Ok(bytes) => sealed::decode(path, sealed::unseal(path, &bytes)?.1),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Err(StorageError::damaged(path, "it is missing"))
             }

@@ -11,7 +11,7 @@ use std::{
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
-use super::FORMAT;
+use super::{FORMAT, OLDEST_FORMAT};
 use crate::StorageError;
 
 const MAGIC: &[u8; 8] = b"TAILBND\n";
@@ -48,8 +48,8 @@ pub(super) fn publish(staged: NamedTempFile, path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-/// Checks the contents of the file at `path`, and returns its body.
-pub(super) fn unseal<'a>(path: &Path, sealed: &'a [u8]) -> Result<&'a [u8], StorageError> {
+/// Checks the contents of the file at `path`, and returns its format and its body.
+pub(super) fn unseal<'a>(path: &Path, sealed: &'a [u8]) -> Result<(u32, &'a [u8]), StorageError> {
     let foreign = || StorageError::damaged(path, "it is cut short, or not a Tailbound file");
     let (covered, checksum) = sealed.split_last_chunk().ok_or_else(foreign)?;
     let rest = covered.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
@@ -57,24 +57,28 @@ pub(super) fn unseal<'a>(path: &Path, sealed: &'a [u8]) -> Result<&'a [u8], Stor
     if crc32fast::hash(covered) != u32::from_le_bytes(*checksum) {
         return Err(StorageError::damaged(path, "its checksum does not match"));
     }
-    check_format(path, u32::from_le_bytes(*format))?;
-    Ok(body)
+    let format = u32::from_le_bytes(*format);
+    check_format(path, format)?;
+    Ok((format, body))
 }
 
 pub(super) fn check_format(path: &Path, format: u32) -> Result<(), StorageError> {
-    if format == FORMAT {
+    if (OLDEST_FORMAT..=FORMAT).contains(&format) {
         return Ok(());
     }
-    let problem = format!("it has format {format}, and this version reads format {FORMAT}");
+    let problem = format!(
+        "it has format {format}, and this version reads formats {OLDEST_FORMAT} to {FORMAT}"
+    );
     Err(StorageError::Unsupported { path: path.into(), problem })
 }
 
 /// Decodes the start of a body whose checksum was right.
 pub(super) fn decode<T: DeserializeOwned>(path: &Path, body: &[u8]) -> Result<T, StorageError> {
-    postcard::from_bytes(body).map_err(|error| StorageError::Unsupported {
-        path: path.into(),
-        problem: error.to_string(),
-    })
+    postcard::from_bytes(body).map_err(|error| unreadable(path, &error))
+}
+
+pub(super) fn unreadable(path: &Path, error: &postcard::Error) -> StorageError {
+    StorageError::Unsupported { path: path.into(), problem: error.to_string() }
 }
 
 fn folder_of(path: &Path) -> &Path {

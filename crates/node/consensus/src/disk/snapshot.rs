@@ -13,18 +13,18 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::sealed;
-use crate::{StorageError, raft_types::SnapshotMeta};
+use crate::{StateMachine, StorageError, raft_types::SnapshotMeta};
 
 /// A snapshot is due when the log has grown by this, or by the size of the last snapshot if that is
 /// more. So snapshots at most double the writing, and a restart has a bounded amount to replay.
 /// It is above the snapshot of 4,000 busy hosts, whose log thus does not grow along with their keys.
 pub(super) const DUE_AFTER_BYTES: u64 = 40 << 20;
 
-/// The body of a snapshot file. `Image<()>` decodes the header alone.
+/// The body of a snapshot file.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Image<S> {
     pub epoch: u64,
@@ -32,12 +32,30 @@ pub(crate) struct Image<S> {
     pub state: S,
 }
 
-impl<S: Serialize + DeserializeOwned> Image<S> {
+impl Image<()> {
+    /// Checks the contents of the file at `path`, and decodes all but the state.
+    pub fn header(path: &Path, bytes: &[u8]) -> Result<Self, StorageError> {
+        sealed::decode(path, sealed::unseal(path, bytes)?.1)
+    }
+}
+
+impl<S: StateMachine> Image<S> {
     /// Checks and decodes the contents of the file at `path`.
     pub fn decode(path: &Path, bytes: &[u8]) -> Result<Self, StorageError> {
-        sealed::decode(path, sealed::unseal(path, bytes)?)
+        let (format, body) = sealed::unseal(path, bytes)?;
+        let decode = || {
+            let (Image { epoch, meta, state: () }, state) = postcard::take_from_bytes(body)?;
+            let state = match format {
+                1 => S::decode_format_1(state),
+                _ => postcard::from_bytes(state),
+            };
+            Ok(Self { epoch, meta, state: state? })
+        };
+        decode().map_err(|error| sealed::unreadable(path, &error))
     }
+}
 
+impl<S: Serialize> Image<S> {
     pub fn save(&self, path: &Path) -> Result<(), StorageError> {
         let file = sealed::stage(path, self).and_then(|staged| sealed::publish(staged, path));
         file.map(drop).map_err(StorageError::io(path))
@@ -85,7 +103,7 @@ impl Snapshots {
             file => Arc::new(file.map_err(StorageError::io(&snapshots.path))?),
         };
         let bytes = snapshots.read(&SnapshotData::Stored(file.clone()))?;
-        let Image { meta, .. } = Image::<()>::decode(&snapshots.path, &bytes)?;
+        let Image { meta, .. } = Image::header(&snapshots.path, &bytes)?;
         *snapshots.current.lock() = Some(Current { meta, file, bytes: bytes.len() as u64 });
         Ok(snapshots)
     }

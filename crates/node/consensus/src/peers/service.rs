@@ -156,7 +156,7 @@ async fn respond(
 
 async fn install(raft: &Raft, vote: Vote, bytes: Bytes) -> io::Result<Response> {
     let received = bytes.clone();
-    let check = move || Image::<()>::decode(Path::new("the leader's snapshot"), &received);
+    let check = move || Image::header(Path::new("the leader's snapshot"), &received);
     let Image { meta, .. } = spawn_blocking(check).await??;
     let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(bytes) };
     let installed = raft.install_full_snapshot(vote, snapshot).await;

@@ -71,6 +71,6 @@ impl Watch {
         let limit = self.deadline.min(Instant::now() + LONGEST_SILENCE);
         let changed = timeout_at(limit, self.applied.changed()).await.is_ok_and(|it| it.is_ok());
         self.looked = Instant::now();
-        Ok(changed.then(|| self.applied.borrow_and_update().state.0.clone()))
+        Ok(changed.then(|| self.applied.borrow_and_update().state.0.ledger().clone()))
     }
 }

@@ -1,0 +1,73 @@
+//! The ledger as a server stores it, through the change from disk format 1.
+
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+use tailbound_format1::{self as format1, carry_over};
+
+use crate::{Ledger, Outcome, RequestKey, Steady};
+
+/// The state after some prefix of the log.
+///
+/// It stays in format 1 for as long as the entries are, and is carried over just before the first
+/// that is not. That is the same place in the log on every server, wherever its snapshot ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stored(Stage);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Stage {
+    Current(Box<Ledger>),
+    /// With what it would be carried over as, once someone has asked.
+    Format1(Box<format1::Ledger>, #[serde(skip)] Arc<OnceLock<Ledger>>),
+}
+
+impl Default for Stored {
+    fn default() -> Self {
+        Self(Stage::Current(Box::default()))
+    }
+}
+
+impl Stored {
+    /// Reads the state in a snapshot of format 1.
+    pub fn decode_format_1(state: &[u8]) -> postcard::Result<Self> {
+        Ok(Self(Stage::Format1(postcard::from_bytes(state)?, Arc::default())))
+    }
+
+    /// Applies an entry of format 1, by the rules of its time.
+    pub fn apply_format_1(&mut self, index: u64, entry: &[u8]) -> postcard::Result<()> {
+        let Stage::Format1(ledger, carried) = &mut self.0 else {
+            return Err(postcard::Error::DeserializeBadEncoding);
+        };
+        ledger.apply(index, &postcard::from_bytes(entry)?);
+        *carried = Arc::default();
+        Ok(())
+    }
+
+    /// The ledger, to read.
+    pub fn ledger(&self) -> &Ledger {
+        match &self.0 {
+            Stage::Current(ledger) => ledger,
+            Stage::Format1(ledger, carried) => carried.get_or_init(|| upgrade(ledger)),
+        }
+    }
+
+    /// The ledger, to change. No entry of format 1 can follow.
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        if let Stage::Format1(..) = self.0 {
+            self.0 = Stage::Current(Box::new(self.ledger().clone()));
+        }
+        let Stage::Current(ledger) = &mut self.0 else { unreachable!("it was just carried over") };
+        ledger
+    }
+}
+
+/// A table or index that format 1 lacked is filled in here.
+fn upgrade(then: &format1::Ledger) -> Ledger {
+    let mut ledger: Ledger = carry_over(&then.tables());
+    then.events().for_each(|event| ledger.events.push(carry_over(&event)));
+    for key in then.keys() {
+        let (at, key, outcome): (Steady, RequestKey, Outcome) = carry_over(&key);
+        ledger.keys.remember(at, key, &outcome);
+    }
+    ledger
+}
