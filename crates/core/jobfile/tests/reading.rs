@@ -290,9 +290,10 @@ fn a_diff_lists_only_what_changed() {
 
 #[test]
 fn the_schema_has_exactly_the_fields_that_are_written() {
-    let batch = with("tasks = 2\nschedule = '@daily'").unwrap();
+    let batch = with("tasks = 2\nschedule = '@daily'\npriority = 1\ntimeout = '1h'").unwrap();
     let mut written = to_json(&parse(FULL).unwrap()).as_object().unwrap().clone();
     written.extend(to_json(&batch).as_object().unwrap().clone());
+    written.extend(to_json(&with("replace = 'stop-first'").unwrap()).as_object().unwrap().clone());
     let mut written: Vec<&String> = written.keys().collect();
     let schema = schema();
     let mut described: Vec<&String> = schema["properties"].as_object().unwrap().keys().collect();

@@ -8,7 +8,9 @@ use axum::{
     http::StatusCode,
     response::Response,
 };
+use serde::{Serialize, Serializer};
 use tailbound_api::{Applied, Committed, Displaced, FieldChange, Plan, Scale};
+use tailbound_format1::carry_over;
 use tailbound_jobfile::limits::MAX_REPLICAS;
 use tailbound_ledger::{Ledger, Outcome, Receipt};
 use tailbound_model::{JobName, JobSpec};
@@ -41,6 +43,19 @@ impl<S: Send + Sync> FromRequest<S> for JobBody {
     }
 }
 
+/// A job as an idempotency key stands for it. Keys outlive an upgrade, so this form must too.
+struct Meaning(Arc<JobSpec>);
+
+impl Serialize for Meaning {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let then: tailbound_format1::model::JobSpec = carry_over(&self.0);
+        match carry_over::<JobSpec>(&then) == *self.0 {
+            true => then.serialize(serializer),
+            false => tailbound_jobfile::to_json(&self.0).serialize(serializer),
+        }
+    }
+}
+
 fn applied(receipt: Receipt) -> Json<Applied> {
     Json(Applied {
         index: receipt.index,
@@ -51,11 +66,11 @@ fn applied(receipt: Receipt) -> Json<Applied> {
 }
 
 pub async fn submit(write: Write, JobBody(spec): JobBody) -> ApiResult<Json<Applied>> {
-    write.commit(Request::Submit { spec: spec.clone() }, spec).await.map(applied)
+    write.commit(Request::Submit { spec: spec.clone() }, Meaning(spec)).await.map(applied)
 }
 
 pub async fn run(write: Write, JobBody(spec): JobBody) -> ApiResult<Json<Applied>> {
-    write.commit(Request::Run { spec: spec.clone() }, spec).await.map(applied)
+    write.commit(Request::Run { spec: spec.clone() }, Meaning(spec)).await.map(applied)
 }
 
 pub async fn scale(
