@@ -24,7 +24,7 @@ const JOB_MEMORY: Duration = Duration::from_secs(3600);
 const MAX_DEPARTED_JOBS: usize = 256;
 
 /// A digest lists this many free best-effort jobs, besides the throttled ones.
-const DIGEST_JOBS: usize = 8;
+const DIGEST_JOBS: usize = 16;
 
 /// A breach that has lasted longer than this many windows was known to the planner.
 const UNREPORTED_WINDOWS: u32 = 6;

@@ -25,6 +25,7 @@ pub(crate) struct Job {
     pub changed: Mono,
     /// Its use over the last second.
     pub used: Use,
+    mean_tasks: f64,
     /// The cores that it last waited for.
     pub waiting_cpu: Millicores,
     /// Its highest recent use, fading over about 10 s: writes hurt when they are flushed.
@@ -50,6 +51,7 @@ impl Job {
             tasks: BTreeMap::new(),
             changed: now,
             used: Use::default(),
+            mean_tasks: 0.0,
             waiting_cpu: Millicores(0),
             peak: Use::default(),
             caps: BTreeMap::new(),
@@ -71,6 +73,7 @@ impl Job {
         let seconds = elapsed.as_secs_f64();
         self.latest.blend(used, seconds / 0.2);
         self.used.blend(used, seconds);
+        self.mean_tasks += (self.tasks.len() as f64 - self.mean_tasks) * seconds.min(1.0);
         self.peak = self.peak.zip(self.latest, |peak, now| now.max(peak * (1.0 - seconds / 10.0)));
         self.halver.observe(seconds, self.running, used);
         let mut cost: f64 = 0.0;
@@ -165,6 +168,8 @@ impl Job {
             disk_bytes: self.used.disk as u64,
             network_bytes: self.used.network as u64,
             allowed: self.level().min(floor) as f32,
+            restraint: None,
+            tasks: self.mean_tasks as f32,
         }
     }
 }

@@ -13,6 +13,7 @@
 //! evidence, and `doubt` says where that falls short; `job` and `cap` hold what is
 //! known about each best-effort job; `pacer` enforces a rate by freezing where no knob can.
 
+mod budget;
 mod cap;
 mod controller;
 mod doubt;

@@ -406,6 +406,11 @@ impl Service {
             requests: self.windows.get(0).map_or(0, |window| window.spans.count() as u32),
             work: self.work,
             bad_windows: self.windows.bad(),
+            budget: crate::budget::judge(
+                &self.windows,
+                now.since(self.spec.started + self.spec.warmup).as_secs() as u32,
+                self.recurring,
+            ),
             tail,
             recurring: recurring::worst([self.recurring, self.stalls]),
             doubt: self.doubt,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId, Memory, Millicores, TaskId, Version};
 
-use crate::{Calls, Doubt, Remark};
+use crate::{Calls, Doubt, ErrorBudget, Remark, Restraint};
 
 /// The state of one host over its latest complete window.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,6 +92,8 @@ pub struct Resident {
     pub work: Option<Work>,
     /// Bit `n` is set if the window `n` seconds before the latest was over a target.
     pub bad_windows: u64,
+    /// How it is doing against its promise.
+    pub budget: ErrorBudget,
     /// Its recent tail.
     pub tail: Tail,
     /// Present while its misses keep coming, and are near or past what its promise allows.
@@ -165,12 +167,25 @@ pub struct BatchUse {
     pub network_bytes: u64,
     /// The share of its unthrottled use that it is allowed: 1 if free, 0 if frozen.
     pub allowed: f32,
+    /// Why that is less than all, unless it is only the floor.
+    pub restraint: Option<Restraint>,
+    /// How many of its tasks ran, averaged as its use is.
+    pub tasks: f32,
 }
 
 impl BatchUse {
     /// A free job that uses only CPU, and gets all that it wants.
     pub fn computing(job: JobId, cpu: Millicores) -> Self {
         let waiting_cpu = Millicores(0);
-        Self { job, cpu, waiting_cpu, disk_bytes: 0, network_bytes: 0, allowed: 1.0 }
+        Self {
+            job,
+            cpu,
+            waiting_cpu,
+            disk_bytes: 0,
+            network_bytes: 0,
+            allowed: 1.0,
+            restraint: None,
+            tasks: 1.0,
+        }
     }
 }

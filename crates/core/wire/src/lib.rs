@@ -6,10 +6,12 @@
 
 mod assignment;
 mod digest;
+mod protection;
 mod report;
 mod timing;
 
 pub use assignment::{Assignment, Desired, TaskAssignment};
 pub use digest::{BatchUse, Digest, Recurring, Resident, Tail, Throttle, Work};
+pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
 pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};
 pub use timing::{Calls, Caveat, Doubt, Remark};

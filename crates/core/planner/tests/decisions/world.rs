@@ -321,6 +321,7 @@ impl World {
                     sent_bytes: reply_bytes * u64::from(requests),
                 }),
                 bad_windows,
+                budget: tailbound_wire::ErrorBudget::UNSPENT,
                 tail,
                 recurring: self.program(&task).recurring,
                 doubt: self.program(&task).doubt,

@@ -166,6 +166,7 @@ impl Tasks {
                 requests,
                 work: Some(Work { requests, cpu: task.cpu, ..Work::default() }),
                 bad_windows: 0,
+                budget: tailbound_wire::ErrorBudget::UNSPENT,
                 tail: Tail::Measured { recent: TAIL, worst: TAIL },
                 recurring: None,
                 doubt: None,
