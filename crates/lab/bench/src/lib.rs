@@ -16,6 +16,9 @@ mod trial;
 
 use std::process::ExitCode;
 
+pub use rig::Clock;
+pub use scheduler::{Invitation, Meeting};
+
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

@@ -16,7 +16,8 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 const MAX_LATENESS: Duration = Duration::from_millis(500);
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 
-pub(crate) struct Clock {
+/// Waits that a stop signal cuts short.
+pub struct Clock {
     interrupted: Arc<AtomicBool>,
 }
 
@@ -35,11 +36,13 @@ impl Clock {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
+    /// Fails once a stop signal has come.
     pub fn check(&self) -> Result<()> {
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
         Ok(())
     }
 
+    /// Waits for a time since 1970.
     pub fn wait_until(&self, time: Duration) -> Result<()> {
         while let Some(left) = time.checked_sub(Self::now()) {
             self.check()?;

@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-pub(crate) use clock::Clock;
+pub use clock::Clock;
 pub(crate) use link::Link;
 use tailbound_isolation::CpuSet;
 use tailbound_workloads::{Meter, batch, set_huge_pages};

@@ -18,24 +18,29 @@ const MAX_BYTES: u64 = 1 << 16;
 
 /// Where the machines of a trial meet.
 #[derive(Clone, Debug)]
-pub(crate) struct Meeting {
+pub struct Meeting {
     /// On the first machine.
     pub address: SocketAddr,
+    /// The same on every machine.
     pub secret: Secret,
 }
 
 /// All that a machine needs to join a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Invitation {
+pub struct Invitation {
+    /// The servers' APIs.
     pub addresses: Vec<String>,
+    /// The relays' addresses, separated by commas.
     pub relay: String,
+    /// An admin's.
     pub token: Secret,
+    /// The cluster's certificate authority.
     pub ca_pem: Option<String>,
 }
 
 impl Meeting {
     /// Hands `invitation` to whoever connects, until the future is dropped.
-    pub(super) async fn invite(self, invitation: Invitation) -> Result<()> {
+    pub async fn invite(self, invitation: Invitation) -> Result<()> {
         let sealed = self.seal(&invitation)?;
         let listener = TcpListener::bind(self.address).await.context("listening on --first")?;
         loop {
@@ -45,7 +50,7 @@ impl Meeting {
     }
 
     /// Asks until the first machine answers.
-    pub(super) async fn attend(&self) -> Result<Invitation> {
+    pub async fn attend(&self) -> Result<Invitation> {
         loop {
             if let Ok(stream) = TcpStream::connect(self.address).await {
                 let mut sealed = Vec::new();

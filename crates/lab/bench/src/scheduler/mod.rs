@@ -8,7 +8,7 @@ mod tailbound;
 use std::{net::SocketAddr, time::Duration};
 
 use anyhow::Result;
-pub(crate) use handover::Meeting;
+pub use handover::{Invitation, Meeting};
 pub(crate) use plain::Plain;
 pub(crate) use tailbound::Tailbound;
 use tailbound_model::JobSpec;
