@@ -117,6 +117,8 @@ pub enum NoticeKind {
     Harm(Harm),
     /// A task's spans were rejected, or look sampled.
     BadSpans,
+    /// The shaping of the host's link was undone, or cannot be changed.
+    Shaping,
 }
 
 /// A best-effort job was shown to hurt a service.

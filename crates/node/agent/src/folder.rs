@@ -7,6 +7,7 @@
 //! work/TASK/                   a task's working folder, which it owns
 //! private/setup                how the host was set up
 //! private/counted{,.older}     fingerprints of the latest exports of spans
+//! private/speeds               what best-effort jobs use when they are free
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
@@ -130,6 +131,10 @@ impl Folder {
 
     pub fn counted(&self) -> PathBuf {
         self.0.join("private/counted")
+    }
+
+    pub fn speeds(&self) -> PathBuf {
+        self.0.join("private/speeds")
     }
 
     pub fn agent_lock(&self) -> PathBuf {

@@ -43,6 +43,11 @@ pub struct Options {
     #[arg(long, value_name = "FIRST-LAST", env = "TAILBOUND_PORTS", default_value = PortRange::DEFAULT)]
     pub(crate) ports: PortRange,
 
+    /// An idle cgroup at the top of the tree, such as /tailbound-batch.service, for best-effort work
+    /// to go beneath, so that it yields to every other program [default: the agent's own cgroup]
+    #[arg(long, value_name = "PATH", env = "TAILBOUND_BATCH_CGROUP")]
+    pub(crate) batch_cgroup: Option<PathBuf>,
+
     /// The network interface on which best-effort traffic gives way; its qdisc is replaced
     #[arg(long, value_name = "INTERFACE", env = "TAILBOUND_SHAPE")]
     pub(crate) shape: Option<String>,

@@ -68,7 +68,8 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
     let link = options.shape.clone().map(|interface| Link { interface, mbit: options.shape_mbit });
     let config =
         tailbound_isolation::Config { key: folder.key(), cpus: options.cpus.clone(), link };
-    let (isolation, home) = open_groups(&folder, &config, earlier)?;
+    let own = Home::own().with_batch(options.batch_cgroup.as_deref());
+    let (isolation, home) = open_groups(&folder, &config, own, earlier)?;
     let data_dir = dir.path().to_owned();
     let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port: otlp.port };
     folder::store(&folder.setup(), &setup).context("cannot write to the task folder")?;
@@ -98,6 +99,7 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
             counted: Some(folder.counted()),
         },
         adopting,
+        speeds: folder.speeds(),
         ticked: Box::new(keeper::lease_renewal(&folder)?),
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
@@ -129,10 +131,10 @@ fn take_folder(folder: &Folder, cluster: &str) -> anyhow::Result<(File, Option<S
 fn open_groups(
     folder: &Folder,
     config: &tailbound_isolation::Config,
+    own: Home,
     earlier: Option<Setup>,
 ) -> anyhow::Result<(Isolation, Home)> {
-    let own = Home::own();
-    let Some(earlier) = earlier else { return Ok((Isolation::open(config)?, own)) };
+    let Some(earlier) = earlier else { return Ok((Isolation::open_at(config, &own)?, own)) };
     let isolation = Isolation::open_at(config, &earlier.home)?;
     let moving = earlier.home != own && isolation.tasks().is_empty();
     if moving || earlier.isolation != *config {
@@ -141,7 +143,7 @@ fn open_groups(
     }
     if moving {
         isolation.teardown()?;
-        return Ok((Isolation::open(config)?, own));
+        return Ok((Isolation::open_at(config, &own)?, own));
     }
     Ok((isolation, earlier.home))
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    path::PathBuf,
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -13,15 +14,18 @@ use tailbound_hierarchy::{FloorOrder, Uplink};
 use tailbound_isolation::Isolation;
 use tailbound_model::{HostName, Incarnation, JobId, Mono};
 use tailbound_transport::clock;
+use tailbound_wire::{Notice, NoticeKind};
 use tokio::sync::broadcast::{self, error::TryRecvError};
 
 use crate::{
     Eviction, Stats, Ticked, Watched,
+    chores::Chores,
     freezer::Freezer,
     handle::{Command, Published},
     knobs::Knobs,
     reporter::Reporter,
     sensors::Sensors,
+    speeds::{self, Speeds},
 };
 
 /// Ahead of the receiver's thread, where the agent is allowed to ask for that.
@@ -39,6 +43,9 @@ pub(crate) struct Control {
     reporter: Reporter,
     knobs: BTreeMap<JobId, Knobs>,
     freezer: Freezer,
+    chores: Chores,
+    /// What an earlier agent measured of the jobs that are still to be adopted.
+    earlier_speeds: Speeds,
     /// Whether tasks of an earlier agent are still to be watched.
     adopting: bool,
     floors: broadcast::Receiver<FloorOrder>,
@@ -53,6 +60,7 @@ impl Control {
         isolation: Isolation,
         uplink: Uplink,
         adopting: bool,
+        speeds: PathBuf,
         evict: tokio::sync::mpsc::Sender<Eviction>,
         published: Arc<Mutex<Published>>,
     ) -> io::Result<Self> {
@@ -67,6 +75,8 @@ impl Control {
         Ok(Self {
             controller,
             freezer,
+            earlier_speeds: if adopting { speeds::load(&speeds) } else { Speeds::new() },
+            chores: Chores::start(isolation.clone(), speeds)?,
             sensors: Sensors::new(isolation.clone()),
             reporter: Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now),
             knobs: BTreeMap::new(),
@@ -120,7 +130,7 @@ impl Control {
                 self.reporter.started(task.key.task);
                 self.sensors.add(task, *spans);
             }
-            Command::AdoptedAll => self.adopting = false,
+            Command::AdoptedAll => (self.adopting, self.earlier_speeds) = (false, Speeds::new()),
             Command::TakeOver => self.undo_keeper(),
             Command::Stopping(task) => self.controller.stopping(task),
             Command::Forget(task) => {
@@ -151,8 +161,12 @@ impl Control {
             self.controller.add_guaranteed(key.task, spec);
         } else if !key.committed {
             let limits = self.controller.add_best_effort(now, key.task, key.job);
-            let fresh =
-                || Knobs::new(self.isolation.batch_job(key.job), self.freezer.clone(), *job_is_new);
+            if let Some(speed) = self.earlier_speeds.remove(&key.job) {
+                self.controller.recall(key.job, speed);
+            }
+            let (group, helpers) =
+                (self.isolation.batch_job(key.job), (&self.freezer, &self.chores));
+            let fresh = || Knobs::new(group, helpers, *job_is_new);
             let knobs = self.knobs.entry(key.job).or_insert_with(fresh);
             knobs.add(key.task);
             knobs.cap_disk(limits.disk_rate);
@@ -187,17 +201,25 @@ impl Control {
             tracing::info!(job = ?notice.job.map(|job| job.0), "{}", notice.evidence);
             self.uplink.notice(notice);
         }
+        if let Some(evidence) = self.chores.take_news() {
+            tracing::warn!("{evidence}");
+            self.uplink.notice(Notice { kind: NoticeKind::Shaping, job: None, evidence });
+        }
         // A window that left out a task still to be adopted would not show that it lacks its spans.
         if !self.adopting {
             self.reporter.close_windows(now, fleet, &mut self.controller, &mut self.sensors);
         }
         if let Some(measured) = decision.measured {
+            if !self.adopting {
+                self.chores.save(self.controller.speeds());
+            }
             self.reporter.send_digest(now, measured, &self.controller, &self.sensors);
         }
         let (health, with_spans) =
             (self.controller.health(), self.controller.with_spans().collect());
-        let unapplied_limits =
-            self.knobs.values().map(Knobs::unapplied).sum::<usize>() + self.freezer.unapplied();
+        let unapplied_limits = self.knobs.values().map(Knobs::unapplied).sum::<usize>()
+            + self.freezer.unapplied()
+            + usize::from(self.chores.is_link_failing());
         let mut published = self.published.lock();
         (published.last_tick, published.health, published.with_spans) = (now, health, with_spans);
         let busy = published.stats.busy + clock::now().since(now);

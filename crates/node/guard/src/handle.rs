@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     io,
     net::SocketAddr,
+    path::PathBuf,
     sync::{Arc, mpsc},
     thread,
     time::Duration,
@@ -42,6 +43,8 @@ pub struct Config {
     pub otlp: tailbound_ingest::Config,
     /// Whether an earlier agent left tasks running. The floor then holds until two good windows.
     pub adopting: bool,
+    /// The file that keeps what best-effort jobs use when they are free, for the keeper and the next agent.
+    pub speeds: PathBuf,
     /// Called on the control thread each time that it has set the limits of every task.
     pub ticked: Ticked,
 }
@@ -130,15 +133,23 @@ pub struct Guard {
 impl Guard {
     /// Starts the receiver and the control thread.
     pub fn start(config: Config) -> io::Result<(Self, tokio::sync::mpsc::Receiver<Eviction>)> {
-        let Config { host, incarnation, isolation, uplink, otlp, adopting, ticked } = config;
+        let Config { host, incarnation, isolation, uplink, otlp, adopting, speeds, ticked } =
+            config;
         let receiver = Arc::new(Receiver::start(otlp)?);
         let (commands, inbox) = mpsc::sync_channel(MAX_COMMANDS);
         let (evict, evictions) = tokio::sync::mpsc::channel(MAX_EVICTIONS);
         let published =
             Arc::new(Mutex::new(Published { last_tick: clock::now(), ..Published::default() }));
         let identity = (host.clone(), incarnation);
-        let control =
-            Control::new(identity, isolation, uplink.clone(), adopting, evict, published.clone())?;
+        let control = Control::new(
+            identity,
+            isolation,
+            uplink.clone(),
+            adopting,
+            speeds,
+            evict,
+            published.clone(),
+        )?;
         thread::Builder::new().name("guard".into()).spawn(move || control.run(&inbox, &ticked))?;
         Ok((Self { host, uplink, receiver, commands, published }, evictions))
     }

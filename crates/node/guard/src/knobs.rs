@@ -10,7 +10,7 @@ use tailbound_isolation::{JobGroup, Result};
 use tailbound_model::{Millicores, Mono, TaskId};
 use tailbound_transport::clock;
 
-use crate::freezer::Freezer;
+use crate::{chores::Chores, freezer::Freezer};
 
 /// Without a cpuset, a process that starts after the cap on cores was set has them all, and any
 /// process may take them back. So the cap is set again this often.
@@ -50,6 +50,7 @@ pub(crate) struct Knobs {
     /// Listing them would wait for whoever is adding one.
     tasks: BTreeSet<TaskId>,
     freezer: Freezer,
+    chores: Chores,
     /// The quota, and the backstop that takes its place.
     cpu: Knob<(Option<Millicores>, Option<Millicores>)>,
     disk_rate: Knob<Option<u64>>,
@@ -66,11 +67,12 @@ pub(crate) struct Knobs {
 
 impl Knobs {
     /// A group that `is_new` has no limits. Any other may have been left with some.
-    pub fn new(group: JobGroup, freezer: Freezer, is_new: bool) -> Self {
+    pub fn new(group: JobGroup, (freezer, chores): (&Freezer, &Chores), is_new: bool) -> Self {
         Self {
             group,
             tasks: BTreeSet::new(),
-            freezer,
+            freezer: freezer.clone(),
+            chores: chores.clone(),
             cpu: Knob::new(is_new),
             disk_rate: Knob::new(is_new),
             network_rate: Knob::new(is_new),
@@ -95,9 +97,9 @@ impl Knobs {
         self.tasks.remove(&task);
     }
 
-    /// An earlier agent may have left the job's processes stopped.
+    /// An earlier agent may have left the job's processes stopped, and the keeper its group frozen.
     pub fn take_over(&mut self) {
-        self.stopped.held = None;
+        (self.stopped.held, self.thawed) = (None, false);
     }
 
     /// Caps a newcomer's disk use ahead of the next tick, by when it could have broken a window.
@@ -134,7 +136,10 @@ impl Knobs {
         });
         self.cores.ensure(wanted.cores, |cores| group.set_cores(cores));
         self.disk_rate.ensure(wanted.disk_rate, |rate| group.set_disk_rate(rate));
-        self.network_rate.ensure(wanted.network_rate, |rate| group.set_network_rate(rate));
+        self.network_rate.ensure(wanted.network_rate, |rate| {
+            self.chores.set_network_rate(group.job(), rate);
+            Ok(())
+        });
         if wanted != Limits::default() || !self.thawed {
             tracing::debug!(job = %group.job(), ?wanted, "limits");
         }

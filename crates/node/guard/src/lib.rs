@@ -11,6 +11,7 @@
 //! number of spans with packets, so a flood cannot delay it. It never waits for the agent or the network. Every decision is made
 //! in `tailbound-controller`.
 
+mod chores;
 mod control;
 mod freezer;
 mod handle;
@@ -20,6 +21,9 @@ mod network;
 mod reporter;
 mod sensors;
 mod spans;
+mod speeds;
+mod standby;
 mod timing;
 
 pub use handle::{Config, Eviction, Guard, Stats, Ticked, Watched};
+pub use standby::Standby;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailbound_controller::Use;
-use tailbound_isolation::{DiskCounter, Result};
+use tailbound_isolation::{DiskCounter, JobGroup, Result};
 
 /// The growth of a total since it was last read.
 #[derive(Debug, Default)]
@@ -22,9 +22,16 @@ impl Growth {
 pub(crate) struct UseMeter {
     cpu: Growth,
     pub disk: DiskCounter,
+    sent: Option<u64>,
 }
 
 impl UseMeter {
+    /// The bytes that the job has sent since the last call, where the kernel counts them.
+    pub fn sent(&mut self, job: &JobGroup) -> Option<u64> {
+        let total = job.sent()?;
+        Some(self.sent.replace(total).map_or(0, |before| total.saturating_sub(before)))
+    }
+
     pub fn take(&mut self, cpu_time: Result<Duration>, sent: u64, elapsed: Duration) -> Use {
         let seconds = elapsed.as_secs_f64().max(1e-3);
         Use {

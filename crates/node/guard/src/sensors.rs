@@ -159,9 +159,10 @@ impl Sensors {
             reading.services.entry(key.task).or_default().pieces.extend(pieces);
         }
         for (&id, job) in &mut self.jobs {
-            let inodes = census.as_ref().map(|_| socket_inodes(&job.pids));
-            let sent =
-                job.connections.sent_by(&mut self.network, census.as_ref().zip(inodes.as_deref()));
+            let sent = job.meter.sent(&job.group).unwrap_or_else(|| {
+                let inodes = census.as_ref().map(|_| socket_inodes(&job.pids));
+                job.connections.sent_by(&mut self.network, census.as_ref().zip(inodes.as_deref()))
+            });
             let used = job.meter.take(job.group.cpu_time(), sent, elapsed);
             reading.jobs.insert(id, used);
             job.computes |= used.cpu >= COMPUTING;

@@ -150,8 +150,8 @@ pub(crate) trait Backend: Debug + Send + Sync {
         Ok(())
     }
 
-    /// The node's folder in the cgroup v2 tree, with its depth below that tree's root.
-    fn unified_dir(&self, _node: Node) -> Option<(PathBuf, usize)> {
+    /// The node's folder in the cgroup v2 tree.
+    fn unified_dir(&self, _node: Node) -> Option<PathBuf> {
         None
     }
 }

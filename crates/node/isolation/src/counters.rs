@@ -1,13 +1,11 @@
-//! Counters that the kernel keeps per process or thread, summed over a changing set of them.
+//! How long a changing set of threads waits for a CPU.
 
 use std::{collections::BTreeMap, fs::File, os::unix::fs::FileExt, time::Duration};
 
-use crate::{error::field, process::threads};
+use crate::process::threads;
 
 /// The most threads of one task whose run-queue delay is read. A sample is enough for a mean.
 const MAX_THREADS: usize = 12;
-/// The most processes of one job or task whose disk use is read.
-const MAX_PROCESSES: usize = 32;
 
 /// Open `/proc` files with the two counters last read from each. Keeping them open makes a reading
 /// one system call, and a reused pid cannot be mistaken for its former owner.
@@ -41,24 +39,6 @@ impl Followed {
             true
         });
         grown
-    }
-}
-
-/// Bytes that processes read from and write to disk. Buffered writes count when they are made, so
-/// they show before writeback hurts anyone, and on cgroup v1 too.
-#[derive(Debug, Default)]
-pub struct DiskCounter(Followed);
-
-impl DiskCounter {
-    /// Sets the processes to count from now on.
-    pub fn follow(&mut self, pids: &[u32]) {
-        self.0.follow(&pids[..pids.len().min(MAX_PROCESSES)], |pid| format!("/proc/{pid}/io"));
-    }
-
-    /// The bytes since the last call.
-    pub fn take(&mut self) -> u64 {
-        let parse = |text: &str| Some([field(text, "read_bytes:")?, field(text, "write_bytes:")?]);
-        self.0.growth(parse).iter().map(|(_, [read, written])| read + written).sum()
     }
 }
 

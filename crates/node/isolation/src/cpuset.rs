@@ -29,6 +29,18 @@ impl CpuSet {
         self.0.iter().copied()
     }
 
+    /// `cpus` must not be empty.
+    pub(crate) fn of(cpus: &[usize]) -> Self {
+        let mut cpus = cpus.to_vec();
+        cpus.sort_unstable();
+        cpus.dedup();
+        Self(cpus)
+    }
+
+    pub(crate) fn has(&self, cpu: usize) -> bool {
+        self.0.binary_search(&cpu).is_ok()
+    }
+
     /// The highest `count` CPUs, and at least one.
     pub fn last(&self, count: usize) -> Self {
         Self(self.0[self.count() - count.clamp(1, self.count())..].to_vec())
@@ -54,10 +66,7 @@ impl FromStr for CpuSet {
         let ranges: Option<Vec<_>> = text.split(',').map(range).collect();
         let ranges =
             ranges.ok_or_else(|| format!("{text:?} is not a list of CPUs, such as 0-3 or 0,2"))?;
-        let mut cpus: Vec<usize> = ranges.into_iter().flatten().collect();
-        cpus.sort_unstable();
-        cpus.dedup();
-        Ok(Self(cpus))
+        Ok(Self::of(&Vec::from_iter(ranges.into_iter().flatten())))
     }
 }
 

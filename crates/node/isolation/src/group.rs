@@ -49,10 +49,11 @@ impl TaskGroup {
     /// Creates the group if need be, with a CPU weight and a memory limit to match `size`.
     pub fn create(&self, size: Resources) -> Result<()> {
         self.host.backend.create(self.key, size)?;
-        match &self.host.shaper {
-            Some(shaper) if !self.key.committed => shaper.add(self.key.job),
-            _ => Ok(()),
+        if self.key.committed {
+            return Ok(());
         }
+        self.host.egress.iter().try_for_each(|egress| egress.add(self.key.job))?;
+        self.host.shaper.iter().try_for_each(|shaper| shaper.add(self.key.job))
     }
 
     /// Changes a committed task's CPU weight to match a new reservation.
@@ -117,7 +118,7 @@ impl TaskGroup {
 
     /// Its folder in the cgroup v2 tree, if there is one.
     pub fn unified_dir(&self) -> Option<PathBuf> {
-        self.host.backend.unified_dir(Node::Task(self.key)).map(|(dir, _)| dir)
+        self.host.backend.unified_dir(Node::Task(self.key))
     }
 
     /// Removes the empty group, and its job's group if this was the last task there. Do not run it
@@ -129,8 +130,10 @@ impl TaskGroup {
         if !backend.tasks(Node::Job { committed, job }).is_empty() {
             return Ok(());
         }
-        if let Some(shaper) = self.host.shaper.as_ref().filter(|_| !committed) {
-            shaper.forget(job)?;
+        if !committed {
+            self.host.shaper.iter().try_for_each(|shaper| shaper.forget(job))?;
+            self.host.egress.iter().for_each(|egress| egress.forget(job));
+            self.host.topology.lock().release(job);
         }
         backend.remove(Node::Job { committed, job })
     }
@@ -156,6 +159,11 @@ impl JobGroup {
         self.host.backend.cpu_time(batch_job(self.job))
     }
 
+    /// The bytes that the job has sent, where the kernel can count them.
+    pub fn sent(&self) -> Option<u64> {
+        self.host.egress.as_ref()?.sent(self.job)
+    }
+
     /// Freezes or thaws it.
     pub fn set_frozen(&self, frozen: bool) -> Result<()> {
         self.host.backend.set_frozen(Some(self.job), frozen)
@@ -173,9 +181,16 @@ impl JobGroup {
         try_all(keys.map(|key| signal_all(&self.host.backend.recent_pids(key)?, signal)))
     }
 
-    /// Confines it to the host's highest `cores` CPUs, or lets it use all.
+    /// Confines it to so many CPUs, on whole cores and apart from other confined jobs, or lets it use all.
     pub fn set_cores(&self, cores: Option<usize>) -> Result<()> {
-        self.host.backend.set_cpus(self.job, &self.host.cpus().last(cores.unwrap_or(usize::MAX)))
+        let cpus = match cores.filter(|&count| count < self.host.cpus().count()) {
+            Some(count) => self.host.topology.lock().confine(self.job, count),
+            None => {
+                self.host.topology.lock().release(self.job);
+                self.host.cpus().clone()
+            }
+        };
+        self.host.backend.set_cpus(self.job, &cpus)
     }
 
     /// Caps its CPU time.
@@ -193,7 +208,7 @@ impl JobGroup {
         self.host.backend.set_disk_rate(self.job, bytes_per_second)
     }
 
-    /// Caps what it sends on the shaped interface.
+    /// Caps what it sends on the shaped interface. This runs `tc`, and so may take long.
     pub fn set_network_rate(&self, bytes_per_second: Option<u64>) -> Result<()> {
         let shaper = self.host.shaper.as_ref();
         shaper.map_or(Ok(()), |shaper| shaper.set_rate(self.job, bytes_per_second))

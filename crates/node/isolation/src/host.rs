@@ -1,7 +1,8 @@
 //! One host's groups as a whole.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{path::Path, sync::Arc, thread, time::Duration};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, Memory, Millicores};
 
@@ -9,10 +10,12 @@ use crate::{
     CpuSet, Error, JobGroup, Link, Result, TaskGroup, TaskKey,
     backend::{Backend, Node},
     cgroup::Cgroups,
+    egress::Egress,
     error::{read, unless_gone},
     group::SMOOTH_PERIOD,
     link::Shaper,
     process::Processes,
+    topology::Topology,
 };
 
 /// How long [`Isolation::teardown`] waits for killed processes, which may be stuck in disk writes.
@@ -31,7 +34,10 @@ pub struct Config {
     pub link: Option<Link>,
 }
 
-/// The cgroups that a process was started in.
+/// Starts the one line of a [`Home`] that is not the kernel's.
+const BATCH_LINE: &str = ":batch:";
+
+/// The cgroups that a process was started in, as `/proc/self/cgroup` lists them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home(pub(crate) String);
 
@@ -39,6 +45,16 @@ impl Home {
     /// This process's. Keep it for as long as the host has tasks.
     pub fn own() -> Self {
         Self(read("/proc/self/cgroup").unwrap_or_default())
+    }
+
+    /// Puts best-effort work beneath another cgroup, such as `/tailbound-batch.service`.
+    pub fn with_batch(self, cgroup: Option<&Path>) -> Self {
+        let line = cgroup.map(|cgroup| format!("{BATCH_LINE}{}\n", cgroup.display()));
+        Self(self.0 + &line.unwrap_or_default())
+    }
+
+    pub(crate) fn batch(&self) -> Option<&Path> {
+        self.0.lines().find_map(|line| line.strip_prefix(BATCH_LINE)).map(Path::new)
     }
 }
 
@@ -57,7 +73,9 @@ pub struct Knobs {
 #[derive(Clone, Debug)]
 pub struct Isolation {
     pub(crate) backend: Arc<dyn Backend>,
+    pub(crate) egress: Option<Arc<Egress>>,
     pub(crate) shaper: Option<Arc<Shaper>>,
+    pub(crate) topology: Arc<Mutex<Topology>>,
     cpus: CpuSet,
 }
 
@@ -87,8 +105,16 @@ impl Isolation {
     }
 
     fn with(backend: Arc<dyn Backend>, cpus: CpuSet, config: &Config) -> Result<Self> {
-        let shaper = config.link.as_ref().map(|link| Shaper::open(link, backend.clone()));
-        Ok(Self { backend, shaper: shaper.transpose()?.map(Arc::new), cpus })
+        let (egress, shaper) = match (Egress::open(backend.clone()).map(Arc::new), &config.link) {
+            (egress, None) => (egress.inspect_err(|error| tracing::debug!(%error)).ok(), None),
+            (egress, Some(link)) => {
+                let jobs = Vec::from_iter(backend.tasks(Node::BATCH).iter().map(|task| task.job));
+                let egress = egress?;
+                (Some(egress.clone()), Some(Arc::new(Shaper::open(link, egress, &jobs)?)))
+            }
+        };
+        let topology = Arc::new(Mutex::new(Topology::read(&cpus)));
+        Ok(Self { backend, egress, shaper, topology, cpus })
     }
 
     /// The back end in use, such as "cgroup v2".
@@ -99,6 +125,11 @@ impl Isolation {
     /// The CPUs that tasks run on.
     pub fn cpus(&self) -> &CpuSet {
         &self.cpus
+    }
+
+    /// How many cores those are. The threads of one core count once.
+    pub fn cores(&self) -> usize {
+        self.topology.lock().cores()
     }
 
     /// Those CPUs' time, or the quota of a cgroup above the tasks if that is less.
@@ -122,6 +153,11 @@ impl Isolation {
         self.shaper.as_ref().map(|shaper| shaper.bits_per_second / 8)
     }
 
+    /// Shapes the link again if something else has undone that, and says whether it had.
+    pub fn repair_link(&self) -> Result<bool> {
+        self.shaper.as_ref().map_or(Ok(false), |shaper| shaper.repair())
+    }
+
     /// The optional knobs that work here.
     pub fn knobs(&self) -> Knobs {
         Knobs { network_rate: self.shaper.is_some(), ..self.backend.knobs() }
@@ -133,6 +169,10 @@ impl Isolation {
         missing.extend(self.shared_quota().map(|quota| {
             format!("CPU priority (all tasks share a quota of {quota}; give fewer `--cpus`)")
         }));
+        if self.egress.is_none() {
+            let needs = "needs root and a cgroup v2 tree";
+            missing.push(format!("a count of batch work's UDP and brief connections ({needs})"));
+        }
         if self.shaper.is_none() {
             missing.push("network priority (no interface was given to shape)".to_owned());
         }
@@ -220,7 +260,7 @@ impl Isolation {
     }
 }
 
-/// Whether a name is safe in a path, and in a script for `tc` or `nft`.
+/// Whether a name is safe in a path, and in a script for `tc`.
 pub(crate) fn is_plain(name: &str) -> bool {
     !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it))
 }

@@ -10,13 +10,16 @@
 //! tailbound-KEY-batch/job-9/task-52        idle priority; the knobs act on job-9
 //! ```
 //!
-//! The two trees are siblings so that best-effort work yields to everything else on the machine,
-//! the agent included.
+//! The two trees are siblings so that best-effort work yields to the agent too. To yield to other
+//! systemd units, the batch tree goes beneath an idle unit of its own: see [`Home::with_batch`].
 
 mod backend;
+mod bpf;
 mod cgroup;
 mod counters;
 mod cpuset;
+mod disk_use;
+mod egress;
 mod error;
 mod group;
 mod host;
@@ -27,9 +30,11 @@ mod process;
 mod qdisc;
 mod sockets;
 mod tap;
+mod topology;
 
-pub use counters::{DiskCounter, RunQueue, RunQueueCounter};
+pub use counters::{RunQueue, RunQueueCounter};
 pub use cpuset::CpuSet;
+pub use disk_use::DiskCounter;
 pub use error::{Error, Result};
 pub use group::{JobGroup, TaskGroup, TaskKey};
 pub use host::{Config, Home, Isolation, Knobs};

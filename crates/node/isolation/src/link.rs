@@ -1,8 +1,7 @@
-//! Network priority on one interface, through `tc` and `nft`.
+//! Network priority on one interface, through `tc`.
 //!
 //! An HTB root serves committed work, and whatever else the machine sends, first. Each best-effort
-//! job borrows what is left through a class of its own. nftables picks a packet's class by its
-//! socket's cgroup, which works with v2 and hybrid layouts alike.
+//! job borrows what is left through a class of its own, with which [`Egress`] marks its packets.
 
 use std::{
     collections::BTreeMap,
@@ -17,13 +16,16 @@ use tailbound_model::JobId;
 
 use crate::{
     Error, Result,
-    backend::{Backend, Node, batch_job},
-    error::read,
+    egress::Egress,
+    error::{read, try_all},
     host::is_plain,
 };
 
+/// The handle of the root queue, which `tc` writes as `7b:`.
+const ROOT: u32 = 0x7b;
 /// The handle of the queue beneath the committed class.
 pub(crate) const COMMITTED_QUEUE: u32 = 0x7b10;
+const COMMITTED_CLASS: u64 = 0x10;
 /// Job classes are numbered from here, by job id, so that every process derives the same one.
 const FIRST_JOB_CLASS: u64 = 0x100;
 const JOB_CLASSES: u64 = 0xfe00;
@@ -43,20 +45,17 @@ pub struct Link {
 pub(crate) struct Shaper {
     interface: String,
     pub bits_per_second: u64,
-    backend: Arc<dyn Backend>,
-    /// The class of each job that this process has classified.
-    classes: Mutex<BTreeMap<JobId, u64>>,
+    egress: Arc<Egress>,
+    /// The class of each job that this process has classified, and its ceiling in bits a second.
+    classes: Mutex<BTreeMap<JobId, (u64, u64)>>,
 }
 
 impl Shaper {
-    pub fn open(link: &Link, backend: Arc<dyn Backend>) -> Result<Self> {
+    pub fn open(link: &Link, egress: Arc<Egress>, jobs: &[JobId]) -> Result<Self> {
         let interface = link.interface.clone();
         let action = format!("shape {interface:?}");
         if !is_plain(&interface) {
             return Err(Error::other(action, "that is not an interface name"));
-        }
-        if backend.unified_dir(Node::BATCH).is_none() {
-            return Err(Error::other(action, "that needs root and a mounted cgroup v2 tree"));
         }
         let reported =
             || read(format!("/sys/class/net/{interface}/speed")).ok()?.trim().parse().ok();
@@ -64,12 +63,11 @@ impl Shaper {
         let mbit =
             mbit.ok_or_else(|| Error::other(action, "it reports no speed; give its rate"))?;
         let bits_per_second = u64::from(mbit) * 1_000_000;
-        let shaper = Self { interface, bits_per_second, backend, classes: Mutex::default() };
+        let shaper = Self { interface, bits_per_second, egress, classes: Mutex::default() };
         shaper.install()?;
         // A class that exists keeps its rate, since the process that capped it may be alive.
-        let present = tc(&format!("class show dev {}", shaper.interface))?;
-        let mut jobs = shaper.backend.tasks(Node::BATCH).into_iter().map(|task| task.job);
-        jobs.try_for_each(|job| shaper.adopt(job, &present))?;
+        let present = shaper.listing()?;
+        try_all(jobs.iter().map(|&job| shaper.adopt(job, &present)))?;
         Ok(shaper)
     }
 
@@ -90,7 +88,7 @@ impl Shaper {
 
     /// Gives a job its class, unless it has one.
     pub fn add(&self, job: JobId) -> Result<()> {
-        self.adopt(job, "")
+        self.adopt(job, "").or_else(|_| self.repair().and_then(|_| self.adopt(job, "")))
     }
 
     /// As `add`, but leaves alone a class that is in the listing `present`.
@@ -102,33 +100,54 @@ impl Shaper {
         let candidates =
             (0..JOB_CLASSES).map(|n| FIRST_JOB_CLASS + (job.0 % JOB_CLASSES + n) % JOB_CLASSES);
         let class =
-            candidates.into_iter().find(|class| !classes.values().any(|used| used == class));
+            candidates.into_iter().find(|class| !classes.values().any(|(used, _)| used == class));
         let class = class.ok_or_else(|| Error::other("classify a job", "no class is free"))?;
-        if !present.contains(&format!("class htb 7b:{class:x} ")) {
+        if !lists(present, class) {
             self.set_class(class, self.bits_per_second)?;
         }
-        classes.insert(job, class);
-        // Without its rule the job would send as committed work, so the next call must try again.
-        self.classify(&classes).inspect_err(|_| _ = classes.remove(&job))
+        self.egress.mark(job, ROOT << 16 | class as u32)?;
+        classes.insert(job, (class, self.bits_per_second));
+        Ok(())
     }
 
     pub fn forget(&self, job: JobId) -> Result<()> {
         let mut classes = self.classes.lock();
-        let Some(class) = classes.remove(&job) else { return Ok(()) };
-        self.classify(&classes)?;
-        tc(&format!("class del dev {} classid 7b:{class:x}", self.interface)).map(drop)
+        let Some((class, _)) = classes.remove(&job) else { return Ok(()) };
+        let deleted = tc(&format!("class del dev {} classid 7b:{class:x}", self.interface));
+        // A class that went with the root queue must not keep its job's group from being removed.
+        deleted
+            .or_else(
+                |error| if lists(&self.listing()?, class) { Err(error) } else { Ok(String::new()) },
+            )
+            .map(drop)
     }
 
     pub fn set_rate(&self, job: JobId, bytes_per_second: Option<u64>) -> Result<()> {
         let bits = bytes_per_second.map_or(u64::MAX, |bytes| bytes.saturating_mul(8));
-        let class = self.classes.lock().get(&job).copied();
-        class.map_or(Ok(()), |c| self.set_class(c, bits.clamp(TRICKLE_BITS, self.bits_per_second)))
+        let mut classes = self.classes.lock();
+        let Some((class, ceiling)) = classes.get_mut(&job) else { return Ok(()) };
+        *ceiling = bits.clamp(TRICKLE_BITS, self.bits_per_second);
+        self.set_class(*class, *ceiling)
+    }
+
+    /// Sets up again whatever someone else has removed, and says whether anything was.
+    pub fn repair(&self) -> Result<bool> {
+        let classes = self.classes.lock();
+        let present = self.listing()?;
+        if lists(&present, COMMITTED_CLASS) && classes.values().all(|it| lists(&present, it.0)) {
+            return Ok(false);
+        }
+        self.install()?;
+        classes.values().try_for_each(|&(class, ceiling)| self.set_class(class, ceiling))?;
+        Ok(true)
     }
 
     pub fn remove(&self) -> Result<()> {
-        let table = self.table();
-        run("nft", "-f", &format!("add table {table}\ndelete table {table}"))?;
         tc(&format!("qdisc del dev {} root", self.interface)).map(drop)
+    }
+
+    fn listing(&self) -> Result<String> {
+        tc(&format!("class show dev {}", self.interface))
     }
 
     fn set_class(&self, class: u64, ceiling: u64) -> Result<()> {
@@ -138,30 +157,10 @@ impl Shaper {
         ))
         .map(drop)
     }
+}
 
-    fn table(&self) -> String {
-        format!("inet tailbound-{}", self.interface)
-    }
-
-    /// Replaces all the rules in one transaction.
-    fn classify(&self, classes: &BTreeMap<JobId, u64>) -> Result<()> {
-        let (table, dev) = (self.table(), &self.interface);
-        let mut script = format!(
-            "add table {table}
-             add chain {table} classify {{ type filter hook output priority mangle; }}
-             flush chain {table} classify\n"
-        );
-        for (&job, class) in classes {
-            let dir = self.backend.unified_dir(batch_job(job)).filter(|(dir, _)| dir.exists());
-            let Some((dir, level)) = dir else { continue };
-            // nft resolves the path from here, wherever the v2 tree is mounted beneath it.
-            let path = dir.strip_prefix("/sys/fs/cgroup").unwrap_or(&dir).display();
-            script += &format!(
-                "add rule {table} classify oifname \"{dev}\" socket cgroupv2 level {level} \"{path}\" meta priority set 7b:{class:x}\n"
-            );
-        }
-        run("nft", "-f", &script).map(drop)
-    }
+fn lists(listing: &str, class: u64) -> bool {
+    listing.contains(&format!("class htb 7b:{class:x} "))
 }
 
 /// A millisecond's worth of tokens, so that the timer's granularity costs no throughput.
@@ -170,16 +169,12 @@ fn burst(bits_per_second: u64) -> String {
     format!("burst {bytes} cburst {bytes} quantum 60000")
 }
 
+/// Runs the commands of `script`, and returns what they printed.
 fn tc(script: &str) -> Result<String> {
-    run("tc", "-batch", script)
-}
-
-/// Runs `program` with `script` on its standard input, and returns what it printed.
-fn run(program: &str, flag: &str, script: &str) -> Result<String> {
     // A program that is missing is no group that has gone.
-    let failed = |cause: std::io::Error| Error::other(format!("run {program}"), cause);
-    let mut child = Command::new(program)
-        .args([flag, "-"])
+    let failed = |cause: std::io::Error| Error::other("run tc", cause);
+    let mut child = Command::new("tc")
+        .args(["-batch", "-"])
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
@@ -189,7 +184,7 @@ fn run(program: &str, flag: &str, script: &str) -> Result<String> {
     let output = child.wait_with_output().map_err(failed)?;
     if !output.status.success() {
         let complaint = String::from_utf8_lossy(&output.stderr);
-        return Err(Error::other(format!("shape the link with {program}"), complaint.trim()));
+        return Err(Error::other("shape the link with tc", complaint.trim()));
     }
     written.map_err(failed)?;
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())

@@ -37,17 +37,18 @@ pub(crate) struct Processes {
 }
 
 /// The fields of `/proc/PID/stat` that matter here.
-struct Stat {
+pub(crate) struct Stat {
+    pub parent: u32,
     zombie: bool,
     session: u32,
     /// Its own and that of the children that it has waited for.
     cpu_time: Duration,
-    started: Duration,
+    pub started: Duration,
     resident_pages: u64,
 }
 
 impl Stat {
-    fn of(pid: u32) -> Option<Self> {
+    pub fn of(pid: u32) -> Option<Self> {
         let text = fs::read(format!("/proc/{pid}/stat")).ok()?;
         let text = String::from_utf8_lossy(&text);
         let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
@@ -55,6 +56,7 @@ impl Stat {
         let number = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
         Some(Self {
             zombie: fields[0] == "Z" && number(20)? <= 1,
+            parent: number(4)? as u32,
             session: number(6)? as u32,
             cpu_time: from_ticks((14..=17).filter_map(number).sum()),
             started: from_ticks(number(22)?),

@@ -5,6 +5,7 @@ mod balking;
 #[path = "../common/mod.rs"]
 mod common;
 mod first_call;
+mod steady;
 
 use std::{
     fs,
@@ -54,6 +55,10 @@ struct Rig {
 
 impl Rig {
     async fn start() -> Self {
+        Self::at_rates(None).await
+    }
+
+    async fn at_rates(rates: Option<[f64; 3]>) -> Self {
         let _first_call = FirstCall::take();
         let cluster = common::start(common::small_config(1)).await;
         common::submit(&cluster, SERVICE).await;
@@ -73,22 +78,23 @@ impl Rig {
             _load: load,
             _first_call,
         };
-        for kind in KINDS {
-            rig.add_job(kind).await;
+        for (n, kind) in KINDS.into_iter().enumerate() {
+            let rate = rates.map(|rates| format!(r#""--rate", "{}","#, rates[n]));
+            rig.add_job(kind, &rate.unwrap_or_default()).await;
         }
         // Long enough for any throttle from the start-up to have ended.
         sleep(2 * STRETCH).await;
         rig
     }
 
-    async fn add_job(&self, kind: &str) {
+    async fn add_job(&self, kind: &str, flags: &str) {
         let (sink, meter) = (self.sink, self.meter.address());
         let job = format!(
             r#"name = "{kind}"
                tasks = 1
                cpu = 0.01
                command = ["$TAILBOUND", "lab", "batch", "--kind", "{kind}", "--name", "{kind}",
-                          "--sink", "{sink}", "--report", "{meter}"]"#
+                          {flags} "--sink", "{sink}", "--report", "{meter}"]"#
         );
         common::submit(&self.cluster, &job).await;
         let working = async || (self.meter.total(kind) > 0).then_some(());

@@ -23,6 +23,7 @@ use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
 use crate::common::PROGRAM;
 
 const TASK: TaskKey = TaskKey { task: TaskId(1), job: JobId(1), committed: false };
+const JOB_CLASS: &str = "class htb 7b:101 ";
 const STRETCH: Duration = Duration::from_secs(4);
 
 /// One batch job on a host of its own.
@@ -115,7 +116,6 @@ fn a_network_cap_holds_and_leaves_nothing_behind() {
 
     drop(job);
     assert!(!output("tc", &["qdisc", "show"]).contains("htb"));
-    assert_eq!(output("nft", &["list", "tables"]), "");
 }
 
 #[test]
@@ -129,12 +129,42 @@ fn a_job_whose_packets_could_not_be_classified_is_classified_at_its_next_start()
     let create =
         || isolation.task(TASK).create(Resources { cpu: Millicores(1), memory: Memory::mib(8) });
 
-    let nft = output("sh", &["-c", "command -v nft"]);
-    mount::mount_bind("/dev/null", nft.trim()).unwrap();
+    let tc = output("sh", &["-c", "command -v tc"]);
+    mount::mount_bind("/dev/null", tc.trim()).unwrap();
     let first = create();
-    mount::unmount(nft.trim(), UnmountFlags::DETACH).unwrap();
-    let (second, rules) = (create(), output("nft", &["list", "ruleset"]));
+    mount::unmount(tc.trim(), UnmountFlags::DETACH).unwrap();
+    let (second, classes) = (create(), output("tc", &["class", "show", "dev", "lo"]));
     isolation.teardown().unwrap();
     assert!(first.is_err() && second.is_ok(), "{first:?}, and then {second:?}");
-    assert!(rules.contains("meta priority set"), "{rules}");
+    assert!(classes.contains(JOB_CLASS), "{classes}");
+}
+
+#[test]
+fn a_job_stays_in_its_class_under_a_bridge_and_through_a_reload_of_the_network() {
+    // SAFETY: only this thread's network namespace is unshared, not its table of file descriptors.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.unwrap();
+    let network = "ip link add port type veth peer name far; ip link add bridge0 type bridge
+        ip link set port master bridge0 up; ip link set far up; ip link set bridge0 up
+        ip address add 192.0.2.1/24 dev bridge0
+        ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev bridge0";
+    output("sh", &["-ec", network]);
+    // Its reports are the only packets, and they are UDP.
+    let link = Link { interface: "port".into(), mbit: Some(100) };
+    let job = Job::start(Some(link), &["--name", "udp", "--report", "192.0.2.2:9"], |_| ());
+    let in_class = || {
+        let classes = output("tc", &["-s", "class", "show", "dev", "port"]);
+        let counters = classes.split_once(JOB_CLASS).unwrap().1.split_once("Sent ").unwrap().1;
+        counters.split(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    for undo in ["true", "nft flush ruleset", "tc qdisc del dev port root"] {
+        output("sh", &["-ec", undo]);
+        assert_eq!(job.isolation.repair_link().unwrap(), undo.starts_with("tc"));
+        let (before, began) = (in_class(), Instant::now());
+        while in_class() < before + 500 {
+            assert!(began.elapsed() < 20 * STRETCH, "nothing is in its class after `{undo}`");
+            thread::sleep(STRETCH / 40);
+        }
+    }
+    let sent = || job.isolation.batch_job(TASK.job).sent().unwrap();
+    assert!(sent() >= 1000, "{} bytes", sent());
 }

@@ -96,6 +96,7 @@ impl Ledger {
             NoticeKind::Restored => (EventKind::Restored, None),
             NoticeKind::NotBatch => (EventKind::NotBatch, None),
             NoticeKind::BadSpans => (EventKind::BadSpans, None),
+            NoticeKind::Shaping => (EventKind::Shaping, None),
             NoticeKind::Harm(harm) => {
                 self.learn(harm);
                 (EventKind::Harm, Some(harm.victim))

@@ -116,6 +116,8 @@ kinds! {
     HostForgotten = "host_forgotten",
     /// A host cut best-effort work for this service's sake.
     Protected = "protected",
+    /// The shaping of a host's link was undone, or cannot be changed.
+    Shaping = "shaping",
 }
 
 impl Event {

@@ -6,7 +6,7 @@ mod worker;
 use std::{
     io::{self, BufReader},
     net::{SocketAddr, TcpListener},
-    num::NonZeroUsize,
+    num::{NonZeroU32, NonZeroUsize},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -22,6 +22,7 @@ use worker::Worker;
 use crate::flags::{self, unix_now};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(50);
+const CATCH_UP: Duration = Duration::from_secs(1);
 
 /// What a job uses. One unit of work of any kind takes roughly a millisecond when unhindered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -50,6 +51,9 @@ pub struct Options {
     /// How many threads work.
     #[arg(long, default_value = "1")]
     threads: NonZeroUsize,
+    /// Each thread does only so many units a second, and makes up for at most a second's delay.
+    #[arg(long)]
+    rate: Option<NonZeroU32>,
     /// Switch to `--spike-kind` once in each such period.
     #[arg(long, value_parser = flags::period)]
     spike_every: Option<Duration>,
@@ -139,7 +143,12 @@ pub(crate) fn run(options: Options) -> anyhow::Result<()> {
 fn work(options: &Options, epoch: Duration, total: &AtomicU64) -> anyhow::Result<()> {
     let elapsed = || unix_now().saturating_sub(epoch);
     let (mut agenda, mut worker) = (Agenda::new(options, elapsed()), Worker::new(options.sink));
+    let mut due = Instant::now();
     loop {
+        if let Some(rate) = options.rate {
+            due = (due + Duration::from_secs(1) / rate.get()).max(Instant::now() - CATCH_UP);
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+        }
         let kind = agenda.kind_at(elapsed());
         worker.step(kind).with_context(|| format!("doing {kind:?} work"))?;
         total.fetch_add(1, Ordering::Relaxed);

@@ -7,11 +7,13 @@ use std::{
     cell::Cell,
     io,
     os::unix::net::UnixDatagram,
+    path::PathBuf,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::Duration,
 };
 
+use tailbound_guard::Standby;
 use tailbound_isolation::{Isolation, Result};
 use tailbound_model::Mono;
 use tailbound_transport::clock;
@@ -27,7 +29,7 @@ const LEAST_RENEWAL: Duration = Duration::from_millis(450);
 /// A guard that holds the floor may stop with a job thawed, so it may not miss even one tick.
 const LEASE_AT_THE_FLOOR: Duration = Duration::from_millis(200);
 
-/// The floor without measurements. It has to halve even a sender whose socket buffers keep the link
+/// The floor for a job whose speed is not known. It has to halve even a sender whose socket buffers keep the link
 /// busy for 100 ms after it is frozen.
 const FROZEN: Duration = Duration::from_millis(440);
 const THAWED: Duration = Duration::from_millis(60);
@@ -73,7 +75,7 @@ pub struct Floor {
 }
 
 impl Floor {
-    pub fn start(isolation: Isolation) -> io::Result<Self> {
+    pub fn start(isolation: Isolation, speeds: PathBuf) -> io::Result<Self> {
         let (lift, lifted) = mpsc::channel();
         let thread = thread::Builder::new().name("floor".into()).spawn(move || {
             let warned = Cell::new(false);
@@ -84,19 +86,25 @@ impl Floor {
                     tracing::warn!(%error, "cannot hold best-effort work to the floor");
                 }
             };
-            let hold = |frozen, time| {
-                note(isolation.set_batch_frozen(frozen));
-                lifted.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
-            };
-            if hold(true, FROZEN) {
+            let stands = |time| lifted.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+            note(isolation.set_batch_frozen(true));
+            let mut jobs = stands(FROZEN).then(|| Standby::new(&isolation, &speeds));
+            if let Some(jobs) = &mut jobs {
+                note(jobs.thaw(FROZEN, Duration::ZERO));
                 // The guard may have left a job frozen or stopped, which would then never finish.
-                for task in isolation.tasks().into_iter().filter(|task| !task.committed) {
-                    note(isolation.batch_job(task.job).set_frozen(false));
-                    note(isolation.batch_job(task.job).set_stopped([task.task], false));
-                }
-                while hold(false, THAWED) && hold(true, FROZEN) {}
+                note(jobs.release());
             }
             note(isolation.set_batch_frozen(false));
+            if let Some(jobs) = &mut jobs {
+                while stands(THAWED) {
+                    note(jobs.freeze());
+                    if !stands(FROZEN) {
+                        break;
+                    }
+                    note(jobs.thaw(FROZEN + THAWED, THAWED));
+                }
+                note(jobs.release());
+            }
         })?;
         Ok(Self { lift, thread: Some(thread) })
     }

@@ -186,7 +186,7 @@ impl Keeper {
     }
 
     fn apply_floor(&mut self) {
-        match Floor::start(self.isolation.clone()) {
+        match Floor::start(self.isolation.clone(), self.folder.speeds()) {
             Ok(floor) => self.floor = Some(floor),
             Err(error) => {
                 tracing::warn!(%error, "cannot apply the floor");

@@ -37,7 +37,8 @@ impl Host {
         let group = self.isolation.batch_job(TASK.job);
         let own = group.clone();
         let write = move |_, frozen| if works { own.set_frozen(frozen) } else { Ok(()) };
-        let mut knobs = Knobs::new(group, Freezer::start(write).unwrap(), is_new);
+        let chores = Chores::start(self.isolation.clone(), "/dev/null".into()).unwrap();
+        let mut knobs = Knobs::new(group, (&Freezer::start(write).unwrap(), &chores), is_new);
         knobs.add(TASK.task);
         knobs
     }

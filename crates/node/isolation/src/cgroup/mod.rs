@@ -85,7 +85,7 @@ impl Cgroups {
         let stops_at_job = !base.v2 && matches!(controller, Controller::Cpuset | Controller::Disk);
         let node =
             if stops_at_job && matches!(node, Node::Task(_)) { node.parent()? } else { node };
-        Some((node.path(&base.dir, &self.key), base.v2))
+        Some((base.path(node, &self.key), base.v2))
     }
 
     fn file(&self, controller: Controller, node: Node, v1: &str, v2: &str) -> Option<PathBuf> {
@@ -98,13 +98,13 @@ impl Cgroups {
     }
 
     fn members(&self, node: Node) -> PathBuf {
-        node.path(&self.bases[&Controller::Members].dir, &self.key)
+        self.bases[&Controller::Members].path(node, &self.key)
     }
 
     /// Gives the node as much weight as `cores` ordinary processes.
     fn set_weight(&self, node: Node, cores: f64) -> Result<()> {
         let base = &self.bases[&Controller::Cpu];
-        let dir = node.path(&base.dir, &self.key);
+        let dir = base.path(node, &self.key);
         if base.v2 {
             write(dir.join("cpu.weight"), ((cores * 100.0) as u64).clamp(1, 10_000))
         } else {
@@ -119,11 +119,11 @@ impl Cgroups {
         let base = &self.bases[&Controller::Cpu];
         let (file, per_core) = if base.v2 { ("cpu.weight", 100.0) } else { ("cpu.shares", 1024.0) };
         let weight = |task| {
-            let text = read(Node::Task(task).path(&base.dir, &self.key).join(file)).ok()?;
+            let text = read(base.path(Node::Task(task), &self.key).join(file)).ok()?;
             text.trim().parse::<f64>().ok()
         };
         let weights: Vec<_> = self.tasks(job).into_iter().filter_map(weight).collect();
-        let idle = job.path(&base.dir, &self.key).join("cpu.idle");
+        let idle = base.path(job, &self.key).join("cpu.idle");
         if self.has_idle {
             // An idle group takes no weight.
             write(&idle, 0)?;
@@ -134,6 +134,15 @@ impl Cgroups {
             write(&idle, 1)?;
         }
         Ok(())
+    }
+
+    /// Whether best-effort work yields to everything on the machine. `cpu.idle` counts only among
+    /// siblings, so that depends on its topmost cgroup.
+    fn yields_to_all(&self) -> bool {
+        let class = self.bases[&Controller::Cpu].path(Node::BATCH, &self.key);
+        let cgroups = class.ancestors().take_while(|dir| dir.join("cgroup.procs").exists());
+        let top = Vec::from_iter(cgroups).into_iter().rev().nth(1);
+        top.is_some_and(|top| read(top.join("cpu.idle")).is_ok_and(|idle| idle.trim() == "1"))
     }
 
     fn limit_memory(&self, node: Node, limit: Memory) -> Result<()> {
@@ -169,6 +178,10 @@ impl Backend for Cgroups {
         let v1_disk = self.bases.get(&Controller::Disk).is_some_and(|base| !base.v2);
         let gaps = [
             (!self.has_idle, "cpu.idle (needs Linux 5.15)"),
+            (
+                self.has_idle && !self.yields_to_all(),
+                "CPU priority for programs outside the agent's cgroup (see --batch-cgroup)",
+            ),
             (!self.knobs().cpu_quota, "CPU quotas"),
             (!self.bases.contains_key(&Controller::Cpuset), "CPU sets"),
             (!self.bases.contains_key(&Controller::Memory), "memory limits"),
@@ -180,7 +193,7 @@ impl Backend for Cgroups {
     }
 
     fn tasks(&self, node: Node) -> Vec<TaskKey> {
-        node.tasks(&self.bases[&Controller::Members].dir, &self.key)
+        node.tasks(self.bases[&Controller::Members].above(node), &self.key)
     }
 
     fn exists(&self, node: Node) -> bool {
@@ -206,7 +219,7 @@ impl Backend for Cgroups {
         let affinity = (!self.bases.contains_key(&Controller::Cpuset)).then_some(&self.cpus);
         let mut joiner = Joiner::new(!task.committed, affinity, !self.has_idle);
         let unified = self.unified_dir(Node::Task(task));
-        let open = |(dir, _): (PathBuf, _)| {
+        let open = |dir: PathBuf| {
             fs::File::open(&dir)
                 .map_err(|cause| Error::new(format!("open {}", dir.display()), cause))
         };
@@ -246,7 +259,7 @@ impl Backend for Cgroups {
     }
 
     fn remove(&self, node: Node) -> Result<()> {
-        let own = self.bases.values().map(|base| node.path(&base.dir, &self.key));
+        let own = self.bases.values().map(|base| base.path(node, &self.key));
         let mut dirs = Vec::from_iter(own.collect::<BTreeSet<_>>());
         // Groups are found again through the members' hierarchy, so that one goes last.
         dirs.sort_by_key(|dir| *dir == self.members(node));
@@ -334,7 +347,7 @@ impl Backend for Cgroups {
         period: Duration,
     ) -> Result<()> {
         let base = &self.bases[&Controller::Cpu];
-        let dir = job.map_or(Node::BATCH, batch_job).path(&base.dir, &self.key);
+        let dir = base.path(job.map_or(Node::BATCH, batch_job), &self.key);
         let millicores = u64::from(quota.map_or(1000, |quota| quota.0.max(1)));
         let period =
             (MIN_QUOTA_US * 1000 / millicores).clamp(period.as_micros() as u64, MAX_PERIOD_US);
@@ -365,10 +378,8 @@ impl Backend for Cgroups {
         try_all(disks().into_iter().map(cap))
     }
 
-    fn unified_dir(&self, node: Node) -> Option<(PathBuf, usize)> {
-        let base = self.bases.get(&Controller::Members).filter(|base| base.v2)?;
-        let levels = std::iter::successors(Some(node), |node| node.parent()).count();
-        Some((self.members(node), base.depth + levels))
+    fn unified_dir(&self, node: Node) -> Option<PathBuf> {
+        self.bases[&Controller::Members].v2.then(|| self.members(node))
     }
 }
 
@@ -392,9 +403,14 @@ fn leaves_first(dir: &Path) -> Vec<PathBuf> {
     children.flat_map(|child| leaves_first(&child.path())).chain([dir.to_owned()]).collect()
 }
 
-/// The `MAJOR:MINOR` of each physical disk.
+/// The `MAJOR:MINOR` of each disk, and of each array or volume that is built on disks. Caps on an
+/// array's members alone would add up, and miss what its own thread writes to them.
 fn disks() -> Vec<String> {
     let devices = fs::read_dir("/sys/block").into_iter().flatten().flatten();
-    let physical = devices.map(|entry| entry.path()).filter(|dir| dir.join("device").exists());
-    physical.filter_map(|dir| Some(read(dir.join("dev")).ok()?.trim().to_owned())).collect()
+    let is_stacked =
+        |dir: &Path| fs::read_dir(dir.join("slaves")).is_ok_and(|mut it| it.next().is_some());
+    let disks = devices
+        .map(|entry| entry.path())
+        .filter(|dir| dir.join("device").exists() || is_stacked(dir));
+    disks.filter_map(|dir| Some(read(dir.join("dev")).ok()?.trim().to_owned())).collect()
 }

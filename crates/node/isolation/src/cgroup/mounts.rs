@@ -2,6 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use crate::backend::Node;
+
 /// Where the processes of the starting cgroup are moved on v2, which allows no controllers beneath
 /// a cgroup that holds processes itself.
 pub(super) const LEAF: &str = "tailbound-processes";
@@ -10,14 +12,30 @@ pub(super) const LEAF: &str = "tailbound-processes";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Base {
     pub dir: PathBuf,
-    /// Levels below the root of the hierarchy.
-    pub depth: usize,
+    /// What best-effort work goes beneath: `dir`, unless the operator has named another cgroup.
+    pub batch: PathBuf,
     pub v2: bool,
 }
 
+impl Base {
+    pub fn above(&self, node: Node) -> &Path {
+        let class = std::iter::successors(Some(node), |node| node.parent()).last();
+        if class == Some(Node::BATCH) { &self.batch } else { &self.dir }
+    }
+
+    pub fn path(&self, node: Node, key: &str) -> PathBuf {
+        node.path(self.above(node), key)
+    }
+}
+
 /// Finds the starting cgroup of a v1 `controller`, or with `None`, of the v2 tree, from the text of
-/// `/proc/self/mountinfo` and `/proc/self/cgroup`.
-pub(super) fn find(mountinfo: &str, own: &str, controller: Option<&str>) -> Option<Base> {
+/// `/proc/self/mountinfo` and `/proc/self/cgroup`. `batch` is used if this hierarchy has such a cgroup.
+pub(super) fn find(
+    mountinfo: &str,
+    own: &str,
+    batch: Option<&Path>,
+    controller: Option<&str>,
+) -> Option<Base> {
     let names = |list: &str| list.split(',').any(|name| name == controller.unwrap_or(""));
     let own = own.lines().find_map(|line| {
         let (list, path) = line.split_once(':')?.1.split_once(':')?;
@@ -34,8 +52,11 @@ pub(super) fn find(mountinfo: &str, own: &str, controller: Option<&str>) -> Opti
         let mut fields = mount.split(' ').skip(3);
         let (root, point) = (fields.next()?, fields.next()?);
         let below = own.strip_prefix(root).ok().filter(|_| matches)?;
-        let depth = own.components().count() - 1;
-        Some(Base { dir: Path::new(point).join(below), depth, v2: controller.is_none() })
+        let dir = Path::new(point).join(below);
+        let batch =
+            batch.and_then(|batch| Some(Path::new(point).join(batch.strip_prefix(root).ok()?)));
+        let batch = batch.filter(|batch| batch.exists()).unwrap_or_else(|| dir.clone());
+        Some(Base { dir, batch, v2: controller.is_none() })
     })
 }
 
@@ -51,7 +72,7 @@ mod tests {
 
     #[test]
     fn finds_shared_mounts_bind_mounts_and_the_parent_of_its_own_leaf() {
-        let dir = |controller| find(MOUNTS, OWN, controller).map(|base| base.dir);
+        let dir = |controller| find(MOUNTS, OWN, None, controller).map(|base| base.dir);
         assert_eq!(dir(Some("cpuacct")), Some("/sys/fs/cgroup/cpu,cpuacct".into()));
         assert_eq!(dir(Some("memory")), Some("/sys/fs/cgroup/memory/b".into()));
         assert_eq!(dir(None), Some("/sys/fs/cgroup/unified/a.service".into()));

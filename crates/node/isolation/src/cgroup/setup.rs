@@ -34,9 +34,9 @@ impl Cgroups {
     pub fn open(key: &str, cpus: &CpuSet, home: &Home) -> Result<Self> {
         let (mountinfo, own) = (read("/proc/self/mountinfo")?, Home::own());
         let find = |name| {
-            let in_use = |base: &Base| Node::BATCH.path(&base.dir, key).exists();
-            let earlier = mounts::find(&mountinfo, &home.0, name).filter(in_use);
-            let base = earlier.or_else(|| mounts::find(&mountinfo, &own.0, name));
+            let in_use = |base: &Base| base.path(Node::COMMITTED, key).exists();
+            let earlier = mounts::find(&mountinfo, &home.0, home.batch(), name).filter(in_use);
+            let base = earlier.or_else(|| mounts::find(&mountinfo, &own.0, home.batch(), name));
             base.filter(|base| writable(&base.dir))
         };
         let unified = find(None);
@@ -63,7 +63,8 @@ impl Cgroups {
             usage: Default::default(),
         };
         if let Some(base) = &unified {
-            cgroups.delegate(base)?;
+            cgroups.delegate(&base.dir)?;
+            cgroups.delegate(&base.batch)?;
         }
         cgroups.make(Node::COMMITTED)?;
         cgroups.make(Node::BATCH)?;
@@ -87,18 +88,18 @@ impl Cgroups {
 
     /// Enables the controllers in the starting cgroup, first moving its processes one level down if
     /// they are in the way. They stay within the same limits.
-    fn delegate(&self, base: &Base) -> Result<()> {
+    fn delegate(&self, dir: &Path) -> Result<()> {
         for _ in 0..VACATE_ATTEMPTS {
-            if self.enable_controllers(&base.dir).is_ok() {
+            if self.enable_controllers(dir).is_ok() {
                 return Ok(());
             }
-            let leaf = base.dir.join(LEAF);
+            let leaf = dir.join(LEAF);
             make_dir(&leaf)?;
-            for pid in read(base.dir.join("cgroup.procs"))?.lines() {
+            for pid in read(dir.join("cgroup.procs"))?.lines() {
                 unless_gone(write(leaf.join("cgroup.procs"), pid))?;
             }
         }
-        self.enable_controllers(&base.dir)
+        self.enable_controllers(dir)
     }
 
     /// Creates a node whose parent exists.

@@ -18,7 +18,7 @@ fn a_quota_is_read_in_both_layouts_and_none_is_no_limit() {
 #[test]
 fn a_job_weighs_what_its_replicas_do_together_and_is_idle_only_if_all_are_cut_to_nothing() {
     let dir = tempfile::tempdir().unwrap();
-    let base = mounts::Base { dir: dir.path().into(), depth: 0, v2: true };
+    let base = mounts::Base { dir: dir.path().into(), batch: dir.path().into(), v2: true };
     let bases = [Controller::Members, Controller::Cpu].map(|it| (it, base.clone())).into();
     let cgroups = Cgroups {
         key: "k".into(),

@@ -21,7 +21,7 @@ pub(super) struct Usage(Mutex<BTreeMap<Node, Arc<File>>>);
 impl Usage {
     pub fn read(&self, base: &Base, key: &str, node: Node) -> Result<Duration> {
         let name = if base.v2 { "cpu.stat" } else { "cpuacct.usage" };
-        let path = || node.path(&base.dir, key).join(name);
+        let path = || base.path(node, key).join(name);
         let attempt = || {
             let file = match self.0.lock().entry(node) {
                 Entry::Occupied(open) => open.get().clone(),
