@@ -1,9 +1,11 @@
 //! What each host is told.
 
-use tailbound_model::Version;
-use tailbound_wire::{Assignment, Desired, TaskAssignment};
+use std::sync::Arc;
 
-use crate::{Host, HostId, Intent, Ledger, Task};
+use tailbound_model::Version;
+use tailbound_wire::{Assignment, Desired, TaskAssignment, TestOrder};
+
+use crate::{Host, HostId, Intent, Ledger, Task, Trial};
 
 impl Ledger {
     /// The hosts whose assignment changed at or after log index `first`. A forgotten host is among
@@ -33,7 +35,14 @@ impl Ledger {
         let secrets = template.secrets.iter().filter_map(|(variable, name)| {
             Some((variable.clone(), self.access.secrets.get(name)?.clone()))
         });
+        let driven = job.spec().load_test.as_ref().zip(template.promise.as_ref());
+        let driven = driven.filter(|_| matches!(task.trial, Some(Trial::Driven(_))));
+        let load_test = driven.map(|(test, promise)| {
+            let rate = promise.rate as f32 / job.current.replicas.max(1) as f32;
+            Arc::new(TestOrder { http: test.http.clone(), rate })
+        });
         Some(TaskAssignment {
+            load_test,
             job: job.id,
             job_name: job.name().clone(),
             index: task.index,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, JobName, JobSpec, Millicores, TaskId};
+use tailbound_model::{JobId, JobName, JobSpec, Millicores, Profile, TaskId};
 use tailbound_wire::{Hello, Report};
 
 use crate::{AccessChange, Afterwards, HostId, Ledger, NoRoom, Refusal, RequestKey, Stamp};
@@ -88,6 +88,12 @@ pub enum Change {
     /// Refuses `job` for want of room, and conflicts if an entry from index `unseen` on has freed
     /// room for a replica: the refusal might then be untrue at its place in the log.
     RefuseRoom { job: JobName, no_room: Box<NoRoom>, unseen: u64 },
+    /// Records what is known of the capacity of `version`, and if `vouch`, that it supports the promise.
+    Learn { job: JobId, version: u32, profile: Arc<Profile>, vouch: bool },
+    /// Has a replica's host load-test it.
+    Drive(TaskRef),
+    /// Lets the replicas of `version`, which waited for its load test, have traffic.
+    Publish { job: JobId, version: u32 },
 }
 
 impl Change {
@@ -99,11 +105,14 @@ impl Change {
             | Self::Settle { job, .. }
             | Self::Size { job, .. }
             | Self::Block { job, .. }
+            | Self::Learn { job, .. }
+            | Self::Publish { job, .. }
             | Self::Dispatch { job, .. } => (Some(*job), [None; 2]),
             Self::Grant(Grant { job, host, inherits, replaces, .. }) => {
                 (Some(*job), [inherits.map(|task| TaskRef { host: *host, task }), *replaces])
             }
             Self::Resize { task, .. } | Self::StopTask { task, .. } => (None, [Some(*task), None]),
+            Self::Drive(task) => (None, [Some(*task), None]),
             Self::Declare(_)
             | Self::Refuse { .. }
             | Self::Register(_)
@@ -159,6 +168,8 @@ pub struct Declaration {
     pub cpu: Millicores,
     /// How many replicas or tasks there should be.
     pub replicas: u32,
+    /// What is known of its program, from an earlier version or another job.
+    pub profile: Option<Arc<Profile>>,
     /// Why there is a new version.
     pub cause: Cause,
 }

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{
-    Class, JobId, JobName, JobSpec, Millicores, Resource, Resources, Shape, TaskId, Template,
-    UnixMillis,
+    Class, JobId, JobName, JobSpec, Millicores, Origin, Profile, Resource, Resources, Shape,
+    TaskId, Template, UnixMillis,
 };
 
 use crate::{HostId, Queued, Steady, Task, history::Chains, queue::Queue};
@@ -50,6 +50,12 @@ pub struct Job {
     pub harms: BTreeMap<JobId, KnownHarm>,
     /// The resources through which it was shown to be hurt.
     pub sensitive_to: Vec<Resource>,
+    /// The latest version whose measurements have supported its promise. A job that has one never
+    /// gives its room to another.
+    pub vouched: Option<u32>,
+    /// When its profile last changed.
+    #[serde(default)]
+    pub learned: Steady,
     pub(crate) templates: BTreeMap<u32, Arc<Template>>,
     pub(crate) queue: Queue,
     pub(crate) finished: Chains,
@@ -70,6 +76,11 @@ pub struct Release {
     pub cpu: Millicores,
     /// How many replicas there should be.
     pub replicas: u32,
+    /// What is known of its program's capacity, against its targets.
+    pub profile: Option<Arc<Profile>>,
+    /// Whether its replicas wait for a load test.
+    #[serde(default)]
+    pub untested: bool,
 }
 
 /// How far a version has come.
@@ -151,6 +162,12 @@ impl Job {
     /// Whether it runs, and measurements have changed the `cpu` that it declared.
     pub fn is_resized(&self) -> bool {
         !self.stopped && self.current.cpu != self.spec().cpu
+    }
+
+    /// Whether it runs, and has measurements of its own.
+    pub fn is_profiled(&self) -> bool {
+        let mut points = self.current.profile.iter().flat_map(|profile| &profile.points);
+        !self.stopped && points.any(|point| point.origin != Origin::Guess)
     }
 
     /// The template that one of its live tasks runs.

@@ -42,5 +42,5 @@ pub use outcome::{
 pub use queue::Queued;
 pub use state::{Ledger, TaskCounts};
 pub use stored::Stored;
-pub use task::{Afterwards, Intent, Task};
+pub use task::{Afterwards, Intent, Task, Trial};
 pub use time::{Stamp, Steady};

@@ -31,6 +31,9 @@ pub struct Ledger {
     pub(crate) tended: OrdSet<JobId>,
     /// Running jobs whose replicas were sized away from the declared `cpu`, under their command.
     pub(crate) resized: OrdMap<Vec<String>, OrdSet<JobId>>,
+    /// Running jobs that have measurements of their own, under their command.
+    #[serde(default)]
+    pub(crate) profiled: OrdMap<Vec<String>, OrdSet<JobId>>,
     /// Jobs with queued tasks.
     pub(crate) waiting: OrdSet<JobId>,
     /// Jobs that ran out of tasks, oldest first.
@@ -152,6 +155,11 @@ impl Ledger {
     /// The running jobs of this command whose replicas do not reserve the declared `cpu`, oldest first.
     pub fn resized<'a>(&'a self, command: &[String]) -> impl Iterator<Item = &'a Job> + use<'a> {
         self.resized.get(command).into_iter().flatten().map(|id| &*self.jobs[id])
+    }
+
+    /// The running jobs with this command that have measurements of their own, oldest first.
+    pub fn profiled<'a>(&'a self, command: &[String]) -> impl Iterator<Item = &'a Job> + use<'a> {
+        self.profiled.get(command).into_iter().flatten().map(|id| &*self.jobs[id])
     }
 
     /// The jobs that have queued tasks.

@@ -1,8 +1,10 @@
 //! A task that has a host.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tailbound_model::{Class, JobId, Resources, TaskId, TaskState};
-use tailbound_wire::Phase;
+use tailbound_wire::{Phase, TestResult};
 
 use crate::{Host, HostId, Standing, Steady, TaskRef};
 
@@ -50,6 +52,19 @@ pub struct Task {
     pub resized: Option<Steady>,
     /// The age of the host's measurements at the grant.
     pub measurement_age_ms: u32,
+    /// Present until its version has passed its load test. It gets no traffic meanwhile.
+    pub trial: Option<Trial>,
+}
+
+/// A replica's part in its version's load test.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trial {
+    /// It waits to be chosen, or for the test of another.
+    Waiting,
+    /// Its host was told to test it, at this time.
+    Driven(Steady),
+    /// Its host has found this.
+    Done(Arc<TestResult>),
 }
 
 /// What the servers want of a task.
@@ -89,6 +104,11 @@ impl Task {
 
     /// Whether it may get traffic. This ends at the commit of a stop, before the host acts.
     pub fn is_ready(&self, host: &Host) -> bool {
+        self.trial.is_none() && self.passes_checks(host)
+    }
+
+    /// Whether it could get traffic, load test aside.
+    pub fn passes_checks(&self, host: &Host) -> bool {
         host.standing == Standing::Present
             && self.intent == Intent::Run
             && matches!(self.phase, Some(Phase::Running { ready: true, .. }))

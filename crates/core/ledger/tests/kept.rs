@@ -57,7 +57,7 @@ impl Cluster {
             ..JobSpec::new(name.parse().unwrap(), shape, template.clone())
         });
         let parent = self.ledger.job_named(name).map_or(0, |job| job.current.version);
-        Declaration { spec, parent, cpu, replicas, cause: Cause::Submit }
+        Declaration { spec, parent, cpu, replicas, profile: None, cause: Cause::Submit }
     }
 
     /// Submits a batch job under a key, and runs it to its end.

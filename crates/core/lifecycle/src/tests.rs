@@ -44,6 +44,7 @@ fn task(class: Class, batch: bool) -> TaskAssignment {
         count: 1,
         batch,
         timeout: None,
+        load_test: None,
         cpu: Millicores(1000),
         template: Arc::new(Template { class, ..Template::new(vec!["run".into()]) }),
         secrets: BTreeMap::new(),

@@ -5,6 +5,7 @@
 
 mod ids;
 mod job;
+mod profile;
 mod promise;
 mod state;
 mod time;
@@ -15,6 +16,7 @@ pub use ids::{HostName, Incarnation, InvalidName, JobId, JobName, TaskId, Versio
 pub use job::{
     Check, Class, JobSpec, LoadTest, Probe, Replace, Secret, Shape, SpanFilter, SpanKind, Template,
 };
+pub use profile::{Origin, Point, Profile};
 pub use promise::{Promise, Quantile, Target};
 pub use state::{PromiseState, Resource, TaskState};
 pub use time::{MAX_MEASUREMENT_AGE, Mono, UnixMillis, WINDOW};

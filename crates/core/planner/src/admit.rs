@@ -174,8 +174,14 @@ impl Planner {
         let before = survey.ledger.job_named(spec.name.as_str());
         let (cpu, replicas) = starting_size(before, &spec);
         let parent = before.map_or(0, |job| job.current.version);
-        let declare =
-            Change::Declare(Declaration { spec: spec.clone(), parent, cpu, replicas, cause });
+        let declare = Change::Declare(Declaration {
+            spec: spec.clone(),
+            parent,
+            cpu,
+            replicas,
+            profile: None,
+            cause,
+        });
         if !spec.template.class.is_committed() {
             return Ok(vec![declare]);
         }

@@ -38,6 +38,8 @@ pub struct TaskAssignment {
     pub template: Arc<Template>,
     /// The values of the template's secrets, by variable.
     pub secrets: BTreeMap<String, Secret>,
+    /// Present while its host should load-test it.
+    pub load_test: Option<Arc<crate::TestOrder>>,
     /// Whether it should be running.
     pub desired: Desired,
 }

@@ -6,12 +6,14 @@
 
 mod assignment;
 mod digest;
+mod load_test;
 mod protection;
 mod report;
 mod timing;
 
 pub use assignment::{Assignment, Desired, TaskAssignment};
 pub use digest::{BatchUse, Digest, Recurring, Resident, Tail, Throttle, Work};
+pub use load_test::{TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
 pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};
 pub use timing::{Calls, Caveat, Doubt, Remark};

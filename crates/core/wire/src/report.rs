@@ -119,6 +119,8 @@ pub enum NoticeKind {
     BadSpans,
     /// The shaping of the host's link was undone, or cannot be changed.
     Shaping,
+    /// A load test ended.
+    LoadTested(Box<crate::TestResult>),
 }
 
 /// A best-effort job was shown to hurt a service.

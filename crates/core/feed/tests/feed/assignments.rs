@@ -69,6 +69,7 @@ fn task(cpu: u32) -> TaskAssignment {
         count: 1,
         batch: false,
         timeout: None,
+        load_test: None,
         cpu: Millicores(cpu),
         template: Arc::new(Template::new(Vec::new())),
         secrets: BTreeMap::new(),

@@ -155,6 +155,20 @@ impl Ledger {
         }
     }
 
+    /// Lists a profiled job under its command, or takes it off that list before it changes.
+    pub(super) fn list_profiled(&mut self, id: JobId, listed: bool) {
+        let job = &self.jobs[&id];
+        if !job.is_profiled() {
+            return;
+        }
+        let command = &job.spec().template.command;
+        let jobs = self.profiled.remove(command).unwrap_or_default();
+        let jobs = if listed { jobs.update(id) } else { jobs.without(&id) };
+        if !jobs.is_empty() {
+            self.profiled.insert(command.clone(), jobs);
+        }
+    }
+
     /// Brings the indexes over jobs up to date with one job.
     pub(super) fn index_job(&mut self, id: JobId) {
         let job = &self.jobs[&id];

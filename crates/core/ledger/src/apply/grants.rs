@@ -58,11 +58,13 @@ impl Ledger {
         let charge = job.size() - predecessor.map_or_else(Resources::default, |task| task.charge);
         admit(host, charge, grant.measurement_age_ms)?;
 
+        let trial = job.current.untested.then_some(crate::Trial::Waiting);
         let id = self.new_task_ids(1);
         let task = Task {
             charge,
             intent: grant.inherits.map_or(Intent::Run, Intent::Wait),
             measurement_age_ms: grant.measurement_age_ms,
+            trial,
             ..self.new_task(id, grant.job, grant.index, grant.host)
         };
         let event = self.task_event(EventKind::Reserved, &task).amount(charge);

@@ -31,7 +31,7 @@ impl Job {
 
 impl Ledger {
     pub(super) fn declare(&mut self, declaration: &Declaration) -> Result<JobId, Rejection> {
-        let Declaration { spec, parent, cpu, replicas, cause } = declaration;
+        let Declaration { spec, parent, cpu, replicas, profile, cause } = declaration;
         let before = self.job_named(spec.name.as_str());
         if before.map_or(0, |job| job.current.version) != *parent {
             return Err(Conflict::Job.into());
@@ -58,6 +58,8 @@ impl Ledger {
             spec: spec.clone(),
             cpu: *cpu,
             replicas: *replicas,
+            profile: profile.clone(),
+            untested: false,
         };
         let id = match before {
             Some(job) => self.supersede(job.id, release),
@@ -113,6 +115,8 @@ impl Ledger {
             scheduled: self.stamp.wall,
             harms: BTreeMap::new(),
             sensitive_to: Vec::new(),
+            vouched: None,
+            learned: self.stamp.steady,
             templates: BTreeMap::new(),
             queue: Queue::default(),
             finished: Chains::default(),

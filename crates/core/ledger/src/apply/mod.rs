@@ -1,6 +1,7 @@
 //! Applies log entries. Every change checks all that can fail before it alters anything.
 
 mod books;
+mod capacity;
 mod grants;
 mod hosts;
 mod jobs;
@@ -133,6 +134,11 @@ impl Ledger {
                 self.size(*job, *cpu, *replicas, reason)?
             }
             Change::Block { job, reason } => self.block(*job, reason.as_deref())?,
+            Change::Learn { job, version, profile, vouch } => {
+                self.learn_profile(*job, *version, profile, *vouch)?;
+            }
+            Change::Drive(task) => self.drive(*task)?,
+            Change::Publish { job, version } => self.publish(*job, *version)?,
             Change::Grant(grant) => self.grant(grant, &mut receipt.displaced)?,
             Change::Resize { task, cpu, measurement_age_ms, reason } => {
                 self.resize(*task, *cpu, *measurement_age_ms, reason)?;

@@ -129,6 +129,7 @@ impl Ledger {
             assigned: self.stamp.steady,
             since: self.stamp.steady,
             resized: None,
+            trial: None,
             measurement_age_ms: 0,
         }
     }

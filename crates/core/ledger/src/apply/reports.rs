@@ -21,6 +21,9 @@ impl Ledger {
         }
         self.host_mut(id).report_sequence = report.sequence;
         for (_, notice) in report.notices.iter().filter(|(first, _)| *first > applied) {
+            if let NoticeKind::LoadTested(result) = &notice.kind {
+                self.tested(id, result);
+            }
             self.notice(&report.host, notice);
         }
         for status in &report.tasks {
@@ -97,6 +100,7 @@ impl Ledger {
             NoticeKind::NotBatch => (EventKind::NotBatch, None),
             NoticeKind::BadSpans => (EventKind::BadSpans, None),
             NoticeKind::Shaping => (EventKind::Shaping, None),
+            NoticeKind::LoadTested(_) => (EventKind::LoadTested, None),
             NoticeKind::Harm(harm) => {
                 self.learn(harm);
                 (EventKind::Harm, Some(harm.victim))

@@ -118,6 +118,8 @@ kinds! {
     Protected = "protected",
     /// The shaping of a host's link was undone, or cannot be changed.
     Shaping = "shaping",
+    /// A host has load-tested a replica.
+    LoadTested = "load_tested",
 }
 
 impl Event {

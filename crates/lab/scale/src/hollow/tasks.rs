@@ -197,6 +197,7 @@ mod tests {
             count: 1,
             batch: true,
             timeout: None,
+            load_test: None,
             cpu: Millicores(1000),
             template: Arc::new(Template::new(
                 command.iter().map(|word| word.to_string()).collect(),

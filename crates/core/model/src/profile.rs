@@ -1,0 +1,57 @@
+//! What has been measured of a program's capacity.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::named;
+
+named! {
+    /// Where a [`Point`] comes from.
+    Origin {
+        /// The job's own clients.
+        Traffic = "traffic",
+        /// Its load test.
+        LoadTest = "load_test",
+        /// Another version or job, or a host that was short of CPU. It sizes, and proves nothing.
+        Guess = "guess",
+    }
+}
+
+/// One replica at one rate.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Point {
+    /// Requests a second.
+    pub rate: f32,
+    /// The cores used, each worth a core whose sibling is idle. 0 if too little to measure.
+    pub cores: f32,
+    /// The mean time from arrival to answer, in seconds.
+    pub mean: f32,
+    /// Its 90th percentile.
+    pub p90: f32,
+    /// The tail, as a share of the target that it is nearest to.
+    pub tail: f32,
+    /// Whether every target was met.
+    pub held: bool,
+    /// For how long it was measured.
+    pub seconds: f32,
+    /// How many times cheaper its requests may yet get, as compilers and caches warm. At least 1.
+    pub cold: f32,
+    /// Where it comes from.
+    pub origin: Origin,
+    /// When it was measured, in milliseconds on the cluster's steady clock. 0 for a load test.
+    pub at: u64,
+}
+
+/// The evidence from which a program's capacity is worked out.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    /// In rising order of rate.
+    pub points: Vec<Point>,
+    /// The cores that it uses with no requests, if it was seen so.
+    pub idle: Option<f32>,
+    /// Its worker processes, if each does its work on one thread.
+    pub workers: Option<u16>,
+    /// Whether requests came at random, so that they would have shown a queue.
+    pub random_arrivals: bool,
+}
