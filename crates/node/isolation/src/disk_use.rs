@@ -9,7 +9,10 @@ use std::{
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{error::field, process::Stat};
+use crate::{
+    error::field,
+    process::{Stat, from_ticks},
+};
 
 /// Bytes that processes read from and write to disk. Buffered writes count when they are made, so
 /// they show before writeback hurts anyone, and on cgroup v1 too.
@@ -33,7 +36,9 @@ struct Process {
 
 impl Default for DiskCounter {
     fn default() -> Self {
-        let since = clock_gettime(ClockId::Boottime).try_into().unwrap_or_default();
+        let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+        // The kernel rounds a process's start down to a tick.
+        let since = now.saturating_sub(from_ticks(1));
         Self { since, processes: BTreeMap::new(), inherited: 0 }
     }
 }
