@@ -1,5 +1,7 @@
 //! Tokens and secrets.
 
+use std::collections::BTreeMap;
+
 bodies! {
     /// What an API token may do. Each role includes those before it.
     #[derive(Copy, Eq, PartialOrd, Ord)]
@@ -80,6 +82,9 @@ inputs! {
         /// Binds the token to one node, which can then also use it to rejoin with an empty disk.
         /// With a final `*`, it is for every name that starts like this.
         pub name: Option<String>,
+        /// For an agent: the labels that its host gets, and the only ones that it can have.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        pub labels: BTreeMap<String, String>,
         /// How long it works; by default an hour.
         pub ttl_seconds: Option<u64>,
     }

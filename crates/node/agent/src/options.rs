@@ -6,7 +6,7 @@ use tailbound_ingest::ForwardArgs;
 use tailbound_isolation::CpuSet;
 use tailbound_jobfile::{parse_duration, parse_memory};
 use tailbound_model::Memory;
-use tailbound_transport::enrol::NodeArgs;
+use tailbound_transport::{enrol::NodeArgs, parse_label};
 
 use crate::ports::PortRange;
 
@@ -21,7 +21,8 @@ pub struct Options {
     #[arg(value_delimiter = ',', required = true, value_parser = tailbound_hierarchy::parse_address)]
     pub(crate) relays: Vec<String>,
 
-    /// A label for jobs' `require` and `spread`; repeat it for more
+    /// A label for jobs' `require` and `spread`; repeat it for more [default: those that the join
+    /// token fixed]
     #[arg(long = "label", value_name = "KEY=VALUE", env = "TAILBOUND_LABELS")]
     #[arg(value_delimiter = ',', value_parser = parse_label)]
     pub(crate) labels: Vec<(String, String)>,
@@ -79,16 +80,6 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", env = "TAILBOUND_DRAIN_DELAY", default_value = "6s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) drain_delay: Duration,
-}
-
-fn parse_label(text: &str) -> Result<(String, String), String> {
-    match text.split_once('=').map(|(key, value)| (key.trim(), value.trim())) {
-        Some(("host", _)) => Err("the label `host` is always the host's name; use --name".into()),
-        Some((key, value)) if !key.is_empty() && !value.is_empty() => {
-            Ok((key.into(), value.into()))
-        }
-        _ => Err("write a key and a value, such as zone=a".into()),
-    }
 }
 
 fn parse_advertised(text: &str) -> Result<String, String> {

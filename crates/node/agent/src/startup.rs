@@ -8,7 +8,7 @@ use tailbound_hierarchy::{LogChunk, LogRequest};
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{Incarnation, Memory, Resources};
-use tailbound_transport::{Role, daemon, enrol::Node};
+use tailbound_transport::{Labels, Role, daemon, enrol::Node};
 use tailbound_wire::Hello;
 use tokio::sync::mpsc;
 
@@ -57,6 +57,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()> {
     let Node { identity, dir } = options.node.enrol(Role::Agent).await?;
     let host = identity.name().clone();
+    check_labels(&options, &identity.labels())?;
     let folder = Folder::locate(options.task_dir.as_deref(), &host, dir.path())?;
     let cluster = identity.authority_pem().to_string();
     let (_lock, earlier) = take_folder(&folder, &cluster)?;
@@ -112,6 +113,20 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
     let residents = Residents::recover(folder.clone(), isolation, guard.clone(), launcher);
     let parts = Parts { folder, lifecycle, residents, guard, uplink, prober, metrics };
     supervisor::run(parts, evictions).await
+}
+
+/// Relays put fixed labels in place of any that a host declares, so one that differs is a mistake.
+fn check_labels(options: &Options, fixed: &Labels) -> anyhow::Result<()> {
+    let differs = |(key, value): &&(String, String)| fixed.get(key) != Some(value);
+    let Some((key, value)) = options.labels.iter().find(differs).filter(|_| !fixed.is_empty())
+    else {
+        return Ok(());
+    };
+    let fixed = Vec::from_iter(fixed.iter().map(|(key, value)| format!("{key}={value}"))).join(",");
+    anyhow::bail!(
+        "--label {key}={value}: this host's join token fixed its labels as {fixed}; leave the flag \
+         out, or enrol the host again with another token"
+    )
 }
 
 /// Locks the task folder, and returns how it was last set up. Tasks of another cluster are removed.

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Log queries that may wait, and answers likewise. Any more are refused or dropped.
-const MAX_LOG_QUERIES: usize = 16;
+const MAX_LOG_QUERIES: usize = 256;
 /// Any one order puts the whole host on the floor, so a reader that lags loses nothing that matters.
 const MAX_FLOOR_ORDERS: usize = 8;
 

@@ -8,7 +8,7 @@ use ring::{hkdf, hmac};
 use tailbound_model::{UnixMillis, Version};
 
 use crate::{
-    Identity, NodeName, Peer, Role, certificate, clock,
+    Identity, Labels, NodeName, Peer, Role, certificate, clock,
     trust::{Trust, generate_key},
 };
 
@@ -76,7 +76,8 @@ impl Authority {
         addresses: &[String],
     ) -> Result<Identity> {
         let key = generate_key()?;
-        let certificate = self.certify(&peer, generation, addresses, &key, clock::wall())?;
+        let certificate =
+            self.certify(&peer, (generation, &Labels::new()), addresses, &key, clock::wall())?;
         Identity::new(self.trust.clone(), crate::identity::Key::new(key)?, &certificate)
     }
 
@@ -84,12 +85,12 @@ impl Authority {
     pub(crate) fn certify(
         &self,
         peer: &Peer,
-        generation: Version,
+        terms: (Version, &Labels),
         addresses: &[String],
         key: &impl PublicKeyData,
         now: UnixMillis,
     ) -> Result<String> {
-        Ok(certificate::node_params(peer, generation, addresses, now)?
+        Ok(certificate::node_params(peer, terms, addresses, now)?
             .signed_by(key, &self.issuer)?
             .pem())
     }

@@ -12,7 +12,7 @@ use tailbound_model::{UnixMillis, Version};
 use time::OffsetDateTime;
 use x509_parser::{certificate::X509Certificate, der_parser::Oid, prelude::FromDer};
 
-use crate::{Peer, Role};
+use crate::{Labels, Peer, Role};
 
 /// A DNS name in every server's and relay's certificate. Nodes are told apart by role and name,
 /// never by address, so this is what they ask TLS to verify.
@@ -33,12 +33,16 @@ const BACKDATING: Duration = DAY;
 /// X.520's `generationQualifier`, in which the subject holds `EPOCH.INDEX`.
 const GENERATION: &[u64] = &[2, 5, 4, 44];
 
+/// X.520's `description`, in which the subject holds a host's fixed labels as JSON.
+const LABELS: &[u64] = &[2, 5, 4, 13];
+
 /// What a node's certificate says.
 #[derive(Clone, Debug)]
 pub(crate) struct Facts {
     pub peer: Peer,
     /// See [`crate::revocation`].
     pub generation: Version,
+    pub labels: Labels,
     pub expires: UnixMillis,
     /// The DER `SubjectPublicKeyInfo`.
     pub public_key: Vec<u8>,
@@ -54,13 +58,16 @@ impl Facts {
             subject.iter_organizational_unit().next().context("a certificate has no role")?;
         let name = subject.iter_common_name().next().context("a certificate has no name")?;
         let role = Role::from_str(role.as_str()?, false).map_err(|error| anyhow!(error))?;
-        let oid = Oid::from(GENERATION).expect("the identifier is valid");
-        let generation = subject.iter_by_oid(&oid).next().map(|text| {
+        let field =
+            |oid| subject.iter_by_oid(&Oid::from(oid).expect("the identifier is valid")).next();
+        let labels = field(LABELS).map(|text| anyhow::Ok(serde_json::from_str(text.as_str()?)?));
+        let generation = field(GENERATION).map(|text| {
             let (epoch, index) = text.as_str()?.split_once('.').context("a bad generation")?;
             anyhow::Ok(Version { epoch: epoch.parse()?, index: index.parse()? })
         });
         Ok(Self {
             generation: generation.transpose()?.unwrap_or_default(),
+            labels: labels.transpose()?.unwrap_or_default(),
             peer: Peer { role, name: name.as_str()?.parse()? },
             expires: UnixMillis(u64::try_from(parsed.validity().not_after.timestamp())? * 1000),
             public_key: parsed.public_key().raw.to_vec(),
@@ -72,7 +79,7 @@ impl Facts {
 /// other node can pose as the API.
 pub(crate) fn node_params(
     peer: &Peer,
-    generation: Version,
+    (generation, labels): (Version, &Labels),
     addresses: &[String],
     now: UnixMillis,
 ) -> Result<CertificateParams> {
@@ -91,6 +98,10 @@ pub(crate) fn node_params(
     params.distinguished_name.push(DnType::CommonName, peer.name.as_str());
     let generation = format!("{}.{}", generation.epoch, generation.index);
     params.distinguished_name.push(DnType::CustomDnType(GENERATION.into()), generation);
+    if !labels.is_empty() {
+        let labels = serde_json::to_string(labels)?;
+        params.distinguished_name.push(DnType::CustomDnType(LABELS.into()), labels);
+    }
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];

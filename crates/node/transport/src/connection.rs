@@ -18,7 +18,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
-    FrameReader, FrameWriter, Identity, Peer, Role,
+    FrameReader, FrameWriter, Identity, Labels, Peer, Role,
     certificate::{Facts, NODE_DNS_NAME},
     revocation::{Revocable, Standing, advice},
     trust::provider,
@@ -56,6 +56,8 @@ enum Refusal {
 pub struct Connection {
     /// Who is at the other end, according to its certificate.
     pub peer: Peer,
+    /// The labels that its certificate fixes.
+    pub labels: Labels,
     /// Where the other end is.
     pub address: SocketAddr,
     /// The wire format that both ends agreed on.
@@ -97,7 +99,8 @@ impl Connection {
         let address = socket.peer_addr()?;
         let (reader, writer) = tokio::io::split(Revocable::new(stream, standing));
         let (sender, receiver) = (FrameWriter::new(writer), FrameReader::new(reader));
-        Ok((Self { peer: facts.peer, address, format: WIRE_FORMAT, sender, receiver }, revoked))
+        let Facts { peer, labels, .. } = facts;
+        Ok((Self { peer, labels, address, format: WIRE_FORMAT, sender, receiver }, revoked))
     }
 }
 

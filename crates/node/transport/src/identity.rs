@@ -20,7 +20,7 @@ use tailbound_model::UnixMillis;
 use tokio::sync::watch;
 
 use crate::{
-    DataDir, NodeName, Peer, Role,
+    DataDir, Labels, NodeName, Peer, Role,
     certificate::Facts,
     revocation::Revocations,
     trust::{Trust, generate_key, provider},
@@ -89,6 +89,11 @@ impl Issued {
 }
 
 impl Identity {
+    /// The labels that this host's join token fixed.
+    pub fn labels(&self) -> Labels {
+        self.0.current.load().facts.labels.clone()
+    }
+
     pub(crate) fn new(trust: Trust, key: Key, certificate_pem: &str) -> Result<Self> {
         let issued = Issued::new(&key, certificate_pem)?;
         let peer = issued.facts.peer.clone();

@@ -109,6 +109,10 @@ pub struct JoinToken {
     /// Bind the token to this node, which can then also rejoin with an empty disk
     #[arg(long)]
     name: Option<String>,
+    /// Fix a label of the hosts that join with it, which can then claim no others; repeat it for more
+    #[arg(long = "label", value_name = "KEY=VALUE", value_delimiter = ',')]
+    #[arg(value_parser = tailbound_transport::parse_label)]
+    labels: Vec<(String, String)>,
     /// How long it works [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     ttl: Option<Duration>,
@@ -121,7 +125,8 @@ impl JoinToken {
         let role = self.role.into();
         let session = self.writing.connect()?;
         let holder = self.name.clone().unwrap_or_else(|| format!("new {}s", words::name(role)));
-        let token = NewJoinToken { role, name: self.name, ttl_seconds: seconds(self.ttl) };
+        let labels = self.labels.into_iter().collect();
+        let token = NewJoinToken { role, name: self.name, labels, ttl_seconds: seconds(self.ttl) };
         let issued = session.client.create_join_token(&token).await?;
         hand_over(&session, issued, &format!("a join token for {holder}"));
         Ok(())

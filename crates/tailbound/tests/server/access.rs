@@ -187,3 +187,30 @@ async fn a_forgotten_host_comes_back_only_with_a_new_join_token() {
     .await;
     common::ready_tasks(&cluster, "web", 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_token_fixes_a_hosts_labels() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let api = Api::of(&cluster, "server-1");
+    for bad in [r#""relay", "labels": {"zone": "a"}"#, r#""agent", "labels": {"host": "vault"}"#] {
+        api.expect(400, "POST /v1/join-tokens", &format!(r#"{{"role": {bad}}}"#)).await;
+    }
+    let request = r#"{"role": "agent", "name": "host-1", "labels": {"zone": "a"}}"#;
+    let issued = api.expect(200, "POST /v1/join-tokens", request).await;
+    cluster.kill("host-1").unwrap();
+    fs::remove_dir_all(cluster.node("host-1").data_dir.join("tls")).unwrap();
+    fs::write(cluster.dir().join("join-tokens/host-1"), issued["token"].as_str().unwrap()).unwrap();
+
+    let argv = cluster.node("host-1").argv.clone();
+    let mut claiming = std::process::Command::new(&argv[0]);
+    let claiming = claiming.args(&argv[1..]).args(["--label", "secrets=yes"]).output().unwrap();
+    let complaint = String::from_utf8_lossy(&claiming.stderr);
+    assert!(complaint.contains("fixed its labels as zone=a"), "{complaint}");
+
+    cluster.restart("host-1").unwrap();
+    let labelled = async || {
+        let labels = api.until(200, "GET /v1/hosts/host-1", "").await["labels"].clone();
+        (labels == serde_json::json!({"host": "host-1", "zone": "a"})).then_some(())
+    };
+    common::eventually("the token's labels", labelled).await;
+}

@@ -96,8 +96,14 @@ async fn issue_join_token(client: &Client, dir: &Path, node: &Node) -> Result<()
         Role::Hollow => (NodeRole::Agent, format!("{HOLLOW}-*")),
     };
     let ttl_seconds = Some(JOIN_TOKEN_LIFE.as_secs());
-    let issued =
-        client.create_join_token(&NewJoinToken { role, name: Some(name), ttl_seconds }).await?;
+    let issued = client
+        .create_join_token(&NewJoinToken {
+            role,
+            name: Some(name),
+            labels: Default::default(),
+            ttl_seconds,
+        })
+        .await?;
     let file = join_token_file(dir, &node.name);
     fs::create_dir_all(file.parent().expect("it is in a folder"))?;
     Ok(write_private(&file, issued.token.as_bytes())?)

@@ -67,8 +67,12 @@ impl Tailbound {
             };
             let Invitation { addresses, token, ca_pem, .. } = invitation.clone();
             let client = Client::new(Target { addresses, token, ca_pem })?;
-            let request =
-                NewJoinToken { role: NodeRole::Agent, name: Some(host.clone()), ttl_seconds: None };
+            let request = NewJoinToken {
+                role: NodeRole::Agent,
+                name: Some(host.clone()),
+                labels: Default::default(),
+                ttl_seconds: None,
+            };
             let token = client.create_join_token(&request).await?.token;
             let log = format!("{logs}.agent.log").into();
             let agent = Agent::start(rig, &host, &invitation, &token, dir.path(), log)?;

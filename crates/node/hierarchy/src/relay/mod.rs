@@ -13,9 +13,10 @@ pub use command::Args;
 pub(crate) use command::run;
 use parking_lot::{Mutex, RwLock};
 use tailbound_feed::{
-    BEACON_INTERVAL, Child, Down, Lane, LinkId, MERGE_INTERVAL, Merger, Opening, Pace, Router, Up,
+    BEACON_INTERVAL, Child, Down, FromHost, Lane, LinkId, MERGE_INTERVAL, Merger, Opening, Pace,
+    Router, Up,
 };
-use tailbound_transport::{Connection, Identity, Listener, Receiver, Role, clock};
+use tailbound_transport::{Connection, Identity, Labels, Listener, Receiver, Role, clock};
 use tokio::task::JoinSet;
 
 use self::{metrics::Metrics, upstream::Upstream};
@@ -111,7 +112,7 @@ impl Relay {
     }
 
     async fn converse(&self, id: LinkId, connection: Connection) -> Broken {
-        let Connection { peer, mut sender, mut receiver, .. } = connection;
+        let Connection { peer, labels, mut sender, mut receiver, .. } = connection;
         let (child, limit, linger) = match (peer.role, receiver.recv().await?) {
             (Role::Agent, Opening::Lane(Lane::Urgent)) => {
                 (Child::Host(peer.name), HOST_QUEUE, Duration::ZERO)
@@ -144,15 +145,26 @@ impl Relay {
             }
         }
         tokio::select! {
-            broken = self.receive(id, &mut receiver, pace) => broken,
+            broken = self.receive(id, &mut receiver, pace, &labels) => broken,
             broken = outlet.drain(&mut sender, linger) => broken,
             broken = revocations => broken,
         }
     }
 
-    async fn receive(&self, id: LinkId, receiver: &mut Receiver, mut pace: Option<Pace>) -> Broken {
+    async fn receive(
+        &self,
+        id: LinkId,
+        receiver: &mut Receiver,
+        mut pace: Option<Pace>,
+        labels: &Labels,
+    ) -> Broken {
         loop {
-            let (up, now) = (receiver.recv().await?, clock::now());
+            let (mut up, now) = (receiver.recv().await?, clock::now());
+            if let Up::Host(.., FromHost::Hello(hello)) = &mut up
+                && !labels.is_empty()
+            {
+                hello.labels.clone_from(labels);
+            }
             if !self.below.lock().router.handle_up(now, id, &up) {
                 self.metrics.impersonations.inc();
                 return Err(io::Error::other("it spoke for another host"));

@@ -14,6 +14,8 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
+use super::stall::{Impatient, Room};
+
 /// Further connections wait in the kernel's backlog, which leaves descriptors for Raft and relays.
 const MAX_CONNECTIONS: usize = 16_384;
 
@@ -39,7 +41,7 @@ pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, router
         config.alpn_protocols = vec![b"http/1.1".to_vec()];
         TlsAcceptor::from(Arc::new(config))
     });
-    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let (slots, room) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), Room::default());
     while let Ok(slot) = slots.clone().acquire_owned().await {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -49,17 +51,17 @@ pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, router
                 continue;
             }
         };
-        let (tls, router) = (tls.clone(), router.clone());
+        let (tls, router, room) = (tls.clone(), router.clone(), room.clone());
         tokio::spawn(async move {
             let _slot = slot;
             stream.set_nodelay(true).ok();
             match tls {
-                None => answer(stream, router).await,
+                None => answer(Impatient::new(stream, room), router).await,
                 Some(tls) => {
                     if let Ok(Ok(stream)) =
                         tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await
                     {
-                        answer(stream, router).await;
+                        answer(Impatient::new(stream, room), router).await;
                     }
                 }
             }

@@ -9,6 +9,7 @@ pub mod listen;
 pub mod openapi;
 pub mod paging;
 mod route;
+mod stall;
 
 pub use aside::{aside, json_aside, one_by_one};
 pub use error::{ApiError, ApiResult};

@@ -12,8 +12,9 @@ use tailbound_api::{Committed, IssuedToken, NewJoinToken, NewRevocation, NodeRol
 use tailbound_ledger::{AccessChange, Ledger};
 use tailbound_planner::Request;
 use tailbound_transport::{
-    NodeName, Peer, Role, clock,
+    Labels, NodeName, Peer, Role, clock,
     enrol::{Basis, Claim, JoinRequest, Names},
+    parse_label,
 };
 use tokio::task::spawn_blocking;
 
@@ -24,6 +25,8 @@ use crate::{
 };
 
 const DEFAULT_TTL_SECONDS: u64 = 3600;
+/// They go into a token and a certificate.
+const MAX_LABEL_BYTES: usize = 2048;
 
 pub async fn create_token(
     State(replica): State<Arc<Replica>>,
@@ -38,8 +41,22 @@ pub async fn create_token(
     };
     let names = names.map_err(|error| ApiError::invalid("name", error))?;
     let expires = expiry(new.ttl_seconds.unwrap_or(DEFAULT_TTL_SECONDS))?;
-    let token = replica.folder.authority.get()?.join_token(role, names, expires, ledger.version());
+    let (authority, labels) = (replica.folder.authority.get()?, labels_of(role, new.labels)?);
+    let token = authority.join_token(role, names, expires, ledger.version());
+    let token = authority.fix_labels(token, labels);
     Ok(Json(IssuedToken { token: token.to_string(), expires: Some(expires.seconds()) }))
+}
+
+fn labels_of(role: Role, given: Labels) -> ApiResult<Labels> {
+    let invalid = |reason| ApiError::invalid("labels", reason);
+    if role != Role::Agent && !given.is_empty() {
+        return Err(invalid("only an agent has labels".into()));
+    }
+    let texts = Vec::from_iter(given.iter().map(|(key, value)| format!("{key}={value}")));
+    if texts.concat().len() > MAX_LABEL_BYTES {
+        return Err(invalid(format!("give at most {MAX_LABEL_BYTES} bytes in all")));
+    }
+    texts.iter().map(|text| parse_label(text).map_err(invalid)).collect()
 }
 
 fn role_of(role: NodeRole) -> Role {

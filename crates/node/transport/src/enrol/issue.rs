@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{Secret, UnixMillis, Version};
 
 use super::{JoinToken, Names};
-use crate::{Authority, NodeName, Peer, Role, certificate::Facts};
+use crate::{Authority, Labels, NodeName, Peer, Role, certificate::Facts};
 
 /// Where servers take a [`JoinRequest`], by `POST`. It needs no API token.
 pub const JOIN_PATH: &str = "/v1/join";
@@ -66,6 +66,7 @@ pub struct Claim {
     pub generation: Version,
     /// The SHA-256 of the node's key, in hex. The same key asking again is a retry, not a clash.
     pub key_id: String,
+    labels: Labels,
     addresses: Vec<String>,
     key: PublicKey,
 }
@@ -112,20 +113,26 @@ impl Authority {
     pub fn check(&self, request: JoinRequest, now: UnixMillis) -> Result<Claim, JoinRefusal> {
         let key = check_form(&request).map_err(JoinRefusal::Invalid)?;
         let key_info = key.subject_public_key_info();
-        let (basis, generation) = match &request.credential {
+        let (basis, generation, labels) = match &request.credential {
             Credential::Token(token) => self.check_token(token.expose(), &request, now)?,
             Credential::Certificate(pem) => self.check_renewal(pem, &request, &key_info, now)?,
         };
         let key_id = hex::encode(digest::digest(&digest::SHA256, &key_info));
         let JoinRequest { role, names, addresses, .. } = request;
-        Ok(Claim { role, names, basis, generation, key_id, addresses, key })
+        Ok(Claim { role, names, basis, generation, key_id, labels, addresses, key })
     }
 
     /// Signs the certificates that `claim` asks for.
     pub fn issue(&self, claim: &Claim, now: UnixMillis) -> anyhow::Result<JoinResponse> {
         let certify = |name: &NodeName| {
             let peer = Peer { role: claim.role, name: name.clone() };
-            self.certify(&peer, claim.generation, &claim.addresses, &claim.key, now)
+            self.certify(
+                &peer,
+                (claim.generation, &claim.labels),
+                &claim.addresses,
+                &claim.key,
+                now,
+            )
         };
         Ok(JoinResponse {
             authority: self.certificate_pem().into(),
@@ -138,13 +145,13 @@ impl Authority {
         text: &str,
         request: &JoinRequest,
         now: UnixMillis,
-    ) -> Result<(Basis, Version), JoinRefusal> {
+    ) -> Result<(Basis, Version, Labels), JoinRefusal> {
         use JoinRefusal::{Forbidden, Unauthenticated};
         let token: JoinToken = text.parse().map_err(|error| Unauthenticated(format!("{error}")))?;
         if !token.is_signed_by(self) {
             return Err(Unauthenticated("the join token was not issued by this cluster".into()));
         }
-        let terms = token.terms;
+        let JoinToken { terms, labels, .. } = token;
         if now > terms.expires {
             let ago = Duration::from_secs((now.0 - terms.expires.0).div_ceil(1000));
             let ago = humantime::format_duration(ago);
@@ -156,7 +163,7 @@ impl Authority {
         }
         let mut asked = request.names.iter();
         match terms.names {
-            Names::Unused => Ok((Basis::OpenToken, terms.issued)),
+            Names::Unused => Ok((Basis::OpenToken, terms.issued, labels)),
             Names::Exactly(only) if asked.any(|name| *name != only) => {
                 Err(Forbidden(format!("the join token is only for the name {only}")))
             }
@@ -165,7 +172,9 @@ impl Authority {
             {
                 Err(Forbidden(format!("the join token is only for names that start with {start}")))
             }
-            Names::Exactly(_) | Names::StartingWith(_) => Ok((Basis::BoundToken, terms.issued)),
+            Names::Exactly(_) | Names::StartingWith(_) => {
+                Ok((Basis::BoundToken, terms.issued, labels))
+            }
         }
     }
 
@@ -175,21 +184,21 @@ impl Authority {
         request: &JoinRequest,
         key_info: &[u8],
         now: UnixMillis,
-    ) -> Result<(Basis, Version), JoinRefusal> {
+    ) -> Result<(Basis, Version, Labels), JoinRefusal> {
         let verify = || {
             let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
             let now = UnixTime::since_unix_epoch(Duration::from_millis(now.0));
             self.trust.callers.verify_client_cert(&certificate, &[], now)?;
             Facts::read(&certificate)
         };
-        let Facts { peer, generation, public_key, .. } = verify().map_err(|error| {
+        let Facts { peer, generation, labels, public_key, .. } = verify().map_err(|error| {
             JoinRefusal::Unauthenticated(format!("the certificate cannot be renewed: {error}"))
         })?;
         if public_key != key_info || peer.role != request.role || request.names != [peer.name] {
             let reason = "a renewal must keep the certificate's role, name and key";
             return Err(JoinRefusal::Forbidden(reason.into()));
         }
-        Ok((Basis::Renewal, generation))
+        Ok((Basis::Renewal, generation, labels))
     }
 }
 

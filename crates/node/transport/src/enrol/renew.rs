@@ -87,7 +87,13 @@ pub async fn renew_locally(
             }
         };
         let (generation, key) = (identity.0.current.load().facts.generation, &*identity.0.key.pair);
-        authority.certify(identity.peer(), generation, &addresses, key, clock::wall())
+        authority.certify(
+            identity.peer(),
+            (generation, &identity.labels()),
+            &addresses,
+            key,
+            clock::wall(),
+        )
     };
     keep_current(&identity, &dir, &addresses, fetch).await;
 }

@@ -89,7 +89,13 @@ impl Server {
         let then = UnixMillis(clock::wall().0 - days * DAY_MS);
         let old = self
             .authority
-            .certify(identity.peer(), Default::default(), &[], &*identity.0.key.pair, then)
+            .certify(
+                identity.peer(),
+                (Default::default(), &identity.labels()),
+                &[],
+                &*identity.0.key.pair,
+                then,
+            )
             .unwrap();
         identity.replace_certificate(&old).unwrap();
         identity
@@ -130,6 +136,9 @@ async fn a_token_admits_only_what_it_names() {
     let agent = |names| server.token(Role::Agent, names);
     let mut promoted = server.token(Role::Relay, Names::Unused);
     promoted.terms.role = Role::Agent;
+    let zone = [("zone".into(), "a".into())].into();
+    let mut unlabelled = server.authority.fix_labels(agent(Names::Unused), zone);
+    unlabelled.labels.clear();
     let expired =
         server.authority.join_token(Role::Agent, Names::Unused, clock::wall(), Default::default());
     for (token, reason) in [
@@ -137,6 +146,7 @@ async fn a_token_admits_only_what_it_names() {
         (agent(Names::StartingWith(name("h1-"))).to_string(), "names that start with h1-"),
         (server.token(Role::Relay, Names::Unused).to_string(), "for relays, not agents"),
         (expired.to_string(), "expired 10m"),
+        (unlabelled.to_string(), "not issued by this cluster"),
         (promoted.to_string(), "not issued by this cluster"),
         (other.token(Role::Agent, Names::Unused).to_string(), "belongs to another cluster"),
         (agent(Names::Unused).to_string()[..100].into(), "copied whole"),

@@ -9,7 +9,7 @@ use rustls::pki_types::TrustAnchor;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{UnixMillis, Version};
 
-use crate::{Authority, NodeName, Role};
+use crate::{Authority, Labels, NodeName, Role};
 
 /// Tells a join token from an API token, and gives the version of its layout.
 const PREFIX: &str = "tbjoin1.";
@@ -35,10 +35,14 @@ pub(super) struct Terms {
     authority_key: Vec<u8>,
 }
 
-impl Terms {
-    fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("the terms are plain data")
-    }
+/// `value`, followed by the labels if there are any.
+fn encode(value: &impl Serialize, labels: &Labels) -> Vec<u8> {
+    let bytes = if labels.is_empty() {
+        postcard::to_stdvec(value)
+    } else {
+        postcard::to_stdvec(&(value, labels))
+    };
+    bytes.expect("a token is plain data")
 }
 
 /// Permission to join a cluster. `Display` gives the secret text, and `Debug` hides it.
@@ -46,6 +50,8 @@ impl Terms {
 pub struct JoinToken {
     pub(super) terms: Terms,
     tag: Vec<u8>,
+    #[serde(skip)]
+    pub(super) labels: Labels,
 }
 
 impl Authority {
@@ -66,13 +72,19 @@ impl Authority {
             authority_subject: self.trust.anchor.subject.to_vec(),
             authority_key: self.trust.anchor.subject_public_key_info.to_vec(),
         };
-        JoinToken { tag: hmac::sign(&self.token_key, &terms.encode()).as_ref().to_vec(), terms }
+        self.fix_labels(JoinToken { terms, tag: Vec::new(), labels: Labels::new() }, Labels::new())
+    }
+
+    /// Makes `token` one whose hosts have these labels, and can claim no others.
+    pub fn fix_labels(&self, token: JoinToken, labels: Labels) -> JoinToken {
+        let tag = hmac::sign(&self.token_key, &encode(&token.terms, &labels)).as_ref().to_vec();
+        JoinToken { tag, labels, ..token }
     }
 }
 
 impl JoinToken {
     pub(super) fn is_signed_by(&self, authority: &Authority) -> bool {
-        hmac::verify(&authority.token_key, &self.terms.encode(), &self.tag).is_ok()
+        hmac::verify(&authority.token_key, &encode(&self.terms, &self.labels), &self.tag).is_ok()
     }
 
     /// The authority that the token came from.
@@ -95,15 +107,21 @@ impl FromStr for JoinToken {
             anyhow::bail!("this is not a join token, which starts with {PREFIX:?}");
         };
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(encoded).ok();
+        let decode = |bytes: Vec<u8>| {
+            let (token, rest) = postcard::take_from_bytes(&bytes).ok()?;
+            let labels =
+                if rest.is_empty() { Labels::new() } else { postcard::from_bytes(rest).ok()? };
+            Some(Self { labels, ..token })
+        };
         bytes
-            .and_then(|bytes| postcard::from_bytes(&bytes).ok())
+            .and_then(decode)
             .ok_or_else(|| anyhow::anyhow!("the join token is damaged; was it copied whole?"))
     }
 }
 
 impl fmt::Display for JoinToken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
+        let bytes = encode(self, &self.labels);
         write!(f, "{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 }
