@@ -23,11 +23,9 @@ Nothing in the guard or in `isolation` knows about containers.
 
 ## What it costs
 
-We write the runtime configuration ourselves, so podman's seccomp profile and its init process are not there. The
+We write the runtime configuration ourselves, so podman's seccomp profile is not there, and [runc is the init](what-programs-expect.md). The
 container gets what a bare command gets: the job's user, no capabilities and no way to gain any. The image's `USER` is
 ignored, since honouring it would let a job be root on the host's network. Images that insist on root do not run; mapping
 a user namespace for each job is the way to lift that.
-
-Only runc is sent SIGTERM. It forwards signals, so signalling the whole group would deliver two.
 
 It was tested with podman 4.3.1 and runc 1.1.5 on cgroup v1, and on cgroup v2 with Linux 6.1 under QEMU.

@@ -23,9 +23,11 @@ deploy, a rollback or a drain.
 
 ## The exception
 
-Best-effort work that is displaced by committed work gets no drain, and 1 s after SIGTERM. Otherwise a batch job with
-`stop_timeout = "10m"` could hold up a promise for ten minutes. The host cannot see why a task is being stopped, so it
-infers it: new committed work is waiting, and the memory limits on the host add up to over three quarters of its memory.
+Best-effort work that is displaced by committed work gets no drain. At first it also got only 1 s after SIGTERM, so that a
+batch job with `stop_timeout = "10m"` could not hold up a promise. But a long job that needed 3 s for its checkpoint then
+lost all its work. It now has its whole time, and the committed task waits only if the memory limits on the host add up
+to more than the host offers; the threshold was three quarters while waiting cost a second. Only a task that is filling the
+disk is still cut short.
 
 ## A wrong guess
 

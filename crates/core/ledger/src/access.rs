@@ -2,13 +2,15 @@
 
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, Secret, Template, UnixMillis, Version};
+use tailbound_model::{HostName, Memory, Secret, Template, UnixMillis, Version};
 
 use crate::Refusal;
 
 /// Far more than people and their tools need, so only a script in a loop gets here.
 const MAX_TOKENS: usize = 10_000;
 const MAX_SECRETS: usize = 10_000;
+/// They travel to each host of the job, and into the environment of each of its tasks.
+const MAX_SECRETS_OF_JOB: Memory = Memory(256 << 10);
 /// Twice the host names that a cluster can know. One join token may enrol any number of nodes.
 const MAX_NODES: usize = 200_000;
 
@@ -108,11 +110,30 @@ impl Access {
 
     pub(crate) fn check_secrets(&self, template: &Template) -> Result<(), Refusal> {
         let missing = template.secrets.iter().find(|(_, name)| !self.secrets.contains_key(*name));
-        missing.map_or(Ok(()), |(key, name)| {
-            Err(Refusal::Invalid(format!(
+        if let Some((key, name)) = missing {
+            return Err(Refusal::Invalid(format!(
                 "secrets.{key}: there is no secret named {name}; run `tailbound secret set {name}`"
-            )))
-        })
+            )));
+        }
+        self.check_size(template, None)
+            .map_err(|excess| Refusal::Invalid(format!("secrets: {excess}")))
+    }
+
+    /// Whether a job's secrets fit a task, once the one named has been given its `new` value.
+    pub(crate) fn check_size(
+        &self,
+        template: &Template,
+        new: Option<(&String, &Secret)>,
+    ) -> Result<(), String> {
+        let value =
+            |name| new.filter(|new| new.0 == name).map(|new| new.1).or(self.secrets.get(name));
+        let sizes = template.secrets.values().filter_map(value).map(|it| it.expose().len() as u64);
+        match Memory(sizes.sum()) {
+            total if total > MAX_SECRETS_OF_JOB => Err(format!(
+                "together they come to {total}, and a job may have {MAX_SECRETS_OF_JOB}"
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Frees a host's name, and shuts it out until it enrols again.

@@ -119,10 +119,11 @@ impl Task {
         matches!(self.intent, Intent::Stop(_))
     }
 
-    /// What keeps it from running, if its host has said.
+    /// What keeps it from running, or from running well, if its host has said.
     pub fn trouble(&self) -> Option<&str> {
         match &self.phase {
             Some(Phase::Backoff { reason } | Phase::Declined { reason }) => Some(reason),
+            Some(Phase::Running { trouble, .. }) => trouble.as_deref(),
             _ => None,
         }
     }

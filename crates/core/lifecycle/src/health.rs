@@ -10,6 +10,10 @@ const START_UP_GRACE: Duration = Duration::from_secs(30);
 const SILENT_GRACE: Duration = Duration::from_secs(5);
 /// A starting task is asked this often if it is ready, so that a deploy does not wait on `interval`.
 const EAGER_INTERVAL: Duration = Duration::from_millis(200);
+/// A `ready` check that fails this soon after the start is no news.
+const USUAL_START: Duration = Duration::from_secs(5);
+/// The reason why it fails is replaced no more often, since each change is an entry in the log.
+const REASON_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Why a task is probed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +72,14 @@ impl Schedule {
         self.due.take_if(|due| *due <= now).map(|_| self.check.clone())
     }
 
+    fn describe(&self, reply: Reply) -> String {
+        match reply {
+            Reply::Failed(reason) => reason,
+            Reply::Refused => "connection refused".into(),
+            _ => format!("no answer within {:?}", self.check.timeout),
+        }
+    }
+
     /// Counts a reply, and returns whether the check has now failed.
     fn count(&mut self, now: Mono, reply: &Reply, counts: bool) -> bool {
         self.due = Some(now + self.check.interval);
@@ -92,6 +104,9 @@ pub struct Health {
     ready: bool,
     ever_ready: bool,
     death: Option<String>,
+    /// Why it is not ready, and when that may next be replaced.
+    unready: Option<String>,
+    reason_due: Mono,
 }
 
 impl Health {
@@ -109,6 +124,8 @@ impl Health {
             ready,
             ever_ready: ready,
             death: None,
+            unready: None,
+            reason_due: started + USUAL_START,
         }
     }
 
@@ -122,6 +139,12 @@ impl Health {
 
     pub fn was_ever_ready(&self) -> bool {
         self.ever_ready
+    }
+
+    /// What its `ready` check gets, if it keeps failing.
+    pub fn trouble(&self) -> Option<String> {
+        let cause = self.unready.as_ref().filter(|_| !self.ready)?;
+        Some(format!("its `ready` check fails: {cause}"))
     }
 
     /// Why the task must be restarted, if it must.
@@ -154,6 +177,12 @@ impl Health {
                 let failed = schedule.count(now, &reply, true);
                 self.ready = reply == Reply::Passed || (self.ready && !failed);
                 self.ever_ready |= self.ready;
+                if self.ready {
+                    self.unready = None;
+                } else if now >= self.reason_due && self.presumed_ready_at.is_none() {
+                    self.unready = Some(schedule.describe(reply));
+                    self.reason_due = now + REASON_INTERVAL;
+                }
                 if starting && !self.ever_ready {
                     schedule.due = schedule.due.min(Some(now + EAGER_INTERVAL));
                 }
@@ -161,12 +190,7 @@ impl Health {
             (Purpose::Live, _, Some(schedule)) => {
                 let counts = (schedule.has_passed || !starting) && !self.excused;
                 if schedule.count(now, &reply, counts) {
-                    let last = match reply {
-                        Reply::Failed(reason) => reason,
-                        Reply::Refused => "connection refused".into(),
-                        _ => format!("no answer within {:?}", schedule.check.timeout),
-                    };
-                    let failures = schedule.failures;
+                    let (last, failures) = (schedule.describe(reply), schedule.failures);
                     self.death = Some(format!("failed its `live` check {failures} times: {last}"));
                 }
             }

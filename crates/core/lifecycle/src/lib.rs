@@ -4,18 +4,20 @@
 //! Feed it with the `handle_*` methods, then call [`Lifecycle::advance`].
 
 mod health;
+mod limits;
 mod task;
 #[cfg(test)]
 mod tests;
 mod weight;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{Check, Class, Memory, Mono, TaskId, Version};
 use tailbound_wire::{Assignment, Desired, Ending, TaskAssignment, TaskStatus};
 
 pub use health::{Answer, Purpose, Reply};
+pub use limits::Reached;
 use task::Task;
 pub use weight::Overrun;
 
@@ -69,6 +71,21 @@ pub enum Exit {
     NotStarted(String),
     /// The process is gone and nobody saw it go: the host rebooted, or its keeper was killed.
     Unseen,
+    /// It could not start, or failed, for want of something that the host should have had.
+    Hindered(String),
+}
+
+impl fmt::Display for Exit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Code(code) => write!(f, "exited with code {code}"),
+            Self::Signal(signal) => write!(f, "killed by signal {signal}"),
+            Self::NotStarted(reason) | Self::Hindered(reason) => f.write_str(reason),
+            Self::Unseen => {
+                f.write_str("ended unseen: the host rebooted, or its keeper was killed")
+            }
+        }
+    }
 }
 
 /// Something for the supervisor to do, in the order given.
@@ -111,12 +128,14 @@ pub struct Lifecycle {
     /// Absent until the first one arrives. Until then nothing is launched, stopped or reported.
     assignment: Option<Assignment>,
     tasks: BTreeMap<TaskId, Task>,
+    /// Why the host can take no new task, if it cannot.
+    obstacle: Option<String>,
 }
 
 impl Lifecycle {
     /// For a host that offers `memory`, whose routers notice a withdrawal within `drain_delay`.
     pub fn new(memory: Memory, drain_delay: Duration) -> Self {
-        Self { memory, drain_delay, assignment: None, tasks: BTreeMap::new() }
+        Self { memory, drain_delay, assignment: None, tasks: BTreeMap::new(), obstacle: None }
     }
 
     /// Takes over a task from an earlier agent, as a launch whose outcome is still to be told.
@@ -177,22 +196,38 @@ impl Lifecycle {
         }
     }
 
+    /// The kernel's counts for the task's present launch. Give them before its exit too, so that a
+    /// failure is remembered before the group that proves it is removed.
+    pub fn handle_limits(&mut self, now: Mono, id: TaskId, reached: Reached) {
+        if let Some(task) = self.tasks.get_mut(&id) {
+            task.handle_limits(now, reached);
+        }
+    }
+
+    /// The host can take no new task, for this reason, or can again. Restarts go on.
+    pub fn handle_obstacle(&mut self, obstacle: Option<String>) {
+        self.obstacle = obstacle;
+    }
+
     /// The host wants a task gone. Ignored for committed work, which is never evicted.
     pub fn handle_eviction(&mut self, now: Mono, id: TaskId, reason: String) {
-        self.remove(now, id, Ending::Evicted(reason));
+        if let Some(task) = self.best_effort(id) {
+            task.end(now, Ending::Evicted(reason), Duration::ZERO);
+            task.skip_drain(now);
+        }
     }
 
     /// A best-effort task is filling the disk. A batch task fails, since it would do so anywhere.
     pub fn handle_overflow(&mut self, now: Mono, id: TaskId, reason: String) {
-        let batch = self.tasks.get(&id).is_some_and(|task| task.memo.assignment.batch);
-        self.remove(now, id, if batch { Ending::Failed(reason) } else { Ending::Evicted(reason) });
-    }
-
-    fn remove(&mut self, now: Mono, id: TaskId, verdict: Ending) {
-        if let Some(task) = self.tasks.get_mut(&id).filter(|task| !task.class().is_committed()) {
-            task.end(now, verdict, Duration::ZERO);
+        if let Some(task) = self.best_effort(id) {
+            let verdict = if task.memo.assignment.batch { Ending::Failed } else { Ending::Evicted };
+            task.end(now, verdict(reason), Duration::ZERO);
             task.hurry(now);
         }
+    }
+
+    fn best_effort(&mut self, id: TaskId) -> Option<&mut Task> {
+        self.tasks.get_mut(&id).filter(|task| !task.class().is_committed())
     }
 
     /// Whether nothing can become due before the next input.
@@ -245,6 +280,10 @@ impl Lifecycle {
                 }
                 // A restart is no new load on the host, so only first launches are questioned.
                 if task.memo.attempt == 0 {
+                    if let Some(obstacle) = self.obstacle.clone() {
+                        task.turn_away(now, obstacle);
+                        continue;
+                    }
                     let guaranteed = task.class() == Class::Guaranteed;
                     if let Some(objection) = guaranteed.then(|| host.objection()).flatten() {
                         task.decline(objection);
@@ -263,7 +302,7 @@ impl Lifecycle {
     }
 
     /// Whether new committed work must wait for displaced tasks to give up their memory. If so,
-    /// their stops are cut short.
+    /// they are asked to stop with no drain, but keep their time to save their work.
     fn make_room(&mut self, now: Mono) -> bool {
         let is_new = |task: &Task| task.memo.attempt == 0 && task.is_due(now);
         if !self.tasks.values().any(|task| task.class().is_committed() && is_new(task)) {
@@ -272,13 +311,13 @@ impl Lifecycle {
         // The servers keep a margin of their own, so they displace work before the host is full.
         let unfinished = self.tasks.values().filter(|task| !task.has_ended());
         let limits: Memory = unfinished.map(|task| task.memo.assignment.template.memory).sum();
-        if limits.0 <= self.memory.0 / 4 * 3 {
+        if limits <= self.memory {
             return false;
         }
         let mut crowded = false;
         for task in self.tasks.values_mut().filter(|task| task.is_leaving()) {
             if !task.class().is_committed() {
-                task.hurry(now);
+                task.skip_drain(now);
             }
             crowded |= !task.class().is_committed() || !task.listed;
         }

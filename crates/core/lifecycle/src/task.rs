@@ -6,8 +6,9 @@ use tailbound_model::{Class, Mono, TaskId};
 use tailbound_wire::{Ending, Phase, TaskAssignment, TaskStatus};
 
 use super::{
-    Action, Answer, Conditions, Exit, Memo, Process, Purpose, Reply,
+    Action, Answer, Conditions, Exit, Memo, Process, Purpose, Reached, Reply,
     health::{Health, port_check},
+    limits::out_of_memory,
 };
 
 /// The wait before a replica's first restart. It doubles with each crash in a row.
@@ -15,8 +16,12 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 /// A replica that ran this long was not in a crash loop, so its backoff starts afresh.
 const STABLE_RUN: Duration = Duration::from_secs(60);
-/// The time between SIGTERM and SIGKILL for best-effort work that is in a promise's way.
+/// The time between SIGTERM and SIGKILL for best-effort work that is filling the disk.
 const HURRIED_STOP: Duration = Duration::from_secs(1);
+/// A task that the host cannot serve is given back after this, since it may come straight back.
+const RETURN_DELAY: Duration = Duration::from_secs(1);
+/// The exit code by which a shell or a container's runtime tells of a SIGKILL.
+const KILLED: i32 = 128 + 9;
 /// A launch that takes this long waits for an image or a thaw, so it no longer holds up others.
 const SLOW_LAUNCH: Duration = Duration::from_secs(1);
 const KILL_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,6 +34,7 @@ pub struct Task {
     stage: Stage,
     /// Short runs in a row.
     crashes: u32,
+    reached: Reached,
     remembered: Option<Memo>,
     reported: Option<TaskStatus>,
 }
@@ -47,6 +53,10 @@ enum Stage {
         health: Box<Health>,
     },
     Exiting(Exiting),
+    /// Nothing of it is left, and the servers are told so at `due`.
+    Returning {
+        due: Mono,
+    },
     Ended,
 }
 
@@ -98,7 +108,8 @@ impl Task {
 
     pub fn adopted(id: TaskId, memo: Memo) -> Self {
         let (remembered, stage) = (Some(memo.clone()), Stage::Launching { since: Mono(0) });
-        Self { id, memo, listed: false, stage, crashes: 0, remembered, reported: None }
+        let reached = Reached::default();
+        Self { id, memo, listed: false, stage, crashes: 0, reached, remembered, reported: None }
     }
 
     pub fn class(&self) -> Class {
@@ -122,15 +133,17 @@ impl Task {
         match &self.stage {
             Stage::Launching { .. } | Stage::Running { .. } => true,
             Stage::Exiting(exiting) => exiting.exit.is_none(),
-            Stage::Waiting { .. } | Stage::Ended => false,
+            Stage::Waiting { .. } | Stage::Returning { .. } | Stage::Ended => false,
         }
     }
 
     pub fn is_at_rest(&self) -> bool {
         match &self.stage {
-            Stage::Running { health, .. } => !health.has_checks(),
+            Stage::Running { health, .. } => {
+                !health.has_checks() && self.memo.assignment.timeout.is_none()
+            }
             Stage::Ended => true,
-            Stage::Waiting { .. } | Stage::Launching { .. } | Stage::Exiting(_) => false,
+            _ => false,
         }
     }
 
@@ -163,7 +176,17 @@ impl Task {
         }
     }
 
+    /// The host cannot start it now. Committed work waits, and other work goes back to the queue.
+    pub fn turn_away(&mut self, now: Mono, reason: String) {
+        if self.class().is_committed() {
+            return self.decline(reason);
+        }
+        self.memo.verdict = Some(Ending::Evicted(reason));
+        self.stage = Stage::Returning { due: now + RETURN_DELAY };
+    }
+
     pub fn begin_launch(&mut self, now: Mono) {
+        self.reached = Reached::default();
         self.memo.attempt += 1;
         self.stage = Stage::Launching { since: now };
     }
@@ -187,15 +210,34 @@ impl Task {
                 let exiting = Exiting::stop(now, process.clone(), &self.memo.assignment, delay);
                 self.stage = Stage::Exiting(exiting);
             }
-            Stage::Exiting(_) | Stage::Ended => {}
+            Stage::Exiting(_) | Stage::Returning { .. } | Stage::Ended => {}
+        }
+    }
+
+    /// Has a stop that is under way wait for no router.
+    pub fn skip_drain(&mut self, now: Mono) {
+        if let Stage::Exiting(exiting) = &mut self.stage
+            && let Some(due) = &mut exiting.terminate_at
+        {
+            *due = now.min(*due);
+            exiting.kill_at = exiting.kill_at.min(now + self.memo.assignment.template.stop_timeout);
         }
     }
 
     /// Cuts short a stop that is under way.
     pub fn hurry(&mut self, now: Mono) {
+        self.skip_drain(now);
         if let Stage::Exiting(exiting) = &mut self.stage {
-            exiting.terminate_at = exiting.terminate_at.map(|due| due.min(now));
             exiting.kill_at = exiting.kill_at.min(now + HURRIED_STOP);
+        }
+    }
+
+    pub fn handle_limits(&mut self, now: Mono, reached: Reached) {
+        self.reached.update(reached);
+        // Its output may lack what the killed process would have added, whatever it exits with.
+        if self.memo.assignment.batch && reached.killed > 0 {
+            let reason = out_of_memory(&self.memo.assignment.template);
+            self.end(now, Ending::Failed(reason), Duration::ZERO);
         }
     }
 
@@ -226,45 +268,43 @@ impl Task {
                 }
                 return;
             }
-            Stage::Waiting { .. } | Stage::Ended => return,
+            Stage::Waiting { .. } | Stage::Returning { .. } | Stage::Ended => return,
         };
         self.stage = Stage::Exiting(Exiting::at_once(now, process, Some(exit)));
     }
 
     pub fn handle_answer(&mut self, now: Mono, answer: Answer) {
-        let timeout = self.memo.assignment.template.stop_timeout;
+        let deaf = answer.purpose == Purpose::Listening && answer.reply == Reply::Refused;
         match &mut self.stage {
             Stage::Running { health, .. } => health.handle_answer(now, answer),
-            Stage::Exiting(exiting) => {
-                let deaf = answer.purpose == Purpose::Listening && answer.reply == Reply::Refused;
-                if deaf && exiting.terminate_at.is_some() {
-                    exiting.terminate_at = Some(now);
-                    exiting.kill_at = exiting.kill_at.min(now + timeout);
-                }
-            }
+            _ if deaf => self.skip_drain(now),
             _ => {}
         }
     }
 
-    pub fn handle_emptied(&mut self, now: Mono, out_of_memory: bool) {
+    pub fn handle_emptied(&mut self, now: Mono, any_killed: bool) {
         let Stage::Exiting(Exiting { exit: Some(exit), process, cause, .. }) = &self.stage else {
             return;
         };
-        let reason = match (cause, out_of_memory) {
-            (Some(cause), _) => cause.clone(),
-            (None, true) => {
-                let limit = self.memo.assignment.template.memory;
-                format!("out of memory: killed at its limit of {limit}; raise `memory`")
-            }
-            (None, false) => describe(exit),
+        let TaskAssignment { batch, template, .. } = &self.memo.assignment;
+        let was_killed = matches!(exit, Exit::Signal(9) | Exit::Code(KILLED)) && cause.is_none();
+        let reason = if any_killed && (*batch || was_killed) {
+            out_of_memory(template)
+        } else {
+            let first = cause.clone().unwrap_or_else(|| exit.to_string());
+            Vec::from_iter([first].into_iter().chain(self.reached.describe(template))).join("; ")
         };
-        if self.memo.assignment.batch {
+        if *batch {
             self.memo.verdict.get_or_insert(match exit {
+                _ if any_killed => Ending::Failed(reason),
                 Exit::Code(0) => Ending::Succeeded,
-                Exit::Unseen => Ending::Evicted(reason),
+                Exit::Unseen | Exit::Hindered(_) => Ending::Evicted(reason),
                 _ => Ending::Failed(reason),
             });
-            self.stage = Stage::Ended;
+            self.stage = match exit {
+                Exit::Hindered(_) => Stage::Returning { due: now + RETURN_DELAY },
+                _ => Stage::Ended,
+            };
         } else if self.memo.verdict.is_some() {
             self.stage = Stage::Ended;
         } else {
@@ -280,6 +320,16 @@ impl Task {
 
     /// The actions that are due, led by `Remember` if the memo has changed.
     pub fn advance(&mut self, now: Mono, host: &impl Conditions) -> Vec<Action> {
+        if matches!(self.stage, Stage::Returning { due } if due <= now) {
+            self.stage = Stage::Ended;
+        }
+        if let (Stage::Running { process, .. }, Some(limit)) =
+            (&self.stage, self.memo.assignment.timeout)
+            && now.since(process.started) >= limit
+        {
+            let reason = format!("timed out: it ran for longer than its `timeout` of {limit:?}");
+            self.end(now, Ending::Failed(reason), Duration::ZERO);
+        }
         let attempt = self.memo.attempt;
         let template = &self.memo.assignment.template;
         let mut actions = Vec::new();
@@ -323,6 +373,14 @@ impl Task {
         actions
     }
 
+    /// What is wrong with it although it runs.
+    fn trouble(&self) -> Option<String> {
+        let Stage::Running { health, .. } = &self.stage else { return None };
+        let limits = self.reached.describe(&self.memo.assignment.template);
+        let troubles = Vec::from_iter(health.trouble().into_iter().chain(limits));
+        (!troubles.is_empty()).then(|| troubles.join("; "))
+    }
+
     /// The task's status, if the servers have not been told it yet.
     pub fn report(&mut self) -> Option<Action> {
         let running = |process: &Process| Phase::Running {
@@ -330,6 +388,7 @@ impl Task {
             port: process.ports.main,
             ports: process.ports.named.clone(),
             ready: self.memo.ready,
+            trouble: self.trouble(),
         };
         let phase = match &self.stage {
             _ if !self.listed => None,
@@ -338,7 +397,7 @@ impl Task {
             Stage::Exiting(exiting) if !self.memo.assignment.batch => {
                 exiting.process.as_ref().map(running)
             }
-            Stage::Launching { .. } | Stage::Exiting(_) => None,
+            Stage::Launching { .. } | Stage::Exiting(_) | Stage::Returning { .. } => None,
             Stage::Ended => self.memo.verdict.clone().map(Phase::Ended),
         }?;
         let restarts = self.memo.attempt.saturating_sub(1);
@@ -348,14 +407,5 @@ impl Task {
         }
         self.reported = Some(status.clone());
         Some(Action::Report(status))
-    }
-}
-
-fn describe(exit: &Exit) -> String {
-    match exit {
-        Exit::Code(code) => format!("exited with code {code}"),
-        Exit::Signal(signal) => format!("killed by signal {signal}"),
-        Exit::NotStarted(reason) => reason.clone(),
-        Exit::Unseen => "ended unseen: the host rebooted, or its keeper was killed".into(),
     }
 }

@@ -6,6 +6,8 @@ use tailbound_wire::Phase;
 use super::*;
 
 const DRAIN: Duration = Duration::from_secs(6);
+/// Room for one task of the default size, and not for two.
+const MEMORY: Memory = Memory::mib(1000);
 const ONE: TaskId = TaskId(1);
 
 #[derive(Default)]
@@ -66,7 +68,7 @@ fn with_check(mut task: TaskAssignment, purpose: Purpose) -> TaskAssignment {
 
 impl Host {
     fn new() -> Self {
-        let life = Lifecycle::new(Memory::mib(1024), DRAIN);
+        let life = Lifecycle::new(MEMORY, DRAIN);
         Self { life, now: Mono(1), weather: Weather::default(), version: 0, memos: BTreeMap::new() }
     }
 
@@ -80,7 +82,7 @@ impl Host {
 
     /// The same host under a new agent.
     fn restart(&mut self) {
-        self.life = Lifecycle::new(Memory::mib(1024), DRAIN);
+        self.life = Lifecycle::new(MEMORY, DRAIN);
         self.memos.iter().for_each(|(id, memo)| self.life.adopt(*id, memo.clone()));
     }
 
@@ -130,6 +132,7 @@ impl Host {
                 Action::Terminate { .. } => "terminate".into(),
                 Action::Kill { .. } => "kill".into(),
                 Action::Report(status) => match status.phase {
+                    Phase::Running { trouble: Some(trouble), .. } => trouble,
                     Phase::Running { ready, .. } => if ready { "ready" } else { "unready" }.into(),
                     phase => format!("{phase:?}"),
                 },
@@ -258,8 +261,59 @@ fn displaced_batch_work_is_gone_before_guaranteed_work_starts() {
     let batch = task(Class::BestEffort, true);
     let mut host = Host::running(&batch);
     assert_eq!(host.assign(&[&stopped(&batch), &task(Class::Guaranteed, false)]), "1 terminate");
-    assert_eq!(host.wait(1000), "1 kill");
+    assert_eq!(host.wait(9999), "");
+    assert_eq!(host.wait(1), "1 kill");
     assert_eq!(host.exited(1, Exit::Signal(9), false), "1 Ended(Stopped), 2 launch");
+}
+
+#[test]
+fn committed_work_does_not_wait_for_memory_that_it_does_not_need() {
+    let (batch, mut small) = (task(Class::BestEffort, true), task(Class::Reserved, false));
+    Arc::make_mut(&mut small.template).memory = Memory::mib(400);
+    assert_eq!(Host::running(&batch).assign(&[&stopped(&batch), &small]), "1 terminate, 2 launch");
+}
+
+#[test]
+fn an_evicted_task_has_its_whole_time_to_save_unless_it_is_filling_the_disk() {
+    let mut host = Host::running(&task(Class::BestEffort, true));
+    host.life.handle_eviction(host.now, ONE, "noisy".into());
+    assert_eq!(host.wait(0) + &host.wait(5000), "1 terminate");
+    host.life.handle_eviction(host.now, ONE, "still noisy".into());
+    assert_eq!(host.wait(3999), "");
+    host.life.handle_overflow(host.now, ONE, "too big".into());
+    assert_eq!(host.wait(1000), "1 kill");
+}
+
+#[test]
+fn any_oom_kill_fails_a_batch_task_even_if_its_agent_dies_on_removing_its_group() {
+    let batch = task(Class::BestEffort, true);
+    assert!(Host::running(&batch).exited(1, Exit::Code(0), true).contains("Failed(\"out of mem"));
+
+    let mut host = Host::running(&batch);
+    host.life.handle_limits(host.now, ONE, Reached { killed: 1, refused: 0 });
+    assert_eq!(host.wait(0), "1 terminate");
+    host.restart();
+    host.exited(1, Exit::Code(0), false);
+    assert!(host.assign(&[&batch]).contains("Failed(\"out of memory"));
+}
+
+#[test]
+fn a_host_with_an_obstacle_restarts_replicas_and_takes_no_new_task() {
+    let (service, batch) = (task(Class::Reserved, false), task(Class::BestEffort, true));
+    let mut host = Host::running(&service);
+    host.life.handle_obstacle(Some("full".into()));
+    assert_eq!(host.assign(&[&service, &service, &batch]), r#"2 Declined { reason: "full" }"#);
+    host.exited(1, Exit::Code(1), false);
+    assert_eq!(host.wait(1000), r#"1 launch, 3 Ended(Evicted("full"))"#);
+    host.life.handle_obstacle(None);
+    assert_eq!(host.wait(0), "2 launch");
+}
+
+#[test]
+fn a_batch_task_that_its_host_hindered_costs_no_retry_and_goes_back_after_a_pause() {
+    let mut host = Host::running(&task(Class::BestEffort, true));
+    assert_eq!(host.exited(1, Exit::Hindered("no port".into()), false), "");
+    assert_eq!(host.wait(1000), r#"1 Ended(Evicted("no port"))"#);
 }
 
 #[test]
@@ -285,6 +339,43 @@ fn readiness_follows_the_check_and_survives_an_agent_restart() {
     assert_eq!(host.answer(Purpose::Ready, Reply::TimedOut), "");
     assert_eq!(host.wait(1000), "1 probe Ready");
     assert_eq!(host.answer(Purpose::Ready, Reply::TimedOut), "1 unready");
+}
+
+#[test]
+fn a_ready_check_that_keeps_failing_says_why_and_seldom_changes_its_word() {
+    let mut host = Host::running(&with_check(task(Class::Reserved, false), Purpose::Ready));
+    let mut said = Vec::new();
+    for second in 0..30 {
+        said.push(host.answer(Purpose::Ready, Reply::Failed(format!("answered {second}"))));
+        host.wait(1000);
+    }
+    said.retain(|text| !text.is_empty());
+    assert_eq!(said, [5, 25].map(|at| format!("1 its `ready` check fails: answered {at}")));
+    assert_eq!(host.answer(Purpose::Ready, Reply::Passed), "1 ready");
+}
+
+#[test]
+fn a_services_killed_workers_are_told_as_they_double_and_do_not_end_it() {
+    let mut host = Host::running(&task(Class::Reserved, false));
+    let mut told = Vec::new();
+    for killed in 0..=9 {
+        host.life.handle_limits(host.now, ONE, Reached { killed, refused: 0 });
+        told.extend(host.wait(1000).starts_with("1 out of memory").then_some(killed));
+    }
+    assert_eq!(told, [1, 2, 4, 8]);
+    assert!(host.exited(1, Exit::Code(3), true).contains("exited with code 3; out of memory"));
+    host.wait(250);
+    assert_eq!(host.started(2), "1 ready");
+}
+
+#[test]
+fn an_attempt_that_outlives_its_timeout_fails_even_if_it_then_exits_cleanly() {
+    let timeout = Some(Duration::from_secs(30));
+    let mut host = Host::running(&TaskAssignment { timeout, ..task(Class::BestEffort, true) });
+    assert!(!host.life.is_at_rest());
+    assert_eq!(host.wait(29_999), "");
+    assert_eq!(host.wait(1), "1 terminate");
+    assert!(host.exited(1, Exit::Code(0), false).contains("Failed(\"timed out"));
 }
 
 #[test]

@@ -64,6 +64,8 @@ pub enum Phase {
         ports: BTreeMap<String, u16>,
         /// Whether it may get traffic.
         ready: bool,
+        /// What is wrong although it runs, for users: a failing `ready` check, or a limit reached.
+        trouble: Option<String>,
     },
     /// A replica that exited or could not start, and waits for its next try.
     Backoff {

@@ -1,44 +1,167 @@
 //! Keeps best-effort tasks from filling the disk that committed tasks also work on.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
-use tailbound_model::{Memory, TaskId};
+use rustix::fs::{FileType, Stat};
+use tailbound_model::{JobId, Memory, TaskId, counted};
 
-/// The disk is nearly full with less than a twentieth of it free, up to this much.
-const MAX_RESERVE: u64 = 4 << 30;
-/// Ending a task with a smaller folder would not help.
-const MIN_CULPRIT: u64 = 64 << 20;
+use crate::tree;
 
-/// The free space on the disk that holds `path`, if it is nearly full.
-pub fn shortage(path: &Path) -> Option<Memory> {
-    let disk = rustix::fs::statvfs(path).ok()?;
-    let free = disk.f_bavail * disk.f_frsize;
-    (free < (disk.f_blocks * disk.f_frsize / 20).min(MAX_RESERVE)).then_some(Memory(free))
+/// Each margin is this share of the disk, or the amount below if that is less.
+const SHARE: u64 = 20;
+
+/// What a disk can run out of.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Unit {
+    Bytes,
+    Files,
 }
 
-/// The task with the largest of these working folders, and why it must end. This may take long.
-pub fn culprit(folders: Vec<(TaskId, PathBuf)>, free: Memory) -> Option<(TaskId, String)> {
-    let (bytes, task) = folders.into_iter().map(|(task, folder)| (usage(folder), task)).max()?;
-    let used = Memory(bytes);
-    let reason = format!("its working folder held {used} when the host's disk had {free} left");
-    (bytes >= MIN_CULPRIT).then_some((task, reason))
-}
-
-/// Links are not followed.
-fn usage(folder: PathBuf) -> u64 {
-    let (mut bytes, mut folders) = (0, vec![folder]);
-    while let Some(folder) = folders.pop() {
-        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-            let Ok(metadata) = entry.metadata() else { continue };
-            bytes += metadata.blocks() * 512;
-            folders.extend(metadata.is_dir().then(|| entry.path()));
+impl Unit {
+    /// With less free than this, best-effort tasks that hold much are ended.
+    fn reserve(self) -> u64 {
+        match self {
+            Self::Bytes => 4 << 30,
+            Self::Files => 100_000,
         }
     }
-    bytes
+
+    /// With less free than this the disk is full, and the host takes no new task.
+    fn least_free(self) -> u64 {
+        self.reserve() / 16
+    }
+
+    /// Ending a job that holds less would not help.
+    fn least_blamed(self) -> u64 {
+        self.reserve() / 64
+    }
+
+    fn of(self, file: &Stat) -> u64 {
+        match self {
+            Self::Bytes => file.st_blocks as u64 * 512,
+            Self::Files => 1,
+        }
+    }
+
+    fn text(self, amount: u64) -> String {
+        match self {
+            Self::Bytes => Memory(amount).to_string(),
+            Self::Files => counted(amount, "file"),
+        }
+    }
+}
+
+/// A disk that is nearly full.
+#[derive(Clone, Copy, Debug)]
+pub struct Shortage {
+    device: u64,
+    unit: Unit,
+    free: u64,
+    total: u64,
+}
+
+/// Where one best-effort task keeps what its end would free.
+pub struct Holder {
+    pub task: TaskId,
+    pub job: JobId,
+    pub folders: Vec<PathBuf>,
+    pub processes: Vec<u32>,
+}
+
+impl Shortage {
+    /// What the disk that holds `path` is short of, if anything.
+    pub fn at(path: &Path) -> Option<Self> {
+        let disk = rustix::fs::statvfs(path).ok()?;
+        let stocks = [
+            (Unit::Bytes, disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize),
+            (Unit::Files, disk.f_favail, disk.f_files),
+        ];
+        let stocks = stocks.map(|(unit, free, total)| Self { device: 0, unit, free, total });
+        let worst = stocks.into_iter().filter(|it| it.lack() > 0).max_by_key(Self::is_full)?;
+        Some(Self { device: rustix::fs::stat(path).ok()?.st_dev, ..worst })
+    }
+
+    /// Why the host can take no new task, if the disk is that full.
+    pub fn obstacle(&self) -> Option<String> {
+        let left = self.unit.text(self.free);
+        self.is_full().then(|| format!("the host's disk is full, with room for {left}"))
+    }
+
+    /// Whether that many bytes of logs are worth deleting.
+    pub fn is_eased_by(&self, bytes: u64) -> bool {
+        self.is_full() && self.unit == Unit::Bytes && bytes >= self.margin(self.unit.least_blamed())
+    }
+
+    /// Whether a task that has ended can have had no real part in this, given the bytes that it
+    /// wrote anywhere. This may take long if it has many files.
+    pub fn spares(&self, holder: &Holder, written: u64) -> bool {
+        let little = self.margin(self.unit.least_blamed());
+        (self.unit == Unit::Files || written < little) && self.held_by(holder) < little
+    }
+
+    /// The tasks that must end, each with the reason: the largest of the job that holds the most,
+    /// until the disk has its reserve again. What `leaving` holds counts as free. This may take long.
+    pub fn culprits(&self, holders: &[Holder], leaving: &[Holder]) -> Vec<(TaskId, String)> {
+        let freed = leaving.iter().map(|holder| self.held_by(holder)).sum();
+        let mut lack = self.lack().saturating_sub(freed);
+        let mut jobs = BTreeMap::<JobId, Vec<(u64, TaskId)>>::new();
+        for holder in holders {
+            jobs.entry(holder.job).or_default().push((self.held_by(holder), holder.task));
+        }
+        let totals = jobs.into_values().map(|tasks| (tasks.iter().map(|it| it.0).sum(), tasks));
+        let worst = totals.filter(|it| it.0 >= self.margin(self.unit.least_blamed())).max();
+        let Some((total, mut tasks)): Option<(u64, _)> = worst else { return Vec::new() };
+        tasks.sort_unstable();
+        let (mut culprits, mut remaining) = (Vec::new(), total);
+        while let Some((held, task)) = tasks.pop()
+            && lack > 0
+            && remaining >= self.margin(self.unit.least_blamed())
+        {
+            (lack, remaining) = (lack.saturating_sub(held), remaining - held);
+            let [held, total, free] = [held, total, self.free].map(|it| self.unit.text(it));
+            let reason = format!(
+                "it held {held}, and its job {total}, when the host's disk had room for {free}"
+            );
+            culprits.push((task, reason));
+        }
+        culprits
+    }
+
+    fn margin(&self, most: u64) -> u64 {
+        most.min(self.total / SHARE)
+    }
+
+    fn lack(&self) -> u64 {
+        self.margin(self.unit.reserve()).saturating_sub(self.free)
+    }
+
+    fn is_full(&self) -> bool {
+        self.free < self.margin(self.unit.least_free())
+    }
+
+    /// In its folders, and in files that it keeps open or mapped after deleting them.
+    fn held_by(&self, holder: &Holder) -> u64 {
+        let (mut held, mut seen) = (0, BTreeSet::new());
+        let mut count = |file: &Stat| {
+            let is_new = file.st_nlink == 1 || seen.insert(file.st_ino);
+            if file.st_dev == self.device && is_new {
+                held += self.unit.of(file);
+            }
+        };
+        holder.folders.iter().for_each(|folder| tree::survey(folder, &mut count));
+        let lists = holder.processes.iter().flat_map(|pid| {
+            ["fd", "map_files"].map(|list| fs::read_dir(format!("/proc/{pid}/{list}")))
+        });
+        let open = lists.flatten().flatten().flatten();
+        let files = open.filter_map(|link| rustix::fs::stat(link.path()).ok());
+        let is_plain = |file: &Stat| FileType::from_raw_mode(file.st_mode) == FileType::RegularFile;
+        files.filter(|file| file.st_nlink == 0 && is_plain(file)).for_each(|file| count(&file));
+        held
+    }
 }
 
 #[cfg(test)]
@@ -47,20 +170,64 @@ mod tests {
 
     use super::*;
 
+    const MIB: u64 = 1 << 20;
+
+    struct Disk(tempfile::TempDir);
+
+    impl Disk {
+        /// It lacks 5 MiB of its reserve, and blames no job that holds less.
+        fn full(&self) -> Shortage {
+            let device = rustix::fs::stat(self.0.path()).unwrap().st_dev;
+            Shortage { device, unit: Unit::Bytes, free: 0, total: 100 * MIB }
+        }
+
+        fn holder(&self, task: u64, job: u64, bytes: u64) -> (Holder, fs::File) {
+            let folder = self.0.path().join(task.to_string());
+            fs::create_dir_all(folder.join("deep")).unwrap();
+            let file = fs::File::create(folder.join("deep/file")).unwrap();
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes).unwrap();
+            let (task, job) = (TaskId(task), JobId(job));
+            (Holder { task, job, folders: vec![folder], processes: Vec::new() }, file)
+        }
+
+        fn blamed(&self, holders: &[Holder], leaving: &[Holder]) -> Vec<u64> {
+            self.full().culprits(holders, leaving).into_iter().map(|(task, _)| task.0).collect()
+        }
+    }
+
     #[test]
     fn only_a_task_that_really_holds_much_is_blamed() {
-        let scratch = tempfile::tempdir().unwrap();
-        let folders = [1, 2].map(|task| (TaskId(task), scratch.path().join(task.to_string())));
-        let files = folders.clone().map(|(_, folder)| {
-            fs::create_dir_all(folder.join("deep")).unwrap();
-            fs::File::create(folder.join("deep/file")).unwrap()
-        });
-        files[0].set_len(1 << 30).unwrap();
-        std::os::unix::fs::symlink(&folders[1].1, folders[0].1.join("link")).unwrap();
-        assert_eq!(culprit(folders.to_vec(), Memory(0)), None);
+        let disk = Disk(tempfile::tempdir().unwrap());
+        let ((sparse, file), (large, _)) = (disk.holder(1, 1, 1), disk.holder(2, 2, 6 * MIB));
+        file.set_len(1 << 30).unwrap();
+        std::os::unix::fs::symlink(&large.folders[0], sparse.folders[0].join("link")).unwrap();
+        let holders = [sparse, large];
+        assert_eq!(disk.blamed(&holders[..1], &[]), [0; 0]);
+        assert_eq!(disk.blamed(&holders, &[]), [2]);
+        assert_eq!(disk.blamed(&holders, &[disk.holder(3, 3, 5 * MIB).0]), [0; 0]);
+        let spared = |holder, written| disk.full().spares(holder, written);
+        assert!(
+            spared(&holders[0], MIB) && !spared(&holders[0], 9 * MIB) && !spared(&holders[1], 0)
+        );
+    }
 
-        rustix::fs::fallocate(&files[1], FallocateFlags::empty(), 0, MIN_CULPRIT).unwrap();
-        assert_eq!(culprit(folders[..1].to_vec(), Memory(0)), None);
-        assert_eq!(culprit(folders.to_vec(), Memory(0)).unwrap().0, TaskId(2));
+    #[test]
+    fn many_small_tasks_count_together_and_only_enough_of_them_end() {
+        let disk = Disk(tempfile::tempdir().unwrap());
+        let small = (1..=6).map(|task| disk.holder(task, 1, 2 * MIB).0);
+        let holders: Vec<_> = small.chain([disk.holder(7, 2, 4 * MIB).0]).collect();
+        assert_eq!(disk.blamed(&holders, &[]), [6, 5, 4]);
+    }
+
+    #[test]
+    fn a_deleted_file_counts_while_it_is_open() {
+        let disk = Disk(tempfile::tempdir().unwrap());
+        let (mut holder, file) = disk.holder(1, 1, 6 * MIB);
+        fs::remove_file(holder.folders[0].join("deep/file")).unwrap();
+        let mut reader = std::process::Command::new("sleep").arg("60").stdin(file).spawn().unwrap();
+        holder.processes.push(reader.id());
+        let blamed = disk.blamed(&[holder], &[]);
+        reader.kill().and_then(|()| reader.wait()).unwrap();
+        assert_eq!(blamed, [1]);
     }
 }

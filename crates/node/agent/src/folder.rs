@@ -12,6 +12,7 @@
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
 //! private/tasks/TASK/run       written by the keeper
+//! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
 //! private/tasks/TASK/bundle/   its container's configuration
 //! private/logs/TASK/OFFSET     its output from that byte on
@@ -19,7 +20,7 @@
 
 use std::{
     fs::{self, DirBuilder, File, Permissions},
-    io::{self, ErrorKind},
+    io::{self, Write},
     os::{
         fd::AsRawFd,
         unix::{
@@ -31,12 +32,16 @@ use std::{
 };
 
 use anyhow::Context;
-use rustix::process::geteuid;
+use rustix::{
+    fs::{CWD, RenameFlags},
+    process::geteuid,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_model::{HostName, TaskId};
 
 /// Leads every stored value that has not changed since the first release.
 const FORMAT: u8 = 1;
+const BLOCK_BYTES: usize = 4096;
 
 /// What the keeper and a teardown need to know of the host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,7 +102,7 @@ impl Folder {
 
     /// Deletes the folder, and the default parent if no other host is left in it.
     pub fn delete(&self) -> io::Result<()> {
-        remove(&self.0)?;
+        crate::tree::remove(&self.0)?;
         if let Some(parent) = self.0.parent().filter(|parent| *parent == default_parent()) {
             let _still_in_use = fs::remove_dir(parent);
         }
@@ -254,39 +259,34 @@ pub fn decode_as<T: DeserializeOwned>(format: u8, bytes: &[u8]) -> io::Result<T>
     }
 }
 
+pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    replace(path, encode(value))
+}
+
 /// Replaces the file in one step. It is not synced: what a power cut loses describes processes that
 /// the cut has ended anyway.
-pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    fs::write(&draft, encode(value))?;
-    fs::rename(draft, path)
+///
+/// Only the first time needs room on the disk. It sets a spare file aside, which on a full disk is
+/// overwritten and swapped in. Both are padded, since a later value may be a little longer.
+pub fn replace(path: &Path, mut bytes: Vec<u8>) -> io::Result<()> {
+    bytes.resize((bytes.len() + BLOCK_BYTES / 2).next_multiple_of(BLOCK_BYTES), 0);
+    let (draft, spare) = (path.with_extension("new"), path.with_extension("spare"));
+    let kept = if spare.exists() { Ok(()) } else { overwrite(&spare, &bytes) };
+    let replaced = fs::write(&draft, &bytes).and_then(|()| fs::rename(&draft, path));
+    if replaced.is_err() && path.exists() {
+        overwrite(&spare, &bytes)?;
+        return Ok(rustix::fs::renameat_with(CWD, &spare, CWD, path, RenameFlags::EXCHANGE)?);
+    }
+    kept.and(replaced)
+}
+
+/// Writes over the start of a file, in the blocks that it already has.
+pub fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    File::options().create(true).truncate(false).write(true).open(path)?.write_all(bytes)
 }
 
 pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
     decode(&fs::read(path)?)
-}
-
-/// Deletes a folder and all in it, read-only folders too. One that is already gone is no error.
-pub fn remove(path: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        Err(error) if error.kind() == ErrorKind::PermissionDenied && !geteuid().is_root() => {
-            unprotect(path)?;
-            fs::remove_dir_all(path)
-        }
-        outcome => outcome,
-    }
-}
-
-fn unprotect(folder: &Path) -> io::Result<()> {
-    fs::set_permissions(folder, Permissions::from_mode(0o700))?;
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            unprotect(&entry.path())?;
-        }
-    }
-    Ok(())
 }
 
 /// Takes the lock at `path` until the file is dropped, or returns `None` if another process has it.

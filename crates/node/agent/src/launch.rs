@@ -2,17 +2,22 @@
 
 use std::{
     fs,
+    io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use tailbound_isolation::TaskKey;
 use tailbound_jobfile::port_variable;
-use tailbound_lifecycle::Ports;
+use tailbound_lifecycle::{Exit, Ports};
 use tailbound_model::{HostName, JobId, Secret, TaskId};
 use tailbound_wire::TaskAssignment;
 
-use crate::{container, keeper::Launch, ports::PortRange};
+use crate::{
+    container,
+    keeper::Launch,
+    ports::{Exhausted, PortRange},
+};
 
 pub const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
@@ -35,6 +40,14 @@ pub struct Launcher {
 /// The name of a task's group.
 pub fn key(task: TaskId, assignment: &TaskAssignment) -> TaskKey {
     TaskKey { task, job: assignment.job, committed: assignment.template.class.is_committed() }
+}
+
+/// What becomes of a launch that could not be readied.
+pub fn failure(error: &anyhow::Error) -> Exit {
+    let kind = error.chain().find_map(|cause| cause.downcast_ref().map(io::Error::kind));
+    let is_full = matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
+    let exit = if is_full || error.is::<Exhausted>() { Exit::Hindered } else { Exit::NotStarted };
+    exit(format!("cannot start: {error:#}"))
 }
 
 /// Whether this process may take on the jobs' user ids: root may, unless it is root only of a user

@@ -14,6 +14,7 @@
 mod accounts;
 mod container;
 mod disk;
+mod disk_watch;
 mod folder;
 mod keeper;
 mod launch;
@@ -22,10 +23,12 @@ mod metrics;
 mod options;
 mod ports;
 mod probe;
+mod record;
 mod residents;
 mod startup;
 mod supervisor;
 mod teardown;
+mod tree;
 mod uplink;
 
 use std::{path::PathBuf, process::ExitCode};

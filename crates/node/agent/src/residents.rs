@@ -4,35 +4,30 @@ use std::{
     collections::BTreeMap,
     fs::{self, DirBuilder},
     os::unix::fs::DirBuilderExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
 use tailbound_guard::{Guard, Watched};
-use tailbound_isolation::{Isolation, Signal, TaskGroup};
-use tailbound_lifecycle::{Exit, Memo, Overrun, Ports};
-use tailbound_model::{Millicores, Mono, Resources, Secret, TaskId};
+use tailbound_isolation::{Isolation, Signal, TaskGroup, TaskKey};
+use tailbound_lifecycle::{Exit, Memo, Overrun, Ports, Reached};
+use tailbound_model::{JobId, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
 
 use crate::{
     container,
+    disk::{Holder, Shortage},
     folder::{self, Folder},
     keeper::Launch,
     launch::{self, Launcher},
     logs::Retention,
     ports::{Claim, PortRange},
+    record::Record,
+    tree,
 };
 
-/// A task's `record` file. It is stored before each launch, so no process is ever without one.
-#[derive(Serialize, Deserialize)]
-struct Record {
-    memo: Memo,
-    /// Chosen at the first launch, and kept across restarts.
-    ports: Option<Ports>,
-    /// Names the task to the span receiver.
-    token: Secret,
-}
+/// Begins the name of a folder that is being deleted.
+const DISCARDED: &str = "discarded-";
 
 struct Resident {
     record: Record,
@@ -43,6 +38,10 @@ struct Resident {
     /// The CPU weight that its group is known to have.
     weight: Option<Millicores>,
     weight_failing: bool,
+    /// The bytes that its latest launch wrote, if its keeper could tell at its exit.
+    written: Option<u64>,
+    /// Whether it is being ended for what it holds on the disk.
+    overflowing: bool,
 }
 
 /// Every task that has been launched on this host and not yet forgotten.
@@ -60,9 +59,13 @@ pub struct Residents {
 impl Residents {
     /// Takes over what earlier agents left.
     pub fn recover(folder: Folder, isolation: Isolation, guard: Guard, launcher: Launcher) -> Self {
+        [folder.tasks(), folder.all_logs()]
+            .iter()
+            .flat_map(|it| discarded_in(it))
+            .for_each(discard);
         let mut residents = BTreeMap::new();
         for task in folder::numbered(&folder.tasks()).into_iter().map(TaskId) {
-            let Ok(record) = folder::load::<Record>(&folder.record(task)) else {
+            let Ok(record) = Record::load(&folder.record(task)) else {
                 discard(folder.task(task));
                 continue;
             };
@@ -97,9 +100,46 @@ impl Residents {
         self.residents.get(&task)?.record.ports.as_ref()
     }
 
-    pub fn best_effort_folders(&self) -> Vec<(TaskId, PathBuf)> {
-        let tasks = self.residents.iter().filter(|(_, resident)| !resident.group.key().committed);
-        tasks.map(|(task, _)| (*task, self.folder.work(*task))).collect()
+    /// The best-effort tasks that could be ended for room, and what is about to be deleted anyway.
+    pub fn holders(&self) -> (Vec<Holder>, Vec<Holder>) {
+        let folders = discarded_in(&self.folder.all_work()).collect();
+        let deleted = Holder { task: TaskId(0), job: JobId(0), folders, processes: Vec::new() };
+        let (mut holders, mut leaving) = (Vec::new(), vec![deleted]);
+        for resident in self.residents.values().filter(|it| !it.group.key().committed) {
+            let is_over = !resident.watched && resident.record.memo.verdict.is_some();
+            let list = if resident.overflowing || is_over { &mut leaving } else { &mut holders };
+            list.push(self.holder(resident));
+        }
+        (holders, leaving)
+    }
+
+    /// What a best-effort task that has exited holds, and the bytes that it wrote, if they are known.
+    pub fn footprint(&self, task: TaskId) -> Option<(Holder, u64)> {
+        let resident = self.residents.get(&task).filter(|it| !it.group.key().committed)?;
+        Some((self.holder(resident), resident.written?))
+    }
+
+    fn holder(&self, resident: &Resident) -> Holder {
+        let TaskKey { task, job, .. } = resident.group.key();
+        let folders =
+            [self.folder.work(task)].into_iter().chain(container::layer(&self.folder, task));
+        Holder { task, job, folders: folders.collect(), processes: resident.group.recent_pids() }
+    }
+
+    pub fn note_written(&mut self, task: TaskId, bytes: u64) {
+        self.residents.entry(task).and_modify(|resident| resident.written = Some(bytes));
+    }
+
+    pub fn note_overflow(&mut self, task: TaskId) {
+        self.residents.entry(task).and_modify(|resident| resident.overflowing = true);
+    }
+
+    /// What the task's limits have done to its present launch.
+    pub fn reached(&self, task: TaskId) -> Reached {
+        self.group(task).map_or_else(
+            |_| Reached::default(),
+            |group| Reached { killed: group.oom_kills(), refused: group.refused_forks() },
+        )
     }
 
     /// Kills what no record explains. Returns whether all of it is gone.
@@ -117,7 +157,7 @@ impl Residents {
         });
         resident.record.memo = memo;
         if resident.record.ports.is_some() {
-            folder::store(&self.folder.record(task), &resident.record)?;
+            resident.record.store(&self.folder.record(task))?;
         }
         Ok(())
     }
@@ -163,7 +203,7 @@ impl Residents {
             discard(logs);
         }
         fs::create_dir_all(self.folder.task(task))
-            .and_then(|()| folder::store(&self.folder.record(task), &resident.record))
+            .and_then(|()| resident.record.store(&self.folder.record(task)))
             .context("the host cannot store the task's record")?;
 
         let (work, user) = (self.folder.work(task), self.launcher.user(assignment.job));
@@ -172,7 +212,8 @@ impl Residents {
             .context("the host cannot make the task's working folder")?;
         let job_is_new = !resident.group.job_exists();
         resident.group.create(Resources { cpu: assignment.cpu, memory: template.memory })?;
-        resident.weight = None;
+        resident.group.limit_processes(template.max_processes)?;
+        (resident.weight, resident.written) = (None, None);
         let tracing = resident.watch(&self.guard, clock::now(), job_is_new);
         let launch = self.launcher.launch((task, attempt), &assignment, &ports, &work, tracing);
         ensure!(template.image.is_some() || !launch.command.is_empty(), "the job has no command");
@@ -235,12 +276,21 @@ impl Residents {
         }
         self.residents.remove(&task);
         self.retention.retire(clock::now(), self.folder.logs(task));
-        let _ = folder::remove(&self.folder.task(task));
+        let _ = tree::remove(&self.folder.task(task));
         discard(self.folder.work(task));
     }
 
     pub fn expire_logs(&mut self, now: Mono) {
         while let Some(logs) = self.retention.pop_expired(now) {
+            discard(logs);
+        }
+    }
+
+    /// Deletes the oldest logs of ended tasks while they take a real share of a full disk.
+    pub fn expire_logs_for(&mut self, shortage: &Shortage) {
+        while shortage.is_eased_by(self.retention.bytes())
+            && let Some(logs) = self.retention.pop_oldest()
+        {
             discard(logs);
         }
     }
@@ -256,8 +306,18 @@ impl Residents {
 
 impl Resident {
     fn new(record: Record, group: TaskGroup, claims: Vec<Claim>) -> Self {
-        let (watched, overrun, weight, weight_failing) = Default::default();
-        Self { record, group, claims, watched, overrun, weight, weight_failing }
+        let (watched, overrun, weight, weight_failing, written, overflowing) = Default::default();
+        Self {
+            record,
+            group,
+            claims,
+            watched,
+            overrun,
+            weight,
+            weight_failing,
+            written,
+            overflowing,
+        }
     }
 
     fn claim_ports(&mut self, range: PortRange) -> anyhow::Result<Ports> {
@@ -287,14 +347,23 @@ impl Resident {
     }
 }
 
-/// Deletes a folder in the background, since it may be huge. Its name is free at once.
+/// Deletes a folder in the background, since it may be huge. Its name is free at once, unless the
+/// disk has no room for another name.
 fn discard(path: PathBuf) {
-    let doomed = path.with_file_name(format!("discarded-{:016x}", rand::random::<u64>()));
-    if fs::remove_dir(&path).is_err() && fs::rename(&path, &doomed).is_ok() {
-        tokio::task::spawn_blocking(move || {
-            if let Err(error) = folder::remove(&doomed) {
-                tracing::warn!(path = %doomed.display(), %error, "cannot delete a folder");
-            }
-        });
+    if fs::remove_dir(&path).is_ok() || !path.exists() {
+        return;
     }
+    let renamed = path.with_file_name(format!("{DISCARDED}{:016x}", rand::random::<u64>()));
+    let doomed = if fs::rename(&path, &renamed).is_ok() { renamed } else { path };
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = tree::remove(&doomed) {
+            tracing::warn!(path = %doomed.display(), %error, "cannot delete a folder");
+        }
+    });
+}
+
+fn discarded_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let discarded = entries.filter(|it| it.file_name().to_string_lossy().starts_with(DISCARDED));
+    discarded.map(|entry| entry.path())
 }

@@ -17,12 +17,14 @@ use tailbound_hierarchy::Uplink;
 use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
 use tailbound_model::{TaskId, Version};
 use tailbound_transport::clock;
-use tokio::{sync::mpsc, task::JoinHandle, time::MissedTickBehavior};
+use tokio::{sync::mpsc, time::MissedTickBehavior};
 
 use crate::{
-    container, disk,
+    container,
+    disk_watch::DiskWatch,
     folder::Folder,
     keeper::{Client, Launch, Request, Run, RunState, Update},
+    launch,
     metrics::Metrics,
     probe::Prober,
     residents::Residents,
@@ -55,8 +57,7 @@ struct Supervisor {
     pulls: FuturesUnordered<Abortable<LocalBoxFuture<'static, Pulled>>>,
     /// The launches that wait for their image, and that the keeper has not heard of yet.
     pulling: BTreeMap<TaskId, AbortHandle>,
-    /// The search for the task that is filling the disk, if one is under way.
-    survey: FuturesUnordered<JoinHandle<Option<(TaskId, String)>>>,
+    disk: DiskWatch,
 }
 
 type Pulled = (TaskId, u32, anyhow::Result<Launch>);
@@ -84,8 +85,9 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
         parts.lifecycle.adopt(task, memo.clone());
     }
     let (keeper, runs) = Client::connect(&parts.folder).await?;
-    let (chores, applied, probes, pulls, pulling, survey) = Default::default();
-    let mut this = Supervisor { parts, keeper, chores, applied, probes, pulls, pulling, survey };
+    let (chores, applied, probes, pulls, pulling) = Default::default();
+    let disk = DiskWatch::new(parts.folder.clone());
+    let mut this = Supervisor { parts, keeper, chores, applied, probes, pulls, pulling, disk };
     this.handle_update(runs);
     this.parts.guard.adopted_all();
     this.parts.uplink.at_work();
@@ -102,13 +104,14 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
         tokio::select! {
             _ = ticks.tick(), if !(clear && this.parts.lifecycle.is_at_rest()) => {}
             _ = chore_ticks.tick() => this.do_chores(),
-            Some(found) = this.survey.next() => if let Ok(Some((task, reason))) = found {
+            Some(culprits) = this.disk.culprits() => for (task, reason) in culprits {
+                this.parts.residents.note_overflow(task);
                 this.parts.lifecycle.handle_overflow(clock::now(), task, reason);
             },
             update = this.keeper.next() => match update {
                 Some(update) => {
                     // A start needs this loop and the keeper, which answers a heartbeat each second.
-                    if clear {
+                    if clear && this.disk.obstacle().is_none() {
                         this.parts.uplink.at_work();
                     }
                     this.handle_update(update);
@@ -143,17 +146,12 @@ impl Supervisor {
         if self.chores.is_multiple_of(2) {
             self.keeper.send(Request::Heartbeat);
             self.parts.residents.expire_logs(clock::now());
-            self.check_disk();
+            let Parts { lifecycle, residents, .. } = &mut self.parts;
+            for (task, _) in Vec::from_iter(lifecycle.launched()) {
+                lifecycle.handle_limits(clock::now(), task, residents.reached(task));
+            }
         }
-    }
-
-    fn check_disk(&mut self) {
-        if self.survey.is_empty()
-            && let Some(free) = disk::shortage(self.parts.folder.root())
-        {
-            let folders = self.parts.residents.best_effort_folders();
-            self.survey.push(tokio::task::spawn_blocking(move || disk::culprit(folders, free)));
-        }
+        self.disk.relieve(&mut self.parts.residents);
     }
 
     async fn replace_keeper(&mut self) {
@@ -197,6 +195,7 @@ impl Supervisor {
                     "the keeper held best-effort work to the floor while we were silent"
                 );
             }
+            Update::Wrote(task, bytes) => self.parts.residents.note_written(task, bytes),
             Update::Alive => {}
         }
     }
@@ -212,7 +211,10 @@ impl Supervisor {
                 lifecycle.handle_running(clock::now(), task, attempt, process);
             }
             RunState::Exited(exit) => {
-                lifecycle.handle_exit(clock::now(), task, attempt, residents.explain(task, exit));
+                let (now, exit) = (clock::now(), residents.explain(task, exit));
+                let exit = self.disk.excuse(now, residents, task, exit);
+                lifecycle.handle_limits(now, task, residents.reached(task));
+                lifecycle.handle_exit(now, task, attempt, exit);
             }
         }
     }
@@ -224,7 +226,11 @@ impl Supervisor {
                 self.keeper.send(Request::Launch(Box::new(launch)));
             }
             Err(error) => {
-                let exit = Exit::NotStarted(format!("cannot start: {error:#}"));
+                // podman tells of a full disk only in words.
+                let exit = match (launch::failure(&error), self.disk.look(clock::now())) {
+                    (Exit::NotStarted(reason), Some(_)) => Exit::Hindered(reason),
+                    (exit, _) => exit,
+                };
                 self.parts.lifecycle.handle_exit(clock::now(), task, attempt, exit);
             }
         }
@@ -232,6 +238,7 @@ impl Supervisor {
 
     /// Carries out what is due, and whatever that makes due in turn.
     fn advance(&mut self) {
+        self.parts.lifecycle.handle_obstacle(self.disk.look(clock::now()));
         let mut again = true;
         while std::mem::take(&mut again) {
             let conditions = Measured(&self.parts.guard);

@@ -5,6 +5,7 @@ mod common;
 mod deploys;
 mod explanations;
 mod failures;
+mod programs;
 mod spans;
 mod support;
 mod tasks;

@@ -210,11 +210,11 @@ async fn logs_hide_secrets_and_can_be_followed_across_a_rotation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn displaced_batch_work_is_dead_before_committed_work_starts() {
+async fn displaced_batch_work_saves_and_is_dead_before_committed_work_starts() {
     let mut config = small_config(1);
     config.agent_args.extend(["--memory", "1GiB"].map(Into::into));
     let (cluster, scratch) = (common::start(config).await, Scratch::new());
-    let script = "trap '' TERM; echo $$ > $S/batch; exec sleep 600";
+    let script = "trap 'sleep 2; echo saved; exit' TERM; echo $$ > $S/batch; sleep 600 & wait";
     scratch
         .submit(&cluster, "batch", script, "tasks = 1\nmemory = '700MiB'\nstop_timeout = '10m'")
         .await;
@@ -223,4 +223,5 @@ async fn displaced_batch_work_is_dead_before_committed_work_starts() {
     let script = "[ -e /proc/$(cat $S/batch) ] && echo crowded || echo alone; exec sleep 600";
     scratch.submit(&cluster, "cache", script, "class = 'reserved'\nmemory = '700MiB'").await;
     assert_eq!(logs_with(&cluster, "cache", "\n").await, "alone\n");
+    logs_with(&cluster, "batch", "saved").await;
 }

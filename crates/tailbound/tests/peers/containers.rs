@@ -1,7 +1,7 @@
 //! Jobs with an `image`. These need root, podman and runc.
 
 #[path = "../hosts/support.rs"]
-mod support;
+pub mod support;
 
 use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
 
@@ -11,14 +11,19 @@ use tailbound_model::TaskState;
 
 use crate::common::{self, PROGRAM, eventually, small_config};
 
-/// An image of this machine's `sh` and `cat` and of the program under test, in podman's store.
+/// An image of this machine's `sh`, `cat` and `sleep` and of the program under test, in podman's store.
 struct Image(String);
 
 impl Image {
-    fn build() -> Self {
+    fn build(stop_signal: &str) -> Self {
         let scratch = Scratch::new();
         let root = scratch.path("root");
-        for (program, name) in [("/bin/sh", "sh"), ("/bin/cat", "cat"), (PROGRAM, "tailbound")] {
+        for (program, name) in [
+            ("/bin/sh", "sh"),
+            ("/bin/cat", "cat"),
+            ("/bin/sleep", "sleep"),
+            (PROGRAM, "tailbound"),
+        ] {
             copy(program, &root.join("bin").join(name));
             let libraries =
                 String::from_utf8(run(Command::new(program).env("LD_TRACE_LOADED_OBJECTS", "1")))
@@ -34,6 +39,7 @@ impl Image {
             archive.parent().unwrap().file_name().unwrap().to_string_lossy().to_lowercase();
         let name = format!("localhost/tailbound-test{unique}");
         let changes = [
+            &format!("--change=STOPSIGNAL {stop_signal}"),
             "--change=ENV FROM=image",
             "--change=ENV KEPT=yes",
             r#"--change=CMD ["sh", "-c", "echo $FROM $KEPT $PWD /only*; exit 3"]"#,
@@ -68,7 +74,7 @@ fn run(command: &mut Command) -> Vec<u8> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_container_runs_its_images_command_and_its_failures_are_named() {
     let cluster = common::start(small_config(1)).await;
-    let image = Image::build();
+    let image = Image::build("SIGTERM");
     let cases = [
         (image.0.as_str(), "env = { FROM = 'job' }", "exited with code 3"),
         (&image.0, "command = ['/bin/missing']", "/bin/missing: no such file"),
@@ -88,9 +94,27 @@ async fn a_container_runs_its_images_command_and_its_failures_are_named() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_container_sees_its_user_and_its_limit_and_gets_an_init_and_its_stop_signal() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let image = Image::build("SIGWINCH");
+    let script = "cat /etc/passwd /etc/group; cd /sys/fs/cgroup; \
+                  cat memory.max memory/memory.limit_in_bytes 2>&-; \
+                  orphan=$(sleep 0.1 >&- & echo $!); while [ -e /proc/$orphan ]; do sleep 0.1; done; \
+                  trap 'echo asked; exit' WINCH; echo reaped; while :; do sleep 0.1; done";
+    let fields = format!("image = '{}'\nmemory = '64MiB'\nstop_timeout = '10m'", image.0);
+    scratch.submit(&cluster, "inside", script, &fields).await;
+    let logs = logs_with(&cluster, "inside", "reaped").await;
+    let lines: Vec<_> = logs.lines().collect();
+    assert!(lines[0].starts_with("inside:x:") && lines[0].contains(":/task:"), "{logs}");
+    assert!(lines[1].starts_with("inside:x:") && lines[2] == "67108864", "{logs}");
+    cluster.client().stop("inside").await.unwrap();
+    logs_with(&cluster, "inside", "asked").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_container_is_grouped_measured_adopted_and_stopped_like_any_task() {
     let mut cluster = common::start(small_config(1)).await;
-    let image = Image::build();
+    let image = Image::build("SIGTERM");
     let job = format!(
         "name = 'web'\nimage = '{}'\ncommand = ['tailbound', 'lab', 'service']\ncpu = 0.2\n\
          promise = 'p99 < 1s at 10 rps'\nready = {{ http = '/ready' }}\nstop_timeout = '10m'",
@@ -129,7 +153,7 @@ async fn a_container_is_grouped_measured_adopted_and_stopped_like_any_task() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_container_is_throttled_and_torn_down_like_any_task() {
     let cluster = common::start(small_config(1)).await;
-    let image = Image::build();
+    let image = Image::build("SIGTERM");
     let hog = Hog::start(&cluster, &format!("image = '{}'", image.0)).await;
     hog.until_free().await;
     cluster.pause("host-1").unwrap();

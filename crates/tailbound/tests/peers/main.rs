@@ -10,6 +10,7 @@ mod chaos;
 mod containers;
 mod dashboard;
 mod discovery;
+mod full_disk;
 mod knobs;
 mod otel;
 mod python;

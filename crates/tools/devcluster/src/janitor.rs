@@ -76,9 +76,13 @@ impl Orders {
     }
 
     fn start_teardown(&self, agent: &Node) -> io::Result<Child> {
+        let mut words = agent.argv.iter().skip_while(|word| !word.starts_with("--task-dir"));
+        let flag = words.next();
+        let value = words.next().filter(|_| flag.is_some_and(|flag| !flag.contains('=')));
         process::Command::new(&self.program)
             .args(["agent-teardown", "--name", &agent.name, "--data-dir"])
             .arg(&agent.data_dir)
+            .args(flag.into_iter().chain(value))
             .process_group(0)
             .stdin(Stdio::null())
             .stdout(Stdio::null())

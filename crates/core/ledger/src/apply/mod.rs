@@ -200,6 +200,14 @@ impl Ledger {
                 user.name()
             )));
         }
+        if let AccessChange::SetSecret(_, value) = change {
+            for user in &users {
+                let fits = self.access.check_size(&user.spec().template, Some((name, value)));
+                let refuse =
+                    |excess| format!("job {} has other secrets too: {excess}", user.name());
+                fits.map_err(|excess| Refusal::Invalid(refuse(excess)))?;
+            }
+        }
         self.access.apply(change, self.version)?;
         users.iter().flat_map(|job| job.live.values()).for_each(|host| self.reassign(*host));
         Ok(())

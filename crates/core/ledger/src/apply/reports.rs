@@ -51,9 +51,19 @@ impl Ledger {
             Phase::Declined { reason } => {
                 self.record(self.task_event(EventKind::Declined, &task).because(&**reason));
             }
+            Phase::Running { trouble: Some(trouble), .. } if task.trouble() != Some(trouble) => {
+                self.record(self.task_event(EventKind::Unhealthy, &task).because(&**trouble));
+            }
             Phase::Backoff { .. } | Phase::Running { .. } => {}
         }
-        let now = self.stamp.steady;
+        // News of trouble alone must not put off a rollout's deadline.
+        let state = |phase: &Phase| match phase {
+            Phase::Running { pid, ready, .. } => Some((*pid, *ready)),
+            _ => None,
+        };
+        let before = task.phase.as_ref().and_then(state).filter(|_| task.restarts == restarts);
+        let now =
+            if before.is_some() && before == state(phase) { task.since } else { self.stamp.steady };
         self.edit_task(TaskRef { host, task: task.id }, |task| {
             (task.phase, task.restarts, task.since) = (Some(phase.clone()), restarts, now);
         });

@@ -92,6 +92,8 @@ kinds! {
     TaskFailed = "task_failed",
     /// A host would not start a task on its own measurements.
     Declined = "declined",
+    /// A running task fails its `ready` check, or has reached a limit.
+    Unhealthy = "unhealthy",
     /// A host cut this best-effort job, or all of them if none is named.
     Throttled = "throttled",
     /// A host lifted a cut.

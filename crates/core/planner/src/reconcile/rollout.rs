@@ -102,7 +102,8 @@ fn failure(survey: &Survey, roster: &Roster, replica: &Replica) -> Option<String
         let cause = task.trouble().unwrap_or("it keeps exiting");
         Some(format!("{} failed {} times: {cause}", place(), task.restarts))
     } else if overdue && !replica.is_ready() {
-        Some(format!("{} was not ready after {} s", place(), deadline.as_secs()))
+        let cause = task.trouble().map(|trouble| format!(": {trouble}")).unwrap_or_default();
+        Some(format!("{} was not ready after {} s{cause}", place(), deadline.as_secs()))
     } else if replaces && !roster.was_breaching && replica.is_breaching() {
         Some(format!("the new version breaks the promise: {}", describe(replica)))
     } else if replaces && overdue && !roster.is_proven(survey, replica) && awaited(roster, replica)

@@ -256,7 +256,13 @@ impl World {
                 _ if !program.starts => Phase::Backoff { reason: "exit code 1".into() },
                 (_, Some(true)) => Phase::Ended(Ending::Succeeded),
                 (_, Some(false)) => Phase::Ended(Ending::Failed("exit code 1".into())),
-                _ => Phase::Running { pid: None, port: 80, ports: BTreeMap::new(), ready: true },
+                _ => Phase::Running {
+                    pid: None,
+                    port: 80,
+                    ports: BTreeMap::new(),
+                    ready: true,
+                    trouble: None,
+                },
             };
             TaskStatus { task: id, phase, restarts: if program.starts { 0 } else { 3 } }
         });

@@ -98,7 +98,8 @@ impl Tasks {
                     self.tasks.insert(id, Some(self.start(now, wanted)));
                     let ports = wanted.template.ports.keys().map(|name| (name.clone(), PORT));
                     let ports = ports.collect();
-                    let running = Phase::Running { pid: None, port: PORT, ports, ready: true };
+                    let running =
+                        Phase::Running { pid: None, port: PORT, ports, ready: true, trouble: None };
                     changes.push(status(id, running));
                 }
             }

@@ -12,6 +12,7 @@ use std::{
     ffi::OsStr,
     fs,
     io::ErrorKind,
+    path::PathBuf,
     process::{Command, Output, Stdio},
     time::Duration,
 };
@@ -22,14 +23,13 @@ use serde::Deserialize;
 pub use signal::target as stop_signal;
 use tailbound_model::{Secret, TaskId};
 
-use crate::{
-    folder::{self, Folder},
-    keeper::Launch,
-    launch::PATH,
-};
+use crate::{folder::Folder, keeper::Launch, launch::PATH, tree};
 
 /// A pull that takes longer has hung.
 const PULL_LIMIT: Duration = Duration::from_secs(15 * 60);
+
+/// In the bundle: a link to where the container's changes to its image are kept.
+const LAYER: &str = "layer";
 
 /// With these prefixes podman would read a file on the host, as root.
 const LOCAL_TRANSPORTS: [&str; 8] = [
@@ -89,15 +89,19 @@ pub async fn prepare(folder: &Folder, image: &str, launch: Launch) -> anyhow::Re
     let created = tokio::time::timeout(PULL_LIMIT, podman(&create)).await;
     created.context("the pull timed out")?.with_context(|| format!("cannot get {image}"))?;
     let root = podman(&["mount", &name]).await?;
-    let id = podman(&["container", "inspect", "--format={{.Image}}", &name]).await?;
-    let [Inspection { config }] = serde_json::from_str(&podman(&["image", "inspect", &id]).await?)?;
+    let format = "--format={{.Image}} {{index .GraphDriver.Data `UpperDir`}}";
+    let facts = podman(&["container", "inspect", format, &name]).await?;
+    // A storage driver with no layers makes a whole copy.
+    let (id, layer) = facts.split_once(' ').unwrap_or((&facts, &root));
+    let [Inspection { config }] = serde_json::from_str(&podman(&["image", "inspect", id]).await?)?;
 
     let bundle = folder.bundle(task);
-    folder::remove(&bundle)?;
+    tree::remove(&bundle)?;
     fs::create_dir(&bundle)?;
     signal::remember(&bundle, config.stop_signal.as_deref())?;
     bundle::write_accounts(&bundle, &root, &launch, user)?;
     let spec = bundle::spec(&bundle, &root, config, &launch, user, &folder.work(task))?;
+    std::os::unix::fs::symlink(layer, bundle.join(LAYER))?;
     fs::write(bundle.join("config.json"), spec.to_string())?;
     let bundle = bundle.display();
     let command = [
@@ -119,6 +123,11 @@ pub async fn prepare(folder: &Folder, image: &str, launch: Launch) -> anyhow::Re
         environment: [("PATH".into(), Secret::new(PATH))].into(),
         ..launch
     })
+}
+
+/// The folder that holds what the task has written over its image, if it has one.
+pub fn layer(folder: &Folder, task: TaskId) -> Option<PathBuf> {
+    fs::read_link(folder.bundle(task).join(LAYER)).ok()
 }
 
 /// Why runc could not start the task's container, if it could not.

@@ -59,7 +59,8 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
     rustix::process::setrlimit(Resource::Nofile, open_files())?;
 
     let Some(lock) = folder::try_lock(&folder.keeper_lock())? else { return Ok(()) };
-    fs::write(folder.keeper_lock(), folder::encode(&Identity::of(rustix::process::getpid())?))?;
+    let identity = Identity::of(rustix::process::getpid())?;
+    folder::overwrite(&folder.keeper_lock(), &folder::encode(&identity))?;
     // systemd-tmpfiles does not clean a folder that is locked.
     let root = fs::File::open(folder.root())?;
     root.lock_shared()?;
@@ -155,7 +156,7 @@ impl Keeper {
             .and_then(|setup| crate::ports::set_aside(setup.otlp_port))
             .ok();
         let (mut outgoing, requests) = protocol::split(stream);
-        // It holds two updates for each task at most, and one for each heartbeat and each lifted floor.
+        // It holds three updates for each task at most, and one for each heartbeat and each lifted floor.
         let (updates, mut queue) = mpsc::unbounded_channel();
         tokio::task::spawn_local(async move {
             while let Some(update) = queue.recv().await

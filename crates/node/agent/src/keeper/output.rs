@@ -3,10 +3,17 @@
 //! The two share a FIFO that the task holds open for reading as well as writing. So it never gets
 //! SIGPIPE when its keeper is killed, and the next keeper picks up the stream by name.
 
-use std::{io, os::fd::OwnedFd, path::Path, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    io,
+    os::fd::OwnedFd,
+    path::Path,
+    time::Duration,
+};
 
 use rustix::fs::{CWD, Mode, OFlags};
-use tailbound_model::Secret;
+use tailbound_model::{Memory, Mono, Secret};
+use tailbound_transport::clock;
 use tokio::net::unix::pipe;
 
 use crate::logs::{Redactor, Writer};
@@ -14,14 +21,22 @@ use crate::logs::{Redactor, Writer};
 const READ_BYTES: usize = 32 << 10;
 /// Room for a service's output while the keeper is away.
 const SERVICE_PIPE_BYTES: usize = 1 << 20;
-/// Copying a log costs the keeper CPU and disk that no throttle reaches, so best-effort tasks wait
-/// this long for each full read: 16 MiB a second at most.
-const BEST_EFFORT_PAUSE: Duration = Duration::from_millis(2);
+/// Copying a log costs the keeper CPU and disk that no throttle reaches, so all best-effort tasks
+/// together get one full read in this time: 16 MiB a second.
+const FULL_READ: Duration = Duration::from_millis(2);
+/// A short read costs nearly as much CPU.
+const SHORT_READ: Duration = Duration::from_micros(500);
+/// However many tasks print, none waits longer for its turn.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// Makes a fresh FIFO at `path`, and opens the task's end.
 pub fn create(path: &Path, user: Option<u32>, committed: bool) -> io::Result<OwnedFd> {
-    let _ = std::fs::remove_file(path);
-    rustix::fs::mkfifoat(CWD, path, Mode::RUSR | Mode::WUSR)?;
+    let draft = path.with_extension("new");
+    let _ = std::fs::remove_file(&draft);
+    let made = rustix::fs::mkfifoat(CWD, &draft, Mode::RUSR | Mode::WUSR)
+        .and_then(|()| rustix::fs::rename(&draft, path));
+    // On a full disk, the last launch's will do.
+    made.or_else(|error| if path.exists() { Ok(()) } else { Err(error) })?;
     let end = rustix::fs::open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
     // Programs that log to /dev/stdout open the FIFO anew, as their own user.
     std::os::unix::fs::fchown(&end, user, user)?;
@@ -32,21 +47,103 @@ pub fn create(path: &Path, user: Option<u32>, committed: bool) -> io::Result<Own
     Ok(end)
 }
 
-/// Copies from `source` until every process of the task has closed it.
-pub async fn copy(source: pipe::Receiver, mut log: Writer, secrets: &[Secret], paced: bool) {
-    let mut redactor = Redactor::new(secrets.iter().map(Secret::expose));
-    // On a full disk output is dropped: blocking the task would be worse.
-    while source.readable().await.is_ok() {
-        let mut bytes = Vec::with_capacity(READ_BYTES);
-        match source.try_read_buf(&mut bytes) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
-            Ok(0) | Err(_) => break,
-            Ok(_) => drop(log.append(&redactor.feed(&bytes))),
-        }
-        if paced && bytes.len() >= READ_BYTES {
-            tokio::time::sleep(BEST_EFFORT_PAUSE).await;
-        }
-        tokio::task::yield_now().await;
+/// Gives best-effort tasks their turns, first come first served.
+#[derive(Default)]
+pub struct Pace {
+    free_at: Cell<Mono>,
+}
+
+impl Pace {
+    /// How long a task must wait after reading so many bytes.
+    fn charge(&self, now: Mono, bytes: usize) -> Duration {
+        let cost = (FULL_READ * bytes as u32 / READ_BYTES as u32).max(SHORT_READ);
+        let wait = (self.free_at.get().since(now) + cost).min(LONGEST_WAIT);
+        self.free_at.set(now + wait);
+        wait
     }
-    drop(log.append(&redactor.finish()));
+}
+
+/// The way from one launch's FIFO to the log.
+pub struct Copier {
+    source: pipe::Receiver,
+    sink: RefCell<Sink>,
+}
+
+struct Sink {
+    redactor: Redactor,
+    log: Writer,
+    /// Bytes that the disk had no room for, and that the log does not mention yet.
+    lost: u64,
+}
+
+impl Copier {
+    pub fn open(fifo: &Path, log: Writer, secrets: &[Secret]) -> io::Result<Self> {
+        let source = pipe::OpenOptions::new().open_receiver(fifo)?;
+        let redactor = Redactor::new(secrets.iter().map(Secret::expose));
+        Ok(Self { source, sink: RefCell::new(Sink { redactor, log, lost: 0 }) })
+    }
+
+    /// Copies until every process of the task has closed the FIFO.
+    pub async fn run(&self, pace: Option<&Pace>) {
+        while self.source.readable().await.is_ok() {
+            let bytes = match self.source.try_io(|| self.copy()) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
+                Ok(0) | Err(_) => return,
+                Ok(bytes) => bytes,
+            };
+            match pace {
+                Some(pace) => tokio::time::sleep(pace.charge(clock::now(), bytes)).await,
+                None => tokio::task::yield_now().await,
+            }
+        }
+    }
+
+    /// Copies at once all that has been written, so that the log is whole when an exit is told.
+    pub fn drain(&self) {
+        for _ in 0..=SERVICE_PIPE_BYTES / READ_BYTES {
+            let Ok(1..) = self.copy() else { return };
+        }
+    }
+
+    fn copy(&self) -> io::Result<usize> {
+        let mut bytes = Vec::with_capacity(READ_BYTES);
+        let length = rustix::io::read(&self.source, rustix::buffer::spare_capacity(&mut bytes))?;
+        let sink = &mut *self.sink.borrow_mut();
+        let shown = if length == 0 { sink.redactor.finish() } else { sink.redactor.feed(&bytes) };
+        sink.append(&shown);
+        Ok(length)
+    }
+}
+
+impl Sink {
+    /// On a full disk output is dropped: blocking the task would be worse.
+    fn append(&mut self, bytes: &[u8]) {
+        if self.lost > 0 {
+            let lost = Memory(self.lost);
+            let note = format!("\n[up to {lost} of output did not fit on the host's disk]\n");
+            if self.log.append(note.as_bytes()).is_ok() {
+                self.lost = 0;
+            }
+        }
+        if self.lost > 0 || self.log.append(bytes).is_err() {
+            self.lost += bytes.len() as u64;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thirty_floods_share_what_one_would_get() {
+        for tasks in [1, 30] {
+            let (pace, mut due, mut bytes) = (Pace::default(), vec![Mono(0); tasks], 0);
+            while let Some(next) = due.iter_mut().min().filter(|next| next.0 < 10_000_000_000) {
+                *next = *next + pace.charge(*next, READ_BYTES);
+                bytes += READ_BYTES;
+            }
+            assert!((150 << 20..=160 << 20).contains(&bytes), "{tasks} tasks: {bytes} in 10 s");
+        }
+    }
 }

@@ -61,11 +61,19 @@ impl Identity {
     }
 }
 
-/// Waits for the process to end, and tells how it did if that can be known.
-pub async fn wait(handle: OwnedFd) -> io::Result<Exit> {
+/// The bytes that a process and the children it has awaited wrote to anything.
+pub fn written_by(pid: u32) -> Option<u64> {
+    let counts = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("wchar: "))?.parse().ok()
+}
+
+/// Waits for the process to end, and tells how it did if that can be known. `last_look` is called
+/// while it is still in `/proc`.
+pub async fn wait(handle: OwnedFd, last_look: impl FnOnce()) -> io::Result<Exit> {
     // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
     let handle = unsafe { AsyncFd::register(handle) }?;
     handle.readable().await?.retain_ready();
+    last_look();
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
     let (code, signal) = match rustix::process::waitid(WaitId::PidFd(handle.as_fd()), options) {
         Ok(Some(status)) => (status.exit_status(), status.terminating_signal()),

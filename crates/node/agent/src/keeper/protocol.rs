@@ -16,7 +16,7 @@ use tokio_util::{
 use crate::folder::{decode_as, encode_as};
 
 /// Leads every message. Raise it whenever an agent must not go on with an older keeper.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub enum Update {
     /// The first message: every task's latest launch. Any launch that is missing never happened.
     Runs(BTreeMap<TaskId, Run>),
     Run(TaskId, Run),
+    /// Comes just before an exit: the bytes that the process and the children it awaited wrote.
+    Wrote(TaskId, u64),
     Alive,
     /// The keeper applied the floor, and has lifted it now that the guard is at work again.
     LiftedFloor,

@@ -1,6 +1,12 @@
 //! The keeper's tasks: it starts them, sees them end, and writes both down for its successor.
 
-use std::{cell::RefCell, collections::BTreeMap, io, os::fd::OwnedFd, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    io,
+    os::fd::OwnedFd,
+    rc::{Rc, Weak},
+};
 
 use serde::{Deserialize, Serialize};
 use tailbound_isolation::Isolation;
@@ -9,13 +15,13 @@ use tailbound_model::{Mono, Secret, TaskId};
 use tailbound_transport::clock;
 use tokio::{
     io::AsyncReadExt,
-    net::{UnixStream, unix::pipe},
+    net::UnixStream,
     sync::mpsc,
     task::{JoinHandle, spawn_local},
 };
 
 use super::{
-    output,
+    output::{self, Copier, Pace},
     process::{self, Identity},
     protocol::{Launch, Run, RunState, Update},
     spawn,
@@ -35,6 +41,8 @@ struct Stored {
     committed: bool,
 }
 
+type Copying = (Weak<Copier>, JoinHandle<()>);
+
 /// A cheap handle, shared by the futures that watch each process.
 #[derive(Clone)]
 pub struct Runs(Rc<Shared>);
@@ -43,16 +51,17 @@ struct Shared {
     folder: Folder,
     isolation: Isolation,
     runs: RefCell<BTreeMap<TaskId, Stored>>,
-    copiers: RefCell<BTreeMap<TaskId, JoinHandle<()>>>,
-    /// Each launch sends two updates at most, and the agent awaits them before it launches more.
+    copiers: RefCell<BTreeMap<TaskId, Copying>>,
+    pace: Pace,
+    /// Each launch sends three updates at most, and the agent awaits them before it launches more.
     agent: RefCell<Option<mpsc::UnboundedSender<Update>>>,
 }
 
 impl Runs {
     /// Takes over whatever an earlier keeper left.
     pub fn recover(folder: Folder, isolation: Isolation) -> Self {
-        let (runs, copiers, agent) = Default::default();
-        let this = Self(Rc::new(Shared { folder, isolation, runs, copiers, agent }));
+        let (runs, copiers, pace, agent) = Default::default();
+        let this = Self(Rc::new(Shared { folder, isolation, runs, copiers, pace, agent }));
         for task in folder::numbered(&this.0.folder.tasks()).into_iter().map(TaskId) {
             let Ok(mut stored) = folder::load::<Stored>(&this.0.folder.run(task)) else { continue };
             if !matches!(stored.run.state, RunState::Exited(_)) {
@@ -102,7 +111,7 @@ impl Runs {
         self.0.runs.borrow_mut().insert(task, stored);
         // SAFETY: passed on to the caller.
         if let Err(error) = unsafe { self.fork(launch) } {
-            let exit = Exit::NotStarted(format!("cannot start a process: {error}"));
+            let exit = crate::launch::failure(&anyhow::Error::from(error).context("no process"));
             self.update(task, attempt, RunState::Exited(exit));
         }
     }
@@ -155,25 +164,32 @@ impl Runs {
             if let Ok(handle) =
                 rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty())
             {
-                spawn_local(process::wait(handle));
+                spawn_local(process::wait(handle, || ()));
             }
         })
     }
 
     fn copy_output(&self, task: TaskId, secrets: &[Secret], committed: bool) -> io::Result<()> {
-        let source = pipe::OpenOptions::new().open_receiver(self.0.folder.output(task))?;
-        let (log, secrets) = (Writer::new(self.0.folder.logs(task)), secrets.to_vec());
+        let log = Writer::new(self.0.folder.logs(task));
+        let copier = Rc::new(Copier::open(&self.0.folder.output(task), log, secrets)?);
+        let (handle, shared) = (Rc::downgrade(&copier), self.0.clone());
         let earlier = self.0.copiers.borrow_mut().remove(&task);
-        let copier = spawn_local(async move {
-            // The last launch's output comes first, unless a process that escaped holds it open.
-            if let Some(mut earlier) = earlier {
-                let _ = tokio::time::timeout(std::time::Duration::from_secs(1), &mut earlier).await;
-                earlier.abort();
+        let copying = spawn_local(async move {
+            // The last launch's output comes first. A process that escaped may hold it open.
+            if let Some((earlier, copying)) = earlier {
+                earlier.upgrade().inspect(|earlier| earlier.drain());
+                copying.abort();
             }
-            output::copy(source, log, &secrets, !committed).await;
+            copier.run((!committed).then_some(&shared.pace)).await;
         });
-        self.0.copiers.borrow_mut().insert(task, copier);
+        self.0.copiers.borrow_mut().insert(task, (handle, copying));
         Ok(())
+    }
+
+    fn tell(&self, update: Update) {
+        if let Some(agent) = &*self.0.agent.borrow() {
+            let _gone = agent.send(update);
+        }
     }
 
     async fn watch(self, task: TaskId, attempt: u32, handle: OwnedFd, failure: Option<UnixStream>) {
@@ -185,7 +201,14 @@ impl Runs {
                 self.update(task, attempt, running);
             }
         }
-        let exit = process::wait(handle).await.unwrap_or(Exit::Unseen);
+        let pid = self.0.runs.borrow().get(&task).and_then(|it| Some(it.process.as_ref()?.pid));
+        let mut written = None;
+        let exit = process::wait(handle, || written = pid.and_then(process::written_by)).await;
+        let exit = exit.unwrap_or(Exit::Unseen);
+        if let Some(copier) = self.0.copiers.borrow().get(&task).and_then(|it| it.0.upgrade()) {
+            copier.drain();
+        }
+        written.inspect(|bytes| self.tell(Update::Wrote(task, *bytes)));
         let exit = if reason.is_empty() { exit } else { Exit::NotStarted(reason) };
         self.update(task, attempt, RunState::Exited(exit));
     }
@@ -202,9 +225,7 @@ impl Runs {
         {
             tracing::warn!(%task, %error, "cannot store an exit");
         }
-        if let Some(agent) = &*self.0.agent.borrow() {
-            let _ = agent.send(Update::Run(task, stored.run.clone()));
-        }
+        self.tell(Update::Run(task, stored.run.clone()));
     }
 }
 
@@ -224,5 +245,20 @@ impl Stored {
 
     fn running(&self) -> Option<RunState> {
         Some(RunState::Running { pid: self.process.as_ref()?.pid, started: self.started })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Written by a keeper of version 0.1.0, which the next must dismiss and succeed.
+    #[test]
+    fn a_run_and_a_keepers_identity_of_format_1_are_read() {
+        let stored = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1");
+        let run: Stored = folder::load(&stored.join("run")).unwrap();
+        assert_eq!((run.run.attempt, run.process.unwrap().pid), (1, 22397));
+        assert!(run.committed && run.secrets == [Secret::new("hunter22")]);
+        assert!(folder::load::<Identity>(&stored.join("identity")).unwrap().pid < 22397);
     }
 }

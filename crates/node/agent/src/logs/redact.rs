@@ -1,6 +1,6 @@
 //! Keeps a task's secrets out of its log.
 
-use aho_corasick::{AhoCorasick, MatchKind};
+use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 
 const MASK: &[u8] = b"[secret]";
 
@@ -17,7 +17,11 @@ impl Redactor {
         // A secret read from a file often ends in a newline that the program trims.
         let secrets: Vec<String> =
             secrets.map(str::trim).filter(|secret| !secret.is_empty()).map(Into::into).collect();
-        let finder = AhoCorasick::builder().match_kind(MatchKind::LeftmostLongest).build(&secrets);
+        // The default kind takes hundreds of bytes of memory for each byte of a secret.
+        let finder = AhoCorasick::builder()
+            .kind(Some(AhoCorasickKind::ContiguousNFA))
+            .match_kind(MatchKind::LeftmostLongest)
+            .build(&secrets);
         Self { secrets, finder: finder.expect("secrets are short"), held: Vec::new() }
     }
 
@@ -35,7 +39,7 @@ impl Redactor {
     }
 
     /// Returns what was held back, once the stream has ended.
-    pub fn finish(mut self) -> Vec<u8> {
+    pub fn finish(&mut self) -> Vec<u8> {
         self.release(self.held.len())
     }
 

@@ -32,11 +32,21 @@ impl Retention {
         self.bytes = self.ended.iter().map(|(.., bytes)| bytes).sum();
     }
 
+    /// What all of them take on the disk.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// The next folder to delete, if any is due.
     pub fn pop_expired(&mut self, now: Mono) -> Option<PathBuf> {
         let full = self.ended.len() > MAX_TASKS || self.bytes > MAX_BYTES;
-        let (_, folder, bytes) =
-            self.ended.pop_front_if(|(ended, ..)| full || now.since(*ended) > KEEP_FOR)?;
+        let is_due = full || now.since(self.ended.front()?.0) > KEEP_FOR;
+        is_due.then(|| self.pop_oldest())?
+    }
+
+    /// The oldest folder, due or not.
+    pub fn pop_oldest(&mut self) -> Option<PathBuf> {
+        let (_, folder, bytes) = self.ended.pop_front()?;
         self.bytes -= bytes;
         Some(folder)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tailbound_api::{Finding, RolloutState, TaskCounts};
 use tailbound_ledger::{Host, Job, Task};
-use tailbound_model::{Class, HostName, MAX_MEASUREMENT_AGE, counted, grouped};
+use tailbound_model::{Class, HostName, MAX_MEASUREMENT_AGE, TaskState, counted, grouped};
 use tailbound_planner::Survey;
 use tailbound_wire::{Digest, Resident, Tail, Throttle};
 
@@ -95,7 +95,9 @@ fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
 fn of_task(survey: &Survey, job: &Job, task: &Task, host: &Host, in_full: bool) -> Option<String> {
     let id = task.id;
     if let Some(trouble) = task.trouble() {
-        return Some(format!("task {id} is not running: {trouble}"));
+        let runs = task.state(host) == TaskState::Running;
+        let state = if runs { "runs, but" } else { "is not running:" };
+        return Some(format!("task {id} {state} {trouble}"));
     }
     let (age, digest) = survey.age(host).zip(survey.digest(host))?;
     if age > MAX_MEASUREMENT_AGE {

@@ -1,0 +1,126 @@
+//! A host whose task folder is on a small disk that fills up. These need root.
+
+use std::{fs, io::Write, path::PathBuf};
+
+use rustix::mount::{self, MountFlags, UnmountFlags};
+use tailbound_devcluster::Cluster;
+use tailbound_model::TaskState;
+
+use crate::{
+    common::{self, eventually, small_config},
+    containers::support::*,
+};
+
+struct Disk(PathBuf);
+
+impl Disk {
+    fn mount(scratch: &Scratch) -> Self {
+        let path = scratch.path("disk");
+        fs::create_dir(&path).unwrap();
+        let options = c"size=64m,nr_inodes=4000,mode=755";
+        mount::mount("tmpfs", &path, "tmpfs", MountFlags::empty(), options).unwrap();
+        Self(path)
+    }
+
+    async fn host(&self) -> Cluster {
+        let mut config = small_config(1);
+        config.agent_args.push(format!("--task-dir={}/tasks", self.0.display()));
+        common::start(config).await
+    }
+
+    /// Takes every block and every inode that is free.
+    fn fill(&self) {
+        let filler = self.0.join("filler");
+        fs::create_dir_all(&filler).unwrap();
+        let mut file =
+            fs::File::options().create(true).append(true).open(filler.join("0")).unwrap();
+        while file.write_all(&[1; 4096]).is_ok() {}
+        (1..).find(|name| fs::File::create(filler.join(name.to_string())).is_err());
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        let _ = mount::unmount(&self.0, UnmountFlags::DETACH);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_a_full_disk_exits_are_seen_replicas_restart_and_new_work_waits_at_no_cost() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let mut cluster = disk.host().await;
+    let gate = "until [ -e $S/go ]; do sleep 0.1; done";
+    let service = "while :; do echo alive; sleep 0.1; done";
+    scratch.submit(&cluster, "service", service, "class = 'reserved'").await;
+    scratch.submit(&cluster, "ending", gate, "tasks = 1").await;
+    scratch.submit(&cluster, "writer", &format!("{gate}; echo result > out"), "tasks = 1").await;
+    let service = ready_task(&cluster, "service").await;
+    for job in ["ending", "writer"] {
+        task_in(&cluster, job, TaskState::Running).await;
+    }
+
+    disk.fill();
+    scratch.touch("go");
+    scratch.submit(&cluster, "later", "echo result > out", "tasks = 3").await;
+    task_in(&cluster, "ending", TaskState::Succeeded).await;
+    let excused = task_in(&cluster, "writer", TaskState::Stopped).await.reason.unwrap();
+    assert!(excused.contains("while the host's disk was full"), "{excused}");
+    disk.fill();
+    kill(service.pid.unwrap()).await;
+    let service = task_where(&cluster, "service", |task| task.ready && task.restarts == 1).await;
+
+    disk.fill();
+    cluster.kill("host-1").unwrap();
+    kill(keeper_of(&service)).await;
+    kill(service.pid.unwrap()).await;
+    cluster.restart("host-1").unwrap();
+    task_where(&cluster, "service", |task| task.ready && task.restarts == 2).await;
+    let promise = common::job(&cluster, "name = 'new'\nclass = 'reserved'\ncommand = ['true']");
+    eventually("a refusal", async || {
+        let refusal = cluster.client().plan(&promise).await.ok()?;
+        format!("{refusal:?}").contains("check its disk").then_some(())
+    })
+    .await;
+    assert_eq!(cluster.client().cluster().await.unwrap().tasks.succeeded, 1);
+
+    fs::remove_dir_all(disk.0.join("filler")).unwrap();
+    let all =
+        async || Some(cluster.client().cluster().await.ok()?.tasks).filter(|it| it.succeeded == 5);
+    assert_eq!(eventually("every task to succeed", all).await.failed, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_fills_the_disk_fails_however_it_does_so() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let cluster = disk.host().await;
+    scratch.submit(&cluster, "bystander", "echo small > file; exec sleep 600", "tasks = 1").await;
+    let bystander = task_in(&cluster, "bystander", TaskState::Running).await;
+    let fillers = [
+        ("unlinked", 1, "exec 3>f; rm f; cat /dev/zero >&3; exec sleep 600"),
+        (
+            "small",
+            30,
+            "until [ -e $S/go ]; do sleep 0.2; done; head -c 3M /dev/zero >f; exec sleep 600",
+        ),
+        ("files", 1, "seq 5000 | xargs touch 2>&-; exec sleep 600"),
+        ("exits", 1, "cat /dev/zero >f"),
+    ];
+    for (job, tasks, script) in fillers {
+        let fields = format!("tasks = {tasks}\nmemory = '128MiB'");
+        let command =
+            format!("command = ['sh', '-c', 'S={}; {script}']", scratch.path("").display());
+        common::submit(&cluster, &format!("name = '{job}'\ncpu = 0.01\n{command}\n{fields}")).await;
+        if job == "small" {
+            common::ready_tasks(&cluster, job, tasks).await;
+            scratch.touch("go");
+        }
+        let reason = task_in(&cluster, job, TaskState::Failed).await.reason.unwrap();
+        assert!(reason.contains("the host's disk") || job == "exits", "{job}: {reason}");
+        cluster.client().stop(job).await.unwrap();
+        let work = work_folder(&bystander).parent().unwrap().to_owned();
+        eventually("room", async || (fs::read_dir(&work).ok()?.count() == 1).then_some(())).await;
+    }
+    assert_eq!(task_in(&cluster, "bystander", TaskState::Running).await.pid, bystander.pid);
+}
