@@ -35,6 +35,12 @@ pub trait StateMachine:
     /// Tells a restored state its new epoch. A new cluster is in epoch 0.
     fn begin_epoch(&mut self, epoch: u64);
 
+    /// The index of the last entry that took something out of the state which must not stay on the
+    /// disk, or 0. Each replica then soon rewrites its files without the entries up to there.
+    fn erased_at(&self) -> u64 {
+        0
+    }
+
     /// Reads the state in a snapshot or backup of disk format 1.
     fn decode_format_1(state: &[u8]) -> postcard::Result<Self> {
         postcard::from_bytes(state)
@@ -60,6 +66,7 @@ pub struct Applied<S> {
 pub(crate) trait Replicated: Send + Sync {
     fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>>;
     fn publish(&self, version: Version);
+    fn erased_at(&self) -> u64;
     fn duplicate(&self) -> Box<dyn Replicated>;
     fn save(&self, to: &Snapshots, epoch: u64, meta: SnapshotMeta) -> io::Result<SnapshotData>;
     /// Returns the snapshot's state and epoch.
@@ -95,6 +102,10 @@ impl<S: StateMachine> Replicated for Watched<S> {
         if version > self.watchers.borrow().version {
             self.watchers.send_replace(Applied { version, state: self.state.clone() });
         }
+    }
+
+    fn erased_at(&self) -> u64 {
+        self.state.erased_at()
     }
 
     fn duplicate(&self) -> Box<dyn Replicated> {
@@ -143,6 +154,7 @@ impl Machine {
     pub fn publish(&self) {
         if let Some(last) = self.meta.last_log_id {
             self.state.publish(Version { epoch: self.epoch, index: last.index });
+            self.snapshots.note_erased(self.state.erased_at());
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, io, time::Duration};
 
 use openraft::{ServerState, async_runtime::WatchReceiver};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Leader,
@@ -15,12 +15,17 @@ use crate::{
 
 const TICK: Duration = Duration::from_millis(100);
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
+/// The rest after a scrub, as a multiple of the time that it took. A script that changes secrets
+/// without a pause then takes a twentieth of one thread.
+const SCRUB_REST: u32 = 20;
+const LONGEST_SCRUB_REST: Duration = Duration::from_secs(30);
 
 /// Returns the storage failure that stopped it.
 pub(crate) async fn run(replica: &Replica, session: &Session, raft: &Raft) -> io::Error {
     tokio::select! {
         error = follow_raft(replica, session, raft) => error,
         Err(error) = tend_disk(replica, session, raft) => error,
+        Err(error) = scrub(session, raft) => error,
         never = step_aside_when_full(replica, session, raft) => match never {},
     }
 }
@@ -65,6 +70,24 @@ async fn tend_disk(replica: &Replica, session: &Session, raft: &Raft) -> io::Res
             }
         }
         let _ = timeout(TICK, record.changed()).await;
+    }
+}
+
+/// Takes what the state has erased off the disk: out of the snapshot, and then out of the log.
+async fn scrub(session: &Session, raft: &Raft) -> io::Result<Infallible> {
+    let mut traces_from = session.log.traces_from().await?;
+    loop {
+        let (erased_at, began) = (session.snapshots.erased_at(), Instant::now());
+        if erased_at >= traces_from.max(1) && session.check_room().is_ok() {
+            compact(raft, erased_at).await?;
+            // Raft tells of a purge before it has asked the log for it.
+            while session.log.marks().held().start <= erased_at {
+                sleep(TICK).await;
+            }
+            session.log.scrub().await?;
+            traces_from = session.log.traces_from().await?;
+        }
+        sleep((began.elapsed() * SCRUB_REST).clamp(TICK, LONGEST_SCRUB_REST)).await;
     }
 }
 

@@ -7,6 +7,7 @@
 //! it had never used, and the same log would take more and more of the disk.
 
 use std::{
+    fs::{self, File},
     io,
     ops::Range,
     panic,
@@ -17,7 +18,11 @@ use std::{
 use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{FORMAT, sealed::check_format, snapshot::DUE_AFTER_BYTES};
+use super::{
+    FORMAT,
+    sealed::{STAGING_PREFIX, check_format},
+    snapshot::DUE_AFTER_BYTES,
+};
 use crate::{
     StorageError,
     raft_types::{Entry, LogId, Vote, entry_bytes},
@@ -25,6 +30,8 @@ use crate::{
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const MARKS: TableDefinition<(), &[u8]> = TableDefinition::new("marks");
+/// The first index of which the file may hold any trace. Without the table, that is 0.
+const TRACES_FROM: TableDefinition<(), u64> = TableDefinition::new("traces_from");
 /// Recent entries are served from the log's own cache, so redb needs little.
 const PAGE_CACHE_BYTES: usize = 4 << 20;
 /// Room for the entries between two snapshots, those kept behind the first, and those that come
@@ -100,6 +107,42 @@ impl Database {
             Ok((database, marks))
         })
         .unwrap_or_else(|_| Err(StorageError::damaged(path, "its structure is unreadable")))
+    }
+
+    /// Replaces the file with one that never held the purged entries. Deleting them would not do:
+    /// redb leaves a freed page as it is.
+    pub fn rewrite(&mut self) -> Result<(), StorageError> {
+        let marks = self.read_marks()?;
+        let staged = self.path.with_file_name(format!("{STAGING_PREFIX}-log"));
+        let mut unread = marks.held();
+        let redb = redb::Builder::new().set_cache_size(PAGE_CACHE_BYTES).create(&staged);
+        let copy = Self::new(&staged, redb.map_err(|error| classify(&staged, error))?);
+        copy.attempt(|redb| {
+            let transaction = redb.begin_write()?;
+            transaction.open_table(TRACES_FROM)?.insert((), unread.start)?;
+            Ok(transaction.commit()?)
+        })?;
+        loop {
+            let entries = self.read(unread.clone(), PAGE_CACHE_BYTES)?;
+            let count = entries.len() as u64;
+            copy.write(&[Edit::Append(entries)], &marks, true)?;
+            unread.start += count;
+            if count == 0 || unread.is_empty() {
+                break;
+            }
+        }
+        fs::rename(&staged, &self.path)
+            .and_then(|()| File::open(self.path.with_file_name(""))?.sync_all())
+            .map_err(StorageError::io(&self.path))?;
+        (self.redb, self.stored_bytes) = (copy.redb, copy.stored_bytes);
+        Ok(())
+    }
+
+    pub fn traces_from(&self) -> Result<u64, StorageError> {
+        self.attempt(|redb| match redb.begin_read()?.open_table(TRACES_FROM) {
+            Err(redb::TableError::TableDoesNotExist(_)) => Ok(0),
+            table => Ok(table?.get(())?.map_or(0, |index| index.value())),
+        })
     }
 
     fn read_marks(&self) -> Result<Marks, StorageError> {
@@ -305,6 +348,26 @@ mod tests {
             }
         }
         assert!(disk[disk.len() - 1] < disk[0] + RING / 8, "{disk:?}");
+    }
+
+    #[test]
+    fn a_rewrite_keeps_the_held_entries_and_no_trace_of_the_others() {
+        let mut rig = Rig::new();
+        let holds = |rig: &Rig, index: u8| {
+            let file = fs::read(&rig.database.path).unwrap();
+            file.chunks(500).any(|chunk| chunk == [index; 500])
+        };
+        let entries: Vec<_> = (0..100).map(|index| entry(1, index, 100_000)).collect();
+        (rig.marks.purged, rig.marks.last) = (Some(entries[9].log_id), Some(entries[99].log_id));
+        rig.database.ring_bytes = u64::MAX;
+        rig.database.write(&[Edit::Append(entries)], &rig.marks, false).unwrap();
+        assert!(holds(&rig, 9) && rig.database.traces_from().unwrap() == 0);
+
+        rig.database.rewrite().unwrap();
+        rig.append(20_000);
+        let rig = rig.reopen();
+        assert!(!holds(&rig, 9) && holds(&rig, 10) && rig.database.traces_from().unwrap() == 10);
+        assert_eq!(rig.database.read(rig.marks.held(), usize::MAX).unwrap().len(), 90 + 16);
     }
 
     #[test]

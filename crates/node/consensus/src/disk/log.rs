@@ -110,6 +110,31 @@ impl Log {
         Instant::now() < *self.shared.voting_until.lock()
     }
 
+    /// The first index of which the file may hold any trace.
+    pub async fn traces_from(&self) -> io::Result<u64> {
+        self.with_database(|database| database.traces_from()).await
+    }
+
+    /// Rewrites the file without the entries that were purged so far. Writes wait meanwhile.
+    pub async fn scrub(&self) -> io::Result<()> {
+        self.persist(|_| None).await?;
+        self.with_database(Database::rewrite).await
+    }
+
+    async fn with_database<T: Send + 'static>(
+        &self,
+        work: fn(&mut Database) -> Result<T, StorageError>,
+    ) -> io::Result<T> {
+        let shared = self.shared.clone();
+        spawn_blocking(move || {
+            let mut database = shared.database.write();
+            // What a failure leaves of the file is for the next opening to find out.
+            let outcome = work(database.as_mut().ok_or_else(closed)?);
+            Ok(outcome.inspect_err(|_| *database = None)?)
+        })
+        .await?
+    }
+
     fn submit(
         &self,
         change: impl FnOnce(&mut Cache) -> Option<Edit>,

@@ -85,6 +85,8 @@ pub(crate) struct Snapshots {
     rotten: AtomicBool,
     /// The size of the entries applied since the last snapshot was begun.
     uncovered_bytes: AtomicU64,
+    /// See [`StateMachine::erased_at`].
+    erased_at: AtomicU64,
 }
 
 impl Snapshots {
@@ -97,6 +99,7 @@ impl Snapshots {
             replacing: Mutex::new(()),
             rotten: false.into(),
             uncovered_bytes: 0.into(),
+            erased_at: 0.into(),
         };
         let file = match file {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(snapshots),
@@ -127,6 +130,14 @@ impl Snapshots {
 
     pub fn note_covered(&self) {
         self.uncovered_bytes.store(0, Ordering::Relaxed);
+    }
+
+    pub fn note_erased(&self, index: u64) {
+        self.erased_at.store(index, Ordering::Relaxed);
+    }
+
+    pub fn erased_at(&self) -> u64 {
+        self.erased_at.load(Ordering::Relaxed)
     }
 
     /// Whether the log has outgrown the snapshot, or the file has failed its checksum.
