@@ -10,7 +10,7 @@ inputs! {
     /// The query of `GET /v1/jobs`.
     #[derive(Default)]
     pub struct JobQuery {
-        /// Also list the jobs that were stopped in the last ten minutes.
+        /// Also list the jobs that were stopped, and those of which only the record is left.
         pub all: Option<bool>,
         /// The `next` of the previous answer.
         pub page: Option<String>,
@@ -171,7 +171,16 @@ bodies! {
         pub spec: serde_json::Value,
         /// The latest change of version, if there was one.
         pub rollout: Option<Rollout>,
-        /// One page of tasks, in order of id.
+        /// When it ran out of tasks, if it has.
+        #[serde(default)]
+        pub ended: Option<f64>,
+        /// The indexes of this run that failed with no retry left, as in `1,4-7`.
+        #[serde(default)]
+        pub failed_indexes: String,
+        /// The hosts on which tasks of this run or version have ended.
+        #[serde(default)]
+        pub hosts: Vec<HostName>,
+        /// One page of tasks, in order of id. Ten minutes after a job's end, only a few are left.
         pub tasks: Vec<Task>,
         /// Pass this as `page` for the rest.
         #[serde(default, skip_serializing_if = "Option::is_none")]

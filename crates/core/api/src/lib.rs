@@ -28,6 +28,7 @@ mod events;
 mod hosts;
 mod jobs;
 mod observe;
+mod volumes;
 
 pub use access::*;
 pub use cluster::*;
@@ -36,6 +37,7 @@ pub use events::*;
 pub use hosts::*;
 pub use jobs::*;
 pub use observe::*;
+pub use volumes::*;
 
 /// The header that makes a write safe to repeat.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{TaskId, Version};
-use tailbound_wire::{Assignment, TaskAssignment};
+use tailbound_wire::{Assignment, TaskAssignment, VolumeId};
 
 /// It names its predecessor, so it can be applied to nothing else.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -11,6 +11,8 @@ pub struct AssignmentDiff {
     pub(crate) version: Version,
     changed: Vec<(TaskId, TaskAssignment)>,
     removed: Vec<TaskId>,
+    /// All of them: they are few, and soon done.
+    removals: Vec<VolumeId>,
 }
 
 impl AssignmentDiff {
@@ -21,13 +23,15 @@ impl AssignmentDiff {
             version: new.version,
             changed: changed.map(|(id, task)| (*id, task.clone())).collect(),
             removed: old.tasks.keys().filter(|id| !new.tasks.contains_key(id)).copied().collect(),
+            removals: new.removals.clone(),
         }
     }
 
     /// The later assignment, if `held` is the earlier one.
     pub(crate) fn apply(self, held: &Assignment) -> Option<Assignment> {
         (held.version == self.base).then(|| {
-            let mut next = Assignment { version: self.version, ..held.clone() };
+            let mut next =
+                Assignment { version: self.version, removals: self.removals, ..held.clone() };
             self.removed.iter().for_each(|id| drop(next.tasks.remove(id)));
             next.tasks.extend(self.changed);
             next

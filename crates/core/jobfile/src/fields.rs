@@ -41,7 +41,7 @@ pub(crate) const JOB: &[Field] = &[
     field("command", Kind::List, "The program and its arguments. ${PORT} expands; no shell is involved.").known_as(&["cmd", "args", "entrypoint", "exec"]),
     field("image", Kind::Text, "An OCI image to run the command in.").known_as(&["container"]),
     field("promise", Kind::Text, "Makes the job guaranteed: \"p99 under 25 ms at 8,000 requests per second\".").known_as(&["slo", "sla", "latency", "target"]),
-    field("class", Kind::Choice(&["guaranteed", "reserved", "best-effort"]), "Guaranteed if there is a promise, else best-effort unless set to reserved.").known_as(&["qos"]),
+    field("class", Kind::Choice(&["guaranteed", "reserved", "best-effort"]), "Guaranteed if there is a promise, reserved if there are volumes, else best-effort unless set to reserved.").known_as(&["qos"]),
     field("replicas", Kind::Count(1, MAX_REPLICAS), "Copies that keep running. Default 1.").known_as(&["count", "instances", "scale"]),
     field("max_replicas", Kind::Count(1, MAX_REPLICAS), "The scheduler may add replicas up to this. By default it adds none."),
     field("tasks", Kind::Count(1, MAX_TASKS), "In place of replicas: a batch job of this many tasks that run to completion.").known_as(&["completions", "parallelism"]),

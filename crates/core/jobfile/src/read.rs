@@ -101,7 +101,11 @@ fn batch(job: &Fields, tasks: &Node) -> Result<Shape, Error> {
 fn replace(node: &Node, template: &Template) -> Result<Option<Replace>, Error> {
     let order =
         node.parse(|text| match text.to_lowercase().replace(['-', '_', ' '], "").as_str() {
-            "stopfirst" => Ok(Replace::StopFirst),
+            "stopfirst" if template.class.is_committed() => Ok(Replace::StopFirst),
+            "stopfirst" => {
+                Err("best-effort work may run twice whenever it is moved; add class = \"reserved\""
+                    .into())
+            }
             "startfirst" if template.volumes.is_empty() => Ok(Replace::StartFirst),
             "startfirst" => {
                 Err("two copies of a replica would share its volumes; remove this".into())

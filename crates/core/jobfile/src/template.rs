@@ -69,9 +69,21 @@ pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
     if let (Some(spans), None) = (job.get("spans"), &promise) {
         return Err(spans.error("only a promise measures spans; add `promise` or remove this"));
     }
+    let class = match (class(job.get("class"), promise.is_some())?, job.get("class")) {
+        (class, _) if class.is_committed() || volumes.is_empty() || job.get("tasks").is_some() => {
+            class
+        }
+        (_, None) => Class::Reserved,
+        (_, Some(node)) => {
+            return Err(node.error(
+                "best-effort work is moved and evicted, which a replica with `volumes` cannot be; \
+                 remove `class`, which makes it reserved",
+            ));
+        }
+    };
     let time = |key| job.read(key, |node| duration(node, Duration::ZERO));
     Ok(Template {
-        class: class(job.get("class"), promise.is_some())?,
+        class,
         promise,
         spans: job.read("spans", spans)?.unwrap_or(defaults.spans),
         command,

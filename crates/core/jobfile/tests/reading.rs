@@ -88,6 +88,8 @@ fn fields_that_cannot_work_say_why() {
         ("volumes = ['data']\nenv = { VOLUME_DATA = '/x' }", "set for each task"),
         ("volumes = ['data']\ntasks = 2", "is for services"),
         ("env = { DIR = '${VOLUME_DATA}/db' }", "add volumes = [\"data\"]"),
+        ("volumes = ['data']\nclass = 'best-effort'", "makes it reserved"),
+        ("replace = 'stop-first'", "add class = "),
         ("priority = 1", "is for batch jobs"),
         ("tasks = 1\npriority = 'high'", "a whole number"),
         ("tasks = 1\ntimeout = 0", "leave it out"),
@@ -293,7 +295,12 @@ fn the_schema_has_exactly_the_fields_that_are_written() {
     let batch = with("tasks = 2\nschedule = '@daily'\npriority = 1\ntimeout = '1h'").unwrap();
     let mut written = to_json(&parse(FULL).unwrap()).as_object().unwrap().clone();
     written.extend(to_json(&batch).as_object().unwrap().clone());
-    written.extend(to_json(&with("replace = 'stop-first'").unwrap()).as_object().unwrap().clone());
+    written.extend(
+        to_json(&with("class = 'reserved'\nreplace = 'start-first'").unwrap())
+            .as_object()
+            .unwrap()
+            .clone(),
+    );
     let mut written: Vec<&String> = written.keys().collect();
     let schema = schema();
     let mut described: Vec<&String> = schema["properties"].as_object().unwrap().keys().collect();

@@ -140,7 +140,8 @@ impl Asker {
     fn dismissal(self, ledger: &Ledger) -> Option<Reply> {
         ledger.access().revocation(&self.host).filter(|revocation| revocation.barred)?;
         let (version, incarnation) = (ledger.version(), self.incarnation);
-        let nothing = Assignment { version, incarnation, tasks: Default::default() };
+        let nothing =
+            Assignment { version, incarnation, tasks: Default::default(), removals: Vec::new() };
         Some(Reply::Dismiss(self.host, nothing))
     }
 }

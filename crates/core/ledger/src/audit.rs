@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tailbound_model::{Resources, TaskState};
 
-use crate::{Host, Intent, Ledger, Task};
+use crate::{Host, Intent, Ledger, Task, VolumeRole};
 
 fn ensure(holds: bool, problem: impl FnOnce() -> String) -> Result<(), String> {
     if holds { Ok(()) } else { Err(problem()) }
@@ -22,6 +22,7 @@ impl Ledger {
                         && job.templates.contains_key(&task.revision)
                 });
                 ensure(listed, || format!("task {} is missing from its job", task.id))?;
+                self.audit_succession(task)?;
                 placed += u64::from(task.state(host) == TaskState::Placed);
                 running += u64::from(task.state(host) == TaskState::Running);
                 on_hosts += 1;
@@ -50,6 +51,24 @@ impl Ledger {
             format!("{counts:?} should be {queued} queued, {placed} placed and {running} running")
         })
     }
+
+    fn audit_succession(&self, task: &Task) -> Result<(), String> {
+        let (job, id) = (&self.jobs[&task.job], task.id);
+        if let Intent::Wait(awaited) = task.intent {
+            return ensure(job.live.contains_key(&awaited), || {
+                format!("task {id} waits for nothing")
+            });
+        }
+        let Some(volume) = job.volume_of(task) else { return Ok(()) };
+        let volume = self.volumes.get(&volume, task.host);
+        let volume =
+            volume.ok_or_else(|| format!("the volumes of task {id} are not on its host"))?;
+        let started = self.users_of(volume).filter(|task| !matches!(task.intent, Intent::Wait(_)));
+        ensure(started.count() == 1, || format!("task {id} shares its volumes"))?;
+        ensure(volume.role == VolumeRole::Home || task.is_stopping(), || {
+            format!("task {id} runs on volumes that its replica has left")
+        })
+    }
 }
 
 fn audit_books(host: &Host) -> Result<(), String> {
@@ -65,9 +84,10 @@ fn audit_books(host: &Host) -> Result<(), String> {
     })?;
     let covered = |task: &Task| match task.intent {
         _ if !task.class.is_committed() => task.charge == Resources::default(),
+        _ if task.charge == task.size => true,
         Intent::Wait(predecessor) => (host.tasks.get(&predecessor))
             .is_some_and(|predecessor| task.size.fits(task.charge + predecessor.charge)),
-        Intent::Run | Intent::Stop(_) => task.charge == task.size,
+        Intent::Run | Intent::Stop(_) => false,
     };
     ensure(tasks().all(|task| covered(task)), || format!("a task on {name} is not paid for"))
 }

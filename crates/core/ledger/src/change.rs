@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, JobName, JobSpec, Millicores, Profile, TaskId};
 use tailbound_wire::{Hello, Report};
 
-use crate::{AccessChange, Afterwards, HostId, Ledger, NoRoom, Refusal, RequestKey, Stamp};
+use crate::{
+    AccessChange, Afterwards, HostId, Ledger, NoRoom, Refusal, RequestKey, Stamp, VolumeOrder,
+};
 
 /// One log entry. Its commands succeed or fail one by one, but after a conflict only
 /// those that rest on no plan are applied. An empty entry only advances the clock.
@@ -81,6 +83,10 @@ pub enum Change {
     SetDraining { host: HostId, draining: bool },
     /// Frees everything on a host, and fences its agent.
     Forget(HostId),
+    /// Puts back an ended job of which only the record is left, so that other changes can name it.
+    Revive(JobName),
+    /// Removes, abandons or moves volumes of the job with this name, which may be long gone.
+    Volumes(JobName, VolumeOrder),
     /// Changes tokens, secrets or the certificate authority.
     Access(AccessChange),
     /// Changes nothing, and conflicts unless these ids stand for what the command's author foresaw.
@@ -108,9 +114,10 @@ impl Change {
             | Self::Learn { job, .. }
             | Self::Publish { job, .. }
             | Self::Dispatch { job, .. } => (Some(*job), [None; 2]),
-            Self::Grant(Grant { job, host, inherits, replaces, .. }) => {
-                (Some(*job), [inherits.map(|task| TaskRef { host: *host, task }), *replaces])
-            }
+            Self::Grant(Grant { job, host, inherits, follows, replaces, .. }) => (
+                Some(*job),
+                [inherits.map(|task| TaskRef { host: *host, task }), follows.or(*replaces)],
+            ),
             Self::Resize { task, .. } | Self::StopTask { task, .. } => (None, [Some(*task), None]),
             Self::Drive(task) => (None, [Some(*task), None]),
             Self::Declare(_)
@@ -120,6 +127,8 @@ impl Change {
             | Self::SetLost { .. }
             | Self::SetDraining { .. }
             | Self::Forget(_)
+            | Self::Revive(_)
+            | Self::Volumes(..)
             | Self::Access(_)
             | Self::RefuseRoom { .. }
             | Self::Expect(_) => (None, [None; 2]),
@@ -198,6 +207,9 @@ pub struct Grant {
     pub measurement_age_ms: u32,
     /// An outgoing replica on the same host. The new one takes over its room once it has ended.
     pub inherits: Option<TaskId>,
+    /// In place of that: a replica on any host. The new one has room of its own, but starts only
+    /// once that one has ended.
+    pub follows: Option<TaskRef>,
     /// A replica that leaves once the new one is ready.
     pub replaces: Option<TaskRef>,
     /// Why, unless it is part of a client's request.

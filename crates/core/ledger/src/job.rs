@@ -9,7 +9,7 @@ use tailbound_model::{
     TaskId, Template, UnixMillis,
 };
 
-use crate::{HostId, Queued, Steady, Task, history::Chains, queue::Queue};
+use crate::{HostId, Queued, Run, Steady, Task, history::Chains, queue::Queue};
 
 /// A job that is running, or ended recently.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +44,9 @@ pub struct Job {
     pub succeeded: u64,
     /// Tasks that failed, with no retry left, in the same time.
     pub failed: u64,
+    /// Which those were, and where its tasks ran.
+    #[serde(default)]
+    pub run: Arc<Run>,
     /// When its schedule last came due, or was set.
     pub scheduled: UnixMillis,
     /// The services that it was shown to hurt.

@@ -22,11 +22,13 @@ mod job;
 mod keys;
 mod outcome;
 mod queue;
+mod records;
 mod specs;
 mod state;
 mod stored;
 mod task;
 mod time;
+mod volumes;
 
 pub use access::{Access, AccessChange, Revocation, Role, Token};
 pub use change::{Cause, Change, Command, Declaration, Entry, Foreseen, Grant, TaskRef};
@@ -40,7 +42,9 @@ pub use outcome::{
     Conflict, Displaced, Exclusion, NoRoom, Obstacle, Outcome, Placement, Receipt, Refusal,
 };
 pub use queue::Queued;
+pub use records::{MAX_RECORDS, RECORD_RETENTION, Run};
 pub use state::{Ledger, TaskCounts};
 pub use stored::Stored;
 pub use task::{Afterwards, Intent, Task, Trial};
 pub use time::{Stamp, Steady};
+pub use volumes::{Volume, VolumeOrder, VolumeRole};

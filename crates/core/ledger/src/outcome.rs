@@ -92,6 +92,9 @@ pub enum Refusal {
     /// The sender is not the host's registered agent.
     #[error("this start of the agent was replaced or forgotten; restart the agent to rejoin")]
     Fenced,
+    /// This job or replica has none.
+    #[error("{0} has no volumes; `tailbound volume list` shows those there are")]
+    NoVolumes(String),
 }
 
 /// Why not every replica fits.

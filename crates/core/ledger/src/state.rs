@@ -8,7 +8,8 @@ use tailbound_model::{HostName, JobId, JobName, Secret, Version};
 
 use crate::{
     Access, Event, EventRef, Host, HostId, Job, Outcome, RequestKey, Stamp, Standing, Steady, Task,
-    TaskRef, Topic, events::EventLog, history::History, keys::Keys,
+    TaskRef, Topic, events::EventLog, history::History, keys::Keys, records::Records,
+    volumes::Volumes,
 };
 
 /// An epoch is named by the Unix millisecond of its restore, and numbers jobs and tasks from this
@@ -46,6 +47,16 @@ pub struct Ledger {
     pub(crate) events: EventLog,
     pub(crate) keys: Keys,
     pub(crate) access: Access,
+    /// The index of the last entry after which the value of some secret was no longer held.
+    #[serde(default)]
+    pub(crate) erased_at: u64,
+    #[serde(default)]
+    pub(crate) records: Records,
+    #[serde(default)]
+    pub(crate) volumes: Volumes,
+    /// The jobs that format 1 held. Their user ids were made from their ids, and stay as they were.
+    #[serde(default)]
+    pub(crate) first_ids: OrdMap<JobName, JobId>,
     /// The sum of every job's [`Job::spec_bytes`].
     #[serde(skip)]
     pub(crate) spec_bytes: u64,

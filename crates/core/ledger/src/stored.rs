@@ -51,6 +51,14 @@ impl Stored {
         }
     }
 
+    /// The index of the last entry that may have left a secret's value on the disk and nowhere else.
+    pub fn erased_at(&self) -> u64 {
+        match &self.0 {
+            Stage::Current(ledger) => ledger.erased_at,
+            Stage::Format1(..) => 0,
+        }
+    }
+
     /// The ledger, to change. No entry of format 1 can follow.
     pub fn ledger_mut(&mut self) -> &mut Ledger {
         if let Stage::Format1(..) = self.0 {
@@ -69,5 +77,8 @@ fn upgrade(then: &format1::Ledger) -> Ledger {
         let (at, key, outcome): (Steady, RequestKey, Outcome) = carry_over(&key);
         ledger.keys.remember(at, key, &outcome);
     }
+    ledger.first_ids = ledger.job_ids.clone();
+    ledger.erased_at = ledger.version.index;
+    ledger.begin_records();
     ledger
 }

@@ -34,6 +34,10 @@ pub struct Task {
     pub intent: Intent,
     /// Whether a replacement was granted so that it can leave its host.
     pub leaving: bool,
+    /// The task that was granted to follow it. That one may have been ended since.
+    pub successor: Option<TaskRef>,
+    /// The serial of the folder on its host that holds its volumes.
+    pub volume: Option<u64>,
     /// What its host last reported, if anything.
     pub phase: Option<Phase>,
     /// How often its host has restarted it.
@@ -70,7 +74,7 @@ pub enum Trial {
 /// What the servers want of a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Intent {
-    /// Start when this task on the same host has ended. The host is not told until then.
+    /// Start when this task of the same job has ended. The host is not told until then.
     Wait(TaskId),
     /// Run.
     Run,

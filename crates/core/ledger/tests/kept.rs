@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tailbound_ledger::{
-    Cause, Change, Command, Declaration, Entry, FINISHED_RETENTION, HostId, Ledger, Outcome,
-    Receipt, Refusal, RequestKey, Stamp, Steady, Transaction,
+    Cause, Change, Command, Declaration, Entry, FINISHED_RETENTION, HostId, Ledger, MAX_RECORDS,
+    Outcome, Receipt, Refusal, RequestKey, Stamp, Steady, Transaction,
 };
 use tailbound_model::{
     Class, Incarnation, JobSpec, Memory, Millicores, Resources, Shape, Template, UnixMillis,
@@ -114,21 +114,37 @@ fn template_of(mib: u64, class: Class) -> Arc<Template> {
 fn an_ended_job_and_its_tasks_take_little() {
     let job = Cluster::new().churn(RETAINED_SECONDS, 1);
     let task = (Cluster::new().churn(RETAINED_SECONDS, 101) - job) / 100;
-    assert!(job < 1700 && task < 48, "{job} bytes a job, {task} a task");
+    assert!(job < 2400 && task < 48, "{job} bytes a job, {task} a task");
 }
 
 #[test]
-fn after_ten_minutes_a_job_adds_only_its_key_and_its_event() {
+fn after_ten_minutes_a_job_adds_only_its_record_its_key_and_its_event() {
     const SECONDS: u64 = 3 * 3600;
     let mut cluster = Cluster::new();
     cluster.churn(3600, 5);
     let stored_before = cluster.stored().len();
     let memory = cluster.churn(SECONDS, 5);
     let disk = (cluster.stored().len() - stored_before) as u64 / SECONDS;
-    assert!(memory < 60 && disk < 55, "{memory} bytes of memory, {disk} of disk");
+    assert!(memory < 600 && disk < 320, "{memory} bytes of memory, {disk} of disk");
     assert_eq!(cluster.ledger.job_count() as u64, RETAINED_SECONDS);
     assert_eq!(cluster.ledger.counts().succeeded, (3600 + SECONDS) * 5);
     cluster.ledger.audit().unwrap();
+}
+
+#[test]
+fn past_the_most_records_the_oldest_make_way() {
+    let (mut cluster, template) = (Cluster::new(), Arc::new(Template::new(vec!["true".into()])));
+    let names: Vec<_> = (0..MAX_RECORDS + 1000).map(|number| format!("job-{number}")).collect();
+    for name in &names {
+        let declare = Change::Declare(cluster.declaration(name, &template, batch(1)));
+        let changes = vec![declare, Change::StopJob(cluster.ledger.next_job_id())];
+        cluster.accept(Command { key: None, changes });
+        cluster.second += 1;
+    }
+    cluster.second += RETAINED_SECONDS;
+    cluster.accept(Command { key: None, changes: Vec::new() });
+    let kept = names.iter().map(|name| cluster.ledger.has_only_record(name));
+    assert!(kept.eq((0..names.len()).map(|number| number >= 1000)));
 }
 
 #[test]

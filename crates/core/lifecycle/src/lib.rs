@@ -161,8 +161,13 @@ impl Lifecycle {
         if self.assignment.as_ref().is_some_and(|held| held.version > assignment.version) {
             return;
         }
+        let held_epoch = self.assignment.as_ref().map(|held| held.version.epoch);
         for (id, task) in &mut self.tasks {
             task.assign(assignment.tasks.get(id));
+            // Servers that were restored from a backup have lost what they confirmed after it.
+            if held_epoch != Some(assignment.version.epoch) {
+                task.report_again();
+            }
         }
         self.assignment = Some(assignment);
     }
@@ -269,13 +274,14 @@ impl Lifecycle {
 
     fn choose_launches(&mut self, now: Mono, host: &impl Conditions) -> Vec<TaskId> {
         let crowded = self.make_room(now);
+        let rivalled = self.rivalled(now);
         let mut chosen = Vec::new();
         for committed in [true, false] {
             let in_lane = |task: &Task| task.class().is_committed() == committed;
             let busy = self.tasks.values().filter(|task| in_lane(task) && task.holds_slot(now));
             let mut free = MAX_LAUNCHES.saturating_sub(busy.count());
             for (id, task) in &mut self.tasks {
-                if free == 0 || !in_lane(task) || !task.is_due(now) {
+                if free == 0 || !in_lane(task) || !task.is_due(now) || rivalled.contains(id) {
                     continue;
                 }
                 // A restart is no new load on the host, so only first launches are questioned.
@@ -299,6 +305,17 @@ impl Lifecycle {
             }
         }
         chosen
+    }
+
+    /// The tasks that are due while another copy of their replica is still here. The servers see to
+    /// that order, except after a restore, when they know nothing of the copy.
+    fn rivalled(&self, now: Mono) -> Vec<TaskId> {
+        let due =
+            self.tasks.iter().filter(|(_, task)| task.class().is_committed() && task.is_due(now));
+        let rivalled = due.filter(|(id, task)| {
+            self.tasks.iter().any(|(other_id, other)| other_id != *id && task.must_wait_for(other))
+        });
+        rivalled.map(|(id, _)| *id).collect()
     }
 
     /// Whether new committed work must wait for displaced tasks to give up their memory. If so,

@@ -162,11 +162,25 @@ impl Task {
         let entry = entry.filter(|entry| {
             (entry.job, entry.index, &entry.job_name) == (held.job, held.index, &held.job_name)
                 && entry.template == held.template
+                && entry.volume.as_ref().map(|it| &it.id) == held.volume.as_ref().map(|it| &it.id)
         });
         self.listed = entry.is_some();
         if let Some(entry) = entry {
             self.memo.assignment = entry.clone();
         }
+    }
+
+    /// Whether `other` may have a process in this task's place, and they must not run together.
+    pub fn must_wait_for(&self, other: &Task) -> bool {
+        let (own, theirs) = (&self.memo.assignment, &other.memo.assignment);
+        let shares_volumes = own.volume.is_some() && theirs.volume.is_some();
+        (own.index, &own.job_name) == (theirs.index, &theirs.job_name)
+            && !matches!(other.stage, Stage::Waiting { .. } | Stage::Ended)
+            && (shares_volumes || !other.listed && self.class() == Class::Reserved)
+    }
+
+    pub fn report_again(&mut self) {
+        self.reported = None;
     }
 
     pub fn decline(&mut self, reason: String) {

@@ -46,6 +46,8 @@ fn task(class: Class, batch: bool) -> TaskAssignment {
         count: 1,
         batch,
         timeout: None,
+        volume: None,
+        first_id: None,
         load_test: None,
         cpu: Millicores(1000),
         template: Arc::new(Template { class, ..Template::new(vec!["run".into()]) }),
@@ -90,6 +92,7 @@ impl Host {
     fn assign(&mut self, tasks: &[&TaskAssignment]) -> String {
         self.version += 1;
         self.life.handle_assignment(Assignment {
+            removals: Vec::new(),
             version: Version { epoch: 0, index: self.version },
             incarnation: Incarnation(1),
             tasks: (1..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tailbound_ledger::{
     AccessChange, Cause, Change, Command, Declaration, HostId, Job, NoRoom, Refusal, RequestKey,
-    Transaction,
+    Transaction, VolumeOrder,
 };
 use tailbound_model::{HostName, JobName, JobSpec, Millicores, Resources, Shape, Template};
 
@@ -39,6 +39,8 @@ pub enum Request {
     Undrain { host: HostName },
     /// Writes off a host and everything on it.
     Forget { host: HostName },
+    /// Removes, abandons or moves a job's volumes.
+    Volumes { job: JobName, order: VolumeOrder },
     /// Changes tokens or secrets.
     Access(AccessChange),
 }
@@ -49,9 +51,11 @@ impl Request {
             Self::Submit { spec } | Self::Run { spec } => Some(&spec.name),
             Self::Scale { job, .. } | Self::Restart { job } => Some(job),
             Self::Rollback { job } | Self::Stop { job } => Some(job),
-            Self::Drain { .. } | Self::Undrain { .. } | Self::Forget { .. } | Self::Access(_) => {
-                None
-            }
+            Self::Drain { .. }
+            | Self::Undrain { .. }
+            | Self::Forget { .. }
+            | Self::Volumes { .. }
+            | Self::Access(_) => None,
         }
     }
 }
@@ -66,6 +70,15 @@ impl Planner {
         if_version: Option<u32>,
         key: Option<RequestKey>,
     ) -> Command {
+        let revived =
+            request.job().and_then(|name| Some((name, survey.ledger.revived(name.as_str())?)));
+        if let Some((name, ledger)) = revived {
+            let mut command = self.admit(survey.of(&ledger), request, if_version, key);
+            if !matches!(command.changes[..], [Change::Refuse { .. } | Change::RefuseRoom { .. }]) {
+                command.changes.insert(0, Change::Revive(name.clone()));
+            }
+            return command;
+        }
         let job = request.job().and_then(|name| survey.ledger.job_named(name.as_str()));
         let actual = job.map_or(0, |job| job.current.version);
         let absent = job.is_none_or(|job| job.stopped);
@@ -135,6 +148,7 @@ impl Planner {
                 Change::SetDraining { host: host(name)?, draining: false }
             }
             Request::Forget { host: name } => Change::Forget(host(name)?),
+            Request::Volumes { job, order } => Change::Volumes(job.clone(), order.clone()),
             Request::Access(change) => Change::Access(change.clone()),
         };
         Ok(vec![change])

@@ -37,6 +37,10 @@ impl Request {
             (Self::Submit { spec }, Some(job)) if !job.stopped && job.current.spec == *spec => {
                 return Effort::Trivial;
             }
+            // What is prepared is checked against the job as it was, which has yet to be revived.
+            (Self::Submit { spec }, None) if ledger.has_only_record(spec.name.as_str()) => {
+                return Effort::Trivial;
+            }
             (Self::Submit { spec }, _) => (&**spec, spec.shape.count()),
             (Self::Scale { replicas, .. }, Some(job)) => (job.spec(), *replicas),
             (Self::Restart { .. } | Self::Rollback { .. }, Some(job)) => (job.spec(), 0),

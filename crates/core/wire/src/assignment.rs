@@ -15,6 +15,8 @@ pub struct Assignment {
     pub incarnation: Incarnation,
     /// A task stays listed until its end is committed.
     pub tasks: BTreeMap<TaskId, TaskAssignment>,
+    /// The volumes that an operator wants deleted. No other is, whether or not a task has it.
+    pub removals: Vec<crate::VolumeId>,
 }
 
 /// One task on a host.
@@ -40,6 +42,10 @@ pub struct TaskAssignment {
     pub secrets: BTreeMap<String, Secret>,
     /// Present while its host should load-test it.
     pub load_test: Option<Arc<crate::TestOrder>>,
+    /// Where the template's volumes are.
+    pub volume: Option<crate::VolumeUse>,
+    /// For a job that release 0.1.0 knew: its id then, from which its user id was made.
+    pub first_id: Option<JobId>,
     /// Whether it should be running.
     pub desired: Desired,
 }

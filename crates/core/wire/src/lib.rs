@@ -10,6 +10,7 @@ mod load_test;
 mod protection;
 mod report;
 mod timing;
+mod volume;
 
 pub use assignment::{Assignment, Desired, TaskAssignment};
 pub use digest::{BatchUse, Digest, Recurring, Resident, Tail, Throttle, Work};
@@ -17,3 +18,4 @@ pub use load_test::{TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
 pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};
 pub use timing::{Calls, Caveat, Doubt, Remark};
+pub use volume::{Inventory, VolumeId, VolumeUse};

@@ -119,6 +119,8 @@ pub enum NoticeKind {
     Harm(Harm),
     /// A task's spans were rejected, or look sampled.
     BadSpans,
+    /// These are the volumes on its disk now.
+    Volumes(Box<crate::Inventory>),
     /// The shaping of the host's link was undone, or cannot be changed.
     Shaping,
     /// A load test ended.

@@ -118,6 +118,11 @@ impl Folder {
         &self.0
     }
 
+    /// Where the host's volumes are by default: beside this folder, so that they outlast it.
+    pub fn volumes(&self) -> PathBuf {
+        self.0.with_file_name(format!("{}.volumes", self.key()))
+    }
+
     pub fn all_work(&self) -> PathBuf {
         self.0.join("work")
     }

@@ -8,9 +8,9 @@ use std::{
 };
 
 use tailbound_isolation::TaskKey;
-use tailbound_jobfile::port_variable;
+use tailbound_jobfile::{port_variable, volume_variable};
 use tailbound_lifecycle::{Exit, Ports};
-use tailbound_model::{HostName, JobId, Secret, TaskId};
+use tailbound_model::{HostName, Secret, TaskId};
 use tailbound_wire::TaskAssignment;
 
 use crate::{
@@ -73,8 +73,10 @@ fn is_own_program(path: &Path) -> bool {
 }
 
 impl Launcher {
-    pub fn user(&self, job: JobId) -> Option<u32> {
-        self.separate_users.then_some(FIRST_USER + (job.0 % u64::from(USERS)) as u32)
+    /// It follows from the job's name, so it is the same on every host and after any absence.
+    pub fn user(&self, task: &TaskAssignment) -> Option<u32> {
+        let number = task.first_id.map_or_else(|| number_of(task.job_name.as_str()), |id| id.0);
+        self.separate_users.then_some(FIRST_USER + (number % u64::from(USERS)) as u32)
     }
 
     /// `tracing` holds the `OTEL_*` variables, with the job's own settings already weighed.
@@ -83,11 +85,14 @@ impl Launcher {
         (task, attempt): (TaskId, u32),
         assignment: &TaskAssignment,
         ports: &Ports,
-        work: &Path,
+        (work, volumes): (&Path, &[(String, PathBuf)]),
         tracing: Vec<(String, String)>,
     ) -> Launch {
         let template = &assignment.template;
-        let ports = port_variables(ports);
+        let mut given = port_variables(ports);
+        given.extend(
+            volumes.iter().map(|(name, path)| (volume_variable(name), path.display().to_string())),
+        );
         let work = work.display().to_string();
         // An image brings its own `PATH` and `LANG`, and has a `/tmp` of its own.
         let defaults: &[(&str, &str)] = match template.image {
@@ -110,13 +115,13 @@ impl Launcher {
         // Later entries win.
         let plain = (defaults.iter().map(owned))
             .chain(facts.map(|(name, value)| (name.into(), value)))
-            .chain(settings.map(|(name, value)| (name, expand(&value, &ports))))
-            .chain(ports.clone());
+            .chain(settings.map(|(name, value)| (name, expand(&value, &given))))
+            .chain(given.clone());
         let plain = plain.map(|(name, value)| (name, Secret::new(value)));
         let environment = plain.chain(assignment.secrets.clone()).collect();
 
         let mut command: Vec<String> =
-            template.command.iter().map(|word| expand(word, &ports)).collect();
+            template.command.iter().map(|word| expand(word, &given)).collect();
         if let (Some(program), Some(own)) = (command.first_mut(), own_program())
             && program == "tailbound"
             && template.image.is_none()
@@ -129,7 +134,7 @@ impl Launcher {
             own_program: command.first().is_some_and(|program| is_own_program(Path::new(program))),
             command,
             environment,
-            user: self.user(assignment.job),
+            user: self.user(assignment),
             job_name: assignment.job_name.clone(),
             namespaces: self.namespaces,
             container: false,
@@ -138,21 +143,33 @@ impl Launcher {
     }
 }
 
+/// Files on disks carry the result, so this must never change.
+fn number_of(job: &str) -> u64 {
+    let digest = ring::digest::digest(&ring::digest::SHA256, job.as_bytes());
+    digest.as_ref()[..8].iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
+}
+
 fn port_variables(ports: &Ports) -> Vec<(String, String)> {
     let named = ports.named.iter().map(|(name, port)| (port_variable(name), port.to_string()));
     named.chain([("PORT".into(), ports.main.to_string())]).collect()
 }
 
 /// Replaces `${PORT}` and the like. Any other `${...}` is left for the program to interpret.
-fn expand(text: &str, ports: &[(String, String)]) -> String {
-    let replace =
-        |text: String, (name, port): &(String, String)| text.replace(&format!("${{{name}}}"), port);
-    ports.iter().fold(text.into(), replace)
+fn expand(text: &str, given: &[(String, String)]) -> String {
+    let replace = |text: String, (name, value): &(String, String)| {
+        text.replace(&format!("${{{name}}}"), value)
+    };
+    given.iter().fold(text.into(), replace)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_gives_the_same_user_in_every_release() {
+        assert_eq!(number_of("postgres"), 0xa942b37ccfaf5a81);
+    }
 
     #[test]
     fn only_port_variables_expand() {

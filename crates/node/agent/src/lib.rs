@@ -30,6 +30,7 @@ mod supervisor;
 mod teardown;
 mod tree;
 mod uplink;
+mod volumes;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -45,7 +46,7 @@ pub enum Command {
     /// Tasks keep running when the agent stops, and the next agent adopts them. To end them, drain
     /// the host first, or run `agent-teardown` afterwards.
     Agent(Box<Options>),
-    /// Kill a stopped agent's tasks, and remove their cgroups, working folders and logs
+    /// Kill a stopped agent's tasks, and remove their cgroups, working folders and logs. Volumes stay
     AgentTeardown {
         /// The host's name [default: the machine's host name]
         #[arg(long, env = "TAILBOUND_NAME")]
@@ -56,6 +57,9 @@ pub enum Command {
         /// The agent's --task-dir, if it was given one
         #[arg(long, value_name = "DIR", env = "TAILBOUND_TASK_DIR")]
         task_dir: Option<PathBuf>,
+        /// Also delete the host's volumes, unless it keeps them in a --volume-dir
+        #[arg(long)]
+        with_volumes: bool,
     },
     /// Hold a host's tasks; started by its agent
     #[command(hide = true)]
@@ -69,8 +73,8 @@ pub enum Command {
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Agent(options) => startup::run(*options),
-        Command::AgentTeardown { name, data_dir, task_dir } => {
-            teardown::run(name, data_dir, task_dir.as_deref())
+        Command::AgentTeardown { name, data_dir, task_dir, with_volumes } => {
+            teardown::run(name, data_dir, task_dir.as_deref(), with_volumes)
         }
         Command::AgentKeeper { folder } => keeper::run(Folder::at(folder)),
     }?;

@@ -75,6 +75,10 @@ pub struct Options {
     #[arg(long, value_name = "DIR", env = "TAILBOUND_TASK_DIR")]
     pub(crate) task_dir: Option<PathBuf>,
 
+    /// Keep volumes in DIR/HOST; every user must be able to pass through it [default: in --task-dir]
+    #[arg(long, value_name = "DIR", env = "TAILBOUND_VOLUME_DIR")]
+    pub(crate) volume_dir: Option<PathBuf>,
+
     /// How long a replica keeps serving after its endpoint is withdrawn. It must exceed the
     /// time that your routers take to notice: in Traefik, its pollInterval plus 2s
     #[arg(long, value_name = "DURATION", env = "TAILBOUND_DRAIN_DELAY", default_value = "6s")]

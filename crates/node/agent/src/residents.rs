@@ -13,6 +13,7 @@ use tailbound_isolation::{Isolation, Signal, TaskGroup, TaskKey};
 use tailbound_lifecycle::{Exit, Memo, Overrun, Ports, Reached};
 use tailbound_model::{JobId, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
+use tailbound_wire::Notice;
 
 use crate::{
     container,
@@ -24,6 +25,7 @@ use crate::{
     ports::{Claim, PortRange},
     record::Record,
     tree,
+    volumes::Volumes,
 };
 
 /// Begins the name of a folder that is being deleted.
@@ -54,11 +56,18 @@ pub struct Residents {
     /// Groups from before this agent that no record explains.
     strays: Vec<TaskGroup>,
     retention: Retention,
+    pub volumes: Volumes,
 }
 
 impl Residents {
     /// Takes over what earlier agents left.
-    pub fn recover(folder: Folder, isolation: Isolation, guard: Guard, launcher: Launcher) -> Self {
+    pub fn recover(
+        folder: Folder,
+        isolation: Isolation,
+        guard: Guard,
+        launcher: Launcher,
+        volumes: Volumes,
+    ) -> Self {
         [folder.tasks(), folder.all_logs()]
             .iter()
             .flat_map(|it| discarded_in(it))
@@ -89,7 +98,7 @@ impl Residents {
                 discard(entry.path());
             }
         }
-        Self { folder, isolation, guard, launcher, residents, strays, retention }
+        Self { folder, isolation, guard, launcher, residents, strays, retention, volumes }
     }
 
     pub fn memos(&self) -> impl Iterator<Item = (TaskId, &Memo)> {
@@ -181,7 +190,7 @@ impl Residents {
     }
 
     /// Readies everything that the task's next process needs, but for the image that is returned.
-    pub fn prepare(&mut self, task: TaskId) -> anyhow::Result<(Launch, Option<String>)> {
+    pub fn prepare(&mut self, task: TaskId) -> anyhow::Result<(Launch, Option<container::Image>)> {
         let resident = self.residents.get_mut(&task).context("the task has no record")?;
         let (assignment, attempt) =
             (resident.record.memo.assignment.clone(), resident.record.memo.attempt);
@@ -206,18 +215,28 @@ impl Residents {
             .and_then(|()| resident.record.store(&self.folder.record(task)))
             .context("the host cannot store the task's record")?;
 
-        let (work, user) = (self.folder.work(task), self.launcher.user(assignment.job));
+        let (work, user) = (self.folder.work(task), self.launcher.user(&assignment));
         (DirBuilder::new().recursive(true).mode(0o700).create(&work))
             .and_then(|()| std::os::unix::fs::chown(&work, user, user))
             .context("the host cannot make the task's working folder")?;
+        let volumes = self.volumes.open(&assignment, user)?;
         let job_is_new = !resident.group.job_exists();
         resident.group.create(Resources { cpu: assignment.cpu, memory: template.memory })?;
         resident.group.limit_processes(template.max_processes)?;
         (resident.weight, resident.written) = (None, None);
         let tracing = resident.watch(&self.guard, clock::now(), job_is_new);
-        let launch = self.launcher.launch((task, attempt), &assignment, &ports, &work, tracing);
+        let launch =
+            self.launcher.launch((task, attempt), &assignment, &ports, (&work, &volumes), tracing);
         ensure!(template.image.is_some() || !launch.command.is_empty(), "the job has no command");
-        Ok((launch, template.image.clone()))
+        let mounts = volumes.into_iter().map(|(_, path)| path).collect();
+        Ok((launch, template.image.clone().map(|name| container::Image { name, mounts })))
+    }
+
+    /// Deletes the volumes that are ordered gone, once no task has them, and tells of any change.
+    pub fn tend_volumes(&mut self, now: Mono) -> Option<Notice> {
+        let uses =
+            || self.residents.values().filter_map(|it| it.record.memo.assignment.volume.as_ref());
+        self.volumes.tend(now, |id| !self.strays.is_empty() || uses().any(|used| used.id == *id))
     }
 
     /// Has the guard measure a process that an earlier agent launched.

@@ -24,6 +24,7 @@ use crate::{
     residents::Residents,
     supervisor::{self, Parts},
     teardown, uplink,
+    volumes::Volumes,
 };
 
 /// The most that one log query returns.
@@ -61,6 +62,10 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
     let folder = Folder::locate(options.task_dir.as_deref(), &host, dir.path())?;
     let cluster = identity.authority_pem().to_string();
     let (_lock, earlier) = take_folder(&folder, &cluster)?;
+
+    let volume_dir =
+        options.volume_dir.as_ref().map(|dir| std::path::absolute(dir.join(host.as_str())));
+    let volumes = Volumes::new(volume_dir.transpose()?.unwrap_or(folder.volumes()), &cluster);
 
     let adopting = !folder::numbered(&folder.tasks()).is_empty();
     let held = earlier.as_ref().filter(|_| adopting).map(|setup| Claim::exactly(setup.otlp_port));
@@ -110,7 +115,7 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
         metrics.serve(address, guard.clone(), uplink.clone()).await?;
     }
     let prober = Prober::new(&launcher.address)?;
-    let residents = Residents::recover(folder.clone(), isolation, guard.clone(), launcher);
+    let residents = Residents::recover(folder.clone(), isolation, guard.clone(), launcher, volumes);
     let parts = Parts { folder, lifecycle, residents, guard, uplink, prober, metrics };
     supervisor::run(parts, evictions).await
 }

@@ -120,6 +120,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
             },
             Ok(()) = assignments.changed(), if clear => {
                 if let Some(assignment) = assignments.borrow_and_update().as_deref() {
+                    this.parts.residents.volumes.handle_assignment(assignment);
                     this.parts.lifecycle.handle_assignment(assignment.clone());
                 }
             }
@@ -248,6 +249,9 @@ impl Supervisor {
                     Err(error) => tracing::warn!(%task, "{error:#}"),
                 }
             }
+        }
+        if let Some(notice) = self.parts.residents.tend_volumes(clock::now()) {
+            self.parts.uplink.notice(notice);
         }
         if let Some(version) = self.parts.lifecycle.settled().filter(|v| *v != self.applied) {
             self.applied = version;

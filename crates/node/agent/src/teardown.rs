@@ -19,6 +19,7 @@ pub fn run(
     name: Option<HostName>,
     data_dir: PathBuf,
     task_dir: Option<&Path>,
+    with_volumes: bool,
 ) -> anyhow::Result<()> {
     let node = NodeArgs { name, data_dir, join: Vec::new(), join_token_file: None };
     let name = node.name_or_host_name()?;
@@ -26,6 +27,11 @@ pub fn run(
     let found = folder.root().exists();
     // Its cgroups may have outlived the folder.
     remove_host(&folder)?;
+    if with_volumes {
+        crate::tree::remove(&folder.volumes()).context("deleting the volumes")?;
+        // Its parent may be empty only now.
+        folder.delete()?;
+    }
     match found {
         true => println!("removed {name} and its tasks"),
         false => println!(

@@ -109,7 +109,12 @@ impl Uplink {
                 () = parents.follow(&session) => return,
                 at = identity.revoked() => at,
             };
-            let nothing = Assignment { version, incarnation, tasks: Default::default() };
+            let nothing = Assignment {
+                version,
+                incarnation,
+                tasks: Default::default(),
+                removals: Vec::new(),
+            };
             session.assignments.send_replace(Some(Arc::new(nothing)));
             session.refuse(revocation::advice(identity.peer()));
         });

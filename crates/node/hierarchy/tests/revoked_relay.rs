@@ -36,7 +36,8 @@ async fn is_obeyed(authority: &TestAuthority, signer: &Identity) -> bool {
         panic!("the challenge comes first");
     };
     let version = Version { epoch: 0, index: 9 };
-    let assignment = Assignment { version, incarnation: START, tasks: BTreeMap::new() };
+    let assignment =
+        Assignment { version, incarnation: START, tasks: BTreeMap::new(), removals: Vec::new() };
     sender
         .queue(&to_host(ToHost::Attestation(challenge, signer.attest(challenge).unwrap())))
         .unwrap();

@@ -172,7 +172,12 @@ async fn a_host_hears_its_refusal_then_its_assignment_and_answers_a_follower() {
     eventually("the refusal", || uplink.refusal().borrow().as_deref() == Some("too small")).await;
 
     let version = Version { epoch: 0, index: 5 };
-    let assignment = Assignment { version, incarnation: sent.incarnation, tasks: BTreeMap::new() };
+    let assignment = Assignment {
+        version,
+        incarnation: sent.incarnation,
+        tasks: BTreeMap::new(),
+        removals: Vec::new(),
+    };
     servers[0].hub.publish(&sent.host, assignment.clone());
     eventually("the assignment", || uplink.assignments().borrow().as_deref() == Some(&assignment))
         .await;

@@ -33,6 +33,10 @@ impl StateMachine for Replicated {
         self.0.ledger_mut().begin_epoch(epoch);
     }
 
+    fn erased_at(&self) -> u64 {
+        self.0.erased_at()
+    }
+
     fn decode_format_1(state: &[u8]) -> Result<Self, DecodeError> {
         Stored::decode_format_1(state).map(Self)
     }

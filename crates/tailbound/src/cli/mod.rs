@@ -12,6 +12,7 @@ mod session;
 mod snapshot;
 mod status;
 mod top;
+mod volumes;
 mod wait;
 mod why;
 
@@ -121,6 +122,9 @@ pub enum Command {
     /// Show, drain or forget a host
     #[command(subcommand)]
     Host(hosts::Command),
+    /// List, remove, abandon or move replicas' volumes
+    #[command(subcommand, alias = "volumes")]
+    Volume(volumes::Command),
     /// List or remove servers
     #[command(subcommand)]
     Cluster(servers::Command),
@@ -180,6 +184,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Wait(command) => command.run().await,
         Command::Hosts(reading) => hosts::list(&reading.connect()?).await,
         Command::Host(command) => command.run().await,
+        Command::Volume(command) => command.run().await,
         Command::Cluster(command) => command.run().await,
         Command::Snapshot(command) => command.run().await,
         Command::Token(command) => command.run().await,

@@ -147,6 +147,14 @@ fn print_job(job: &Job, recent: Option<Window>, tasks_shown: usize) {
     if let Some(schedule) = job.spec["schedule"].as_str() {
         fact("Schedule", format!("{schedule} (UTC)").into());
     }
+    if !job.failed_indexes.is_empty() {
+        fact("Failed", Text::styled(BAD, format!("indexes {}", job.failed_indexes)).one_line(400));
+    }
+    if let Some(ended) = job.ended {
+        let hosts: Vec<_> = job.hosts.iter().map(|host| host.as_str()).collect();
+        let on = if hosts.is_empty() { String::new() } else { format!(", on {}", hosts.join(" ")) };
+        fact("Ended", Text::from(words::time(ended)).then(on).one_line(400));
+    }
     if let Some(rollout) = job.rollout.as_ref().filter(|it| it.state != RolloutState::Complete) {
         let (style, state) = match rollout.state {
             RolloutState::Failed => (BAD, "failed"),

@@ -8,10 +8,11 @@ use serde::de::DeserializeOwned;
 use tailbound_api::{
     Applied, Cluster, Committed, Endpoints, EventList, EventQuery, Fleet, Health, Host, HostList,
     IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery, Logs, NewJoinToken,
-    NewRevocation, NewSecret, NewToken, PageQuery, Plan, Scale, SecretList, TokenList, WatchQuery,
-    Why, WhyQuery, Window,
+    NewRevocation, NewSecret, NewToken, PageQuery, Plan, Scale, SecretList, TokenList,
+    VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval, WatchQuery, Why,
+    WhyQuery, Window,
 };
-use tailbound_model::{JobSpec, Secret};
+use tailbound_model::{JobName, JobSpec, Secret};
 
 use crate::{Client, Error, send::ANSWER_TIMEOUT};
 
@@ -239,6 +240,43 @@ impl Client {
     /// Deletes a secret.
     pub async fn delete_secret(&self, name: &str) -> Result<Committed, Error> {
         self.delete(&["secrets", name]).await
+    }
+}
+
+/// Volumes.
+impl Client {
+    /// The volumes of one job, or of all.
+    pub async fn volumes(&self, job: Option<JobName>) -> Result<VolumeList, Error> {
+        let mut query = VolumeQuery { job, page: None, limit: PAGE };
+        let mut volumes = Vec::new();
+        loop {
+            let list: VolumeList = self.get(&["volumes"], &query).await?;
+            volumes.extend(list.volumes);
+            query.page = list.next;
+            if query.page.is_none() {
+                return Ok(VolumeList { volumes, next: None });
+            }
+        }
+    }
+
+    /// Deletes a job's volumes.
+    pub async fn remove_volumes(
+        &self,
+        job: &str,
+        which: &VolumeRemoval,
+    ) -> Result<Committed, Error> {
+        self.write(Method::DELETE, &["volumes", job], |request| request.query(which)).await
+    }
+
+    /// Lets a replica start again with empty volumes.
+    pub async fn abandon_volumes(&self, job: &str, replica: u32) -> Result<Committed, Error> {
+        let body = VolumeAbandonment { replica };
+        self.write(Method::POST, &["volumes", job, "abandon"], |request| request.json(&body)).await
+    }
+
+    /// Runs a replica on the host to which its folder was copied.
+    pub async fn move_volumes(&self, job: &str, order: &VolumeMove) -> Result<Committed, Error> {
+        self.write(Method::POST, &["volumes", job, "move"], |request| request.json(order)).await
     }
 }
 

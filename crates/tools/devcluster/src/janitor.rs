@@ -83,6 +83,7 @@ impl Orders {
             .args(["agent-teardown", "--name", &agent.name, "--data-dir"])
             .arg(&agent.data_dir)
             .args(flag.into_iter().chain(value))
+            .args(self.temporary.then_some("--with-volumes"))
             .process_group(0)
             .stdin(Stdio::null())
             .stdout(Stdio::null())

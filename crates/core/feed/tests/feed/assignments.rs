@@ -22,7 +22,12 @@ struct Ledger {
 impl Ledger {
     fn change(&mut self, fleet: &mut Fleet, change: impl FnOnce(&mut Assignment)) {
         let (version, incarnation, tasks) = (Version::default(), Incarnation(0), BTreeMap::new());
-        let assignment = self.assignment.get_or_insert(Assignment { version, incarnation, tasks });
+        let assignment = self.assignment.get_or_insert(Assignment {
+            version,
+            incarnation,
+            tasks,
+            removals: Vec::new(),
+        });
         assignment.version.index = self.published.len() as u64 + 1;
         change(assignment);
         self.published.push(assignment.clone());
@@ -69,6 +74,8 @@ fn task(cpu: u32) -> TaskAssignment {
         count: 1,
         batch: false,
         timeout: None,
+        volume: None,
+        first_id: None,
         load_test: None,
         cpu: Millicores(cpu),
         template: Arc::new(Template::new(Vec::new())),

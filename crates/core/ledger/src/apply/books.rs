@@ -100,6 +100,7 @@ impl Ledger {
             back: 0,
         };
         let job = Arc::make_mut(&mut self.jobs[&task.job]);
+        job.note_finished(&record);
         self.history.push(record, &mut job.finished);
         job.live.remove(&task.id);
         if job.live.is_empty() {
@@ -114,6 +115,7 @@ impl Ledger {
             self.bequeath(&task);
             self.fit_budget(task.host);
         }
+        self.release_successor(&task);
         self.index_job(task.job);
     }
 
@@ -184,11 +186,17 @@ impl Ledger {
             }
         }
         if ended != was_ended {
-            let now = self.stamp.steady;
-            self.job_mut(id).ended = ended.then_some(now);
+            let (now, wall) = (self.stamp.steady, self.stamp.wall);
+            let job = self.job_mut(id);
+            job.ended = ended.then_some(now);
+            Arc::make_mut(&mut job.run).ended = ended.then_some(wall);
+            self.records.remove(self.jobs[&id].name());
             if ended {
                 self.ended.push_back((now, id));
             }
+        }
+        if ended {
+            self.archive(id);
         }
     }
 }

@@ -50,6 +50,7 @@ impl Ledger {
         let own_task =
             |task| self.task(task).filter(|task| task.job == job.id).ok_or(Conflict::Task);
         grant.replaces.map(own_task).transpose()?;
+        grant.follows.map(own_task).transpose()?;
         let predecessor = grant.inherits.map(|task| own_task(TaskRef { host: host.id, task }));
         let predecessor = predecessor.transpose()?;
         if predecessor.is_some_and(|task| !host.can_bequeath(task)) {
@@ -57,16 +58,26 @@ impl Ledger {
         }
         let charge = job.size() - predecessor.map_or_else(Resources::default, |task| task.charge);
         admit(host, charge, grant.measurement_age_ms)?;
+        let awaited = grant.inherits.or(grant.follows.map(|task| task.task));
+        self.check_home(job, (grant.index, host), awaited)?;
+        let in_place = predecessor.filter(|task| task.index == grant.index).map(Task::reference);
 
         let trial = job.current.untested.then_some(crate::Trial::Waiting);
+        if let Some(before) = in_place.or(grant.follows) {
+            self.dismiss_successors(before);
+        }
         let id = self.new_task_ids(1);
-        let task = Task {
+        let mut task = Task {
             charge,
-            intent: grant.inherits.map_or(Intent::Run, Intent::Wait),
+            intent: awaited.map_or(Intent::Run, Intent::Wait),
             measurement_age_ms: grant.measurement_age_ms,
             trial,
             ..self.new_task(id, grant.job, grant.index, grant.host)
         };
+        task.volume = self.bind_volumes(&task);
+        if let Some(before) = grant.follows {
+            self.edit_task(before, |before| before.successor = Some(task.reference()));
+        }
         let event = self.task_event(EventKind::Reserved, &task).amount(charge);
         let age = format!("measurements {} ms old", grant.measurement_age_ms);
         let reason = grant.reason.as_ref().map_or(age.clone(), |reason| format!("{reason}; {age}"));
@@ -159,11 +170,7 @@ impl Ledger {
     /// Hands the room of a task that has just ended to its heir, if it has one.
     pub(super) fn bequeath(&mut self, ended: &Task) {
         let Some(heir) = self.host(ended.host).heir_of(ended) else { return };
-        let (index, now) = (self.version.index, self.stamp.steady);
-        let heir = self.edit_task(heir.reference(), |heir| {
-            (heir.intent, heir.charge) = (Intent::Run, heir.size);
-            (heir.assigned_index, heir.assigned, heir.since) = (index, now, now);
-        });
+        let heir = self.start_waiting(heir.reference());
         let event = self.task_event(EventKind::Resized, &heir).amount(heir.charge);
         self.record(event.because(&*format!("takes over the room of task {}", ended.id)));
     }

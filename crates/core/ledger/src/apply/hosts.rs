@@ -115,6 +115,9 @@ impl Ledger {
         for task in self.tasks_on(id).iter().filter(|task| !task.class.is_committed()) {
             self.abandon(task, "its host went silent");
         }
+        for task in self.tasks_on(id) {
+            self.release_successor(&task);
+        }
         Ok(())
     }
 

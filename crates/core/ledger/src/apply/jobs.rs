@@ -37,6 +37,7 @@ impl Ledger {
             return Err(Conflict::Job.into());
         }
         self.access.check_secrets(&spec.template)?;
+        self.check_volume_room(spec)?;
         // Budgets bound committed work, which a flood of best-effort work must not shut out.
         if !spec.template.class.is_committed() {
             if before.is_none() && self.jobs.len() >= MAX_JOBS {
@@ -93,6 +94,7 @@ impl Ledger {
     }
 
     fn create(&mut self, current: Release) -> JobId {
+        self.records.remove(&current.spec.name);
         self.last_job += 1;
         let id = JobId(self.last_job);
         self.job_ids.insert(current.spec.name.clone(), id);
@@ -112,6 +114,7 @@ impl Ledger {
             queued_since: self.stamp.steady,
             succeeded: 0,
             failed: 0,
+            run: Arc::default(),
             scheduled: self.stamp.wall,
             harms: BTreeMap::new(),
             sensitive_to: Vec::new(),
@@ -153,6 +156,7 @@ impl Ledger {
         in_use.extend(job.stable.as_ref().map(|stable| stable.revision));
         job.templates.retain(|revision, _| in_use.contains(revision));
         (job.stopped, job.blocked, job.succeeded, job.failed) = (false, None, 0, 0);
+        job.run = Arc::default();
         id
     }
 

@@ -7,6 +7,8 @@ mod hosts;
 mod jobs;
 mod queueing;
 mod reports;
+mod succession;
+mod volumes;
 
 use tailbound_model::{JobName, Resources};
 
@@ -22,7 +24,11 @@ impl Ledger {
         self.expire();
         let mut as_drafted = true;
         let outcomes = entry.commands.iter().map(|command| {
+            let secrets = self.access.secrets.len();
             let outcome = self.apply_command(command, as_drafted);
+            if command.changes.iter().any(names_a_secret) && self.access.secrets.len() <= secrets {
+                self.erased_at = index;
+            }
             as_drafted &= !matches!(outcome, Outcome::Conflict(_));
             outcome
         });
@@ -38,6 +44,7 @@ impl Ledger {
         let now = self.stamp.steady;
         self.keys.expire(now);
         self.history.expire(now);
+        self.records.expire(now);
         while let Some(&(at, id)) = self.ended.front()
             && now.since(at) > FINISHED_RETENTION
         {
@@ -96,7 +103,10 @@ impl Ledger {
                 });
             }
             let declared = changes.iter().any(|change| matches!(change, Change::Declare(_)));
-            if declared && places.contains(&None) {
+            let is_missing = |(index, place): (u32, &Option<_>)| {
+                place.is_none() && !self.may_stay_empty(job, index)
+            };
+            if declared && (0..).zip(&places).any(is_missing) {
                 return Err(Conflict::Incomplete.into());
             }
             receipt.placements = places.into_iter().flatten().collect();
@@ -153,6 +163,8 @@ impl Ledger {
             Change::SetLost { host, lost } => self.set_lost(*host, *lost)?,
             Change::SetDraining { host, draining } => self.set_draining(*host, *draining)?,
             Change::Forget(host) => self.forget(*host)?,
+            Change::Revive(job) => self.revive(job.as_str())?,
+            Change::Volumes(job, order) => self.order_volumes(job, order)?,
             Change::Access(change) => self.change_access(change)?,
             Change::RefuseRoom { no_room, unseen, .. } if self.has_freed(no_room.size, *unseen) => {
                 return Err(Conflict::Premise.into());
@@ -212,4 +224,9 @@ impl Ledger {
         users.iter().flat_map(|job| job.live.values()).for_each(|host| self.reassign(*host));
         Ok(())
     }
+}
+
+/// Unless it adds one, such a change leaves a value in the log that the state does not hold.
+fn names_a_secret(change: &Change) -> bool {
+    matches!(change, Change::Access(AccessChange::SetSecret(..) | AccessChange::RemoveSecret(_)))
 }

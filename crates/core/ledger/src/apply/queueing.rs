@@ -78,7 +78,7 @@ impl Ledger {
             job.scheduled = wall;
         }
         if idle {
-            (job.succeeded, job.failed) = (0, 0);
+            (job.succeeded, job.failed, job.run) = Default::default();
         }
         let cause = if scheduled { "its schedule came due" } else { "on request" };
         let event = Event::new(EventKind::RunStarted).job(job.name()).because(cause);
@@ -121,6 +121,8 @@ impl Ledger {
             charge: Resources::default(),
             intent: Intent::Run,
             leaving: false,
+            successor: None,
+            volume: None,
             phase: None,
             restarts: 0,
             failures: 0,

@@ -42,6 +42,9 @@ impl Ledger {
         // A crash loop is logged at its 1st, 2nd, 4th... restart, so that it cannot flush the events.
         let noteworthy = restarts == 0 || restarts.is_power_of_two();
         let was_declined = matches!(task.phase, Some(Phase::Declined { .. }));
+        if matches!(phase, Phase::Running { .. }) {
+            self.note_volumes_used(&task);
+        }
         match phase {
             Phase::Ended(ending) => return self.end(&task, ending),
             Phase::Backoff { reason } if noteworthy => {
@@ -97,6 +100,7 @@ impl Ledger {
             (Shape::Batch { .. }, TaskState::Succeeded) => self.job_mut(task.job).succeeded += 1,
             (Shape::Batch { retries, .. }, TaskState::Failed) if task.failures >= *retries => {
                 self.job_mut(task.job).failed += 1;
+                self.job_mut(task.job).note_failed(task.index);
             }
             (_, TaskState::Failed) => self.requeue(task, task.failures + 1, None),
             _ => self.requeue(task, task.failures, bound_for),
@@ -106,6 +110,7 @@ impl Ledger {
     fn notice(&mut self, host: &HostName, notice: &Notice) {
         let (kind, service) = match &notice.kind {
             NoticeKind::Throttled(service) => (EventKind::Throttled, *service),
+            NoticeKind::Volumes(found) => return self.take_inventory(self.host_ids[host], found),
             NoticeKind::Restored => (EventKind::Restored, None),
             NoticeKind::NotBatch => (EventKind::NotBatch, None),
             NoticeKind::BadSpans => (EventKind::BadSpans, None),

@@ -118,6 +118,8 @@ kinds! {
     HostForgotten = "host_forgotten",
     /// A host cut best-effort work for this service's sake.
     Protected = "protected",
+    /// A replica's volumes were created, found, abandoned, moved or removed.
+    Volume = "volume",
     /// The shaping of a host's link was undone, or cannot be changed.
     Shaping = "shaping",
     /// A host has load-tested a replica.

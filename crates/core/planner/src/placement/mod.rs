@@ -3,6 +3,7 @@
 mod choose;
 mod fit;
 mod headroom;
+mod in_turn;
 mod link;
 mod staff;
 mod walk;

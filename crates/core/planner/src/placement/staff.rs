@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 
 use rand::rngs::SmallRng;
 use tailbound_ledger::{
-    Afterwards, Change, Grant, Host, HostId, Job, Ledger, NoRoom, Task, TaskRef, Transaction,
+    Afterwards, Change, Grant, Host, HostId, Job, Ledger, NoRoom, Obstacle, Task, TaskRef,
+    Transaction,
 };
 use tailbound_model::{JobId, Resources};
 
-use super::{Search, Urgency, choose::fit_replicas, choose_hosts};
+use super::{Search, Urgency, choose::fit_replicas, choose_hosts, in_turn::grant_in_turn};
 use crate::Survey;
 
 /// A new version starts one replica in this many beside the old ones.
@@ -29,9 +30,18 @@ impl Opening {
         Self { index: task.index, replaces: Some(task.reference()), reason: Some(reason) }
     }
 
-    fn grant(&self, job: JobId, (host, measurement_age_ms): (HostId, u32)) -> Grant {
+    pub(super) fn grant(&self, job: JobId, (host, measurement_age_ms): (HostId, u32)) -> Grant {
         let Self { index, replaces, reason } = self.clone();
-        Grant { job, index, host, measurement_age_ms, inherits: None, replaces, reason }
+        Grant {
+            job,
+            index,
+            host,
+            measurement_age_ms,
+            inherits: None,
+            follows: None,
+            replaces,
+            reason,
+        }
     }
 }
 
@@ -45,6 +55,9 @@ pub(crate) fn grant_openings(
 ) -> Result<(), NoRoom> {
     if openings.is_empty() {
         return Ok(());
+    }
+    if job.spec().stops_first() {
+        return grant_in_turn(survey, rng, transaction, (job, urgency), openings);
     }
     let avoid: Vec<_> =
         openings.iter().filter_map(|opening| Some(opening.replaces?.host)).collect();
@@ -88,15 +101,36 @@ pub(crate) fn staff_version(
     let places = Places::new(&declared, job);
     let serving = places.outgoing.iter().any(|tasks| !tasks.is_empty());
     let urgency = if serving { Urgency::Owed } else { urgency };
-    let mut staff = |reuse| {
+    let in_turn = |rng: &mut SmallRng| {
+        let mut trial = transaction.clone();
+        let opening = |&index| Opening { index, replaces: None, reason: None };
+        let openings: Vec<_> = places
+            .empty
+            .iter()
+            .filter(|index| !declared.may_stay_empty(job, **index))
+            .map(opening)
+            .collect();
+        grant_in_turn(survey, rng, &mut trial, (job, urgency), &openings).map(|()| trial)
+    };
+    let staff = |rng: &mut SmallRng, reuse| {
         let mut trial = transaction.clone();
         let openings = places.pass_on_room(survey, &mut trial, job, reuse);
         grant_openings(survey, rng, &mut trial, (job, urgency), &openings).map(|()| trial)
     };
     // New room starts sooner than room that is being given up, so it is tried first.
-    let staffed = match staff(false) {
-        Err(_) if !places.spare.is_empty() => staff(true),
+    let side_by_side = |rng: &mut SmallRng| match staff(rng, false) {
+        Err(_) if !places.spare.is_empty() => staff(rng, true),
         staffed => staffed,
+    };
+    let staffed = match job.spec().stops_first() {
+        true => in_turn(rng),
+        // Two tasks with one fixed port cannot run side by side, however much room there is.
+        false => side_by_side(rng).or_else(|no_room| {
+            match no_room.exclusions.iter().any(|it| it.obstacle == Obstacle::Port) {
+                true => in_turn(rng).map_err(|_| no_room),
+                false => Err(no_room),
+            }
+        }),
     };
     *transaction = staffed.map_err(|no_room| {
         // Without a rollout, the replicas that stay are among those that were asked for, and fit.

@@ -51,6 +51,14 @@ impl Survey<'_> {
         let mut planner = Planner::new(0);
         jobs.filter(|job| !job.stopped && job.class().is_committed())
             .filter_map(|job| {
+                let mut own = host.tasks.values().filter(|task| task.job == job.id);
+                if let Some(bound) = own.find(|task| task.volume.is_some() && !task.is_stopping()) {
+                    let (name, index) = (job.name(), bound.index);
+                    let reason = format!(
+                        "replica {index} stays with its volumes; stop the job, or see `tailbound volume --help`"
+                    );
+                    return Some((name.clone(), reason));
+                }
                 let replaced =
                     planner.replace_missing(&survey, &mut trial, &Roster::new(&survey, job));
                 Some((job.name().clone(), replaced.err()?))

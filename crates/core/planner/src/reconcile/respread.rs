@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tailbound_ledger::{Host, Transaction};
+use tailbound_model::Class;
 
 use super::roster::Roster;
 use crate::{
@@ -27,6 +28,10 @@ impl Planner {
         roster: &Roster,
     ) {
         let job = roster.job;
+        // A move would cost it its working folder, or a gap in its service.
+        if job.class() == Class::Reserved || job.spec().stops_first() {
+            return;
+        }
         let second = survey.ledger.stamp().steady.0 / 1000;
         if !(second + job.id.0).is_multiple_of(TURN_SECONDS) || !roster.is_whole() {
             return;

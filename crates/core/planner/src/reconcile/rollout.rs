@@ -68,6 +68,7 @@ impl Planner {
         let (replica, evidence) = failures.next()?;
         let lone = failures.next().is_none() && started.len() > 2;
         if !lone
+            || job.has_volumes()
             || job.moved.is_some_and(|moved| moved >= job.declared)
             || !job.class().is_committed()
         {

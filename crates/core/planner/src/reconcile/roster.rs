@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Afterwards, Change, Job, Rollout, Standing, Transaction};
+use tailbound_ledger::{Afterwards, Change, Intent, Job, Rollout, Standing, Transaction};
 use tailbound_model::Class;
 use tailbound_wire::{Phase, Tail};
 
@@ -22,6 +22,11 @@ const PROOF_WINDOWS: u32 = 4;
 const TRAFFIC_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a best-effort replacement may queue before an old replica makes way for it.
 const QUEUE_PATIENCE: Duration = Duration::from_secs(10);
+/// Of replicas that stop before their successors start, one in this many is down at a time, and at
+/// least one. A group of up to 15 that needs a quorum thus keeps it.
+const DOWN_DIVISOR: usize = 8;
+/// Outside a rollout, a replica that has not come up in this time no longer holds up the others.
+const DOWN_PATIENCE: Duration = Duration::from_secs(60);
 
 /// One service's tasks, without those that are already ending.
 pub(super) struct Roster<'a> {
@@ -67,14 +72,15 @@ impl Surplus {
     fn of(survey: &Survey, job: &Job, Replica { task, host, .. }: Replica) -> Option<Self> {
         let declined = matches!(task.phase, Some(Phase::Declined { .. }))
             && survey.since(task.since) >= DECLINE_PATIENCE;
+        let movable = task.volume.is_none();
         let causes = [
             (host.standing != Standing::Present, Self::Lost),
             (task.revision != job.current.revision, Self::Outdated),
             (task.index >= job.current.replicas, Self::ScaledDown),
-            (host.draining, Self::Draining),
-            (host.missing_label(&job.spec().require).is_some(), Self::Labels),
+            (movable && host.draining, Self::Draining),
+            (movable && host.missing_label(&job.spec().require).is_some(), Self::Labels),
             (task.leaving, Self::Moved),
-            (declined, Self::Declined),
+            (movable && declined, Self::Declined),
         ];
         causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
     }
@@ -157,6 +163,25 @@ impl<'a> Roster<'a> {
         })
     }
 
+    /// How many more replicas may be stopped for successors that wait for them.
+    fn turns(&self, survey: &Survey) -> usize {
+        let rolling = matches!(self.job.rollout, Rollout::Rolling | Rollout::RollingBack);
+        let is_down = |keeper: &&Replica| match keeper.task.intent {
+            Intent::Wait(task) => self
+                .job
+                .live
+                .get(&task)
+                .is_some_and(|host| survey.ledger.host(*host).tasks[&task].is_stopping()),
+            _ if rolling || survey.since(keeper.task.assigned) < DOWN_PATIENCE => {
+                !self.is_proven(survey, keeper)
+            }
+            _ => false,
+        };
+        (self.keepers.len() / DOWN_DIVISOR)
+            .max(1)
+            .saturating_sub(self.filled().filter(is_down).count())
+    }
+
     /// Stops each surplus replica whose place is safely taken. One on a silent host runs on: it may
     /// be serving, and its room stays on the books anyway until the host returns.
     pub(super) fn trim(&self, survey: &Survey, transaction: &mut Transaction) {
@@ -171,6 +196,7 @@ impl<'a> Roster<'a> {
             && survey.since(self.job.queued_since) >= QUEUE_PATIENCE
             && nothing_ending
             && self.filled().all(Replica::is_ready);
+        let mut turns = self.turns(survey);
         for (replica, cause) in &self.surplus {
             let best_effort = !replica.task.class.is_committed();
             let requeue = best_effort && matches!(cause, Surplus::Labels | Surplus::Draining);
@@ -182,6 +208,12 @@ impl<'a> Roster<'a> {
                 (Surplus::Outdated, _) if rolled_out => true,
                 (_, None) => all_proven || !replica.is_ready(),
                 (_, Some(None)) => std::mem::take(&mut make_way),
+                (_, Some(Some(next))) if next.task.intent == Intent::Wait(replica.task.id) => {
+                    let halted = self.job.rollout == Rollout::Failed && *cause == Surplus::Outdated;
+                    let its_turn = turns > 0 && !halted || !replica.is_ready();
+                    turns = turns.saturating_sub(its_turn.into());
+                    its_turn
+                }
                 (_, Some(keeper)) => proven(keeper) || !replica.is_ready(),
             };
             if stop {

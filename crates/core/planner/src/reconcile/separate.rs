@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailbound_ledger::Transaction;
-use tailbound_model::Millicores;
+use tailbound_model::{Class, Millicores};
 use tailbound_wire::{Resident, Throttle};
 
 use super::roster::Roster;
@@ -24,7 +24,7 @@ pub(super) const MOVE_INTERVAL: Duration = Duration::from_secs(300);
 const BUSY: Millicores = Millicores(100);
 
 impl Planner {
-    /// Of the committed tasks on a host with a lasting breach, the newest moves, replacement first.
+    /// Of the tasks on a host with a lasting breach that may move, the newest does, replacement first.
     pub(super) fn separate(
         &mut self,
         survey: &Survey,
@@ -39,7 +39,7 @@ impl Planner {
             roster.filled().find_map(|replica| Some((replica, victim_beside(survey, replica)?)));
         if let Some((replica, victim)) = found {
             let reason = format!(
-                "task {} is the newest committed task on a host where {} stays in breach with no batch work to blame: {}",
+                "task {} is the newest task that can leave a host where {} stays in breach with no batch work to blame: {}",
                 replica.task.id,
                 survey.job_name(victim.task.job),
                 describe(&victim)
@@ -67,7 +67,11 @@ fn victim_beside<'a>(survey: &Survey<'a>, replica: &Replica<'a>) -> Option<Repli
 
     // A guaranteed task never moves for the sake of batch work, so that must be out of the picture.
     let batch_is_clear = digest.best_effort_cpu < BUSY && digest.throttle != Throttle::Selective;
-    let newest = host.tasks.values().rfind(|task| task.class.is_committed())?;
+    // Reserved work keeps things in its memory and its folder that a move would lose.
+    let newest = host.tasks.values().rfind(|task| {
+        task.class == Class::Guaranteed
+            && survey.ledger.job(task.job).is_some_and(|job| !job.spec().stops_first())
+    })?;
     let neighbours = digest.committed_cpu - measured.0.cpu;
     let crowded = replica.is_crowded(digest);
     if newest.id != replica.task.id || neighbours < BUSY || !(batch_is_clear || crowded) {

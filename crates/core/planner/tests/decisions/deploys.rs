@@ -152,7 +152,7 @@ fn scaling_and_resizing_restart_nothing_but_a_restart_does() {
     let mut world = World::new(2, 8.0);
     let first = world.accept("web v1; class = 'reserved'; replicas = 2").placements[0].task;
     world.run(1);
-    world.accept("web v1; class = 'reserved'; replicas = 3; cpu = 2");
+    world.accept("web v1; class = 'reserved'; replace = 'start-first'; replicas = 3; cpu = 2");
     world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 1 });
     world.run(2);
     let tasks = world.tasks("web");

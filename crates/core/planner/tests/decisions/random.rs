@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use tailbound_ledger::{AccessChange, Job, JobState, Rollout};
+use tailbound_ledger::{AccessChange, Job, JobState, Rollout, VolumeOrder};
 use tailbound_planner::Request;
 
 use crate::world::{HEALTHY, IDLE, Program, World, submit};
@@ -14,10 +14,12 @@ const JOBS: [&str; 3] = ["a", "b", "c"];
 
 fn random_job(rng: &mut SmallRng, name: &str) -> String {
     let count = rng.random_range(1..=5);
-    let (programs, shape): (&[_], _) = match rng.random_range(0..8) {
+    let (programs, shape): (&[_], _) = match rng.random_range(0..11) {
         0 => (&["ok", "fails"], format!("tasks = {count}; retries = 1")),
         1 | 2 => (&["v1", "v2", "typo"], format!("replicas = {count}")),
         3 | 4 => (&["v1", "v2", "typo"], format!("class = 'reserved'; replicas = {count}")),
+        5 | 6 => (&["v1", "v2", "typo"], format!("volumes = ['data']; replicas = {count}")),
+        7 => (&["v1", "typo", "heavy"], format!("promise; volumes = ['data']; replicas = {count}")),
         _ => (&["v1", "v2", "typo", "slow", "heavy"], format!("promise; replicas = {count}")),
     };
     let extras = [
@@ -35,7 +37,7 @@ fn random_job(rng: &mut SmallRng, name: &str) -> String {
 fn disturb(world: &mut World, rng: &mut SmallRng) {
     let (name, number) = (*JOBS.choose(rng).unwrap(), rng.random_range(1..=HOSTS));
     let (job, host) = (name.parse().unwrap(), format!("h{number}"));
-    let request = match rng.random_range(0..22) {
+    let request = match rng.random_range(0..25) {
         0 | 1 => Request::Scale { job, replicas: rng.random_range(1..=5) },
         2 => Request::Restart { job },
         3 | 4 => Request::Rollback { job },
@@ -49,6 +51,15 @@ fn disturb(world: &mut World, rng: &mut SmallRng) {
         12 => return world.run(20),
         13 => return world.crashing = [host].into(),
         14 => return world.crashing.clear(),
+        15..18 => {
+            let replica = rng.random_range(0..3);
+            let orders = [
+                VolumeOrder::Abandon { replica },
+                VolumeOrder::Move { replica, to: host.parse().unwrap(), serial: None },
+                VolumeOrder::Remove { replica: None, unused: rng.random() },
+            ];
+            Request::Volumes { job, order: orders.choose(rng).unwrap().clone() }
+        }
         _ => submit(&random_job(rng, name)),
     };
     let command = world.plan(&request);
@@ -63,6 +74,21 @@ fn start_agent(world: &mut World, number: u32, cores: f64, incarnation: u64) {
     let node = format!("agent/h{number}");
     world.request(Request::Access(AccessChange::Enrol { node, key: "key".into() }));
     world.register(number, cores, incarnation);
+}
+
+/// A replica waits for its home for as long as it takes, so this is the operator's part.
+fn give_up_homes_without_room(world: &mut World) {
+    for name in JOBS {
+        let Some(job) = world.ledger.job_named(name) else {
+            continue;
+        };
+        let undoing = job.rollout == Rollout::Failed && job.stable.is_some();
+        let stuck = if job.blocked.is_some() || undoing { 5 } else { 0 };
+        for replica in 0..stuck {
+            let order = VolumeOrder::Abandon { replica };
+            world.request(Request::Volumes { job: name.parse().unwrap(), order });
+        }
+    }
 }
 
 /// What is still wrong with a job, now that it has had the room and the time.
@@ -112,6 +138,8 @@ fn every_job_comes_to_rest_after_random_requests_and_faults() {
         for number in HOSTS + 1..=HOSTS + 60 {
             start_agent(&mut world, number, 4.0, 1);
         }
+        world.run(50);
+        give_up_homes_without_room(&mut world);
         world.run(100);
         for job in JOBS.iter().filter_map(|name| world.ledger.job_named(name)) {
             assert!(unrest(&world, job).is_none(), "seed {seed}: {}", unrest(&world, job).unwrap());

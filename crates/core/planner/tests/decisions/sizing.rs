@@ -176,18 +176,22 @@ fn a_saturated_service_gains_replicas_up_to_its_limit_only() {
 }
 
 #[test]
-fn of_two_services_that_hurt_each_other_the_newer_moves() {
-    for newer in ["promise", "class = 'reserved'"] {
+fn of_two_services_that_hurt_each_other_the_newer_moves_unless_it_is_reserved() {
+    for (newer, stays) in
+        [("promise", "older"), ("class = 'reserved'", "newer"), ("promise; volumes = 'v'", "newer")]
+    {
         let mut world = World::new(2, 2.5);
         world.accept("away a; class = 'reserved'; cpu = 2; require = { host = 'h2' }");
-        let older = world.accept("older a; promise").placements[0].task;
+        world.accept("older a; promise");
         world.accept(&format!("newer b; {newer}"));
+        let (first, moves) =
+            (world.tasks(stays)[0].id, if stays == "older" { "newer" } else { "older" });
         world.request(Request::Stop { job: "away".parse().unwrap() });
         // Together they crowd the host, yet neither asks for more than it reserved.
         let busy = Program { cores: 0.9, requests: 120, ..HEALTHY };
         world.programs.extend([("a", Program { tail: 2.0, ..busy }), ("b", busy)]);
         world.run(20);
-        assert_eq!((world.tasks("older")[0].id, world.ready("newer")), (older, vec!["h2".into()]));
+        assert_eq!((world.tasks(stays)[0].id, world.ready(moves)), (first, vec!["h2".into()]));
     }
 }
 

@@ -208,6 +208,12 @@ impl World {
         self.commit(Change::Report(report));
     }
 
+    /// Lets a long time pass in which nothing happens.
+    pub fn skip(&mut self, seconds: u64) {
+        self.now = self.now + Duration::from_secs(seconds);
+        self.run(2);
+    }
+
     pub fn run(&mut self, seconds: u32) {
         self.run_checking(seconds, |_| {});
     }

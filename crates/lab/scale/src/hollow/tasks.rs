@@ -198,6 +198,8 @@ mod tests {
             count: 1,
             batch: true,
             timeout: None,
+            volume: None,
+            first_id: None,
             load_test: None,
             cpu: Millicores(1000),
             template: Arc::new(Template::new(
@@ -207,7 +209,7 @@ mod tests {
             desired,
         };
         let (version, tasks) = (Version { epoch: 0, index }, BTreeMap::from([(TaskId(7), task)]));
-        Assignment { version, incarnation: Incarnation(1), tasks }
+        Assignment { version, incarnation: Incarnation(1), tasks, removals: Vec::new() }
     }
 
     fn idle_host() -> Tasks {

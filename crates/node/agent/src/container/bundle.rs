@@ -1,7 +1,12 @@
 //! A container's OCI runtime configuration. It gets what a bare command gets, and no more: the
-//! job's user, no capabilities, the host's network, and its working folder.
+//! job's user, no capabilities, the host's network, its working folder and its volumes.
 
-use std::{collections::BTreeMap, fs, io, os::unix::fs::PermissionsExt, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::ensure;
 use serde_json::{Value, json};
@@ -40,7 +45,7 @@ pub fn spec(
     image: ImageConfig,
     launch: &Launch,
     user: u32,
-    work: &Path,
+    (work, volumes): (&Path, &[PathBuf]),
 ) -> anyhow::Result<Value> {
     let from_image = image.entrypoint.into_iter().chain(image.cmd).flatten().collect();
     let args: &Vec<String> = if launch.command.is_empty() { &from_image } else { &launch.command };
@@ -75,6 +80,7 @@ pub fn spec(
         bind("/etc/passwd", &bundle.join("passwd"), "ro"),
         bind("/etc/group", &bundle.join("group"), "ro"),
     ];
+    mounts.extend(volumes.iter().map(|path| bind(&path.to_string_lossy(), path, "rw")));
     let resolver = ["/etc/resolv.conf", "/etc/hosts"].into_iter().filter(|f| Path::new(f).exists());
     mounts.extend(resolver.map(|file| bind(file, Path::new(file), "ro")));
 

@@ -60,8 +60,16 @@ struct ImageConfig {
     stop_signal: Option<String>,
 }
 
+/// What a task runs in.
+pub struct Image {
+    pub name: String,
+    /// The host's folders that it sees, at the same paths.
+    pub mounts: Vec<PathBuf>,
+}
+
 /// Readies a fresh copy of `image`, and turns `launch` into the runc command that runs in it.
-pub async fn prepare(folder: &Folder, image: &str, launch: Launch) -> anyhow::Result<Launch> {
+pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::Result<Launch> {
+    let (image, mounts) = (image.name.as_str(), &image.mounts);
     let user = launch.user.context("containers need an agent that runs as root")?;
     ensure!(
         !LOCAL_TRANSPORTS.iter().any(|prefix| image.starts_with(prefix)),
@@ -100,7 +108,7 @@ pub async fn prepare(folder: &Folder, image: &str, launch: Launch) -> anyhow::Re
     fs::create_dir(&bundle)?;
     signal::remember(&bundle, config.stop_signal.as_deref())?;
     bundle::write_accounts(&bundle, &root, &launch, user)?;
-    let spec = bundle::spec(&bundle, &root, config, &launch, user, &folder.work(task))?;
+    let spec = bundle::spec(&bundle, &root, config, &launch, user, (&folder.work(task), mounts))?;
     std::os::unix::fs::symlink(layer, bundle.join(LAYER))?;
     fs::write(bundle.join("config.json"), spec.to_string())?;
     let bundle = bundle.display();

@@ -86,7 +86,7 @@ impl From<Refusal> for ApiError {
             Refusal::NoRoom(_) => (StatusCode::CONFLICT, "refused", None),
             Refusal::Impossible(_) => (StatusCode::CONFLICT, "impossible", Some("promise")),
             Refusal::Limit(_) => (StatusCode::CONFLICT, "limit_reached", None),
-            Refusal::UnknownJob(_) | Refusal::UnknownHost(_) => {
+            Refusal::UnknownJob(_) | Refusal::UnknownHost(_) | Refusal::NoVolumes(_) => {
                 (StatusCode::NOT_FOUND, "not_found", None)
             }
             Refusal::VersionMismatch { .. } => {

@@ -102,7 +102,7 @@ pub async fn plan(
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     JobBody(spec): JobBody,
 ) -> ApiResult<Response> {
-    json_aside(move || rehearse(&replica, &ledger, spec)).await
+    json_aside(move || rehearse(&replica, &super::with_record(ledger, &spec.name), spec)).await
 }
 
 /// Admits the job on a draft that is thrown away.

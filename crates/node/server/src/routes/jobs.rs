@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use tailbound_api::{Job, JobList, JobQuery, PageQuery};
 use tailbound_model::{JobName, TaskId};
 
-use super::find_job;
+use super::{find_job, with_record};
 use crate::{
     http::{ApiResult, Cleared, Name, Query, aside, json_aside, one_by_one, paging},
     replica::Replica,
@@ -27,9 +27,13 @@ pub async fn list(
     let size = paging::size("limit", query.limit)?;
     let after: Option<JobName> = paging::after(query.page.as_deref())?;
     json_aside(move || {
-        let jobs = ledger.jobs_after(after.as_ref().map_or("", JobName::as_str));
-        let jobs = jobs.filter(|job| !job.stopped || query.all == Some(true));
-        let (jobs, next) = paging::cut(jobs, size, |job| job.name().clone());
+        let (after, all) = (after.as_ref().map_or("", JobName::as_str), query.all == Some(true));
+        let recorded: Vec<_> =
+            ledger.recorded_after(after).take(if all { size + 1 } else { 0 }).collect();
+        let kept = ledger.jobs_after(after).filter(|job| !job.stopped || all).take(size + 1);
+        let mut jobs: Vec<_> = kept.chain(&recorded).collect();
+        jobs.sort_by(|a, b| a.name().cmp(b.name()));
+        let (jobs, next) = paging::cut(jobs.into_iter(), size, |job| job.name().clone());
         let jobs = replica.measurements.survey(&ledger, |survey| {
             one_by_one(jobs).map(|job| views::job_summary(&survey, job)).collect()
         });
@@ -47,6 +51,7 @@ pub async fn read(
     let size = paging::size("limit", query.limit)?;
     let after = TaskId(paging::after(query.page.as_deref())?.unwrap_or(0));
     aside(move || {
+        let ledger = with_record(ledger, &name);
         let job = find_job(&ledger, &name)?;
         let tasks = ledger.list_tasks(job, after, size + 1).into_iter();
         let tasks = tasks.map(|task| views::task(&ledger, job, task));
@@ -58,6 +63,9 @@ pub async fn read(
                 .survey(&ledger, |survey| views::job_summary(&survey, job)),
             spec: tailbound_jobfile::to_json(job.spec()),
             rollout: (!job.spec().shape.is_batch()).then(|| views::rollout(job)),
+            ended: job.run.ended.map(|at| at.seconds()),
+            failed_indexes: job.run.failed_ranges(),
+            hosts: job.run.hosts.iter().map(|host| ledger.host(*host).name().clone()).collect(),
             tasks,
             next,
         };

@@ -7,7 +7,7 @@ use tailbound_api::{LogQuery, Logs, TaskLog};
 use tailbound_ledger::{Job, Ledger};
 use tailbound_model::{HostName, JobName, TaskId};
 
-use super::find_job;
+use super::{find_job, with_record};
 use crate::{
     http::{ApiError, ApiResult, Cleared, Name, Query},
     replica::Replica,
@@ -30,6 +30,7 @@ pub async fn read(
     Query(query): Query<LogQuery>,
 ) -> ApiResult<Json<Logs>> {
     let cursor = query.cursor.as_deref().map(parse_cursor).transpose()?;
+    let ledger = with_record(ledger, &name);
     let (tasks, more_tasks) = choose(&ledger, find_job(&ledger, &name)?, query.task)?;
     let ask = async |(task, host): (TaskId, HostName)| {
         let from = cursor.as_ref().map(|cursor| cursor.get(&task).copied().unwrap_or(0));

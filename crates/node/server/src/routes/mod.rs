@@ -10,11 +10,15 @@ mod hosts;
 mod jobs;
 mod latency;
 mod logs;
+mod volumes;
 mod watch;
 mod why;
 mod write;
 
-use std::{borrow::Cow, sync::LazyLock};
+use std::{
+    borrow::Cow,
+    sync::{Arc, LazyLock},
+};
 
 use axum::Json;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
@@ -36,7 +40,10 @@ use crate::{
 
 /// The whole API.
 pub fn table() -> Vec<Route> {
-    [job_writes(), job_reads(), fleet(), servers(), credentials()].into_iter().flatten().collect()
+    [job_writes(), job_reads(), fleet(), stored_data(), servers(), credentials()]
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 fn job_writes() -> Vec<Route> {
@@ -132,6 +139,27 @@ fn fleet() -> Vec<Route> {
     ]
 }
 
+fn stored_data() -> Vec<Route> {
+    vec![
+        Route::new("GET /v1/volumes", Read(Reader), volumes::list)
+            .summary("List each replica's volumes")
+            .query::<api::VolumeQuery>()
+            .answer::<api::VolumeList>(),
+        Route::new("DELETE /v1/volumes/{name}", Write(Admin), volumes::remove)
+            .summary("Delete a job's volumes, and the data in them")
+            .query::<api::VolumeRemoval>()
+            .answer::<api::Committed>(),
+        Route::new("POST /v1/volumes/{name}/abandon", Write(Admin), volumes::abandon)
+            .summary("Let a replica start again with empty volumes, on any host")
+            .body::<api::VolumeAbandonment>()
+            .answer::<api::Committed>(),
+        Route::new("POST /v1/volumes/{name}/move", Write(Admin), volumes::relocate)
+            .summary("Run a replica on the host to which its folder was copied")
+            .body::<api::VolumeMove>()
+            .answer::<api::Committed>(),
+    ]
+}
+
 fn servers() -> Vec<Route> {
     vec![
         Route::new("GET /v1/cluster", Read(Reader), cluster::read)
@@ -208,6 +236,11 @@ impl JsonSchema for JobFile {
         }
         schema
     }
+}
+
+/// The ledger in which to look for a job that may have ended long ago.
+fn with_record(ledger: Arc<Ledger>, name: &JobName) -> Arc<Ledger> {
+    ledger.revived(name.as_str()).map_or(ledger, Arc::new)
 }
 
 fn find_job<'a>(ledger: &'a Ledger, name: &JobName) -> ApiResult<&'a Job> {

@@ -23,6 +23,7 @@ pub async fn explain(
     Query(query): Query<WhyQuery>,
 ) -> ApiResult<Response> {
     json_aside(move || {
+        let ledger = super::with_record(ledger, &name);
         replica.measurements.survey(&ledger, |survey| why(&survey, name, query.host.as_ref()))
     })
     .await
@@ -34,7 +35,8 @@ fn why(survey: &Survey, name: JobName, only: Option<&HostName>) -> ApiResult<Why
     }
     let job = survey.ledger.job_named(name.as_str());
     let events = history::decisions(survey.ledger, &name, only);
-    let refusal = events.iter().rfind(|event| event.kind == EventKind::Refused.name());
+    // Events may outlast a job's record, and one that ran was not refused, whatever a deploy of it was.
+    let refusal = events.last().filter(|event| event.kind == EventKind::Refused.name());
     let summary = match (job, refusal.and_then(|event| event.reason.as_ref())) {
         (Some(job), _) => findings::summary(survey, job),
         (None, Some(reason)) => format!("{name} was refused: {reason}"),

@@ -1,0 +1,88 @@
+//! Volumes.
+
+use tailbound_model::{HostName, JobName};
+
+inputs! {
+    /// The query of `GET /v1/volumes`.
+    #[derive(Default)]
+    pub struct VolumeQuery {
+        /// List those of this job alone.
+        pub job: Option<JobName>,
+        /// The `next` of the previous answer.
+        pub page: Option<String>,
+        /// The most entries to return.
+        pub limit: Option<usize>,
+    }
+
+    /// The query of `DELETE /v1/volumes/JOB`.
+    #[derive(Default)]
+    pub struct VolumeRemoval {
+        /// Remove those of this replica alone.
+        pub replica: Option<u32>,
+        /// Pass over those that the job needs, where they would otherwise refuse the whole request.
+        pub unused: Option<bool>,
+    }
+
+    /// The body of `POST /v1/volumes/JOB/abandon`.
+    pub struct VolumeAbandonment {
+        /// The replica that is to start again with empty volumes.
+        pub replica: u32,
+    }
+
+    /// The body of `POST /v1/volumes/JOB/move`.
+    pub struct VolumeMove {
+        /// The replica.
+        pub replica: u32,
+        /// The host that has its folder now.
+        pub to: HostName,
+        /// The `copy` to use, if it is not the replica's present one.
+        pub copy: Option<u64>,
+    }
+}
+
+bodies! {
+    /// The answer to `GET /v1/volumes`, in order of job and replica.
+    pub struct VolumeList {
+        /// One page of entries.
+        pub volumes: Vec<Volume>,
+        /// Pass this as `page` for the rest.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub next: Option<String>,
+    }
+
+    /// The folder on one host that holds one replica's volumes.
+    pub struct Volume {
+        /// The job, which may have ended long ago.
+        pub job: JobName,
+        /// The replica's position in it, from 0.
+        pub replica: u32,
+        /// Tells it from other folders that the replica has had.
+        pub copy: u64,
+        /// Its host.
+        pub host: HostName,
+        /// Whether that host is heard from.
+        pub reachable: bool,
+        /// The volumes in it, as far as the servers know.
+        pub names: Vec<String>,
+        /// What it is used for.
+        pub state: VolumeState,
+        /// Its path on the host, once the host has made it.
+        pub path: Option<String>,
+        /// When it was created.
+        pub created: f64,
+    }
+
+    /// What a replica's volumes are used for.
+    #[derive(Copy, Eq)]
+    #[serde(rename_all = "snake_case")]
+    pub enum VolumeState {
+        /// The replica runs on them, or waits to.
+        InUse,
+        /// The job was stopped or scaled down. The replica gets them back when it returns.
+        Kept,
+        /// The replica has left them behind, or another cluster did.
+        Spare,
+        /// They were removed, and their silent host has yet to delete them.
+        Removing,
+    }
+}

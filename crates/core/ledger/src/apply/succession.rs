@@ -1,0 +1,35 @@
+//! Tasks that have room of their own, and yet must not start until another has ended.
+
+use tailbound_model::TaskState;
+
+use crate::{Intent, Ledger, Task, TaskRef};
+
+impl Ledger {
+    /// Ends whatever waits to fill the place of `task`, since only one may.
+    pub(super) fn dismiss_successors(&mut self, task: TaskRef) {
+        let Some(task) = self.task(task) else { return };
+        let heir = self.host(task.host).heir_of(task).filter(|heir| heir.index == task.index);
+        if let Some(waiting) = heir.or(self.successor_of(task)).map(Task::reference) {
+            self.finish_task(waiting, TaskState::Stopped, None);
+        }
+    }
+
+    fn successor_of(&self, task: &Task) -> Option<&Task> {
+        self.task(task.successor?).filter(|successor| successor.intent == Intent::Wait(task.id))
+    }
+
+    /// Starts the task that follows one which has ended, or whose host is given up on.
+    pub(super) fn release_successor(&mut self, task: &Task) {
+        if let Some(successor) = self.successor_of(task) {
+            self.start_waiting(successor.reference());
+        }
+    }
+
+    pub(super) fn start_waiting(&mut self, task: TaskRef) -> std::sync::Arc<Task> {
+        let (index, now) = (self.version.index, self.stamp.steady);
+        self.edit_task(task, |task| {
+            (task.intent, task.charge) = (Intent::Run, task.size);
+            (task.assigned_index, task.assigned, task.since) = (index, now, now);
+        })
+    }
+}

@@ -1,0 +1,220 @@
+//! What is kept of a job after it has ended.
+//!
+//! An ended job stays among the others for ten minutes, and its record for a week. A record is the job
+//! itself, encoded, with a few of its tasks. Whoever names a job that has only a record *revives* it,
+//! and then treats it like one that has just ended.
+
+use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use tailbound_model::{JobId, JobName, TaskState, UnixMillis};
+
+use crate::{Conflict, Finished, HostId, Job, Ledger, Steady, history::Chains};
+
+/// How long the record of an ended job is kept, unless there are too many.
+pub const RECORD_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The most that are kept. The oldest make way.
+pub const MAX_RECORDS: usize = 250_000;
+/// Room for that many with 2 KiB each, ten times the usual.
+const MAX_BYTES: usize = 512 << 20;
+/// The failed tasks that a record lists with their reasons. It has the indexes of all.
+const FAILURES_LISTED: usize = 16;
+/// The tasks that it lists in all.
+const TASKS_LISTED: usize = 64;
+
+const ENCODED: &str = "a record holds what `archive` wrote";
+
+/// How a job has fared since it last had nothing to do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// When it ran out of tasks for good.
+    pub ended: Option<UnixMillis>,
+    /// The hosts on which its tasks ended, in order of id.
+    pub hosts: Vec<HostId>,
+    /// A bit for each index that failed with no retry left.
+    failed: Vec<u64>,
+    /// The first few of those.
+    failures: Vec<Finished>,
+}
+
+impl Run {
+    /// The indexes that failed with no retry left, as in `1,4-7`.
+    pub fn failed_ranges(&self) -> String {
+        let indexes: Vec<_> =
+            (0..self.failed.len() as u32 * 64).filter(|at| self.has_failed(*at)).collect();
+        let ranges = indexes.chunk_by(|a, b| a + 1 == *b).map(|range| match range {
+            [first, .., last] => format!("{first}-{last}"),
+            _ => range[0].to_string(),
+        });
+        ranges.collect::<Vec<_>>().join(",")
+    }
+
+    /// The first few tasks that did so.
+    pub fn failures(&self) -> &[Finished] {
+        &self.failures
+    }
+
+    fn has_failed(&self, index: u32) -> bool {
+        self.failed.get(index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
+    }
+}
+
+impl Job {
+    pub(crate) fn note_failed(&mut self, index: u32) {
+        let (failed, word) = (&mut Arc::make_mut(&mut self.run).failed, index as usize / 64);
+        failed.resize(failed.len().max(word + 1), 0);
+        failed[word] |= 1 << (index % 64);
+    }
+
+    /// A run is shared with readers and may be large, so it is copied only for what is new.
+    pub(crate) fn note_finished(&mut self, task: &Finished) {
+        if let Err(at) = self.run.hosts.binary_search(&task.host) {
+            Arc::make_mut(&mut self.run).hosts.insert(at, task.host);
+        }
+        if task.state == TaskState::Failed
+            && self.run.has_failed(task.index)
+            && self.run.failures.len() < FAILURES_LISTED
+        {
+            Arc::make_mut(&mut self.run).failures.push(task.clone());
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    /// Without its earlier version, or a second copy of its template.
+    job: Job,
+    /// Those besides its run's failures.
+    tasks: Vec<Finished>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Records {
+    by_name: OrdMap<JobName, (u64, Bytes)>,
+    /// Under the numbers in `by_name`.
+    by_age: OrdMap<u64, (Steady, JobName)>,
+    written: u64,
+    bytes: usize,
+}
+
+impl Records {
+    fn read(&self, name: &str) -> Option<Record> {
+        Some(postcard::from_bytes(&self.by_name.get(name)?.1).expect(ENCODED))
+    }
+
+    fn write(&mut self, now: Steady, record: &Record) {
+        let encoded = postcard::to_stdvec(record).expect("a record can be encoded");
+        let name = record.job.name();
+        self.remove(name);
+        self.written += 1;
+        self.bytes += encoded.len();
+        self.by_age.insert(self.written, (now, name.clone()));
+        self.by_name.insert(name.clone(), (self.written, Bytes::copy_from_slice(&encoded)));
+    }
+
+    pub(crate) fn remove(&mut self, name: &JobName) {
+        // Checked first, because even an idle write copies a path of the shared tree.
+        if self.by_name.contains_key(name)
+            && let Some((number, encoded)) = self.by_name.remove(name)
+        {
+            self.by_age.remove(&number);
+            self.bytes -= encoded.len();
+        }
+    }
+
+    pub(crate) fn expire(&mut self, now: Steady) {
+        while let Some((_, (at, name))) = self.by_age.get_min()
+            && (now.since(*at) > RECORD_RETENTION
+                || self.by_name.len() > MAX_RECORDS
+                || self.bytes > MAX_BYTES)
+        {
+            self.remove(&name.clone());
+        }
+    }
+}
+
+impl Ledger {
+    /// Whether a record is all that is left of the job with this name.
+    pub fn has_only_record(&self, name: &str) -> bool {
+        !self.job_ids.contains_key(name) && self.records.by_name.contains_key(name)
+    }
+
+    /// A copy in which the job with this name is revived, if it has only a record.
+    pub fn revived(&self, name: &str) -> Option<Self> {
+        let mut copy = self.has_only_record(name).then(|| self.clone())?;
+        copy.revive(name).ok().map(|()| copy)
+    }
+
+    /// The jobs that have only a record and whose names sort after `name`, in that order.
+    pub fn recorded_after<'a>(&'a self, name: &'a str) -> impl Iterator<Item = Job> + 'a {
+        let names = self.records.by_name.range::<_, str>((Bound::Excluded(name), Bound::Unbounded));
+        let gone = names.filter(|(name, _)| !self.job_ids.contains_key(*name));
+        gone.filter_map(|(name, _)| Some(self.records.read(name.as_str())?.job))
+    }
+
+    /// Writes the record of a job that has ended, or has been stopped since.
+    pub(crate) fn archive(&mut self, id: JobId) {
+        let job = &*self.jobs[&id];
+        let tasks = self.records.read(job.name().as_str()).map_or_else(
+            || {
+                let failures = &job.run.failures;
+                let others =
+                    self.finished_of(job).filter(|task| failures.iter().all(|it| it.id != task.id));
+                others.take(TASKS_LISTED - failures.len()).cloned().collect()
+            },
+            |earlier| earlier.tasks,
+        );
+        let (templates, finished) = (BTreeMap::new(), Chains::default());
+        let job = Job { stable: None, templates, finished, ..job.clone() };
+        self.records.write(self.stamp.steady, &Record { job, tasks });
+    }
+
+    /// Puts a job back for another ten minutes. Its record's week begins again, so a file that keeps
+    /// being applied is never run a second time.
+    pub(crate) fn revive(&mut self, name: &str) -> Result<(), Conflict> {
+        if self.job_ids.contains_key(name) {
+            return Ok(());
+        }
+        let (record, now) = (self.records.read(name).ok_or(Conflict::Job)?, self.stamp.steady);
+        self.records.write(now, &record);
+        let Record { mut job, mut tasks } = record;
+        job.templates.insert(job.current.revision, job.spec().template.clone());
+        job.ended = Some(now);
+        tasks.extend_from_slice(&job.run.failures);
+        tasks.sort_unstable_by_key(|task| (task.at, task.id));
+        for task in tasks {
+            self.history.push(Finished { at: now, back: 0, ..task }, &mut job.finished);
+        }
+        self.spec_bytes += job.spec_bytes();
+        self.ended.push_back((now, job.id));
+        self.job_ids.insert(job.name().clone(), job.id);
+        self.jobs.insert(job.id, Arc::new(job));
+        Ok(())
+    }
+
+    /// Makes up the runs and records that format 1 did not keep, from the last ten minutes' tasks.
+    pub(crate) fn begin_records(&mut self) {
+        for before in self.jobs.clone().values() {
+            let mut job = Job::clone(before);
+            let mut seen = std::collections::BTreeSet::new();
+            seen.extend(self.tasks_of(before).map(|(task, _)| task.index));
+            let mut uncounted = before.failed;
+            for task in self.finished_of(before).filter(|task| task.at >= before.declared) {
+                if seen.insert(task.index) && task.state == TaskState::Failed && uncounted > 0 {
+                    uncounted -= 1;
+                    job.note_failed(task.index);
+                }
+                job.note_finished(task);
+            }
+            let ago = job.ended.map(|at| self.stamp.steady.since(at).as_millis() as u64);
+            Arc::make_mut(&mut job.run).ended =
+                ago.map(|ago| UnixMillis(self.stamp.wall.0.saturating_sub(ago)));
+            self.jobs.insert(job.id, Arc::new(job));
+            if ago.is_some() {
+                self.archive(before.id);
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Which host has the volumes of which replica. An entry outlives its job.
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, JobName};
+use tailbound_wire::VolumeId;
+
+use crate::{Host, HostId, Job, Ledger, Rollout, Standing, Task};
+
+/// One replica's volumes on one host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Volume {
+    /// The folder.
+    pub id: VolumeId,
+    /// Where it is.
+    pub host: HostId,
+    /// The volumes that any version of the job has had in it, in order.
+    pub names: Vec<String>,
+    /// What it is for.
+    pub role: VolumeRole,
+    /// Whether its host has had the folder.
+    pub made: bool,
+}
+
+/// What a [`Volume`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VolumeRole {
+    /// The replica runs here or nowhere. It has at most one such.
+    Home,
+    /// The replica has left it behind.
+    Spare,
+    /// Its host is told to delete it.
+    Removing,
+}
+
+/// What an operator wants done with a job's volumes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant's text explains its fields")]
+pub enum VolumeOrder {
+    /// Deletes those of `replica`, or of all. It is refused if the job needs one of them, unless it
+    /// is for the `unused` ones only.
+    Remove { replica: Option<u32>, unused: bool },
+    /// Lets `replica` start again with empty volumes, on any host. Its present ones become spare.
+    Abandon { replica: u32 },
+    /// Says that the folder of `replica`, or its earlier one with this `serial`, is now on host `to`.
+    Move { replica: u32, to: HostName, serial: Option<u64> },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Volumes {
+    all: OrdMap<(VolumeId, HostId), Volume>,
+    by_host: OrdMap<HostId, OrdSet<VolumeId>>,
+    /// Where each host keeps them, once it has said.
+    pub(crate) parents: OrdMap<HostId, String>,
+}
+
+impl Volumes {
+    pub(crate) fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub(crate) fn get(&self, id: &VolumeId, host: HostId) -> Option<&Volume> {
+        self.all.get(&(id.clone(), host))
+    }
+
+    pub(crate) fn put(&mut self, volume: Volume) {
+        self.by_host.entry(volume.host).or_default().insert(volume.id.clone());
+        self.all.insert((volume.id.clone(), volume.host), volume);
+    }
+
+    pub(crate) fn remove(&mut self, id: &VolumeId, host: HostId) {
+        self.by_host.entry(host).or_default().remove(id);
+        self.all.remove(&(id.clone(), host));
+    }
+
+    pub(crate) fn on(&self, host: HostId) -> impl Iterator<Item = &Volume> {
+        self.by_host.get(&host).into_iter().flatten().filter_map(move |id| self.get(id, host))
+    }
+
+    /// Those of one replica, or of all.
+    pub(crate) fn of<'a>(
+        &'a self,
+        job: &JobName,
+        replica: Option<u32>,
+    ) -> impl DoubleEndedIterator<Item = &'a Volume> + use<'a> {
+        let key = |replica, serial, host| (VolumeId { job: job.clone(), replica, serial }, host);
+        let first = key(replica.unwrap_or(0), 0, HostId(0));
+        let last = key(replica.unwrap_or(u32::MAX), u64::MAX, HostId(u32::MAX));
+        self.all.range(first..=last).map(|(_, volume)| volume)
+    }
+
+    pub(crate) fn home(&self, job: &JobName, replica: u32) -> Option<&Volume> {
+        self.of(job, Some(replica)).find(|volume| volume.role == VolumeRole::Home)
+    }
+}
+
+impl Job {
+    /// Whether its present version has volumes.
+    pub fn has_volumes(&self) -> bool {
+        !self.spec().template.volumes.is_empty()
+    }
+
+    /// The folder that one of its live tasks was given.
+    pub(crate) fn volume_of(&self, task: &Task) -> Option<VolumeId> {
+        Some(VolumeId { job: self.name().clone(), replica: task.index, serial: task.volume? })
+    }
+}
+
+impl Ledger {
+    /// The only host on which this replica of the job's present version may run, if there is one.
+    pub fn home_of(&self, job: &Job, replica: u32) -> Option<&Host> {
+        let home = job.has_volumes().then(|| self.volumes.home(job.name(), replica))??;
+        Some(self.host(home.host))
+    }
+
+    /// Whether a version that is being declared may leave this place empty for now. A rollback must
+    /// not wait for a host that one replica is bound to.
+    pub fn may_stay_empty(&self, job: &Job, replica: u32) -> bool {
+        job.rollout == Rollout::RollingBack
+            && self.home_of(job, replica).is_some_and(|home| home.standing != Standing::Present)
+    }
+
+    /// Every volume from `first` on, in order of job, replica, age and host.
+    pub fn volumes_from(&self, first: Option<(VolumeId, HostId)>) -> impl Iterator<Item = &Volume> {
+        let start = first.map_or(std::ops::Bound::Unbounded, std::ops::Bound::Included);
+        self.volumes.all.range((start, std::ops::Bound::Unbounded)).map(|(_, volume)| volume)
+    }
+
+    /// The path of its folder, once its host has said where it keeps them.
+    pub fn volume_path(&self, volume: &Volume) -> Option<String> {
+        Some(format!("{}/{}", self.volumes.parents.get(&volume.host)?, volume.id))
+    }
+
+    /// The live tasks that were given it, newest first. All but the oldest wait.
+    pub fn users_of<'a>(&'a self, volume: &'a Volume) -> impl Iterator<Item = &'a Task> {
+        let VolumeId { job, replica, serial } = &volume.id;
+        let tasks = self.host(volume.host).tasks.values().rev().map(|task| &**task);
+        tasks.filter(move |task| {
+            (task.volume, task.index) == (Some(*serial), *replica)
+                && self.jobs[&task.job].name() == job
+        })
+    }
+
+    /// Whether a replica runs on it, or is wanted and would.
+    pub fn is_needed(&self, volume: &Volume) -> bool {
+        let wanted = self.job_named(volume.id.job.as_str()).is_some_and(|job| {
+            !job.stopped && job.has_volumes() && volume.id.replica < job.current.replicas
+        });
+        wanted && volume.role == VolumeRole::Home
+            || self.users_of(volume).any(|task| !task.is_stopping())
+    }
+}

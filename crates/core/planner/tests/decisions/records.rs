@@ -1,0 +1,72 @@
+//! Jobs that ended long ago.
+
+use tailbound_ledger::{JobState, Outcome, RECORD_RETENTION};
+use tailbound_model::TaskState;
+use tailbound_planner::Request;
+
+use crate::world::{IDLE, Program, World, submit};
+
+const MIGRATION: &str = "migrate work; tasks = 100; cpu = 0.01; memory = '8MiB'";
+const DAY: u64 = 24 * 3600;
+
+/// A day after a run in which every task failed.
+fn after_a_run() -> World {
+    let mut world = World::new(2, 4.0);
+    world.programs.insert("work", Program { exit: Some(false), ..IDLE });
+    world.accept(MIGRATION);
+    world.run(5);
+    world.skip(DAY);
+    assert!(world.ledger.has_only_record("migrate"));
+    world
+}
+
+#[test]
+fn a_record_tells_what_failed_where_and_why() {
+    let ledger = after_a_run().ledger.revived("migrate").unwrap();
+    ledger.audit().unwrap();
+    let job = ledger.job_named("migrate").unwrap();
+    assert_eq!((job.state(), job.failed, job.run.hosts.len()), (JobState::Failed, 100, 2));
+    assert!(job.run.failed_ranges() == "0-99" && job.run.ended.is_some());
+    assert_eq!(submit(MIGRATION), Request::Submit { spec: job.current.spec.clone() });
+    let task = ledger.finished_of(job).next().unwrap();
+    assert_eq!(
+        (task.state, task.reason.as_deref().unwrap().as_str()),
+        (TaskState::Failed, "exit code 1")
+    );
+}
+
+#[test]
+fn a_file_that_keeps_being_applied_never_runs_again() {
+    let mut world = after_a_run();
+    for _ in 0..5 {
+        let receipt = world.accept(MIGRATION);
+        assert_eq!((receipt.unchanged, receipt.version), (true, 1));
+        world.skip(6 * DAY);
+    }
+    assert_eq!(world.ledger.counts().failed, 100);
+    world.skip(RECORD_RETENTION.as_secs());
+    assert!(!world.accept(MIGRATION).unchanged);
+}
+
+#[test]
+fn a_run_a_change_or_a_stop_and_an_apply_start_it_again() {
+    let Request::Submit { spec } = submit(MIGRATION) else { unreachable!() };
+    let stop = Request::Stop { job: spec.name.clone() };
+    for (requests, version) in [
+        (vec![Request::Run { spec }], 1),
+        (vec![submit(&format!("{MIGRATION}; retries = 0; env = {{ A = 1 }}"))], 2),
+        (vec![stop, submit(MIGRATION)], 2),
+    ] {
+        let mut world = after_a_run();
+        world.programs.insert("work", Program { exit: Some(true), ..IDLE });
+        for request in requests {
+            assert!(matches!(world.request(request), Outcome::Accepted(_)));
+            world.run(5);
+            world.skip(DAY);
+        }
+        let ledger = world.ledger.revived("migrate").unwrap();
+        let job = ledger.job_named("migrate").unwrap();
+        assert_eq!((job.state(), job.current.version), (JobState::Succeeded, version));
+        assert_eq!(job.run.failed_ranges(), "");
+    }
+}

@@ -1,0 +1,57 @@
+//! The lasting folders of replicas.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::JobName;
+
+/// The folder that holds all the volumes of one replica. Its text is the folder's name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VolumeId {
+    /// A name outlives its job's id.
+    pub job: JobName,
+    /// The replica's position in the job.
+    pub replica: u32,
+    /// The Unix millisecond of its creation. It sets a folder apart from any that the same replica
+    /// had before, in this cluster or another.
+    pub serial: u64,
+}
+
+impl fmt::Display for VolumeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}.{}", self.job, self.replica, self.serial)
+    }
+}
+
+impl FromStr for VolumeId {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let mut parts = text.rsplitn(3, '.');
+        let mut read = || {
+            let (serial, replica) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+            Some(Self { job: parts.next()?.parse().ok()?, replica, serial })
+        };
+        read().filter(|id| id.to_string() == text).ok_or(())
+    }
+}
+
+/// The folder that a task is given.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VolumeUse {
+    /// Which.
+    pub id: VolumeId,
+    /// Whether it may hold data. If so, an empty one must never be made in its place.
+    pub must_exist: bool,
+}
+
+/// All the folders that a host has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// The path of the folder that holds them.
+    pub parent: String,
+    /// In order.
+    pub volumes: Vec<VolumeId>,
+    /// Those of them that were last used in another cluster, in order.
+    pub foreign: Vec<VolumeId>,
+}

@@ -1,0 +1,95 @@
+//! Listing volumes, and operators' orders about them.
+
+use axum::{Extension, Json, response::Response};
+use tailbound_api::{
+    self as api, Committed, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval,
+    VolumeState,
+};
+use tailbound_ledger::{HostId, Ledger, Standing, Volume, VolumeOrder, VolumeRole};
+use tailbound_model::{JobName, UnixMillis};
+use tailbound_planner::Request;
+use tailbound_wire::VolumeId;
+
+use super::write::Write;
+use crate::http::{ApiResult, Cleared, Input, Name, Query, json_aside, paging};
+
+/// The position of an entry, as `page` holds it.
+struct Position(VolumeId, HostId);
+
+impl std::str::FromStr for Position {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (id, host) = text.rsplit_once('.').ok_or(())?;
+        Ok(Self(id.parse()?, HostId(host.parse().map_err(drop)?)))
+    }
+}
+
+pub async fn list(
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Query(VolumeQuery { job, page, limit }): Query<VolumeQuery>,
+) -> ApiResult<Response> {
+    let size = paging::size("limit", limit)?;
+    let after = paging::after(page.as_deref())?.map(|Position(id, host)| (id, host));
+    let first = job.clone().map(|job| (VolumeId { job, replica: 0, serial: 0 }, HostId(0)));
+    json_aside(move || {
+        let volumes = (ledger.volumes_from(after.clone().max(first)))
+            .skip_while(|it| after.as_ref() == Some(&(it.id.clone(), it.host)))
+            .take_while(|it| job.as_ref().is_none_or(|job| *job == it.id.job))
+            // A host that listens deletes them at once, and a forgotten one has taken them along.
+            .filter(|it| {
+                it.role != VolumeRole::Removing || ledger.host(it.host).standing == Standing::Lost
+            });
+        let (volumes, next) = paging::cut(volumes, size, |it| format!("{}.{}", it.id, it.host.0));
+        Ok(VolumeList { volumes: volumes.into_iter().map(|it| view(&ledger, it)).collect(), next })
+    })
+    .await
+}
+
+fn view(ledger: &Ledger, volume: &Volume) -> api::Volume {
+    let host = ledger.host(volume.host);
+    api::Volume {
+        job: volume.id.job.clone(),
+        replica: volume.id.replica,
+        copy: volume.id.serial,
+        host: host.name().clone(),
+        reachable: host.standing == Standing::Present,
+        names: volume.names.clone(),
+        state: match volume.role {
+            VolumeRole::Home if ledger.is_needed(volume) => VolumeState::InUse,
+            VolumeRole::Home => VolumeState::Kept,
+            VolumeRole::Spare => VolumeState::Spare,
+            VolumeRole::Removing => VolumeState::Removing,
+        },
+        path: ledger.volume_path(volume),
+        created: UnixMillis(volume.id.serial).seconds(),
+    }
+}
+
+pub async fn remove(
+    write: Write,
+    Name(job): Name<JobName>,
+    Query(VolumeRemoval { replica, unused }): Query<VolumeRemoval>,
+) -> ApiResult<Json<Committed>> {
+    give(write, job, VolumeOrder::Remove { replica, unused: unused == Some(true) }).await
+}
+
+pub async fn abandon(
+    write: Write,
+    Name(job): Name<JobName>,
+    Input(VolumeAbandonment { replica }): Input<VolumeAbandonment>,
+) -> ApiResult<Json<Committed>> {
+    give(write, job, VolumeOrder::Abandon { replica }).await
+}
+
+pub async fn relocate(
+    write: Write,
+    Name(job): Name<JobName>,
+    Input(VolumeMove { replica, to, copy }): Input<VolumeMove>,
+) -> ApiResult<Json<Committed>> {
+    give(write, job, VolumeOrder::Move { replica, to, serial: copy }).await
+}
+
+async fn give(write: Write, job: JobName, order: VolumeOrder) -> ApiResult<Json<Committed>> {
+    write.simply(Request::Volumes { job, order: order.clone() }, order).await
+}

@@ -1,0 +1,128 @@
+//! `volume`.
+
+use tailbound_client::api::{Volume, VolumeList, VolumeMove, VolumeRemoval, VolumeState};
+use tailbound_model::{HostName, JobName};
+
+use super::{Reading, Writing};
+use crate::{
+    failure::Outcome,
+    row,
+    terminal::{BAD, BOLD, Table, Text, say, words},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List each replica's volumes, with their host and path
+    #[command(alias = "ls")]
+    List {
+        /// The job [default: all]
+        job: Option<JobName>,
+        #[command(flatten)]
+        reading: Reading,
+    },
+    /// Delete a stopped job's volumes and all the data in them
+    #[command(alias = "rm", alias = "delete")]
+    Remove {
+        /// The job
+        job: JobName,
+        /// Only those of this replica, counted from 0
+        #[arg(long, value_name = "N")]
+        replica: Option<u32>,
+        /// Only spare ones and those of replicas that were scaled away; the job may be running
+        #[arg(long)]
+        unused: bool,
+        #[command(flatten)]
+        writing: Writing,
+    },
+    /// Let a replica start again with empty volumes, on any host. The old ones are kept as spare
+    ///
+    /// If its host is silent, first make sure that the machine is off: the replica may still be
+    /// running there.
+    Abandon {
+        /// The job
+        job: JobName,
+        /// The replica, counted from 0
+        #[arg(long, value_name = "N")]
+        replica: u32,
+        #[command(flatten)]
+        writing: Writing,
+    },
+    /// Run a replica on the host to which you have copied its folder. Tailbound copies nothing
+    ///
+    /// If its present host is silent, first make sure that the machine is off: the replica may still
+    /// be running there.
+    Move {
+        /// The job
+        job: JobName,
+        /// The replica, counted from 0
+        #[arg(long, value_name = "N")]
+        replica: u32,
+        /// The host that has the folder now
+        #[arg(long, value_name = "HOST")]
+        to: HostName,
+        /// Use this spare copy, as `volume list` numbers it, in place of the present one
+        #[arg(long, value_name = "NUMBER")]
+        copy: Option<u64>,
+        #[command(flatten)]
+        writing: Writing,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Outcome {
+        match self {
+            Self::List { job, reading } => {
+                let session = reading.connect()?;
+                session.show(session.client.volumes(job).await?, print);
+            }
+            Self::Remove { job, replica, unused, writing } => {
+                let session = writing.connect()?;
+                let removal = VolumeRemoval { replica, unused: unused.then_some(true) };
+                let committed = session.client.remove_volumes(job.as_str(), &removal).await?;
+                let which = if unused { "unused volumes" } else { "volumes" };
+                let whose = replica.map_or(job.to_string(), |n| format!("replica {n} of {job}"));
+                session.confirm(
+                    &committed,
+                    Text::styled(BOLD, format!("Removed the {which} of {whose}")),
+                );
+            }
+            Self::Abandon { job, replica, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.abandon_volumes(job.as_str(), replica).await?;
+                let done = format!("Replica {replica} of {job} will start with empty volumes");
+                session.confirm(&committed, Text::styled(BOLD, done));
+            }
+            Self::Move { job, replica, to, copy, writing } => {
+                let session = writing.connect()?;
+                let done = format!("Replica {replica} of {job} now belongs on {to}");
+                let order = VolumeMove { replica, to, copy };
+                let committed = session.client.move_volumes(job.as_str(), &order).await?;
+                session.confirm(&committed, Text::styled(BOLD, done));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn print(VolumeList { volumes, .. }: VolumeList) {
+    if volumes.is_empty() {
+        return say("No volumes. A job file asks for one with volumes = [\"data\"].");
+    }
+    let rows = volumes.iter().map(|volume: &Volume| {
+        let silent = Text::styled(BAD, if volume.reachable { "" } else { " (silent)" });
+        let state = match volume.state {
+            VolumeState::InUse => "in use".into(),
+            state => words::name(state),
+        };
+        row![
+            &volume.job,
+            volume.replica,
+            volume.names.join(" "),
+            Text::from(&volume.host).then(silent),
+            state,
+            volume.copy,
+            words::or_blank(volume.path.as_ref()),
+        ]
+    });
+    Table::new(&["JOB", "REPLICA", "VOLUMES", "HOST", "STATE", "COPY", "PATH"], rows).print();
+}
