@@ -38,6 +38,9 @@ bodies! {
         pub measurement_age_ms: Option<u64>,
         /// Whether best-effort work is being held back.
         pub throttled: bool,
+        /// Whether it starts no new task, because its disk is full or its agent is held up.
+        #[serde(default)]
+        pub blocked: bool,
         /// Its latest measurements.
         pub usage: Option<Usage>,
         /// Controls that it lacks.

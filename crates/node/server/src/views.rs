@@ -191,6 +191,7 @@ pub fn host(survey: &Survey, host: &Host) -> api::Host {
         tasks: host.tasks.len() as u32,
         measurement_age_ms: age.map(|age| millis(age).ceil() as u64),
         throttled: digest.is_some_and(|digest| digest.throttle != Throttle::None),
+        blocked: digest.is_some_and(|digest| digest.blocked),
         usage,
         missing_controls: host.hello.missing_controls.clone(),
         drain_blockers: Vec::new(),

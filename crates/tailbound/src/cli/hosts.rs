@@ -106,6 +106,10 @@ pub async fn list(session: &Session) -> Outcome {
 
 fn print_host(host: Host) {
     table(std::slice::from_ref(&host)).print();
+    if host.blocked {
+        say(Text::styled(BAD, "Blocked: ")
+            .then("it starts no new task; check its disk and its log"));
+    }
     for control in &host.missing_controls {
         say(Text::styled(WARN, "Lacks: ").then(control));
     }
@@ -146,7 +150,8 @@ fn host_row(host: &Host) -> Vec<Text> {
     let labels: Vec<String> = labels.map(|(key, value)| format!("{key}={value}")).collect();
     row![
         &host.name,
-        Text::styled(style, words::name(host.state)),
+        Text::styled(style, words::name(host.state))
+            .then(Text::styled(BAD, if host.blocked { ", blocked" } else { "" })),
         host.tasks,
         format!("{} of {}", cores(host.committed.cpu), cores(host.budget.cpu)),
         format!("{} of {}", Memory(host.committed.memory), Memory(host.budget.memory)),

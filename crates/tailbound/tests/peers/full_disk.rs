@@ -82,6 +82,7 @@ async fn on_a_full_disk_exits_are_seen_replicas_restart_and_new_work_waits_at_no
         format!("{refusal:?}").contains("check its disk").then_some(())
     })
     .await;
+    assert!(cluster.client().host("host-1").await.unwrap().blocked);
     assert_eq!(cluster.client().cluster().await.unwrap().tasks.succeeded, 1);
 
     fs::remove_dir_all(disk.0.join("filler")).unwrap();

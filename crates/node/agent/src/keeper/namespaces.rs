@@ -21,7 +21,7 @@ const HARMLESS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 /// Whether this process may make them. Root may not in most containers.
 pub fn are_available() -> bool {
     let trial = || leave_host(UnshareFlags::NEWIPC | UnshareFlags::FS).is_ok();
-    std::thread::spawn(trial).join().unwrap_or(false)
+    Path::new(SHARED_MEMORY).is_dir() && std::thread::spawn(trial).join().unwrap_or(false)
 }
 
 /// Gives this process's next child a bare command's view of the host: shared memory of its own, and
