@@ -1,6 +1,7 @@
 //! The disk and network caps hold real jobs to their rates. Needs root, `ip`, `tc` and `nft`.
 
 use std::{
+    env,
     io::Read,
     net::TcpListener,
     os::unix::process::CommandExt,
@@ -35,6 +36,10 @@ struct Job {
 
 impl Job {
     fn start(link: Option<Link>, flags: &[&str], cap: impl Fn(&JobGroup)) -> Self {
+        Self::start_in("/var/tmp", link, flags, cap)
+    }
+
+    fn start_in(parent: &str, link: Option<Link>, flags: &[&str], cap: impl Fn(&JobGroup)) -> Self {
         let key = format!("test-{}-{}", std::process::id(), flags[1]);
         let isolation = Isolation::open(&Config { key, cpus: None, link }).unwrap();
         let group = isolation.task(TASK);
@@ -43,7 +48,7 @@ impl Job {
         let (joiner, mut command) = (group.joiner().unwrap(), Command::new(PROGRAM));
         // SAFETY: `join` is async-signal-safe.
         unsafe { command.pre_exec(move || joiner.join()) };
-        let folder = tempfile::tempdir_in("/var/tmp").unwrap();
+        let folder = tempfile::tempdir_in(parent).unwrap();
         command.args(["lab", "batch"]).args(flags).current_dir(&folder).stdout(Stdio::null());
         Self { isolation, process: command.spawn().unwrap(), _folder: folder }
     }
@@ -74,6 +79,14 @@ fn output(program: &str, arguments: &[&str]) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// Runs plain commands without a shell, since busybox's would use its own `ip` and `tc`.
+fn run(commands: &str) {
+    for command in commands.split([';', '\n']) {
+        let words = Vec::from_iter(command.split_whitespace());
+        output(words[0], &words[1..]);
+    }
+}
+
 #[test]
 fn a_disk_cap_holds_and_does_not_delay_a_teardown() {
     const CAP: u64 = 4 << 20;
@@ -86,6 +99,28 @@ fn a_disk_cap_holds_and_does_not_delay_a_teardown() {
 
     // At this rate its queued write would take an hour, and the teardown would give up.
     job.isolation.batch_job(TASK.job).set_disk_rate(Some(1000)).unwrap();
+}
+
+/// Needs a kernel with software RAID and three spare disks, which `scripts/test-cgroup-v2` provides.
+#[test]
+fn with_spare_disks_a_cap_holds_on_striped_and_parity_arrays() {
+    const CAP: u64 = 2 << 20;
+    for level in [0, 5] {
+        let make = format!(
+            "modprobe -a raid0 raid456; mkdir -p /run/mdadm /var/array
+             mdadm --create /dev/md0 --run --assume-clean --level {level} -n 3 /dev/disk/spare-*
+             mke2fs /dev/md0; mount -t ext4 /dev/md0 /var/array"
+        );
+        output("sh", &["-ec", &make]);
+        let cap = |job: &JobGroup| job.set_disk_rate(Some(CAP)).unwrap();
+        let job = Job::start_in("/var/array", None, &["--kind", "disk"], cap);
+        let mut written = DiskCounter::default();
+        written.follow(&[job.process.id()]);
+        let capped = rate(|| written.take());
+        drop(job);
+        output("sh", &["-ec", "umount /var/array; mdadm --stop /dev/md0"]);
+        assert!(capped <= 1.6 * CAP as f64, "{capped} bytes a second at level {level}");
+    }
 }
 
 #[test]
@@ -129,10 +164,11 @@ fn a_job_whose_packets_could_not_be_classified_is_classified_at_its_next_start()
     let create =
         || isolation.task(TASK).create(Resources { cpu: Millicores(1), memory: Memory::mib(8) });
 
-    let tc = output("sh", &["-c", "command -v tc"]);
-    mount::mount_bind("/dev/null", tc.trim()).unwrap();
+    let folders = env::split_paths(&env::var_os("PATH").unwrap()).collect::<Vec<_>>();
+    let tc = folders.iter().map(|folder| folder.join("tc")).find(|tc| tc.exists()).unwrap();
+    mount::mount_bind("/dev/null", &tc).unwrap();
     let first = create();
-    mount::unmount(tc.trim(), UnmountFlags::DETACH).unwrap();
+    mount::unmount(&tc, UnmountFlags::DETACH).unwrap();
     let (second, classes) = (create(), output("tc", &["class", "show", "dev", "lo"]));
     isolation.teardown().unwrap();
     assert!(first.is_err() && second.is_ok(), "{first:?}, and then {second:?}");
@@ -147,7 +183,7 @@ fn a_job_stays_in_its_class_under_a_bridge_and_through_a_reload_of_the_network()
         ip link set port master bridge0 up; ip link set far up; ip link set bridge0 up
         ip address add 192.0.2.1/24 dev bridge0
         ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev bridge0";
-    output("sh", &["-ec", network]);
+    run(network);
     // Its reports are the only packets, and they are UDP.
     let link = Link { interface: "port".into(), mbit: Some(100) };
     let job = Job::start(Some(link), &["--name", "udp", "--report", "192.0.2.2:9"], |_| ());
@@ -157,7 +193,7 @@ fn a_job_stays_in_its_class_under_a_bridge_and_through_a_reload_of_the_network()
         counters.split(' ').next().unwrap().parse::<u64>().unwrap()
     };
     for undo in ["true", "nft flush ruleset", "tc qdisc del dev port root"] {
-        output("sh", &["-ec", undo]);
+        run(undo);
         assert_eq!(job.isolation.repair_link().unwrap(), undo.starts_with("tc"));
         let (before, began) = (in_class(), Instant::now());
         while in_class() < before + 500 {
