@@ -1,6 +1,9 @@
 //! Sketches on their way up, with the names of the deltas that they were merged from.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId};
@@ -37,6 +40,45 @@ impl JobWindow {
     }
 }
 
+/// No job has this number. Its cell adds up all batch jobs, of which thousands may end in a second.
+pub const ALL_BATCH: JobId = JobId(0);
+
+/// Attempts at batch tasks that have ended, and the CPU time that they took.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempts {
+    /// Those that succeeded.
+    pub finished: u64,
+    /// Their CPU time, in microseconds.
+    pub finished_cpu_us: u64,
+    /// Those that failed, or were evicted, moved or stopped.
+    pub lost: u64,
+    /// Their CPU time, in microseconds.
+    pub lost_cpu_us: u64,
+}
+
+impl Attempts {
+    /// One attempt.
+    pub fn one(succeeded: bool, cpu: Duration) -> Self {
+        let micros = cpu.as_micros().try_into().unwrap_or(u64::MAX);
+        match succeeded {
+            true => Self { finished: 1, finished_cpu_us: micros, ..Self::default() },
+            false => Self { lost: 1, lost_cpu_us: micros, ..Self::default() },
+        }
+    }
+
+    /// How many there were.
+    pub fn count(&self) -> u64 {
+        self.finished.saturating_add(self.lost)
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.finished = self.finished.saturating_add(other.finished);
+        self.finished_cpu_us = self.finished_cpu_us.saturating_add(other.finished_cpu_us);
+        self.lost = self.lost.saturating_add(other.lost);
+        self.lost_cpu_us = self.lost_cpu_us.saturating_add(other.lost_cpu_us);
+    }
+}
+
 /// The requests of one job in one window, over any number of hosts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cell {
@@ -48,6 +90,8 @@ pub struct Cell {
     pub measured: u64,
     /// The same for the spans.
     pub spans_measured: u64,
+    /// Only in the cell of [`ALL_BATCH`].
+    pub attempts: Attempts,
 }
 
 impl Cell {
@@ -58,19 +102,14 @@ impl Cell {
         self.series.requests().tallies().iter().any(breaks)
     }
 
-    /// Takes one of the tasks to be unmeasured after all.
-    pub(crate) fn doubt_one_task(&mut self) {
-        self.measured = self.measured.saturating_sub(1000);
-        self.spans_measured = self.spans_measured.saturating_sub(1000);
-    }
-
     pub(crate) fn merge(&mut self, other: &Cell) {
         self.series.merge(&other.series);
-        self.add_tasks(other);
+        self.add_counts(other);
     }
 
     /// Adds everything of `other` but its series.
-    pub(crate) fn add_tasks(&mut self, other: &Cell) {
+    pub(crate) fn add_counts(&mut self, other: &Cell) {
+        self.attempts.merge(other.attempts);
         self.spans_measured = self.spans_measured.saturating_add(other.spans_measured);
         self.tasks = self.tasks.saturating_add(other.tasks);
         self.measured = self.measured.saturating_add(other.measured);

@@ -19,13 +19,14 @@ mod message;
 mod relay;
 
 pub use attachment::{Attachment, HOST_PATIENCE, Quality, RELAY_PATIENCE};
-pub use bundle::{Bundle, Cell, Contributor, JobWindow, Vouch};
+pub use bundle::{ALL_BATCH, Attempts, Bundle, Cell, Contributor, JobWindow, Vouch};
 pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
 pub use host::{HostEvent, HostFeed, Lease};
 pub use hub::{
-    Desk, DeskEvent, Excerpt, History, HistoryCounts, HistoryPiece, Measured, Request, Snapshot,
-    Window, Worst,
+    Account, Checkpoint, Desk, DeskEvent, Excerpt, Header, History, HistoryCounts, HistoryPiece,
+    Measured, Named, Reading, Request, Service, Shelf, Slice, Snapshot, Spell, Stored, Tier,
+    Verdicts, Window, Worst,
 };
 pub use message::{
     BEACON_INTERVAL, Beacon, Down, Echo, FloorOrder, FromHost, Lane, LinkId, LogChunk, LogQuery,

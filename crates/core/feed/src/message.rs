@@ -1,6 +1,6 @@
 //! What travels up and down the hierarchy.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId, Mono, TaskId, UnixMillis, Version};
@@ -26,7 +26,7 @@ pub enum Lane {
 }
 
 /// The first message on a connection, from the node that opened it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Opening {
     /// One of a relay's lanes. A host opens only the urgent one, and sends everything on it.
     Lane(Lane),
@@ -34,10 +34,12 @@ pub enum Opening {
     History,
     /// A replica lacks some hosts' part of these windows, and asks for a peer's.
     Windows(WindowQuery),
+    /// A replica compares the older history on its disk with a peer's.
+    Archive,
 }
 
 /// A request for a job's windows.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WindowQuery {
     /// The job.
     pub job: JobId,
@@ -49,6 +51,16 @@ pub struct WindowQuery {
     pub step: u64,
     /// The requests or the spans.
     pub which: Which,
+    /// By the ledger, a second from which each of the job's present tasks has run. A replica that was
+    /// cut off has not heard of those that started meanwhile.
+    pub started: Vec<u64>,
+}
+
+impl WindowQuery {
+    /// For the job's requests, with no word from the ledger.
+    pub fn requests(job: JobId, Range { start: from, end: to }: Range<u64>, step: u64) -> Self {
+        Self { job, from, to, step, which: Which::Requests, started: Vec::new() }
+    }
 }
 
 /// A message towards the servers.
@@ -191,6 +203,8 @@ pub enum ToHost {
         replica: Incarnation,
         /// It lacks the next one.
         through: u64,
+        /// It has those up to this one on its disk.
+        stored: u64,
     },
     /// The answer to [`FromHost::AskTime`].
     Time(TimeAnswer),

@@ -133,7 +133,7 @@ impl World {
                 let in_total = totals
                     .iter()
                     .find(|(other, _)| *other == job)
-                    .map_or(0, |(_, total)| total.requests().count());
+                    .map_or(0, |(_, total)| total.series.requests().count());
                 for (place, counted) in [("windows", in_windows), ("total", in_total)] {
                     ensure(counted <= served, || {
                         format!(

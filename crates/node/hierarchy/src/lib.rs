@@ -16,8 +16,8 @@ use std::process::ExitCode;
 pub use hub::{Hub, HubEvents, HubStats, LogError};
 pub use link::parse_address;
 pub use tailbound_feed::{
-    Excerpt, FleetTime, FloorOrder, JobWindow, LogChunk, LogQuery, Measured, Member, Request,
-    Window, WindowQuery, Worst,
+    ALL_BATCH, Account, Attempts, Cell, Excerpt, FleetTime, FloorOrder, JobWindow, LogChunk,
+    LogQuery, Measured, Member, Named, Request, Spell, Window, WindowQuery, Worst,
 };
 pub use uplink::{LogRequest, Uplink, UplinkStats};
 

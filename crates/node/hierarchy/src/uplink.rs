@@ -1,11 +1,11 @@
 //! A host's connection to the servers, through whichever of its relays works.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tailbound_feed::{
-    Down, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, HostEvent, HostFeed, JobWindow, Lease,
-    LogChunk, LogQuery, ToHost, Up,
+    Attempts, Down, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, HostEvent, HostFeed, JobWindow,
+    Lease, LogChunk, LogQuery, ToHost, Up,
 };
 use tailbound_model::{HostName, Incarnation, Mono};
 use tailbound_transport::{Identity, Role, Sender, clock, revocation};
@@ -145,6 +145,11 @@ impl Uplink {
     /// `windows` lists every guaranteed task; close each second once, even if it is empty.
     pub fn sketches(&self, closed: Option<u64>, windows: Vec<JobWindow>) {
         self.shared.change(|state| state.feed.push_sketches(clock::now(), closed, windows));
+    }
+
+    /// Counts an attempt at a batch task that has ended, and the CPU time that it took.
+    pub fn attempt(&self, succeeded: bool, cpu: Duration) {
+        self.shared.state.lock().feed.push_attempt(clock::now(), Attempts::one(succeeded, cpu));
     }
 
     /// See [`HostFeed::skip_silent_servers`].

@@ -6,13 +6,14 @@ use std::{
     time::Duration,
 };
 
+use tailbound_archive::Archive;
 use tailbound_feed::{Down, FromHost, Lane, Opening, Up};
 use tailbound_hierarchy::{
     Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, Member, Request, Uplink, WindowQuery,
     relay::{Above, Relay},
 };
 use tailbound_model::{Incarnation, JobId, Resources, TaskId, Version};
-use tailbound_sketch::{Recorder, Which};
+use tailbound_sketch::Recorder;
 use tailbound_transport::{Listener, Role, connect, testing::TestAuthority};
 use tailbound_wire::{Assignment, Hello};
 use tokio::{runtime::Runtime, time::sleep};
@@ -32,14 +33,16 @@ struct Server {
     hub: Hub,
     events: HubEvents,
     member: Member,
+    _folder: tempfile::TempDir,
 }
 
 fn server(authority: &TestAuthority, name: &str) -> Server {
     let identity = authority.identity(Role::Server, name);
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &identity, Hub::CALLERS).unwrap();
     let member = Member { name: name.parse().unwrap(), address: listener.local_addr().to_string() };
-    let (hub, events) = Hub::start(identity, listener);
-    Server { hub, events, member }
+    let folder = tempfile::tempdir().unwrap();
+    let (hub, events) = Hub::start(identity, listener, Archive::new(folder.path(), u64::MAX));
+    Server { hub, events, member, _folder: folder }
 }
 
 fn introduce(servers: &[Server]) {
@@ -253,13 +256,7 @@ async fn a_server_that_misses_a_host_answers_with_its_peers_count() {
 
     let fullest = async {
         loop {
-            let query = WindowQuery {
-                job: JOB,
-                from: second,
-                to: second + 2,
-                step: 1,
-                which: Which::Requests,
-            };
+            let query = WindowQuery::requests(JOB, second..second + 2, 1);
             let windows = servers[0].hub.latency(query).await;
             if windows.iter().map(|w| (w.sketch.count(), w.coverage)).eq([(100, 1.0); 2]) {
                 return;

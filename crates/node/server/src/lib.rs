@@ -13,6 +13,7 @@
 
 mod credentials;
 mod dashboard;
+mod expected;
 mod fleet;
 mod folder;
 mod http;

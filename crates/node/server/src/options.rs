@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use tailbound_consensus::Member;
+use tailbound_model::Memory;
 use tailbound_transport::enrol::NodeArgs;
 
 /// Runs one replica of the scheduler, with the HTTP API
@@ -66,6 +67,11 @@ pub struct Options {
     /// Where to listen for relays [default port: 7403]
     #[arg(long, value_name = "IP:PORT", env = "TAILBOUND_FEED")]
     pub feed: Option<SocketAddr>,
+
+    /// The most latency history to keep in the data folder. Past it, old detail goes first
+    #[arg(long, value_name = "SIZE", env = "TAILBOUND_HISTORY_SIZE", default_value = "8GiB",
+          value_parser = tailbound_jobfile::parse_memory)]
+    pub history_size: Memory,
 }
 
 /// One port: where it is bound, and the host by which others know it.

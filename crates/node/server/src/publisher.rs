@@ -3,9 +3,7 @@
 
 use std::sync::Arc;
 
-use tailbound_ledger::{Access, Host, Standing};
-use tailbound_model::{Class, JobId, WINDOW};
-use tailbound_wire::Phase;
+use tailbound_ledger::{Access, Standing};
 
 use crate::replica::Replica;
 
@@ -50,21 +48,4 @@ pub async fn run(replica: Arc<Replica>) {
             return;
         }
     }
-}
-
-/// Tells the hub every second whose spans to expect, for as long as the server runs.
-pub async fn expect_spans(replica: Arc<Replica>) {
-    loop {
-        let ledger = replica.applied();
-        let hosts = ledger.hosts_after("").filter(|host| host.committed != Default::default());
-        replica.hub.expect(hosts.map(|host| (host.name(), measured_jobs(host))));
-        tokio::time::sleep(WINDOW).await;
-    }
-}
-
-/// The tasks of a host that was given up are among them, since they may still be serving.
-fn measured_jobs(host: &Host) -> impl Iterator<Item = JobId> {
-    let running =
-        host.tasks.values().filter(|task| matches!(task.phase, Some(Phase::Running { .. })));
-    running.filter(|task| task.class == Class::Guaranteed).map(|task| task.job)
 }

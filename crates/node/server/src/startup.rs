@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use tailbound_archive::Archive;
 use tailbound_consensus::{Config, Consensus, Source};
 use tailbound_hierarchy::{Hub, HubEvents};
 use tailbound_transport::{Listener, clock, daemon, enrol, https};
@@ -11,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     credentials::AuthorityCopy,
+    expected,
     folder::Folder,
     http::{self, Forwarder, MAX_REQUESTS},
     lanes, measurements,
@@ -63,7 +65,8 @@ pub async fn run(options: Options, feed: &Handle) -> Result<()> {
         let _on_feed = feed.enter();
         let listener = Listener::bind(ports.feed.bind, &identity, Hub::CALLERS)
             .with_context(|| busy("--feed", &ports.feed))?;
-        Hub::start(identity.clone(), listener)
+        let archive = Archive::new(folder.dir.path(), options.history_size.0);
+        Hub::start(identity.clone(), listener, archive)
     };
     let (admission, submissions) = lanes::queue();
     let replica = Arc::new(Replica {
@@ -82,7 +85,7 @@ pub async fn run(options: Options, feed: &Handle) -> Result<()> {
     });
     let stopped = CancellationToken::new();
     let result = serve(&replica, &ports, feed, events, submissions, &stopped).await;
-    replica.consensus.shutdown().await;
+    tokio::join!(replica.consensus.shutdown(), replica.hub.flush());
     stopped.cancel();
     result
 }
@@ -107,7 +110,7 @@ async fn serve(
     ));
     parts.spawn_on(measurements::follow(replica.clone(), events.digests), feed);
     parts.spawn_on(publisher::run(replica.clone()), feed);
-    parts.spawn_on(publisher::expect_spans(replica.clone()), feed);
+    parts.spawn_on(expected::follow(replica.clone()), feed);
     parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
     lanes::spawn(&mut parts, replica, submissions, events.requests, stopped);
     tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);

@@ -7,6 +7,7 @@ mod access;
 mod coverage;
 mod failover;
 mod freshness;
+mod history;
 mod http;
 mod limits;
 mod membership;

@@ -14,7 +14,8 @@ use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
 pub use self::lease::Lease;
 use self::{outbox::Outbox, replicas::Replicas, reports::Reports};
 use crate::{
-    Beacon, Down, FleetClock, FleetTime, FloorOrder, FromHost, JobWindow, LogQuery, ToHost, Up,
+    Attempts, Beacon, Down, FleetClock, FleetTime, FloorOrder, FromHost, JobWindow, LogQuery,
+    ToHost, Up,
 };
 
 const HELLO_INTERVAL: Duration = Duration::from_secs(1);
@@ -148,6 +149,11 @@ impl HostFeed {
         self.outbox.push((now, self.clock.time().second(now)), sender, closed, windows);
     }
 
+    /// Counts an attempt at a batch task that has ended. It goes up with the next sketches.
+    pub fn push_attempt(&mut self, now: Mono, attempt: Attempts) {
+        self.outbox.attempts.entry(self.clock.time().second(now)).or_default().merge(attempt);
+    }
+
     /// The host has a new relay, and what it sent through the last one may be lost.
     pub fn handle_attached(&mut self) {
         self.digest_due = self.digest.is_some();
@@ -199,8 +205,9 @@ impl HostFeed {
             ToHost::Introduce => drop(self.hello_at.get_or_insert(now)),
             ToHost::Refused(reason) => return self.hello_at.map(|_| HostEvent::Refused(reason)),
             ToHost::Confirmed(sequence) => self.reports.handle_confirmed(sequence),
-            ToHost::Receipt { replica, through } => {
-                self.replicas.each.get_mut(&replica)?.through = through;
+            ToHost::Receipt { replica, through, stored } => {
+                let replica = self.replicas.each.get_mut(&replica)?;
+                (replica.through, replica.stored) = (through, stored);
             }
             ToHost::Time(answer) => self.clock.handle_answer(answer),
             ToHost::Attestation(..) => {}

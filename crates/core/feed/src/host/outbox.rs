@@ -1,6 +1,10 @@
-//! A host's sketch deltas, kept until every replica has counted them.
+//! A host's sketch deltas, kept until every replica has them on its disk.
 
-use std::{collections::VecDeque, iter, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter, mem,
+    time::Duration,
+};
 
 use tailbound_model::{HostName, Incarnation, Mono};
 
@@ -8,7 +12,7 @@ use super::{
     replicas::Replicas,
     resends::{FULL_BURST, RESEND_AFTER},
 };
-use crate::{Bundle, Cell, Contributor, JobWindow, Up, Vouch};
+use crate::{ALL_BATCH, Attempts, Bundle, Cell, Contributor, JobWindow, Up, Vouch};
 
 /// How long a host keeps its windows for a server that lacks them: as long as a server would.
 pub(crate) const RETENTION: Duration = Duration::from_secs(24 * 3600);
@@ -20,6 +24,8 @@ pub(super) const FEW_BYTES: usize = 1 << 20;
 const MERGEABLE: Duration = Duration::from_secs(300);
 /// A replica that is silent for longer is sent nothing of its own.
 const LISTENING: Duration = Duration::from_secs(1);
+/// A little over the time between a replica's checkpoints.
+const ASK_AFTER: Duration = Duration::from_secs(6);
 
 #[derive(Debug)]
 struct Delta {
@@ -53,7 +59,10 @@ pub(super) struct Outbox {
     /// A lower limit in place of [`MAX_BYTES`].
     pub max_bytes: Option<usize>,
     last_sequence: u64,
-    had_tasks: bool,
+    /// The delta after the last that listed tasks.
+    first_idle: u64,
+    /// By the second in which they ended, until the next delta takes them.
+    pub attempts: BTreeMap<u64, Attempts>,
     /// The sequence up to which at least one replica has the deltas.
     delivered: u64,
     /// Deltas that were let go of before any replica had them.
@@ -78,8 +87,9 @@ impl Outbox {
         closed: Option<u64>,
         windows: Vec<JobWindow>,
     ) {
-        // One empty delta tells the replicas to stop expecting this host's last tasks.
-        if windows.is_empty() && !(closed.is_some() && self.had_tasks) {
+        // Until a replica knows that the host's last tasks are gone, it expects them in every second.
+        let expected = closed.is_some() && self.delivered < self.first_idle;
+        if windows.is_empty() && self.attempts.is_empty() && !expected {
             return;
         }
         let (mut bundle, mut roster, mut vouches) = (Bundle::default(), Vec::new(), Vec::new());
@@ -95,13 +105,17 @@ impl Outbox {
             }
             if tasks > 0 || !series.is_empty() {
                 let [measured, spans_measured] = shares.map(|share| share.min(tasks * 1000));
-                bundle.add((second, job), Cell { series, tasks, measured, spans_measured });
+                let cell = Cell { series, tasks, measured, spans_measured, ..Cell::default() };
+                bundle.add((second, job), cell);
             }
         }
-        if closed.is_some() {
-            self.had_tasks = !roster.is_empty();
+        for (second, attempts) in mem::take(&mut self.attempts) {
+            bundle.add((second, ALL_BATCH), Cell { attempts, ..Cell::default() });
         }
         self.last_sequence += 1;
+        if !roster.is_empty() {
+            self.first_idle = self.last_sequence + 1;
+        }
         let bad = bundle.cells.iter().filter(|(_, cell)| cell.is_bad());
         let name = Contributor {
             host: host.clone(),
@@ -134,8 +148,8 @@ impl Outbox {
     /// Sends each delta once for merging, and again, alone, to each replica that lacks it.
     pub fn poll(&mut self, now: Mono, replicas: &mut Replicas, out: &mut Vec<Up>) {
         self.delivered = self.delivered.max(replicas.counted_by_any());
-        let counted = replicas.counted_by_all();
-        while self.deltas.front().is_some_and(|delta| delta.sequence <= counted) {
+        let stored = replicas.stored_by_all();
+        while self.deltas.front().is_some_and(|delta| delta.sequence <= stored) {
             self.pop();
         }
         let Some(kept_from) = self.deltas.front().map(|delta| delta.sequence) else { return };
@@ -161,6 +175,15 @@ impl Outbox {
             let sequences = first..first + overdue.clone().count() as u64;
             let count = replica.resends.poll(now, replica.through, sequences);
             out.extend(overdue.take(count).map(|delta| Up::Resent(id, stamp(delta.bundle()))));
+            // A receipt comes only in answer to a delta, so a host that has no new ones repeats its last.
+            if let Some(last) = self.deltas.back()
+                && replica.stored < last.sequence
+                && last.sequence <= replica.through
+                && now.since(last.made.max(replica.asked)) >= ASK_AFTER
+            {
+                replica.asked = now;
+                out.push(Up::Resent(id, stamp(last.bundle())));
+            }
         }
     }
 }

@@ -29,6 +29,10 @@ pub(super) struct Replica {
     pub spared_until: Mono,
     /// Its latest receipt. This falls when the replica takes over a peer's history.
     pub through: u64,
+    /// How far it said that it would remember them after a crash.
+    pub stored: u64,
+    /// When it was last asked for a newer receipt.
+    pub asked: Mono,
     pub resends: Resends,
 }
 
@@ -49,6 +53,8 @@ impl Replicas {
                 heard: now,
                 spared_until: Mono(0),
                 through: 0,
+                stored: 0,
+                asked: Mono(0),
                 resends: Resends::default(),
             });
             if replica.beacons.back().is_some_and(|&(_, sent)| sent >= beacon.sent) {
@@ -62,20 +68,21 @@ impl Replicas {
             replica.servers = beacon.servers;
             if beacon.progress.filling {
                 // The history that gave the receipt is about to be replaced.
-                (replica.through, replica.spared_until) = (0, now + RECEIPT_AFTER_COPY);
+                (replica.through, replica.stored) = (0, 0);
+                replica.spared_until = now + RECEIPT_AFTER_COPY;
             }
         }
         self.each.retain(|_, replica| now.since(replica.heard) < GONE_AFTER);
     }
 
-    /// The sequence up to which every server has counted the deltas. One that is out of reach may
+    /// The sequence up to which every server has stored the deltas. One that is out of reach may
     /// be counting hosts that the others miss, and then no copy of a history can make it whole.
-    pub fn counted_by_all(&self) -> u64 {
+    pub fn stored_by_all(&self) -> u64 {
         let heard: BTreeSet<_> = self.each.values().map(|replica| &replica.name).collect();
         if !self.skip_silent && self.each.values().any(|replica| replica.servers > heard.len()) {
             return 0;
         }
-        self.each.values().map(|replica| replica.through).min().unwrap_or(0)
+        self.each.values().map(|replica| replica.stored).min().unwrap_or(0)
     }
 
     /// The sequence up to which at least one server has counted the deltas.

@@ -1,25 +1,33 @@
 //! The bulk lane at a replica: every service's merged latency, and how much of it is known.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use tailbound_model::{HostName, Incarnation, JobId, Mono};
-use tailbound_sketch::{Series, Which};
 
 use super::{
     admission::Admission,
     breach::Breaches,
-    refill::{Comparison, Meanwhile, Snapshot},
+    checkpoint::{Checkpoint, Header},
+    expected::Gap,
+    names::Service,
+    reading::{Reading, Window},
+    refill::{Books, Comparison, Meanwhile, Snapshot},
     rosters::Running,
-    store::{Excerpt, Window},
+    slice::Tier,
+    store::{Excerpt, MAX_BYTES, Store},
+    stored::Stored,
 };
 use crate::{
-    Beacon, Bundle, Cell, Contributor, Down, FloorOrder, Progress, ToHost, Vouch, WindowQuery,
+    ALL_BATCH, Beacon, Bundle, Cell, Contributor, Down, FloorOrder, Progress, ToHost, Vouch,
+    WindowQuery,
 };
 
 /// By this many seconds after its start, a window lacks only what was lost or is very late.
 const SETTLE_SECONDS: u64 = 4;
-/// After a pause or a step of fleet time, no more than this many seconds are marked as missing.
-const MAX_CATCH_UP_SECONDS: u64 = 600;
+/// A longer pause, stop or step of fleet time is noted as one gap, and not second by second.
+const MAX_CATCH_UP_SECONDS: u64 = 50;
+/// Of any older, only the ledger's running tasks show that something is missing.
+const MAX_GAPS: usize = 64;
 /// Windows further ahead come from a host with a wrong clock that has not heard a beacon yet.
 const MAX_AHEAD_SECONDS: u64 = 30;
 /// A replica that has just started hears from every host within this time.
@@ -67,24 +75,32 @@ pub struct History {
     offered: u64,
     /// Each job's requests since this replica started, with the last second that added to them.
     /// They are not copied from a peer, since a counter must neither leap nor fall.
-    totals: BTreeMap<JobId, (Series, u64)>,
+    totals: BTreeMap<JobId, (Cell, u64)>,
     totalled: u64,
     /// The deltas of the histories that copies have replaced. A copy may lack some, which then come
     /// again but are in the totals already.
     replaced: Admission,
     /// The last second that was totalled from those histories.
     totalled_from_replaced: u64,
+    /// The deltas that are on the disk, if there is one.
+    written: Option<Admission>,
+    /// Whether the last checkpoint was taken from this history, and not from one that a copy replaced.
+    checkpoint_stands: bool,
+    max_bytes: usize,
     counts: HistoryCounts,
 }
 
 impl History {
-    /// An empty history, begun in fleet second `now_second`.
+    /// An empty history with no disk, begun in fleet second `now_second`.
     pub fn new(replica: Incarnation, now_second: u64) -> Self {
         let settled = now_second.saturating_sub(SETTLE_SECONDS);
         Self {
             replica,
             began: Some(now_second),
-            state: Snapshot { settled, ..Snapshot::default() },
+            state: Snapshot {
+                books: Books { settled, ..Books::default() },
+                store: Store::new(now_second),
+            },
             inherited: false,
             running: BTreeMap::new(),
             breaches: Breaches::default(),
@@ -98,22 +114,51 @@ impl History {
             totalled: settled,
             replaced: Admission::default(),
             totalled_from_replaced: 0,
+            max_bytes: MAX_BYTES,
+            written: None,
+            checkpoint_stands: false,
             counts: HistoryCounts::default(),
         }
     }
 
+    /// A history with a disk, and what was read back from that.
+    pub fn resume(replica: Incarnation, now_second: u64, kept: Option<Snapshot>) -> Self {
+        let mut history = Self::new(replica, now_second);
+        if let Some(kept) = kept {
+            history.inherited = kept.store.blind_until > 0;
+            (history.state, history.began) = (kept, None);
+        }
+        history.state.store.attach_disk(history.began.is_none());
+        history.written = Some(history.state.books.admission.clone());
+        history
+    }
+
+    /// Rolls seconds up as soon as the windows take this much memory.
+    pub fn limit_memory(&mut self, bytes: usize) {
+        self.max_bytes = bytes;
+    }
+
     /// Counts a bundle unless any of it has been counted, and yields receipts for its hosts.
     pub fn handle_bundle(&mut self, now_second: u64, bundle: Bundle) -> Vec<Down> {
+        // After a pause, what was missing must be noted before newer deltas hide it.
+        if now_second > self.state.books.settled.saturating_add(SETTLE_SECONDS + 1) {
+            self.settle(now_second);
+        }
         let contributors = &bundle.contributors;
-        let skipped = self.state.admission.skipped;
+        let skipped = self.state.books.admission.skipped;
         let has_a_past = |one: &Contributor| {
-            one.sequence > SETTLE_SECONDS && !self.state.rosters.knows(&one.host)
+            one.sequence > SETTLE_SECONDS && !self.state.books.rosters.knows(&one.host)
         };
         let stranger = contributors.iter().any(has_a_past);
-        let vouches = self.state.admission.admit(now_second, contributors);
+        let vouches = self.state.books.admission.admit(now_second, contributors);
         let receipt = |one: &Contributor| {
-            let (replica, through) = (self.replica, self.state.admission.through(one));
-            Down::Host(one.host.clone(), one.incarnation, ToHost::Receipt { replica, through })
+            let (replica, through) = (self.replica, self.state.books.admission.through(one));
+            let stored = self.written.as_ref().map_or(through, |it| it.through(one).min(through));
+            Down::Host(
+                one.host.clone(),
+                one.incarnation,
+                ToHost::Receipt { replica, through, stored },
+            )
         };
         let receipts = contributors.iter().filter(|_| !self.is_filling()).map(receipt).collect();
         let Some(vouches) = vouches else { return receipts };
@@ -124,50 +169,65 @@ impl History {
 
         // Hosts were reporting before they heard of this replica, and it cannot tell how much.
         if let Some(began) = self.began
-            && (stranger || self.state.admission.skipped > skipped)
+            && (stranger || self.state.books.admission.skipped > skipped)
         {
             let until = if now_second < began + STARTING_SECONDS { now_second } else { began };
             self.state.store.blind_until = self.state.store.blind_until.max(until);
         }
         let repeated = contributors.iter().any(|one| self.replaced.knows(one));
         let horizon = now_second + MAX_AHEAD_SECONDS;
+        let Snapshot { books, store } = &mut self.state;
+        let mut add = |second, job, more: Stored| match repeated {
+            true => drop(store.add_in_memory(second, job, &more)),
+            false => store.add(second, job, more),
+        };
         for Contributor { host, incarnation, closes, bad, .. } in contributors {
             bad.into_iter().for_each(|window| self.breaches.handle_bad(window, &host));
-            if let Some((second, jobs)) = closes.filter(|(second, _)| *second <= horizon)
-                && let Some((last, jobs)) =
-                    self.state.rosters.handle_closed((&host, incarnation), second, jobs)
+            let Some((second, jobs)) = closes.filter(|(second, _)| *second <= horizon) else {
+                continue;
+            };
+            for job in books.debts.pay(&host, second).unwrap_or_default() {
+                add(second, job, Stored { excused: 1, ..Stored::default() });
+            }
+            if let Some((last, jobs)) =
+                books.rosters.handle_closed((&host, incarnation), second, jobs)
             {
-                let store = &mut self.state.store;
-                jobs.into_iter().for_each(|job| store.entry(last, job).cell.doubt_one_task());
+                jobs.into_iter()
+                    .for_each(|job| add(last, job, Stored { doubted: 1, ..Stored::default() }));
             }
         }
         let vouches = vouches.into_iter().filter(|it| it.second <= horizon);
         for Vouch { second, job, measured, spans_measured } in vouches {
-            self.add(second, job, &Cell { measured, spans_measured, ..Cell::default() });
+            add(second, job, Cell { measured, spans_measured, ..Cell::default() }.into());
         }
         for ((second, job), cell) in cells {
             if second > horizon {
-                let misdated = &mut self.counts.misdated_requests;
-                *misdated = misdated.saturating_add(if repeated {
-                    0
-                } else {
-                    cell.series.requests().count()
-                });
+                let count = if repeated { 0 } else { cell.series.requests().count() };
+                self.counts.misdated_requests = self.counts.misdated_requests.saturating_add(count);
                 continue;
             }
-            self.add(second, job, &cell);
             if second <= self.totalled && !(repeated && second <= self.totalled_from_replaced) {
                 let (total, last) = self.totals.entry(job).or_default();
-                total.merge(&cell.series);
+                total.merge(&cell);
                 *last = self.totalled;
             }
+            add(second, job, cell.into());
         }
         receipts
     }
 
-    fn add(&mut self, second: u64, job: JobId, cell: &Cell) {
-        if !self.state.store.has_dropped(second) {
-            self.state.store.entry(second, job).cell.merge(cell);
+    /// Takes the services that have promises, so that their names outlast them. Call it once a second.
+    pub fn handle_services<'a>(
+        &mut self,
+        now_second: u64,
+        services: impl Iterator<Item = Service<'a>>,
+    ) {
+        let names = &mut self.state.books.names;
+        let news: Vec<_> = services.filter(|service| names.is_news(now_second, *service)).collect();
+        if !news.is_empty() {
+            let names = Arc::make_mut(names);
+            news.into_iter().for_each(|service| names.note(now_second, service));
+            names.sweep(now_second);
         }
     }
 
@@ -178,12 +238,12 @@ impl History {
         now_second: u64,
         hosts: impl Iterator<Item = (&'a HostName, impl Iterator<Item = JobId>)>,
     ) {
-        let running = self.state.rosters.sift(now_second, hosts);
+        let running = self.state.books.rosters.sift(now_second, hosts);
         if self.running.is_empty() && !running.is_empty() && self.began.is_some() {
             (self.inherited, self.state.store.blind_until) = (true, now_second + 1);
         }
         self.running.insert(now_second + 1, running);
-        while self.running.keys().nth(1).is_some_and(|from| *from <= self.state.settled) {
+        while self.running.keys().nth(1).is_some_and(|from| *from <= self.state.books.settled) {
             self.running.pop_first();
         }
     }
@@ -195,76 +255,131 @@ impl History {
                 self.handle_bundle(now_second, bundle);
             }
         }
-        let filling = self.is_filling();
-        let Snapshot { admission, rosters, store, settled } = &mut self.state;
-        let due = now_second.saturating_sub(SETTLE_SECONDS);
-        if due != *settled {
-            for second in (*settled).max(due.saturating_sub(MAX_CATCH_UP_SECONDS)) + 1..=due {
-                for (job, absent) in rosters.absent(second, running_in(&self.running, second)) {
-                    let stored = store.entry(second, job);
-                    stored.expected = stored.cell.tasks.saturating_add(absent);
-                }
-                rosters.sweep(second);
-            }
-            *settled = due;
-            if store.blind_until > 0 && !self.inherited && admission.is_whole() {
-                store.blind_until = 0;
-            }
-            admission.sweep(now_second);
-            self.replaced.sweep(now_second);
-            store.trim(due);
-        }
-        // A second that has begun but has no data must show as unmeasured, not as absent.
-        for second in due + 1..now_second {
-            store.slices.entry(second).or_default();
-        }
-        let orders = self.breaches.poll(now_second, store, rosters);
-        if !filling && due > self.totalled {
+        self.settle(now_second);
+        let Snapshot { books, store } = &self.state;
+        let (orders, due) = (self.breaches.poll(now_second, store, &books.rosters), books.settled);
+        if !self.is_filling() && due > self.totalled {
             self.add_to_totals(due);
         }
         orders.into_iter().collect()
+    }
+
+    fn settle(&mut self, now_second: u64) {
+        let Snapshot { books, store } = &mut self.state;
+        let Books { admission, rosters, debts, gaps, settled, .. } = books;
+        let due = now_second.saturating_sub(SETTLE_SECONDS);
+        if due == *settled {
+            return;
+        }
+        if due > settled.saturating_add(MAX_CATCH_UP_SECONDS) {
+            let gaps = Arc::make_mut(gaps);
+            gaps.retain(|gap| due.saturating_sub(gap.seconds.end) < Tier::Hour.kept());
+            gaps.drain(..gaps.len().saturating_sub(MAX_GAPS));
+            // The rosters may be written off by now, and the ledger speaks only for coming seconds.
+            gaps.push(Gap { seconds: *settled + 1..now_second + 2, tasks: rosters.all_tasks() });
+            *settled = due;
+        }
+        if due < *settled {
+            // Fleet time has stepped back, so these seconds are still to come.
+            Arc::make_mut(gaps)
+                .iter_mut()
+                .for_each(|gap| gap.seconds.end = gap.seconds.end.min(due));
+        }
+        for second in settled.saturating_add(1)..=due {
+            let mut absent = BTreeMap::<JobId, u64>::new();
+            for (host, jobs) in rosters.absent(second, running_in(&self.running, second)) {
+                jobs.iter().for_each(|job| *absent.entry(*job).or_default() += 1);
+                debts.charge(&host, second, jobs);
+            }
+            for (job, presumed) in absent {
+                store.add(second, job, Stored { presumed, ..Stored::default() });
+            }
+            rosters.sweep(second);
+        }
+        *settled = due;
+        if store.blind_until > 0 && !self.inherited && admission.is_whole() {
+            store.blind_until = 0;
+        }
+        admission.sweep(now_second);
+        debts.sweep(due);
+        self.replaced.sweep(now_second);
+        store.trim(self.max_bytes, due);
     }
 
     fn add_to_totals(&mut self, due: u64) {
         for (&second, slice) in self.state.store.slices.range(self.totalled + 1..=due) {
             for (job, stored) in slice.cells() {
                 let (total, last) = self.totals.entry(job).or_default();
-                total.merge(&stored.cell.series);
+                total.merge(&stored.cell);
                 *last = second;
             }
         }
         self.totalled = due;
-        self.totals.retain(|_, (_, last)| *last + TOTALS_SECONDS > due);
+        self.totals.retain(|job, (_, last)| *job == ALL_BATCH || *last + TOTALS_SECONDS > due);
     }
 
-    /// A job's requests, as [`History::windows`] gives them.
+    /// A job's requests in windows of `step` seconds, as far as they are in memory.
     pub fn latency(&self, job: JobId, range: Range<u64>, step: u64) -> Vec<Window> {
-        let Range { start: from, end: to } = range;
-        self.windows(WindowQuery { job, from, to, step, which: Which::Requests })
+        let now_second = self.state.books.settled.saturating_add(SETTLE_SECONDS);
+        self.read(now_second, range.clone(), Some(job))
+            .windows(&WindowQuery::requests(job, range, step), &())
     }
 
-    /// A job's windows, counted from the start of the range. Those in which it had no tasks are left out.
-    pub fn windows(&self, query: WindowQuery) -> Vec<Window> {
-        let WindowQuery { job, from, to, step, which } = query;
-        let tasks = self.state.rosters.tasks(job);
+    /// A cheap cut from which to answer a query about `range`, for one job or for all.
+    pub fn read(&self, now_second: u64, range: Range<u64>, job: Option<JobId>) -> Reading {
+        let Snapshot { books, store } = &self.state;
+        Reading {
+            slices: store.touching(range),
+            live_from: store.live_from(),
+            blind_until: store.blind_until,
+            settled: books.settled,
+            now_second,
+            gaps: books.gaps.clone(),
+            names: books.names.clone(),
+            unsettled: job.map(|job| self.unsettled(job)).unwrap_or_default(),
+        }
+    }
+
+    /// The job's tasks in each second that is not settled, and in all that are still to come.
+    fn unsettled(&self, job: JobId) -> Vec<(Range<u64>, u64)> {
+        let Snapshot { books: Books { rosters, settled, .. }, store } = &self.state;
+        let (first, last) = (settled.saturating_add(1), settled.saturating_add(2 * SETTLE_SECONDS));
         // Before a job's first report it is not known to have had any tasks.
-        let settled = self.state.settled;
-        let began = (settled..settled + 2 * SETTLE_SECONDS)
-            .find(|second| self.state.store.get(*second, job).is_some());
-        let unsettled = |second: u64| {
-            if second <= settled {
-                return 0;
-            }
-            let unlisted = self.state.rosters.unlisted(second, running_in(&self.running, second));
-            let listed = if began.is_some_and(|began| second >= began) { tasks } else { 0 };
-            listed + unlisted.into_iter().filter(|other| *other == job).count() as u64
+        let began = (*settled..last).find(|second| store.get(*second, job).is_some());
+        let began = began.unwrap_or(*settled);
+        let run = |second: u64| {
+            let unlisted = rosters.unlisted(second, running_in(&self.running, second));
+            let listed = if second >= began { rosters.tasks(job) } else { 0 };
+            let end = if second == last { u64::MAX } else { second + 1 };
+            (second..end, listed + unlisted.filter(|(_, other)| *other == job).count() as u64)
         };
-        self.state.store.query((job, which), from..to, step.max(1), unsettled)
+        (first..=last).map(run).collect()
     }
 
-    /// Whether a host's part of the job's windows in `range` is overdue, so that a peer may have it.
-    pub fn lacks(&self, job: JobId, range: Range<u64>) -> bool {
-        self.state.store.lacks(job, range)
+    /// Whether the disk lacks any delta or window.
+    pub fn has_news(&self) -> bool {
+        let admitted = self.written.as_ref().map(|written| written.admitted);
+        self.state.store.has_unwritten() || admitted != Some(self.state.books.admission.admitted)
+    }
+
+    /// What has changed since the last checkpoint that was written.
+    pub fn checkpoint(&mut self) -> Checkpoint {
+        self.checkpoint_stands = true;
+        self.state.store.checkpoint(self.state.header())
+    }
+
+    /// The last checkpoint is on the disk, so that hosts may let go of what is in it.
+    pub fn handle_written(&mut self, header: Header) {
+        if self.checkpoint_stands {
+            self.state.store.handle_written();
+        }
+        self.written = Some(header.books.admission);
+    }
+
+    /// The disk has lost what was written to it.
+    pub fn handle_disk_lost(&mut self) {
+        self.state.store.attach_disk(false);
+        self.written = Some(Admission::default());
     }
 
     /// Every job's requests in some of the newest seconds.
@@ -273,18 +388,18 @@ impl History {
     }
 
     /// Each job's requests since this replica started, up to a few seconds ago.
-    pub fn totals(&self) -> Vec<(JobId, Series)> {
+    pub fn totals(&self) -> Vec<(JobId, Cell)> {
         self.totals.iter().map(|(job, (total, _))| (*job, total.clone())).collect()
     }
 
     /// Stops expecting the tasks of a host that an operator has removed.
     pub fn forget(&mut self, host: &HostName) {
-        self.state.rosters.forget(host);
+        self.state.books.rosters.forget(host);
     }
 
     /// For this replica's beacons.
     pub fn progress(&self) -> Progress {
-        let Admission { admitted, skipped, .. } = self.state.admission;
+        let Admission { admitted, skipped, .. } = self.state.books.admission;
         Progress { admitted, skipped, filling: self.is_filling() }
     }
 
@@ -328,27 +443,32 @@ impl History {
         self.comparison = Comparison::default();
         // The peer may have restarted since it was chosen.
         let offered = std::mem::take(&mut self.offered);
-        let copy = copy.filter(|copy| copy.admission.admitted >= offered);
+        let copy = copy.filter(|copy| copy.books.admission.admitted >= offered);
         match copy {
             Some(_) => self.counts.refills += 1,
             None => (self.copy_began, self.meanwhile) = (None, Meanwhile::default()),
         }
         let replaced = std::mem::replace(&mut self.state, copy?);
         // The ledger's tasks were sifted against the rosters that have just gone.
-        for (host, jobs) in replaced.rosters.beyond(&self.state.rosters) {
+        for (host, jobs) in replaced.books.rosters.beyond(&self.state.books.rosters) {
             for running in self.running.values_mut() {
                 running.entry(host.clone()).or_insert_with(|| jobs.to_vec());
             }
         }
-        self.began = None;
-        self.replaced.absorb(&replaced.admission);
+        (self.began, self.checkpoint_stands) = (None, false);
+        if self.written.is_some() {
+            self.state.store.attach_disk(false);
+        }
+        self.replaced.absorb(&replaced.books.admission);
         self.totalled_from_replaced = self.totalled;
         Some(replaced)
     }
 
     /// A cheap copy for a peer.
     pub fn snapshot(&self) -> Snapshot {
-        self.state.clone()
+        let Store { slices, rolled_until, blind_until, .. } = &self.state.store;
+        let store = Store::restored(slices.clone(), *rolled_until, *blind_until);
+        Snapshot { books: self.state.books.clone(), store }
     }
 }
 

@@ -12,7 +12,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Mono};
 
-use super::{admission::Admission, rosters::Rosters, slice::Slice, store::Store};
+use super::{
+    admission::Admission, checkpoint::Header, debts::Debts, expected::Gap, names::Names,
+    rosters::Rosters, slice::Slice, store::Store,
+};
 use crate::{Beacon, Bundle, Progress};
 
 /// Longer than one replica normally lags another, even with a resend.
@@ -87,14 +90,23 @@ impl Meanwhile {
     }
 }
 
-/// A replica's whole latency history at one moment.
+/// What a history knows beside its windows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Books {
+    pub admission: Admission,
+    pub rosters: Rosters,
+    pub debts: Debts,
+    pub gaps: Arc<Vec<Gap>>,
+    pub names: Arc<Names>,
+    /// The last second whose expected tasks have been worked out.
+    pub settled: u64,
+}
+
+/// All of a replica's latency history that is in memory, at one moment.
 #[derive(Clone, Debug, Default)]
 pub struct Snapshot {
-    pub(super) admission: Admission,
-    pub(super) rosters: Rosters,
+    pub(super) books: Books,
     pub(super) store: Store,
-    /// The last second whose expected tasks have been worked out.
-    pub(super) settled: u64,
 }
 
 /// One frame of a [`Snapshot`] in transit.
@@ -104,35 +116,34 @@ pub struct HistoryPiece(Piece);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Piece {
     Slice(u64, Arc<Slice>),
-    Rosters(Rosters),
-    Last { admission: Admission, rolled_until: u64, blind_until: u64, settled: u64 },
+    Last(Header),
 }
 
 impl Snapshot {
+    pub(super) fn header(&self) -> Header {
+        let Store { rolled_until, blind_until, .. } = self.store;
+        Header {
+            books: self.books.clone(),
+            live_from: self.store.live_from(),
+            rolled_until,
+            blind_until,
+            starts: self.store.slices.keys().copied().collect(),
+        }
+    }
+
     /// Cuts it into frames.
     pub fn into_pieces(self) -> impl Iterator<Item = HistoryPiece> {
-        let Self {
-            admission,
-            rosters,
-            store: Store { slices, rolled_until, blind_until, .. },
-            settled,
-        } = self;
-        let slices = slices.into_iter().map(|(at, slice)| Piece::Slice(at, slice));
-        let rest = [
-            Piece::Rosters(rosters),
-            Piece::Last { admission, rolled_until, blind_until, settled },
-        ];
-        slices.chain(rest).map(HistoryPiece)
+        let last = Piece::Last(self.header());
+        let slices = self.store.slices.into_iter().map(|(at, slice)| Piece::Slice(at, slice));
+        slices.chain([last]).map(HistoryPiece)
     }
 
     /// Adds the next frame, and returns whether that was the last.
     pub fn push(&mut self, HistoryPiece(piece): HistoryPiece) -> bool {
         match piece {
             Piece::Slice(at, slice) => drop(self.store.slices.insert(at, slice)),
-            Piece::Rosters(rosters) => self.rosters = rosters,
-            Piece::Last { admission, rolled_until, blind_until, settled } => {
-                (self.admission, self.store.rolled_until) = (admission, rolled_until);
-                (self.store.blind_until, self.settled) = (blind_until, settled);
+            Piece::Last(header) => {
+                *self = header.with_slices(std::mem::take(&mut self.store.slices));
                 return true;
             }
         }

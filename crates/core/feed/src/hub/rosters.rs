@@ -152,27 +152,33 @@ impl Rosters {
     }
 
     /// The job of each `running` task that no roster expects, on a host that has not closed `second`.
-    pub fn unlisted(&self, second: u64, running: &Running) -> Vec<JobId> {
-        let unlisted = |(host, jobs): (&HostName, &Vec<JobId>)| {
+    pub fn unlisted<'a>(
+        &self,
+        second: u64,
+        running: &'a Running,
+    ) -> impl Iterator<Item = (&'a HostName, JobId)> {
+        running.iter().flat_map(move |(host, jobs)| {
             let roster = self.hosts.get(host).unwrap_or(&STRANGER);
-            if roster.has_closed(second) {
-                Vec::new()
-            } else {
-                beyond(jobs, roster.jobs_in(second))
-            }
-        };
-        running.iter().flat_map(unlisted).collect()
+            let jobs = if roster.has_closed(second) { &[] } else { &jobs[..] };
+            beyond(jobs, roster.jobs_in(second)).into_iter().map(move |job| (host, job))
+        })
     }
 
-    /// For each job, the tasks on hosts that have not closed `second`.
-    pub fn absent(&self, second: u64, running: &Running) -> BTreeMap<JobId, u64> {
-        let mut absent = BTreeMap::new();
-        let silent = self.hosts.values().filter(|roster| !roster.has_closed(second));
-        let listed = silent.flat_map(|roster| roster.jobs_in(second)).copied();
-        for job in listed.chain(self.unlisted(second, running)) {
-            *absent.entry(job).or_default() += 1;
+    /// Each host that has not closed `second`, with the job of each task that it is taken to run.
+    pub fn absent(&self, second: u64, running: &Running) -> Running {
+        let silent = self.hosts.iter().filter(|(_, roster)| !roster.has_closed(second));
+        let busy = silent.filter(|(_, roster)| !roster.jobs_in(second).is_empty());
+        let mut absent: Running =
+            busy.map(|(host, roster)| (host.clone(), roster.jobs_in(second).to_vec())).collect();
+        for (host, job) in self.unlisted(second, running) {
+            absent.entry(host.clone()).or_default().push(job);
         }
         absent
+    }
+
+    /// Each job's tasks, by each host's latest word.
+    pub fn all_tasks(&self) -> BTreeMap<JobId, u64> {
+        self.tasks.clone()
     }
 
     pub fn forget(&mut self, host: &HostName) {

@@ -1,72 +1,145 @@
-//! Every job's cell for one second or one minute.
+//! Every job's cell for one second, minute or hour.
 //!
 //! Cells that have stopped changing are encoded end to end, which halves their size. They go into
 //! pages of one size, so that the allocator can fill every gap that an old slice leaves.
 
-use std::{borrow::Cow, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use tailbound_model::{JobId, Quantile};
+use tailbound_model::JobId;
 
-use crate::Cell;
+use super::stored::{Stored, Sum};
 
-const PAGE_BYTES: usize = 4096;
+/// With its key and checksum, a page fits one 4 KiB block of the disk.
+const PAGE_BYTES: usize = 4032;
 const CHECKED: &str = "cells are checked when they are packed or received";
 
-/// The second of a window with the highest tail.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Worst {
-    /// The fleet second.
-    pub second: u64,
-    /// Its p99.
-    pub p99: Duration,
+/// How long a slice is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum Tier {
+    Second,
+    Minute,
+    Hour,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Stored {
-    pub cell: Cell,
-    /// The tasks that should have reported, once the second is settled.
-    pub expected: u64,
-    /// Of a minute; a second's are computed when they are asked for.
-    pub bad_seconds: u32,
-    pub worst: Option<Worst>,
-}
-
-impl Stored {
-    /// As part of a longer window.
-    pub fn verdicts(&self, second: u64) -> (u32, Option<Worst>) {
-        (
-            self.cell.is_bad().into(),
-            self.cell.series.requests().quantile(Quantile::P99).map(|p99| Worst { second, p99 }),
-        )
+impl Tier {
+    /// In seconds.
+    pub const fn length(self) -> u64 {
+        match self {
+            Self::Second => 1,
+            Self::Minute => 60,
+            Self::Hour => 3600,
+        }
     }
 
-    pub fn add_verdicts(&mut self, (bad_seconds, worst): (u32, Option<Worst>)) {
-        self.bad_seconds += bad_seconds;
-        if worst.map(|worst| worst.p99) > self.worst.map(|worst| worst.p99) {
-            self.worst = worst;
+    /// For how many seconds the disk keeps its slices.
+    pub const fn kept(self) -> u64 {
+        match self {
+            Self::Second => 3600 + 120,
+            Self::Minute => 48 * 3600,
+            Self::Hour => 36 * 24 * 3600,
+        }
+    }
+
+    /// Whether the slice that begins at `start` is past being kept.
+    pub fn is_expired(self, start: u64, now_second: u64) -> bool {
+        now_second.saturating_sub(self.seconds(start).end) > self.kept()
+    }
+
+    /// The first second of the slice that holds `second`.
+    pub fn start(self, second: u64) -> u64 {
+        second - second % self.length()
+    }
+
+    /// The seconds of the slice that begins at `start`.
+    pub fn seconds(self, start: u64) -> Range<u64> {
+        start..start.saturating_add(self.length())
+    }
+
+    pub(super) fn finer(self) -> Option<Self> {
+        match self {
+            Self::Second => None,
+            Self::Minute => Some(Self::Second),
+            Self::Hour => Some(Self::Minute),
         }
     }
 }
 
+/// Every job's cell for one second, minute or hour.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Slice {
+pub struct Slice {
     packed: Packed,
     /// The cells that changed since the last packing. Each stands in for its packed form.
     loose: BTreeMap<JobId, Stored>,
 }
 
 impl Slice {
-    pub fn get(&self, job: JobId) -> Option<Cow<'_, Stored>> {
+    /// Reads back what [`Slice::pages`] gave; `None` if it is damaged.
+    pub fn from_pages<'a>(pages: impl IntoIterator<Item = &'a [u8]>) -> Option<Self> {
+        let records: Option<Vec<_>> = pages.into_iter().flat_map(records).collect();
+        Some(Self { packed: Packed::checked(&records?)?, loose: BTreeMap::new() })
+    }
+
+    /// The cell of one job, or all cells, in one of those pages; `None` if it is damaged.
+    pub fn cells_in(page: &[u8], job: Option<JobId>) -> Option<Vec<(JobId, Stored)>> {
+        let wanted = |record: &Option<Record>| {
+            job.zip(record.as_ref()).is_none_or(|(job, record)| record.job == job)
+        };
+        let decode = |record: Record| Some((record.job, postcard::from_bytes(record.cell).ok()?));
+        records(page).filter(wanted).map(|record| decode(record?)).collect()
+    }
+
+    /// Its packed cells, in pages that each come with their first job.
+    pub fn pages(&self) -> impl Iterator<Item = (JobId, &[u8])> {
+        self.packed.pages.iter().map(|page| (page.first, &page.records[..]))
+    }
+
+    /// Grows with everything that its packed cells have counted, and adds up over a stretch.
+    pub fn weight(&self) -> u64 {
+        self.packed.weight
+    }
+
+    /// Adds up rollups, oldest first.
+    pub fn sum(parts: impl Iterator<Item = Self>) -> Self {
+        let mut sums = BTreeMap::<JobId, Sum>::new();
+        for part in parts {
+            part.cells().for_each(|(job, stored)| sums.entry(job).or_default().add(None, &stored));
+        }
+        sums.into_iter().map(|(job, sum)| (job, sum.finish())).collect()
+    }
+
+    /// Adds a late arrival to a job's cell.
+    pub fn add(&mut self, job: JobId, more: &Stored) {
+        self.loose
+            .entry(job)
+            .or_insert_with(|| self.packed.get(job).unwrap_or_default())
+            .merge(more);
+    }
+
+    /// The cell of one job, or all cells, in order of job.
+    pub(super) fn owned_cells(&self, job: Option<JobId>) -> Vec<(JobId, Stored)> {
+        let own = |(job, stored): (JobId, Cow<Stored>)| (job, stored.into_owned());
+        let mut cells: Vec<_> = match job {
+            Some(job) => self.get(job).map(|stored| own((job, stored))).into_iter().collect(),
+            None => self.cells().map(own).collect(),
+        };
+        cells.sort_by_key(|(job, _)| *job);
+        cells
+    }
+
+    pub(super) fn bad_cells(&self) -> impl Iterator<Item = (JobId, Cow<'_, Stored>)> {
+        let unchanged = self.packed.bad.iter().filter(|job| !self.loose.contains_key(job));
+        let changed = self.loose.iter().filter(|(_, stored)| stored.is_bad()).map(|(job, _)| job);
+        unchanged.chain(changed).filter_map(|job| Some((*job, self.get(*job)?)))
+    }
+
+    pub(super) fn get(&self, job: JobId) -> Option<Cow<'_, Stored>> {
         self.loose.get(&job).map(Cow::Borrowed).or_else(|| self.packed.get(job).map(Cow::Owned))
     }
 
-    pub fn entry(&mut self, job: JobId) -> &mut Stored {
-        self.loose.entry(job).or_insert_with(|| self.packed.get(job).unwrap_or_default())
-    }
-
     /// In no order.
-    pub fn cells(&self) -> impl Iterator<Item = (JobId, Cow<'_, Stored>)> {
+    pub(super) fn cells(&self) -> impl Iterator<Item = (JobId, Cow<'_, Stored>)> {
         let packed = self.unchanged().map(|record| (record.job, Cow::Owned(record.stored())));
         packed.chain(self.loose.iter().map(|(job, stored)| (*job, Cow::Borrowed(stored))))
     }
@@ -75,6 +148,7 @@ impl Slice {
         self.packed.records().filter(|record| !self.loose.contains_key(&record.job))
     }
 
+    /// Whether no cell has changed since it was packed.
     pub fn is_packed(&self) -> bool {
         self.loose.is_empty()
     }
@@ -87,7 +161,13 @@ impl Slice {
         let changed = changed.iter().map(|(job, cell)| Record { job: *job, cell });
         let mut records: Vec<_> = self.unchanged().chain(changed).collect();
         records.sort_by_key(|record| record.job);
-        Self { packed: Packed::of(&records), loose: BTreeMap::new() }
+        let weigh = |total: u64, stored: &Stored| total.saturating_add(stored.weight());
+        let replaced = self.loose.keys().filter_map(|job| self.packed.get(*job));
+        let replaced = replaced.fold(0, |total, stored| weigh(total, &stored));
+        let weight = self.loose.values().fold(self.packed.weight.saturating_sub(replaced), weigh);
+        let mut bad: Vec<_> = self.bad_cells().map(|(job, _)| job).collect();
+        bad.sort_unstable();
+        Self { packed: Packed::of(&records, weight, bad), loose: BTreeMap::new() }
     }
 
     /// The memory that its packed cells take.
@@ -128,14 +208,18 @@ struct Page {
 
 impl Page {
     fn records(&self) -> impl Iterator<Item = Record<'_>> {
-        let mut rest = &self.records[..];
-        std::iter::from_fn(move || {
-            let record;
-            (record, rest) =
-                (!rest.is_empty()).then(|| postcard::take_from_bytes(rest).expect(CHECKED))?;
-            Some(record)
-        })
+        records(&self.records).map(|record| record.expect(CHECKED))
     }
+}
+
+/// Ends with `None` at the first record that is damaged.
+fn records(mut rest: &[u8]) -> impl Iterator<Item = Option<Record<'_>>> {
+    std::iter::from_fn(move || {
+        let taken = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest).ok())?;
+        let (record, after) = taken.unzip();
+        rest = after.unwrap_or_default();
+        Some(record)
+    })
 }
 
 /// Records in order of job.
@@ -143,10 +227,23 @@ impl Page {
 struct Packed {
     pages: Arc<[Page]>,
     bytes: usize,
+    weight: u64,
+    /// The jobs that had bad seconds, so that breaches are found without reading the rest.
+    bad: Box<[JobId]>,
 }
 
 impl Packed {
-    fn of(records: &[Record]) -> Self {
+    fn checked(records: &[Record]) -> Option<Self> {
+        let (mut weight, mut bad) = (0u64, Vec::new());
+        for record in records {
+            let stored = postcard::from_bytes::<Stored>(record.cell).ok()?;
+            weight = weight.saturating_add(stored.weight());
+            bad.extend(stored.is_bad().then_some(record.job));
+        }
+        records.is_sorted_by(|a, b| a.job < b.job).then(|| Self::of(records, weight, bad))
+    }
+
+    fn of(records: &[Record], weight: u64, bad: Vec<JobId>) -> Self {
         let mut pages: Vec<Page> = Vec::new();
         for record in records {
             let encoded = postcard::to_stdvec(record).expect("a record can be encoded");
@@ -164,7 +261,7 @@ impl Packed {
             only.records.shrink_to_fit();
         }
         let bytes = pages.iter().map(|page| size_of::<Page>() + page.records.capacity()).sum();
-        Self { pages: pages.into(), bytes }
+        Self { pages: pages.into(), bytes, weight, bad: bad.into() }
     }
 
     fn get(&self, job: JobId) -> Option<Stored> {
@@ -186,18 +283,19 @@ impl Serialize for Packed {
 impl<'de> Deserialize<'de> for Packed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let records = Vec::<Record>::deserialize(deserializer)?;
-        let sound = records.is_sorted_by(|a, b| a.job < b.job)
-            && records.iter().all(|record| postcard::from_bytes::<Stored>(record.cell).is_ok());
-        sound.then(|| Self::of(&records)).ok_or_else(|| de::Error::custom("a slice is damaged"))
+        Self::checked(&records).ok_or_else(|| de::Error::custom("a slice is damaged"))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use rand::{RngExt, SeedableRng, rngs::SmallRng};
     use tailbound_sketch::{Recorder, Series};
 
     use super::*;
+    use crate::Cell;
 
     #[test]
     fn cells_read_back_whenever_they_are_changed_packed_and_sent() {
@@ -209,12 +307,13 @@ mod tests {
             recorder.record(Duration::from_micros(random.random_range(1..99_999)), false);
             let cell =
                 Cell { series: Series::of_spans(recorder.summary()), tasks: 1, ..Cell::default() };
-            slice.entry(job).cell.merge(&cell);
+            slice.add(job, &cell.clone().into());
             plain.entry(job).or_default().cell.merge(&cell);
             if random.random_ratio(1, 10) {
                 slice = slice.packed();
             }
-            slice = postcard::from_bytes(&postcard::to_stdvec(&slice).unwrap()).unwrap();
+            let sent = postcard::from_bytes(&postcard::to_stdvec(&slice).unwrap()).unwrap();
+            assert_eq!(slice, sent);
 
             let mut cells: Vec<_> = slice.cells().collect();
             cells.sort_by_key(|(job, _)| *job);

@@ -5,16 +5,20 @@
 
 use std::{
     borrow::Cow,
-    collections::{BTreeMap, btree_map},
+    collections::{BTreeMap, BTreeSet, btree_map},
+    mem,
     ops::Range,
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
-use tailbound_sketch::{Series, SeriesSum, Summary, Which};
+use tailbound_sketch::{Series, SeriesSum};
 
-use super::slice::{Slice, Stored, Worst};
+use super::{
+    checkpoint::{Checkpoint, Header},
+    slice::{Slice, Tier},
+    stored::{Stored, Sum},
+};
 
 const MINUTE: u64 = 60;
 const SECONDS_KEPT: u64 = 2 * 3600;
@@ -24,51 +28,19 @@ const MINUTES_KEPT: u64 = 24 * 3600;
 /// Seconds and minutes share this budget, and the oldest seconds make way as minutes accumulate.
 /// So memory stops growing once the seconds have filled it: within a quarter of an hour, for 900
 /// services. Minutes may take three quarters, which is over an hour of 4,500.
-const MAX_BYTES: usize = 144 << 20;
+pub(super) const MAX_BYTES: usize = 144 << 20;
 /// The newest settled seconds are read often and may still grow, so they are not packed yet.
 const SECONDS_LOOSE: u64 = 10;
 /// More than one, so that a minute is added up before it is due.
 const SECONDS_PREPARED_PER_TRIM: usize = 2;
 
+/// Late cells that wait for a checkpoint: about 100 MiB. Past it, their minutes cannot be split again.
+const MAX_LATE: usize = 200_000;
+/// The same for seconds that were rolled up before they could be written.
+const MAX_RETIRED: usize = 600;
+
 fn minutes_share(max_bytes: usize) -> usize {
     max_bytes * 3 / 4
-}
-
-/// One job's requests over some whole seconds, merged over all its tasks.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Window {
-    /// The first fleet second.
-    pub start: u64,
-    /// The length: the step, unless the range ends sooner or the seconds have been rolled up.
-    pub seconds: u64,
-    /// The requests, or the spans.
-    pub sketch: Summary,
-    /// How many of them were timed at the port.
-    pub at_port: u64,
-    /// The share of the job's task-seconds that was measured, from 0 to 1.
-    pub coverage: f64,
-    /// How many task-seconds were measured.
-    pub measured: f64,
-    /// How many of its seconds were over a target.
-    pub bad_seconds: u32,
-    /// Its worst second, if it had any requests.
-    pub worst: Option<Worst>,
-}
-
-impl Window {
-    /// Takes into `ours` what another replica's answer to the same query holds more of. No replica
-    /// counts a span twice, so the higher count is the truer. Both lists are in order.
-    pub fn keep_fullest(ours: &mut Vec<Window>, theirs: Vec<Window>) {
-        for window in theirs {
-            let at = ours.partition_point(|own| own.start + own.seconds <= window.start);
-            match ours.get_mut(at).filter(|own| own.start < window.start + window.seconds) {
-                None => ours.insert(at, window),
-                Some(own) if (own.start, own.seconds) != (window.start, window.seconds) => {}
-                Some(own) if own.sketch.count() < window.sketch.count() => *own = window,
-                Some(_) => {}
-            }
-        }
-    }
 }
 
 /// A few recent seconds of every job, which can be merged without holding up the history.
@@ -84,6 +56,19 @@ impl Excerpt {
     }
 }
 
+/// What the disk lacks.
+#[derive(Clone, Debug, Default)]
+struct Unwritten {
+    /// Whether what it has may be of another history.
+    whole: bool,
+    /// The slices in memory that have changed, and those in the checkpoint that is being written.
+    changed: BTreeSet<u64>,
+    writing: BTreeSet<u64>,
+    /// Changed seconds that have left memory since.
+    retired: BTreeMap<u64, Arc<Slice>>,
+    late: BTreeMap<(u64, JobId), Stored>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Store {
     /// By first second. Those before `rolled_until` are minutes, and the rest seconds.
@@ -94,29 +79,112 @@ pub(super) struct Store {
     next_minute: Rollup,
     /// Seconds before this one lack an unknown share of their requests.
     pub blind_until: u64,
+    /// `None` without a disk.
+    unwritten: Option<Unwritten>,
 }
 
 impl Store {
-    pub fn entry(&mut self, second: u64, job: JobId) -> &mut Stored {
-        let key = self.slice_of(second);
-        Arc::make_mut(self.slices.entry(key).or_default()).entry(job)
+    /// An empty store, which takes any second that a host may still hold.
+    pub fn new(now_second: u64) -> Self {
+        let rolled_until = Tier::Minute.start(now_second.saturating_sub(MINUTES_KEPT));
+        Self { rolled_until, ..Self::default() }
     }
 
-    /// Whether the second's minute has been dropped. A late host's part of it would look whole.
-    pub fn has_dropped(&self, second: u64) -> bool {
-        second < self.rolled_until && self.slices.range(..=second).next().is_none()
+    pub fn restored(
+        slices: BTreeMap<u64, Arc<Slice>>,
+        rolled_until: u64,
+        blind_until: u64,
+    ) -> Self {
+        Self { slices, rolled_until, blind_until, ..Self::default() }
+    }
+
+    /// Adds to a job's second, unless its minute has been dropped.
+    pub fn add(&mut self, second: u64, job: JobId, more: Stored) {
+        if self.add_in_memory(second, job, &more)
+            && second < self.rolled_until
+            && second + Tier::Second.kept() >= self.rolled_until
+            && let Some(unwritten) = self.unwritten.as_mut().filter(|it| it.late.len() < MAX_LATE)
+        {
+            unwritten.late.entry((second, job)).or_default().merge(&more);
+        }
+    }
+
+    /// As [`Store::add`], for what the seconds that are on disk alone may hold already.
+    pub fn add_in_memory(&mut self, second: u64, job: JobId, more: &Stored) -> bool {
+        // A late host's part of a dropped minute would look whole.
+        if second < self.live_from() {
+            return false;
+        }
+        let key = self.slice_of(second);
+        Arc::make_mut(self.slices.entry(key).or_default()).add(job, more);
+        if let Some(unwritten) = &mut self.unwritten {
+            unwritten.changed.insert(key);
+        }
+        true
+    }
+
+    /// The first second that is in memory, or would be if anything had happened in it.
+    pub fn live_from(&self) -> u64 {
+        self.slices.keys().next().map_or(self.rolled_until, |first| self.rolled_until.min(*first))
     }
 
     pub fn get(&self, second: u64, job: JobId) -> Option<Cow<'_, Stored>> {
         self.slices.get(&second)?.get(job)
     }
 
-    /// Whether any settled second of `range` lacks a task of the job.
-    pub fn lacks(&self, job: JobId, range: Range<u64>) -> bool {
+    fn tiered(&self, start: u64, slice: &Arc<Slice>) -> (Tier, u64, Arc<Slice>) {
+        (if start < self.rolled_until { Tier::Minute } else { Tier::Second }, start, slice.clone())
+    }
+
+    /// The slices that touch `range`.
+    pub fn touching(&self, range: Range<u64>) -> Vec<(Tier, u64, Arc<Slice>)> {
         let first = self.slice_of(range.start);
         let slices = self.slices.range(first..range.end.max(first));
-        let mut cells = slices.filter_map(|(_, slice)| slice.get(job));
-        range.start < self.blind_until || cells.any(|stored| stored.cell.tasks < stored.expected)
+        slices.map(|(start, slice)| self.tiered(*start, slice)).collect()
+    }
+
+    /// From now on, notes what changes. The disk has all that it holds if it was `read_back`.
+    pub fn attach_disk(&mut self, read_back: bool) {
+        let changed = self.slices.keys().copied().filter(|_| !read_back).collect();
+        self.unwritten = Some(Unwritten { whole: !read_back, changed, ..Unwritten::default() });
+    }
+
+    /// The changes to write. Until [`Store::handle_written`] they are given again with the next.
+    pub fn checkpoint(&mut self, header: Header) -> Checkpoint {
+        let mut checkpoint =
+            Checkpoint { header, whole: false, slices: Vec::new(), late: BTreeMap::new() };
+        let Some(mut unwritten) = self.unwritten.take() else { return checkpoint };
+        unwritten.writing.append(&mut unwritten.changed);
+        unwritten.writing.retain(|start| self.slices.contains_key(start));
+        let retired = mem::take(&mut unwritten.retired).into_iter();
+        checkpoint.slices.extend(retired.map(|(start, slice)| (Tier::Second, start, slice)));
+        checkpoint
+            .slices
+            .extend(unwritten.writing.iter().map(|start| self.tiered(*start, &self.slices[start])));
+        for ((second, job), more) in mem::take(&mut unwritten.late) {
+            checkpoint.late.entry(second).or_default().insert(job, more);
+        }
+        checkpoint.whole = unwritten.whole;
+        self.unwritten = Some(unwritten);
+        checkpoint
+    }
+
+    /// The last checkpoint is on the disk.
+    pub fn handle_written(&mut self) {
+        if let Some(unwritten) = &mut self.unwritten {
+            unwritten.writing.clear();
+            unwritten.whole = false;
+        }
+    }
+
+    pub fn has_unwritten(&self) -> bool {
+        let any = |it: &Unwritten| it.whole || !it.changed.is_empty() || !it.writing.is_empty();
+        self.unwritten.as_ref().is_some_and(any)
+    }
+
+    fn is_unwritten(&self, start: u64) -> bool {
+        let lacks = |it: &Unwritten| it.changed.contains(&start) || it.writing.contains(&start);
+        self.unwritten.as_ref().is_some_and(lacks)
     }
 
     /// The first second of the slice that holds `second`.
@@ -138,11 +206,7 @@ impl Store {
 
     /// Packs, rolls up and drops the oldest data. Call it every second: it does little at a time, so that
     /// memory is flat and no call is slow.
-    pub fn trim(&mut self, settled: u64) {
-        self.trim_to(MAX_BYTES, settled);
-    }
-
-    fn trim_to(&mut self, max_bytes: usize, settled: u64) {
+    pub fn trim(&mut self, max_bytes: usize, settled: u64) {
         let packed_until = settled.saturating_sub(SECONDS_LOOSE);
         for (_, slice) in self.slices.range_mut(..packed_until) {
             if !slice.is_packed() {
@@ -158,10 +222,13 @@ impl Store {
             self.roll_up(oldest - oldest % MINUTE);
         }
         while let Some((&oldest, _)) = self.slices.range(..self.rolled_until).next()
-            && (settled.saturating_sub(oldest) > MINUTES_KEPT
+            && (settled.saturating_sub(oldest) > MINUTES_KEPT && !self.is_unwritten(oldest)
                 || self.bytes_in(0..self.rolled_until) > minutes_share(max_bytes))
         {
             self.slices.remove(&oldest);
+            if let Some(unwritten) = &mut self.unwritten {
+                unwritten.changed.remove(&oldest);
+            }
         }
     }
 
@@ -173,59 +240,22 @@ impl Store {
     }
 
     fn roll_up(&mut self, minute: u64) {
-        let mut rollup = std::mem::take(&mut self.next_minute);
+        let mut rollup = mem::take(&mut self.next_minute);
         rollup.add(self.slices.range(minute..minute + MINUTE), usize::MAX);
-        self.slices.retain(|second, _| !(minute..minute + MINUTE).contains(second));
+        let seconds = self.slices.extract_if(minute..minute + MINUTE, |_, _| true);
+        match &mut self.unwritten {
+            None => seconds.for_each(drop),
+            Some(Unwritten { changed, writing, retired, .. }) => {
+                retired.extend(seconds.filter(|(at, _)| changed.remove(at) | writing.remove(at)));
+                changed.insert(minute);
+                while retired.len() > MAX_RETIRED {
+                    retired.pop_first();
+                }
+            }
+        }
         let cells = rollup.sums.into_iter().map(|(job, sum)| (job, sum.finish())).collect();
         self.slices.insert(minute, Arc::new(cells));
         self.rolled_until = minute + MINUTE;
-    }
-
-    /// The windows of `step` seconds from the start of `range`, leaving out those in which the job
-    /// had no tasks. `unsettled` gives the tasks expected in seconds that have no figure yet.
-    pub fn query(
-        &self,
-        (job, which): (JobId, Which),
-        range: Range<u64>,
-        step: u64,
-        unsettled: impl Fn(u64) -> u64,
-    ) -> Vec<Window> {
-        let Range { start: from, end: to } = range;
-        let first = self.slice_of(from);
-        let mut sums: Vec<(Range<u64>, Sum)> = Vec::new();
-        let nothing = Stored::default();
-        for (&at, slice) in self.slices.range(first..to.max(first)) {
-            let (found, expected) = (slice.get(job), unsettled(at));
-            let Some(stored) = found.as_deref().or((expected > 0).then_some(&nothing)) else {
-                continue;
-            };
-            let start = at.max(from) - (at.max(from) - from) % step;
-            let mut span = start..start.saturating_add(step).min(to);
-            let mut verdicts = (stored.bad_seconds, stored.worst);
-            if at < self.rolled_until {
-                // A minute cannot be split, so a window that touches it takes all of it.
-                let whole = |second: u64| match second < self.rolled_until {
-                    true => second.next_multiple_of(MINUTE),
-                    false => second,
-                };
-                span = whole(span.start).min(at)..whole(span.end);
-            } else {
-                span.start = span.start.max(self.rolled_until);
-                verdicts = stored.verdicts(at);
-            }
-            if sums.last().is_none_or(|(last, _)| at >= last.end) {
-                sums.push((span, Sum::default()));
-            }
-            if let Some((_, sum)) = sums.last_mut() {
-                sum.add(stored, verdicts, expected);
-            }
-        }
-        let window = |(span, sum): (Range<u64>, Sum)| {
-            let seen = span.end.saturating_sub(self.blind_until.max(span.start));
-            let window = sum.window(span, which);
-            Window { coverage: window.coverage * (seen as f64 / window.seconds as f64), ..window }
-        };
-        sums.into_iter().map(window).collect()
     }
 }
 
@@ -247,51 +277,9 @@ impl Rollup {
         }
         for (&second, slice) in seconds.skip(self.seconds.len()).take(most) {
             for (job, stored) in slice.cells() {
-                self.sums.entry(job).or_default().add(&stored, stored.verdicts(second), 0);
+                self.sums.entry(job).or_default().add(Some(second), &stored);
             }
             self.seconds.push(slice.clone());
-        }
-    }
-}
-
-/// Many cells being merged into one.
-#[derive(Clone, Debug, Default)]
-struct Sum {
-    series: SeriesSum,
-    rest: Stored,
-}
-
-impl Sum {
-    fn add(&mut self, stored: &Stored, verdicts: (u32, Option<Worst>), expected: u64) {
-        let rest = &mut self.rest;
-        self.series.add(&stored.cell.series);
-        rest.cell.add_tasks(&stored.cell);
-        let expected = expected.max(stored.expected).max(stored.cell.tasks);
-        rest.expected = rest.expected.saturating_add(expected);
-        rest.add_verdicts(verdicts);
-    }
-
-    fn finish(mut self) -> Stored {
-        self.rest.cell.series = self.series.series();
-        self.rest
-    }
-
-    fn window(self, span: Range<u64>, which: Which) -> Window {
-        let Stored { cell, expected, bad_seconds, worst } = self.finish();
-        let (sketch, at_port, measured) = match which {
-            Which::Requests => (cell.series.requests(), cell.series.at_port(), cell.measured),
-            Which::Spans => (cell.series.spans(), 0, cell.spans_measured),
-        };
-        let measured = measured as f64 / 1000.0;
-        Window {
-            start: span.start,
-            seconds: span.end - span.start,
-            sketch: sketch.clone(),
-            at_port,
-            coverage: (measured / expected.max(1) as f64).min(1.0),
-            measured,
-            bad_seconds,
-            worst,
         }
     }
 }
@@ -308,7 +296,14 @@ mod tests {
     /// As in a real cluster, so that every minute's worst second takes the same room.
     const START: u64 = 1_800_000_000;
 
-    fn one_request() -> Cell {
+    /// The start, length and count of each of the first job's slices.
+    fn counts(store: &Store) -> Vec<(u64, u64, u64)> {
+        let count = |slice: &Slice| slice.get(JobId(1)).unwrap().cell.series.requests().count();
+        let slices = store.touching(0..u64::MAX);
+        slices.iter().map(|(tier, start, slice)| (*start, tier.length(), count(slice))).collect()
+    }
+
+    fn one_request() -> Stored {
         let mut recorder = Recorder::default();
         recorder.record(Duration::from_millis(3), false);
         Cell {
@@ -316,18 +311,19 @@ mod tests {
             tasks: 1,
             measured: 1000,
             spans_measured: 1000,
+            ..Cell::default()
         }
+        .into()
     }
 
     #[test]
     fn seconds_make_way_for_minutes_within_one_budget() {
         const BUDGET: usize = 30_000;
-        let (mut store, stored) =
-            (Store::default(), Stored { cell: one_request(), ..Stored::default() });
+        let (mut store, stored) = (Store::default(), one_request());
         let second_bytes = Slice::from_iter([(JobId(1), stored)]).bytes();
         for second in START..START + 12 * 3600 {
-            store.entry(second, JobId(1)).cell.merge(&one_request());
-            store.trim_to(BUDGET, second);
+            store.add(second, JobId(1), one_request());
+            store.trim(BUDGET, second);
             let least = if second < START + 1200 { 0 } else { BUDGET - 60 * second_bytes };
             assert!((least..=BUDGET).contains(&store.bytes()), "{second}: {}", store.bytes());
         }
@@ -335,18 +331,18 @@ mod tests {
         assert!(
             (minutes_share(BUDGET) - 2 * second_bytes..=minutes_share(BUDGET)).contains(&minutes)
         );
-        let windows = store.query((JobId(1), Which::Requests), 0..u64::MAX, 1, |_| 0);
-        assert!(windows.windows(2).all(|pair| pair[0].start + pair[0].seconds == pair[1].start));
-        assert!(windows.iter().all(|window| window.sketch.count() == window.seconds));
+        let counts = counts(&store);
+        assert!(counts.windows(2).all(|pair| pair[0].0 + pair[0].1 == pair[1].0));
+        assert!(counts.iter().all(|(_, seconds, count)| count == seconds));
     }
 
     #[test]
     fn only_the_newest_seconds_stay_loose_even_after_late_requests() {
         let mut store = Store::default();
         for second in START..START + 600 {
-            store.entry(second, JobId(1)).cell.merge(&one_request());
-            store.entry(START + (second - START) / 2, JobId(2)).cell.merge(&one_request());
-            store.trim_to(20_000, second);
+            store.add(second, JobId(1), one_request());
+            store.add(START + (second - START) / 2, JobId(2), one_request());
+            store.trim(20_000, second);
             let loose = store.slices.values().filter(|slice| !slice.is_packed());
             assert!(loose.count() as u64 <= SECONDS_LOOSE + 1);
         }
@@ -359,13 +355,12 @@ mod tests {
     fn a_minute_is_added_up_ahead_and_still_takes_in_late_requests() {
         let mut store = Store::default();
         for second in START..START + 120 {
-            store.entry(second, JobId(1)).cell.merge(&one_request());
-            store.trim(second);
+            store.add(second, JobId(1), one_request());
+            store.trim(MAX_BYTES, second);
         }
         assert_eq!(store.next_minute.seconds.len() as u64, MINUTE);
-        store.entry(START + 7, JobId(1)).cell.merge(&one_request());
-        store.trim_to(store.bytes() - 1, START + 120);
-        let first = &store.query((JobId(1), Which::Requests), START..START + 1, 1, |_| 0)[0];
-        assert_eq!((first.seconds, first.sketch.count()), (MINUTE, MINUTE + 1));
+        store.add(START + 7, JobId(1), one_request());
+        store.trim(store.bytes() - 1, START + 120);
+        assert_eq!(counts(&store)[0], (START, MINUTE, MINUTE + 1));
     }
 }

@@ -1,6 +1,6 @@
 //! Coverage never claims more than a window holds, even of hosts that a replica has not heard.
 
-use tailbound_feed::JobWindow;
+use tailbound_feed::{JobWindow, Window, WindowQuery};
 
 use crate::{
     fleet::{EPOCH, Fleet, JOB, requests},
@@ -109,4 +109,65 @@ fn a_silent_host_is_still_missed_after_a_copy_from_a_peer_that_never_heard_it() 
     fleet.replicas[0].history.finish_refill(Some(copy)).unwrap();
     watch(&mut fleet, 10, EPOCH);
     assert_eq!(latest(&fleet, 14), [0.5]);
+}
+
+/// What a query at `replica` gives at once, without waiting for the history's next poll.
+fn asked_now(fleet: &Fleet, replica: usize, query: &WindowQuery, now_second: u64) -> Vec<Window> {
+    let history = &fleet.replicas[replica].history;
+    history.read(now_second, query.from..query.to, Some(JOB)).windows(query, &())
+}
+
+#[test]
+fn a_long_window_that_has_just_ended_or_is_still_open_counts_its_missing_seconds() {
+    let mut fleet = Fleet::new(1, 2);
+    steady(&mut fleet, 20);
+    fleet.run(950);
+    let now = fleet.second() + 1;
+    for (to, share) in [(now, 0.8), (now + 1, 0.6), (now + 3, 0.2)] {
+        let windows = asked_now(&fleet, 0, &WindowQuery::requests(JOB, to - 5..to, 5), now);
+        let counted = windows[0].sketch.count() as f64 / (10 * PER_HOST) as f64;
+        assert_eq!((windows[0].coverage, counted), (share, share));
+    }
+}
+
+#[test]
+fn coverage_returns_to_one_although_a_task_ended_while_its_host_was_cut_off() {
+    let mut fleet = Fleet::new(1, 2);
+    steady(&mut fleet, 10);
+    (fleet.in_ledger, fleet.hosts[1].reachable) = (2, false);
+    steady(&mut fleet, 10);
+    for round in 0..60 {
+        fleet.run(1000);
+        fleet.close(0, requests(PER_HOST, 0));
+        let second = fleet.second() - 1;
+        fleet.hosts[1].feed.push_sketches(fleet.now, Some(second), Vec::new());
+        if round == 35 {
+            assert_eq!(latest(&fleet, 40), [0.5]);
+            (fleet.in_ledger, fleet.hosts[1].reachable) = (1, true);
+        }
+    }
+    assert_eq!(latest(&fleet, 75), [1.0]);
+    assert_eq!(fleet.hosts[1].feed.backlog(), (0, 0));
+}
+
+#[test]
+fn a_server_that_rejoins_misses_the_tasks_that_started_while_it_was_away() {
+    let mut fleet = Fleet::new(1, 1);
+    steady(&mut fleet, 10);
+    fleet.replicas[2].reachable = false;
+    let (newcomer, started) = (fleet.new_host(1), fleet.second());
+    fleet.hosts.push(newcomer);
+    fleet.restart_relay(1);
+    steady(&mut fleet, 3);
+    (fleet.replicas[2].reachable, fleet.hosts[1].reachable) = (true, false);
+    steady(&mut fleet, 3);
+    let query = WindowQuery {
+        started: vec![EPOCH, started],
+        ..WindowQuery::requests(JOB, started..started + 3, 1)
+    };
+    let windows = asked_now(&fleet, 2, &query, fleet.second());
+    assert!(
+        windows.iter().map(|it| (it.sketch.count(), it.coverage)).eq([(PER_HOST, 0.5); 3]),
+        "{windows:?}"
+    );
 }

@@ -163,11 +163,8 @@ fn followers_that_fell_behind_need_one_copy_however_slow_and_no_resends_after_it
         assert_exact(&fleet, fleet.second() - 2, &format!("copies of {copy_seconds} s"));
         assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)));
         let totals: Vec<_> = fleet.replicas.iter().map(|it| it.history.totals()).collect();
-        assert!(
-            totals
-                .iter()
-                .all(|total| total[0].1.requests().count() <= totals[0][0].1.requests().count())
-        );
+        assert!(totals.iter().all(|total| total[0].1.series.requests().count()
+            <= totals[0][0].1.series.requests().count()));
     }
 }
 

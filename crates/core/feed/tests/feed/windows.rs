@@ -168,7 +168,7 @@ fn totals_do_not_repeat_what_a_copied_history_lacked() {
     fleet.run(8000);
     assert_exact(&fleet, EPOCH + 28, "after the copy");
     assert_eq!(
-        fleet.replicas[0].history.totals()[0].1.requests().count(),
+        fleet.replicas[0].history.totals()[0].1.series.requests().count(),
         28 * HOSTS as u64 * PER_HOST
     );
 }
@@ -184,7 +184,10 @@ fn late_spans_join_their_own_window_and_the_totals() {
 
     let window = &seconds(&fleet, 1, EPOCH + 4)[3];
     assert_eq!((window.sketch.count(), window.coverage), (PER_HOST + 7, 1.0));
-    assert_eq!(fleet.replicas[1].history.totals()[0].1.requests().count(), 20 * PER_HOST + 7);
+    assert_eq!(
+        fleet.replicas[1].history.totals()[0].1.series.requests().count(),
+        20 * PER_HOST + 7
+    );
 }
 
 #[test]
@@ -198,9 +201,9 @@ fn a_spike_outlives_the_rollup_and_memory_stops_growing() {
     assert!(history.latency(JOB, 0..u64::MAX, 1).len() < 2 * 3600 + 70);
 
     let [before, spike] = &history.latency(JOB, EPOCH + 7..EPOCH + 100, 1)[..] else { panic!() };
-    assert_eq!((before.start, before.seconds, before.bad_seconds), (EPOCH, 60, 0));
-    assert_eq!((spike.start, spike.seconds, spike.bad_seconds), (EPOCH + 60, 60, 1));
-    assert_eq!(spike.worst.unwrap().second, EPOCH + 70);
+    assert_eq!((before.start, before.seconds, before.verdicts.bad_seconds()), (EPOCH, 60, 0));
+    assert_eq!((spike.start, spike.seconds, spike.verdicts.bad_seconds()), (EPOCH + 60, 60, 1));
+    assert_eq!(spike.verdicts.worst.unwrap().second, EPOCH + 70);
     assert!(spike.sketch.quantile(Quantile::P999).unwrap().as_millis() >= 79);
 
     // Whatever the step, the windows tile the range and hold every request once.

@@ -1,31 +1,34 @@
 //! A server's end of the feed.
 //!
 //! Tasks (in `tasks`): one for each lane of each relay, one for beacons, one that settles windows and
-//! orders floors, and one that copies a peer's history (`refill`). The two lanes share no lock.
+//! orders floors, one that copies a peer's history (`refill`), and two for the `disk`. The two lanes share no lock.
 
+mod disk;
 mod peers;
 mod refill;
 mod tasks;
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
+    ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use parking_lot::Mutex;
+use tailbound_archive::Archive;
 use tailbound_feed::{
-    Beacon, Desk, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId, LogChunk, LogQuery,
-    Measured, Member, Progress, Request, ToHost, Window, WindowQuery,
+    Account, Beacon, Cell, Desk, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId,
+    LogChunk, LogQuery, Measured, Member, Named, Progress, Reading, Request, Service, Spell,
+    ToHost, Window, WindowQuery,
 };
 use tailbound_model::{HostName, Incarnation, JobId, UnixMillis};
-use tailbound_sketch::Series;
 use tailbound_transport::{Identity, Listener, Role, clock};
 use tailbound_wire::Assignment;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::link::{Outlet, read_clocks};
@@ -69,6 +72,10 @@ pub struct HubStats {
     pub progress: Progress,
     /// The size of the history, and what it has turned away.
     pub history: HistoryCounts,
+    /// The size of the history on disk.
+    pub stored_bytes: u64,
+    /// Whether the last attempt to write it failed.
+    pub unwritten: bool,
 }
 
 /// A server's end of the feed. It stops when the last clone is dropped.
@@ -95,6 +102,13 @@ struct Shared {
     replica: Incarnation,
     urgent: Mutex<Urgent>,
     history: Mutex<History>,
+    archive: Archive,
+    /// Held from the taking of a checkpoint until it is written, so that they reach the disk in order.
+    writer: Mutex<()>,
+    unwritten: AtomicBool,
+    /// Whether the archive has everything that any peer's had, when they were last compared.
+    compared: AtomicBool,
+    compare_now: Notify,
     /// Whether it has had the time to copy a peer's history since it started.
     caught_up: watch::Sender<bool>,
     clock: Mutex<FleetClock>,
@@ -110,8 +124,12 @@ impl Hub {
     /// The roles that its listener must accept: relays, and peers that want its history.
     pub const CALLERS: &[Role] = &[Role::Relay, Role::Server];
 
-    /// Starts serving relays on `listener`. Needs a runtime.
-    pub fn start(identity: Identity, listener: Listener) -> (Self, HubEvents) {
+    /// Starts serving relays on `listener`, with the history that `archive` holds. Needs a runtime.
+    pub fn start(identity: Identity, listener: Listener, archive: Archive) -> (Self, HubEvents) {
+        let kept = archive.load().unwrap_or_else(|error| {
+            tracing::warn!("the latency history starts anew, or from a peer's: {error}");
+            None
+        });
         let (replica, (now, own)) = (Incarnation(rand::random()), read_clocks());
         let (requests, digests) = (mpsc::channel(EVENT_QUEUE), mpsc::channel(EVENT_QUEUE));
         let shared = Arc::new(Shared {
@@ -123,7 +141,12 @@ impl Hub {
                 members: Vec::new(),
                 progress: Progress::default(),
             }),
-            history: Mutex::new(History::new(replica, own.second(now))),
+            history: Mutex::new(History::resume(replica, own.second(now), kept)),
+            archive,
+            writer: Mutex::default(),
+            unwritten: AtomicBool::new(false),
+            compared: AtomicBool::new(false),
+            compare_now: Notify::new(),
             caught_up: watch::Sender::new(false),
             clock: Mutex::new(FleetClock::new(own)),
             peer_beacons: Mutex::default(),
@@ -200,13 +223,38 @@ impl Hub {
         self.shared.fullest_windows(query).await
     }
 
-    /// See [`History::handle_ledger`].
+    /// Every promise and all batch work over `seconds`, as this server has them.
+    pub async fn account(
+        &self,
+        seconds: Range<u64>,
+        started: BTreeMap<JobId, Vec<u64>>,
+    ) -> Account {
+        let read = move |hub: &Shared| {
+            hub.read(seconds.clone(), None).account(seconds, &started, &hub.archive.view())
+        };
+        self.shared.aside(read).await
+    }
+
+    /// Each promise's spells of bad seconds from `from` on, which is within the last hour.
+    pub async fn spells(&self, from: u64) -> Vec<(Named, Vec<Spell>)> {
+        self.shared.aside(move |hub| hub.read(from..u64::MAX, None).spells()).await
+    }
+
+    /// Writes what the disk lacks of the history. Call it before the server stops.
+    pub async fn flush(&self) {
+        self.shared.write(true).await;
+    }
+
+    /// See [`History::handle_ledger`] and [`History::handle_services`].
     pub fn expect<'a>(
         &self,
         hosts: impl Iterator<Item = (&'a HostName, impl Iterator<Item = JobId>)>,
+        services: impl Iterator<Item = Service<'a>>,
     ) {
-        let second = self.shared.second();
-        self.shared.history.lock().handle_ledger(second, hosts);
+        let (second, services) = (self.shared.second(), Vec::from_iter(services));
+        let mut history = self.shared.history.lock();
+        history.handle_ledger(second, hosts);
+        history.handle_services(second, services.into_iter());
     }
 
     /// Every job's requests from fleet second `from` up to `to`, which are among the newest.
@@ -215,7 +263,7 @@ impl Hub {
     }
 
     /// Each job's requests since this server started, up to a few seconds ago.
-    pub fn totals(&self) -> Vec<(JobId, Series)> {
+    pub fn totals(&self) -> Vec<(JobId, Cell)> {
         self.shared.history.lock().totals()
     }
 
@@ -233,6 +281,8 @@ impl Hub {
             dropped_messages: self.shared.dropped.load(Relaxed),
             progress: history.progress(),
             history: history.counts(),
+            stored_bytes: self.shared.archive.bytes(),
+            unwritten: self.shared.unwritten.load(Relaxed),
         }
     }
 }
@@ -248,6 +298,16 @@ impl Shared {
             }
         }
         result
+    }
+
+    fn read(&self, seconds: Range<u64>, job: Option<JobId>) -> Reading {
+        let second = self.second();
+        self.history.lock().read(second, seconds, job)
+    }
+
+    fn peers(&self) -> Vec<Member> {
+        let members = self.urgent.lock().members.clone();
+        members.into_iter().filter(|member| member.name != *self.identity.name()).collect()
     }
 
     fn count_drop(&self, queued: bool) {

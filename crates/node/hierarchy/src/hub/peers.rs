@@ -2,14 +2,15 @@
 //!
 //! Resends and copies make every history whole in the end. This covers the seconds until then.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use tailbound_feed::{Member, Opening, Window, WindowQuery};
 use tailbound_transport::{Receiver, Role, Sender, connect};
-use tokio::{
-    task::{JoinSet, spawn_blocking},
-    time::timeout,
-};
+use tokio::{task::JoinSet, time::timeout};
 
 use super::Shared;
 use crate::link::Broken;
@@ -19,14 +20,12 @@ const PATIENCE: Duration = Duration::from_millis(500);
 
 impl Shared {
     pub(super) async fn fullest_windows(self: &Arc<Self>, query: WindowQuery) -> Vec<Window> {
-        let (mut windows, short) = self.own_windows(query).await;
+        let (mut windows, short) = self.own_windows(query.clone()).await;
         if !short {
             return windows;
         }
-        let members = self.urgent.lock().members.clone();
-        let peers = members.into_iter().filter(|member| member.name != *self.identity.name());
-        let mut answers: JoinSet<_> =
-            peers.map(|peer| timeout(PATIENCE, self.clone().ask_peer(peer, query))).collect();
+        let ask = |peer| timeout(PATIENCE, self.clone().ask_peer(peer, query.clone()));
+        let mut answers: JoinSet<_> = self.peers().into_iter().map(ask).collect();
         while let Some(answer) = answers.join_next().await {
             if let Ok(Ok(Ok(theirs))) = answer {
                 Window::keep_fullest(&mut windows, theirs);
@@ -35,14 +34,17 @@ impl Shared {
         windows
     }
 
-    /// With whether they lack any host's part. A long range takes a while, so it gets its own thread.
+    /// With whether they may lack any host's part.
     async fn own_windows(self: &Arc<Self>, query: WindowQuery) -> (Vec<Window>, bool) {
-        let (hub, WindowQuery { job, from, to, .. }) = (self.clone(), query);
-        let read = spawn_blocking(move || {
-            let history = hub.history.lock();
-            (history.windows(query), history.lacks(job, from..to))
-        });
-        read.await.expect("reading the history does not panic")
+        self.aside(move |hub| {
+            let (reading, shelf) =
+                (hub.read(query.from..query.to, Some(query.job)), hub.archive.view());
+            let windows = reading.windows(&query, &shelf);
+            let doubtful = shelf.has_failed() || !hub.compared.load(Relaxed);
+            let short = windows.iter().any(|window| window.short);
+            (windows, short || doubtful && reading.is_shelved(query.from))
+        })
+        .await
     }
 
     async fn ask_peer(

@@ -25,6 +25,8 @@ impl Shared {
         tasks.spawn(self.clone().send_beacons());
         tasks.spawn(self.clone().settle());
         tasks.spawn(self.clone().keep_history_whole());
+        tasks.spawn(self.clone().keep_writing());
+        tasks.spawn(self.clone().keep_archive_whole());
         for id in (0..).map(LinkId) {
             let (connection, hub) = (listener.accept().await, self.clone());
             tasks.spawn(async move {
@@ -48,6 +50,7 @@ impl Shared {
             }
             (Role::Relay, Opening::Lane(Lane::Bulk)) => std::future::pending().right_future(),
             (Role::Server, Opening::History) => return self.send_history(sender, receiver).await,
+            (Role::Server, Opening::Archive) => return self.send_slices(sender, receiver).await,
             (Role::Server, Opening::Windows(query)) => {
                 return self.send_windows(query, sender, receiver).await;
             }

@@ -59,6 +59,8 @@ fn server(out: &mut Writer, replica: &Replica) -> fmt::Result {
         ("server_applied_index", "The last log entry applied.", status.applied_index as f64),
         ("server_snapshot_bytes", "The size of the last snapshot.", status.snapshot_bytes as f64),
         ("server_history_bytes", "Memory held by latency windows.", feed.history.bytes as f64),
+        ("server_history_stored_bytes", "The latency history on disk.", feed.stored_bytes as f64),
+        ("server_history_unwritten", "1 while it cannot be written.", feed.unwritten.into()),
         ("server_job_spec_bytes", "Job specifications, as counted against their limit.", specs),
         ("server_disk_free_bytes", "Room left for the log.", status.free_bytes as f64),
         ("server_relays", "Relays attached to this server.", feed.relays as f64),

@@ -7,9 +7,10 @@ use prometheus_client::{
     metrics::MetricType,
 };
 use tailbound_api::{Fleet, PromiseStatus};
+use tailbound_hierarchy::Cell;
 use tailbound_ledger::Ledger;
 use tailbound_model::{JobId, Target};
-use tailbound_sketch::{Bucket, SCALE, Series, Summary, Tally};
+use tailbound_sketch::{Bucket, SCALE, Summary, Tally};
 
 use super::writer::{Labels, Writer, by};
 use crate::{fleet::WORST_FIRST, views};
@@ -29,13 +30,13 @@ pub fn write(
     out: &mut Writer,
     fleet: &Fleet,
     ledger: &Ledger,
-    totals: Vec<(JobId, Series)>,
+    totals: Vec<(JobId, Cell)>,
 ) -> fmt::Result {
     standings(out, &fleet.promises)?;
     let mut totals: BTreeMap<_, _> = totals.into_iter().collect();
     let services = views::services(ledger).filter_map(|job| {
         let targets = &job.spec().template.promise.as_ref()?.targets;
-        let requests = totals.remove(&job.id).unwrap_or_default().requests().clone();
+        let requests = totals.remove(&job.id).unwrap_or_default().series.requests().clone();
         Some(Service { labels: by("service", job.name()), targets, requests })
     });
     let services: Vec<_> = services.collect();

@@ -10,6 +10,7 @@ use tailbound_sketch::Which;
 
 use super::find_job;
 use crate::{
+    expected,
     http::{ApiError, ApiResult, Cleared, Name, Query, json_aside, paging},
     replica::Replica,
     views::millis,
@@ -45,13 +46,16 @@ pub async fn read(
         .or(from.map(|from| from as u64))
         .unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
     replica.hub.caught_up().await;
+    let started = expected::started(&ledger, job);
     let (job, template) = (job.id, job.spec().template.clone());
     let which = match query.source.unwrap_or_default() {
         LatencySeries::Requests => Which::Requests,
         LatencySeries::Spans => Which::Spans,
     };
-    let stored =
-        replica.hub.latency(WindowQuery { job, from: from.min(to), to, step, which }).await;
+    let stored = replica
+        .hub
+        .latency(WindowQuery { job, from: from.min(to), to, step, which, started })
+        .await;
     json_aside(move || {
         let targets = template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);
         let next = stored.get(PAGE_WINDOWS).map(|first_left_out| first_left_out.start.to_string());
@@ -100,7 +104,7 @@ fn window(stored: &tailbound_hierarchy::Window, promised: &[Target]) -> Window {
         p999_ms: quantile(Quantile::P999),
         max_ms: sketch.max().map(millis),
         coverage: stored.coverage,
-        bad_seconds: stored.bad_seconds,
+        bad_seconds: stored.verdicts.bad_seconds().try_into().unwrap_or(u32::MAX),
         targets,
     }
 }

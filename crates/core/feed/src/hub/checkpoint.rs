@@ -1,0 +1,68 @@
+//! What a replica writes to its disk every few seconds, and reads back when it starts.
+//!
+//! A checkpoint is one cut of the windows together with the names of the deltas in them. Hosts keep each
+//! delta until every server has written it, so after a crash they resend exactly what came after the cut.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::JobId;
+
+use super::{
+    expected::Gap,
+    refill::{Books, Snapshot},
+    slice::{Slice, Tier},
+    store::Store,
+    stored::Stored,
+};
+
+/// Everything of a history but its slices.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    pub(super) books: Books,
+    /// Older slices are no longer in memory, and change only if a peer has fuller ones.
+    pub live_from: u64,
+    /// The slices in memory are minutes before this second, and seconds from it on.
+    pub rolled_until: u64,
+    pub(super) blind_until: u64,
+    /// The first second of each slice in memory.
+    pub(super) starts: Vec<u64>,
+}
+
+impl Header {
+    /// The last second whose expected tasks have been worked out.
+    pub fn settled(&self) -> u64 {
+        self.books.settled
+    }
+
+    /// The slices that were in memory.
+    pub fn slices(&self) -> Vec<(Tier, u64)> {
+        let tier = |start| if start < self.rolled_until { Tier::Minute } else { Tier::Second };
+        self.starts.iter().map(|start| (tier(*start), *start)).collect()
+    }
+
+    /// The slice of these seconds could not be read, so they must not look whole.
+    pub fn note_hole(&mut self, seconds: Range<u64>) {
+        let gap = Gap { seconds, tasks: self.books.rosters.all_tasks() };
+        Arc::make_mut(&mut self.books.gaps).push(gap);
+    }
+
+    /// Puts a history together from those slices.
+    pub fn with_slices(self, slices: BTreeMap<u64, Arc<Slice>>) -> Snapshot {
+        let store = Store::restored(slices, self.rolled_until, self.blind_until);
+        Snapshot { books: self.books, store }
+    }
+}
+
+/// The changes since the last checkpoint, to be written all or not at all.
+#[derive(Debug)]
+pub struct Checkpoint {
+    /// The rest of the cut.
+    pub header: Header,
+    /// Whether `slices` holds all that is in memory, so that any other slice of that time is void.
+    pub whole: bool,
+    /// Each replaces what is on disk.
+    pub slices: Vec<(Tier, u64, Arc<Slice>)>,
+    /// What has come for seconds that are on disk alone. It is added after `slices` are written.
+    pub late: BTreeMap<u64, BTreeMap<JobId, Stored>>,
+}

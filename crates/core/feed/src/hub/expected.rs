@@ -1,0 +1,65 @@
+//! How many tasks a job must have had in seconds whose cells cannot say, so that a hole lowers coverage.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::JobId;
+
+/// Seconds that a replica never settled, since it was stopped or paused, or that its disk lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Gap {
+    pub seconds: Range<u64>,
+    /// Each job's tasks when it began.
+    pub tasks: BTreeMap<JobId, u64>,
+}
+
+pub(super) fn overlap(a: &Range<u64>, b: &Range<u64>) -> u64 {
+    a.end.min(b.end).saturating_sub(a.start.max(b.start))
+}
+
+/// Lower bounds on one job's tasks.
+#[derive(Debug, Default)]
+pub(super) struct Expected {
+    /// From gaps, and for the seconds that are not settled yet.
+    runs: Vec<(Range<u64>, u64)>,
+    /// By the ledger: each second from which more tasks have run, and how many more.
+    started: BTreeMap<u64, u64>,
+}
+
+impl Expected {
+    pub fn new(runs: impl Iterator<Item = (Range<u64>, u64)>, started: &[u64]) -> Self {
+        let runs = runs.filter(|(_, tasks)| *tasks > 0).collect();
+        let mut expected = Self { runs, started: BTreeMap::new() };
+        started.iter().for_each(|second| *expected.started.entry(*second).or_default() += 1);
+        expected
+    }
+
+    /// The task-seconds of a stretch of which nothing is kept.
+    pub fn in_hole(&self, seconds: &Range<u64>) -> u64 {
+        let runs =
+            self.runs.iter().map(|(run, tasks)| overlap(run, seconds).saturating_mul(*tasks));
+        runs.fold(0, u64::saturating_add).max(self.by_ledger(seconds))
+    }
+
+    /// The task-seconds of one cell. A rollup does not say which of its seconds its tasks ran in, so a
+    /// run that touches it speaks for all of them.
+    pub fn in_cell(&self, seconds: &Range<u64>) -> u64 {
+        let touching = self.runs.iter().filter(|(run, _)| overlap(run, seconds) > 0);
+        let tasks = touching.map(|(_, tasks)| *tasks).max().unwrap_or(0);
+        tasks.saturating_mul(seconds.end - seconds.start).max(self.by_ledger(seconds))
+    }
+
+    fn by_ledger(&self, seconds: &Range<u64>) -> u64 {
+        let each = |(from, tasks): (&u64, &u64)| {
+            overlap(&(*from..u64::MAX), seconds).saturating_mul(*tasks)
+        };
+        self.started.range(..seconds.end).map(each).fold(0, u64::saturating_add)
+    }
+
+    /// The seconds within `range` that a run covers.
+    pub fn seconds(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
+        self.runs
+            .iter()
+            .flat_map(move |(run, _)| run.start.max(range.start)..run.end.min(range.end))
+    }
+}

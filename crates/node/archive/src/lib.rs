@@ -1,0 +1,192 @@
+//! A server's latency history on its disk: seconds for an hour, minutes for two days and hours for five weeks.
+//!
+//! It is one redb file beside the Raft log, and shares nothing with that. A server works without it: what
+//! cannot be written waits in memory and at the hosts, and what cannot be read is fetched from a peer.
+//! Every call blocks on the disk.
+
+mod catalogue;
+mod tables;
+mod upkeep;
+mod view;
+
+use std::{
+    fs, io,
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use redb::{Database, ReadableDatabase};
+use tailbound_feed::{Checkpoint, Slice, Snapshot, Tier};
+
+pub use catalogue::Catalogue;
+use tables::Tables;
+pub use view::View;
+
+/// The kernel's cache serves the rest.
+const PAGE_CACHE_BYTES: usize = 4 << 20;
+/// The history leaves this much of the disk to the Raft log, or a twentieth of a small disk.
+const RESERVE_BYTES: u64 = 1 << 30;
+
+/// Why the history could not be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Nothing was tried.
+    #[error("its disk has only {0} MiB free, which is left to the log")]
+    NoRoom(u64),
+    /// The file is of no more use, and has been replaced by an empty one.
+    #[error("its file is damaged ({0}), and was set aside")]
+    Damaged(String),
+    /// Trying again may help.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl<E: Into<redb::Error>> From<E> for Error {
+    fn from(error: E) -> Self {
+        use io::ErrorKind::{InvalidData, UnexpectedEof};
+        use redb::Error::{Corrupted, Io, TableTypeMismatch, UpgradeRequired};
+        match error.into() {
+            Io(error) if matches!(error.kind(), InvalidData | UnexpectedEof) => {
+                Self::Damaged(error.to_string())
+            }
+            error @ (Corrupted(_) | UpgradeRequired(_) | TableTypeMismatch { .. }) => {
+                Self::Damaged(error.to_string())
+            }
+            error => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+/// The file.
+#[derive(Debug)]
+pub struct Archive {
+    folder: PathBuf,
+    max_bytes: u64,
+    /// `None` until it is opened, and again after a failure, which leaves redb unable to go on.
+    database: Mutex<Option<Arc<Database>>>,
+    bytes: AtomicU64,
+    /// Slices that a reader found damaged, which the next write deletes so that a peer's take their place.
+    damaged: Mutex<Vec<(Tier, u64)>>,
+}
+
+impl Archive {
+    /// The history in `folder`, whose slices may take `max_bytes`. It is opened or made when it is first used.
+    pub fn new(folder: &Path, max_bytes: u64) -> Self {
+        let (database, bytes, damaged) = Default::default();
+        Self { folder: folder.into(), max_bytes, database, bytes, damaged }
+    }
+
+    fn path(&self) -> PathBuf {
+        self.folder.join("history.redb")
+    }
+
+    /// The size of its slices, as of the last write.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    /// Whether it is deleting slices, or soon will be, to stay within its size.
+    pub fn is_full(&self) -> bool {
+        self.bytes() >= self.max_bytes / 10 * 9
+    }
+
+    /// What was in memory at the last checkpoint, if there was one.
+    pub fn load(&self) -> Result<Option<Snapshot>, Error> {
+        if !self.path().exists() {
+            return Ok(None);
+        }
+        match self.attempt(|database| View::new(self, database.begin_read()?)?.load()) {
+            // An empty history would be written over it.
+            Err(Error::Failed(cause)) => self.set_aside().and(Err(Error::Damaged(cause))),
+            loaded => loaded,
+        }
+    }
+
+    fn set_aside(&self) -> Result<(), Error> {
+        Ok(fs::rename(self.path(), self.path().with_extension("damaged"))?)
+    }
+
+    /// The slices as they are now. It holds none if the file cannot be read.
+    pub fn view(&self) -> View<'_> {
+        let database = self.database.lock().clone();
+        let open = |database: Arc<Database>| View::new(self, database.begin_read().ok()?).ok();
+        database.and_then(open).unwrap_or_else(|| View::empty(self))
+    }
+
+    /// Makes a checkpoint durable, and then some of the rollups and deletions that are due.
+    pub fn write(&self, checkpoint: &Checkpoint) -> Result<(), Error> {
+        self.change(|tables| {
+            for (tier, start) in std::mem::take(&mut *self.damaged.lock()) {
+                tables.remove(tier, start)?;
+            }
+            tables.apply(checkpoint)?;
+            upkeep::roll_up_an_hour(tables, &checkpoint.header)?;
+            let bytes = upkeep::prune(tables, &checkpoint.header, self.max_bytes)?;
+            self.bytes.store(bytes, Relaxed);
+            Ok(())
+        })
+    }
+
+    /// Stores slices of a peer's that [`Catalogue::wanted`] named.
+    pub fn adopt(&self, slices: &[(Tier, u64, Slice)]) -> Result<(), Error> {
+        self.change(|tables| {
+            let Some(header) = tables.header()? else { return Ok(()) };
+            // A copy may have brought them back into memory meanwhile.
+            let shelved =
+                slices.iter().filter(|(tier, start, _)| upkeep::is_shelved(&header, *tier, *start));
+            shelved
+                .into_iter()
+                .try_for_each(|(tier, start, slice)| tables.put(*tier, *start, slice))
+        })
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Tables) -> Result<(), Error>) -> Result<(), Error> {
+        fs::create_dir_all(&self.folder)?;
+        let disk = rustix::fs::statvfs(&self.folder).map_err(io::Error::from)?;
+        let (free, size) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
+        if free < RESERVE_BYTES.min(size / 20) {
+            return Err(Error::NoRoom(free >> 20));
+        }
+        self.attempt(|database| {
+            let mut transaction = database.begin_write()?;
+            // Or a start after a crash would have to read the whole file.
+            transaction.set_quick_repair(true);
+            change(&mut Tables::open(&transaction)?)?;
+            Ok(transaction.commit()?)
+        })
+    }
+
+    fn attempt<T>(&self, work: impl FnOnce(&Database) -> Result<T, Error>) -> Result<T, Error> {
+        let result = unless_it_panics(|| {
+            let open = self.database.lock().clone();
+            let database = match open {
+                Some(database) => database,
+                None => {
+                    let database =
+                        Database::builder().set_cache_size(PAGE_CACHE_BYTES).create(self.path())?;
+                    self.database.lock().insert(Arc::new(database)).clone()
+                }
+            };
+            work(&database)
+        });
+        if let Err(error) = &result {
+            let database = self.database.lock().take();
+            drop(catch_unwind(AssertUnwindSafe(|| drop(database))));
+            if let Error::Damaged(_) = error {
+                self.set_aside()?;
+            }
+        }
+        result
+    }
+}
+
+/// redb trusts its file, and may panic on damage.
+fn unless_it_panics<T>(work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    catch_unwind(AssertUnwindSafe(work))
+        .unwrap_or_else(|_| Err(Error::Damaged("its structure is unreadable".into())))
+}

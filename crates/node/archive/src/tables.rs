@@ -1,0 +1,157 @@
+//! The layout in redb.
+//!
+//! Pages are keyed by time first, so that writes go to the end of each tier. Within a slice they are
+//! keyed by their first job, so that reading one job's cell takes one page.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
+use tailbound_feed::{Checkpoint, Header, Slice, Tier};
+
+use crate::Error;
+
+/// Rises with any change to the layout, or to the encoding of a header or a cell.
+const FORMAT: u32 = 1;
+
+/// Tier, first second and first job.
+pub(crate) type PageKey = (u8, u64, u64);
+pub(crate) type SliceKey = (u8, u64);
+/// A slice's weight, size and checksum.
+pub(crate) type Entry = (u64, u64, u32);
+
+pub(crate) const PAGES: TableDefinition<PageKey, &[u8]> = TableDefinition::new("pages");
+pub(crate) const SLICES: TableDefinition<SliceKey, Entry> = TableDefinition::new("slices");
+pub(crate) const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
+
+pub(crate) const TIERS: [Tier; 3] = [Tier::Second, Tier::Minute, Tier::Hour];
+
+fn seal(body: &[u8]) -> Vec<u8> {
+    [body, &crc32fast::hash(body).to_le_bytes()].concat()
+}
+
+/// redb verifies its own checksums only when it repairs a file.
+pub(crate) fn unseal(value: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = value.split_last_chunk()?;
+    (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then_some(body)
+}
+
+pub(crate) fn header(
+    table: &impl ReadableTable<(), &'static [u8]>,
+) -> Result<Option<Header>, Error> {
+    let Some(value) = table.get(())? else { return Ok(None) };
+    let damaged = || Error::Damaged("its header is unreadable".into());
+    let body = unseal(value.value()).and_then(|body| postcard::take_from_bytes(body).ok());
+    match body.ok_or_else(damaged)? {
+        (FORMAT, rest) => postcard::from_bytes(rest).map(Some).map_err(|_| damaged()),
+        (format, _) => Err(Error::Damaged(format!("it has format {format}, not {FORMAT}"))),
+    }
+}
+
+pub(crate) fn entry(slice: &Slice) -> Entry {
+    let (mut checksum, mut bytes) = (crc32fast::Hasher::new(), 0);
+    for (_, page) in slice.pages() {
+        checksum.update(page);
+        bytes += page.len() as u64;
+    }
+    (slice.weight(), bytes, checksum.finalize())
+}
+
+/// The slices of `tier` that begin in `range`.
+pub(crate) fn entries(
+    table: &impl ReadableTable<SliceKey, Entry>,
+    tier: Tier,
+    range: Range<u64>,
+) -> Result<Vec<(u64, Entry)>, Error> {
+    let rows = table.range((tier as u8, range.start)..(tier as u8, range.end.max(range.start)))?;
+    Ok(rows
+        .map(|row| row.map(|(key, entry)| (key.value().1, entry.value())))
+        .collect::<Result<_, _>>()?)
+}
+
+/// `None` if it is damaged. One that is not there is empty.
+pub(crate) fn slice(
+    table: &impl ReadableTable<PageKey, &'static [u8]>,
+    tier: Tier,
+    start: u64,
+) -> Result<Option<Slice>, Error> {
+    let rows = table.range((tier as u8, start, 0)..=(tier as u8, start, u64::MAX))?;
+    let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
+    let pages: Option<Vec<_>> = rows.iter().map(|(_, page)| unseal(page.value())).collect();
+    Ok(pages.and_then(Slice::from_pages))
+}
+
+/// The tables, in a transaction that writes.
+pub(crate) struct Tables<'a> {
+    pub pages: Table<'a, PageKey, &'static [u8]>,
+    pub slices: Table<'a, SliceKey, Entry>,
+    header: Table<'a, (), &'static [u8]>,
+}
+
+impl<'a> Tables<'a> {
+    pub fn open(transaction: &'a WriteTransaction) -> Result<Self, Error> {
+        Ok(Self {
+            pages: transaction.open_table(PAGES)?,
+            slices: transaction.open_table(SLICES)?,
+            header: transaction.open_table(HEADER)?,
+        })
+    }
+
+    pub fn header(&self) -> Result<Option<Header>, Error> {
+        header(&self.header)
+    }
+
+    pub fn apply(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
+        let Checkpoint { header, whole, slices, late } = checkpoint;
+        if *whole {
+            let listed: BTreeSet<_> = header.slices().into_iter().collect();
+            for tier in TIERS {
+                for (start, _) in entries(&self.slices, tier, 0..u64::MAX)? {
+                    if !crate::upkeep::is_shelved(header, tier, start)
+                        && !listed.contains(&(tier, start))
+                    {
+                        self.remove(tier, start)?;
+                    }
+                }
+            }
+        }
+        for (tier, start, slice) in slices {
+            self.put(*tier, *start, slice)?;
+        }
+        for (&second, cells) in late {
+            if let Some(mut slice) = slice(&self.pages, Tier::Second, second)? {
+                cells.iter().for_each(|(job, more)| slice.add(*job, more));
+                self.put(Tier::Second, second, &slice)?;
+            }
+        }
+        let encoded = postcard::to_stdvec(&(FORMAT, header)).expect("a header can be encoded");
+        self.header.insert((), &seal(&encoded)[..])?;
+        Ok(())
+    }
+
+    /// Writes nothing if the slice is there already, as most of a peer's copy is.
+    pub fn put(&mut self, tier: Tier, start: u64, slice: &Slice) -> Result<(), Error> {
+        let slice = if slice.is_packed() { slice } else { &slice.packed() };
+        let entry = entry(slice);
+        let old = self.slices.get((tier as u8, start))?.map(|old| old.value());
+        match old {
+            Some(old) if old == entry => return Ok(()),
+            Some(_) => self.remove_pages(tier, start)?,
+            None => {}
+        }
+        for (first, page) in slice.pages() {
+            self.pages.insert((tier as u8, start, first.0), &seal(page)[..])?;
+        }
+        self.slices.insert((tier as u8, start), entry)?;
+        Ok(())
+    }
+
+    fn remove_pages(&mut self, tier: Tier, start: u64) -> Result<(), Error> {
+        let keys = (tier as u8, start, 0)..=(tier as u8, start, u64::MAX);
+        Ok(self.pages.retain_in(keys, |_, _| false)?)
+    }
+
+    pub fn remove(&mut self, tier: Tier, start: u64) -> Result<(), Error> {
+        self.slices.remove((tier as u8, start))?;
+        self.remove_pages(tier, start)
+    }
+}

@@ -1,0 +1,73 @@
+//! Rolling minutes up into hours, and deleting what is too old or does not fit.
+
+use std::collections::BTreeSet;
+
+use tailbound_feed::{Header, Slice, Tier};
+
+use crate::{
+    Error,
+    tables::{TIERS, Tables, entries, slice},
+};
+
+/// Many times what expires between two checkpoints, and little enough for one transaction.
+const DELETIONS_PER_WRITE: usize = 256;
+
+/// Whether the slice is on disk alone, so that the history in memory neither holds nor changes it.
+pub(crate) fn is_shelved(header: &Header, tier: Tier, start: u64) -> bool {
+    tier.seconds(start).end
+        <= if tier == Tier::Second { header.rolled_until } else { header.live_from }
+}
+
+fn hours(tables: &Tables) -> Result<BTreeSet<u64>, Error> {
+    Ok(entries(&tables.slices, Tier::Hour, 0..u64::MAX)?
+        .into_iter()
+        .map(|(start, _)| start)
+        .collect())
+}
+
+/// Adds up the oldest hour that has left memory and is not added up yet.
+pub(crate) fn roll_up_an_hour(tables: &mut Tables, header: &Header) -> Result<(), Error> {
+    let (hours, minutes) =
+        (hours(tables)?, entries(&tables.slices, Tier::Minute, 0..header.live_from)?);
+    let mut due = minutes.iter().map(|(minute, _)| Tier::Hour.start(*minute));
+    let Some(hour) =
+        due.find(|hour| !hours.contains(hour) && is_shelved(header, Tier::Hour, *hour))
+    else {
+        return Ok(());
+    };
+    let mut parts = Vec::new();
+    for (minute, _) in minutes.iter().filter(|(minute, _)| Tier::Hour.start(*minute) == hour) {
+        parts.extend(slice(&tables.pages, Tier::Minute, *minute)?);
+    }
+    tables.put(Tier::Hour, hour, &Slice::sum(parts.into_iter()))
+}
+
+/// Returns the size of what is left. Detail makes way before any counts do: first the minutes, whose
+/// hours remain, then the seconds, and the oldest hours last.
+pub(crate) fn prune(tables: &mut Tables, header: &Header, max_bytes: u64) -> Result<u64, Error> {
+    let (hours, mut total, mut spare) = (hours(tables)?, 0, Vec::new());
+    for tier in TIERS {
+        for (start, (_, bytes, _)) in entries(&tables.slices, tier, 0..u64::MAX)? {
+            total += bytes;
+            let summed = tier != Tier::Minute || hours.contains(&Tier::Hour.start(start));
+            if summed && is_shelved(header, tier, start) {
+                spare.push((
+                    !tier.is_expired(start, header.settled()),
+                    tier != Tier::Minute,
+                    tier,
+                    start,
+                    bytes,
+                ));
+            }
+        }
+    }
+    spare.sort_unstable();
+    for (in_date, _, tier, start, bytes) in spare.into_iter().take(DELETIONS_PER_WRITE) {
+        if in_date && total <= max_bytes {
+            break;
+        }
+        tables.remove(tier, start)?;
+        total -= bytes;
+    }
+    Ok(total)
+}

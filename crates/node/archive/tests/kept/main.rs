@@ -1,0 +1,176 @@
+//! What was counted stays counted, once, through crashes, weeks and damage.
+
+#[cfg(feature = "mounts")]
+mod no_room;
+mod rig;
+
+use std::{fs, ops::Range};
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use rig::{EPOCH, Rig};
+use tailbound_feed::Tier;
+
+const DAY: u64 = 24 * 3600;
+
+fn assert_every_second(rig: &Rig, job: u64, range: Range<u64>) {
+    let windows = rig.windows(job, range.clone(), 1);
+    let seen = windows.iter().map(|it| (it.start, it.seconds, it.sketch.count(), it.coverage));
+    let wrong = seen.zip(range.clone()).find(|(seen, at)| *seen != (*at, 1, 200, 1.0));
+    assert_eq!((wrong, windows.len() as u64), (None, range.end - range.start));
+}
+
+/// Runs for the first two minutes of each of some days, so that weeks pass quickly.
+fn run_days(rig: &mut Rig, days: Range<u64>) {
+    for day in days {
+        rig.now = EPOCH + day * DAY;
+        rig.run(120);
+    }
+}
+
+#[test]
+fn crashes_at_any_moment_lose_nothing_and_count_nothing_twice() {
+    let (mut rig, mut random) = (Rig::new(3, u64::MAX), SmallRng::seed_from_u64(1));
+    rig.run(30);
+    for _ in 0..30 {
+        rig.stay_down([0, 3, 40, 200][random.random_range(0..4)]);
+        rig.restart();
+        // As in a real outage, one host may be back before the other.
+        rig.cut_off = vec![1];
+        rig.run(random.random_range(1..9));
+        for step in [1, 7, 3600] {
+            for window in rig.windows(2, EPOCH..rig.now, step) {
+                let share = window.sketch.count() as f64 / (200 * window.seconds) as f64;
+                assert!(share <= 1.0 && window.coverage <= share, "at {}: {window:?}", rig.now);
+            }
+        }
+        rig.cut_off.clear();
+        rig.run(random.random_range(1..45));
+    }
+    assert_every_second(&rig, 2, EPOCH..rig.now);
+}
+
+#[test]
+fn seconds_that_have_left_memory_are_read_from_disk_and_still_take_late_requests() {
+    let mut rig = Rig::new(40, u64::MAX);
+    rig.history.limit_memory(400_000);
+    rig.run(100);
+    rig.cut_off = vec![1];
+    rig.run(400);
+    let in_memory = rig.history.latency(tailbound_model::JobId(7), EPOCH..rig.now, 1);
+    assert_eq!(in_memory[3].seconds, 60);
+    assert_every_second(&rig, 7, EPOCH..EPOCH + 100);
+    assert!(
+        rig.windows(7, EPOCH + 100..EPOCH + 400, 1)
+            .iter()
+            .all(|it| (it.seconds, it.coverage) == (1, 0.5))
+    );
+
+    rig.cut_off.clear();
+    rig.writes = false;
+    rig.run(1);
+    let minutes = rig.windows(7, EPOCH + 120..EPOCH + 240, 1);
+    assert!(minutes.iter().map(|it| (it.seconds, it.sketch.count())).eq([(60, 12_000); 2]));
+    rig.write();
+    rig.restart();
+    assert_every_second(&rig, 7, EPOCH..EPOCH + 490);
+}
+
+#[test]
+fn what_could_not_be_written_is_written_later() {
+    let mut rig = Rig::new(2, u64::MAX);
+    rig.run(40);
+    rig.writes = false;
+    for _ in 0..10 {
+        rig.run(10);
+        drop(rig.history.checkpoint());
+    }
+    rig.writes = true;
+    rig.run(45);
+    rig.restart();
+    rig.run(1);
+    assert_every_second(&rig, 1, EPOCH..rig.now);
+}
+
+#[test]
+fn five_weeks_keep_exact_counts_and_then_expire() {
+    let mut rig = Rig::new(2, u64::MAX);
+    run_days(&mut rig, 0..40);
+    rig.restart();
+    let account = rig.account(EPOCH + 4 * DAY..EPOCH + 39 * DAY);
+    assert_eq!(account.seconds, EPOCH + 4 * DAY..EPOCH + 39 * DAY);
+    assert_eq!(
+        (account.attempts.finished, account.attempts.lost_cpu_us),
+        (35 * 120, 35 * 120_000_000)
+    );
+    for (_, _, all) in &account.services {
+        assert_eq!((all.sketch.count(), all.sketch.errors()), (35 * 120 * 200, 35 * 60));
+        assert_eq!((all.verdicts.busy_seconds, all.verdicts.bad_seconds()), (35 * 120, 35 * 3));
+        let spells = all.verdicts.spells.iter().map(|spell| (spell.start, spell.end, spell.failed));
+        assert!(spells.eq((4..39).map(|day| (EPOCH + day * DAY, EPOCH + day * DAY + 3, 60))));
+        assert!(all.coverage < 0.01, "the rest of each day was not measured: {}", all.coverage);
+    }
+    assert_eq!(account.services.len(), 2);
+    let lengths: Vec<_> =
+        rig.windows(1, 0..EPOCH + 39 * DAY - 3600, 1).iter().map(|it| it.seconds).collect();
+    assert_eq!((lengths[0], lengths.last()), (3600, Some(&60)));
+    assert_eq!(rig.account(0..u64::MAX).seconds.start, EPOCH + 3 * DAY);
+}
+
+#[test]
+fn past_its_size_it_gives_up_detail_first_and_then_the_oldest_hours() {
+    let mut unbounded = Rig::new(1, u64::MAX);
+    run_days(&mut unbounded, 0..12);
+    let limit = unbounded.archive.bytes() - 1000;
+    let mut rig = Rig::new(1, limit);
+    run_days(&mut rig, 0..12);
+    assert!(rig.archive.bytes() <= limit);
+    assert!(rig.account(0..u64::MAX).seconds.start > EPOCH);
+    assert_eq!(
+        rig.windows(1, EPOCH + 10 * DAY..EPOCH + 10 * DAY + 120, 1000)[0].sketch.count(),
+        24_000
+    );
+}
+
+#[test]
+fn a_server_with_an_empty_disk_takes_the_recent_from_a_copy_and_the_rest_from_the_catalogue() {
+    let (mut peer, mut empty) = (Rig::new(2, u64::MAX), Rig::new(2, u64::MAX));
+    run_days(&mut peer, 0..6);
+    empty.now = peer.now;
+    empty.history.finish_refill(Some(peer.history.snapshot())).unwrap();
+    empty.write();
+    assert_ne!(empty.account(0..u64::MAX), peer.account(0..u64::MAX));
+
+    let wanted = |of: &Rig, from: &Rig| {
+        let (ours, header) = of.archive.view().catalogue().unwrap();
+        ours.wanted(&from.archive.view().catalogue().unwrap().0, &header, false)
+    };
+    assert_eq!(wanted(&peer, &empty), []);
+    let fetch =
+        |(tier, start): (Tier, u64)| (tier, start, peer.archive.view().slice(tier, start).unwrap());
+    empty.archive.adopt(&wanted(&empty, &peer).into_iter().map(fetch).collect::<Vec<_>>()).unwrap();
+    empty.restart();
+    assert_eq!(empty.account(0..u64::MAX), peer.account(0..u64::MAX));
+    assert_eq!(wanted(&empty, &peer), []);
+}
+
+#[test]
+fn a_damaged_file_never_stops_a_server_or_inflates_a_count() {
+    let (mut rig, mut random) = (Rig::new(30, u64::MAX), SmallRng::seed_from_u64(2));
+    rig.run(200);
+    rig.restart();
+    let sound = fs::read(rig.file()).unwrap();
+    let used: Vec<_> = (0..sound.len()).filter(|at| sound[*at] != 0).collect();
+    let mut harmed = 0;
+    for _ in 0..40 {
+        let mut bytes = sound.clone();
+        bytes[used[random.random_range(0..used.len())]] ^= 1 << random.random_range(0..8);
+        rig.folder = tempfile::tempdir().unwrap();
+        fs::write(rig.file(), bytes).unwrap();
+        rig.restart();
+        let all = rig.windows(9, EPOCH..EPOCH + 190, 190);
+        let (count, coverage) = all.first().map_or((0, 0.0), |it| (it.sketch.count(), it.coverage));
+        assert!(count <= 190 * 200 && coverage <= count as f64 / (190.0 * 200.0), "{all:?}");
+        harmed += u32::from(count < 190 * 200);
+    }
+    assert!(harmed > 0);
+}
