@@ -1,0 +1,74 @@
+//! The cells and workloads that are scored.
+
+use crate::programs::*;
+
+/// How much batch work comes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Load {
+    /// At random, for two thirds of the CPU that the services leave.
+    TwoThirds,
+    /// Each kind of job always has tasks waiting.
+    Backlog,
+}
+
+/// One cell with its workload.
+#[derive(Clone, Debug)]
+pub struct Case {
+    /// Its name in the scorecard.
+    pub name: &'static str,
+    /// Whether it is for final figures only, and not for tuning.
+    pub kept_back: bool,
+    pub(crate) hosts: usize,
+    pub(crate) cores: f64,
+    pub(crate) services: Vec<Service>,
+    pub(crate) programs: Vec<Program>,
+    /// The most tasks in one job.
+    pub(crate) widest: f64,
+}
+
+/// Every case.
+pub fn cases() -> Vec<Case> {
+    let mixed = Case {
+        name: "mixed",
+        kept_back: false,
+        hosts: 24,
+        cores: 4.0,
+        services: vec![WEB, API, FEED, SEARCH, ORDERS, LEDGER],
+        programs: vec![COMPILE, COMPRESS, MATRIX, PRIMES, LOAD],
+        widest: 40.0,
+    };
+    let varied = vec![COMPILE, ENCODE, MATRIX, SORT, LOAD, FETCH, LINT];
+    let like_mixed = |name| Case { name, ..mixed.clone() };
+    let kept_back = |name| Case { kept_back: true, ..like_mixed(name) };
+    vec![
+        like_mixed("mixed"),
+        Case { programs: varied.clone(), ..like_mixed("varied") },
+        Case { programs: vec![COMPILE, COMPRESS, PRIMES], ..like_mixed("harmless") },
+        Case { widest: 1.0, ..like_mixed("singles") },
+        Case { hosts: 6, widest: 12.0, ..like_mixed("small") },
+        Case { programs: [&OPAQUE[..], &[COMPILE, PRIMES]].concat(), ..like_mixed("opaque") },
+        Case { hosts: 12, cores: 16.0, programs: varied, ..kept_back("large-hosts") },
+        Case { services: vec![WEB, API, IMAGES, SEARCH, ORDERS], ..kept_back("hidden-victim") },
+        Case {
+            programs: vec![RENDER, COMPRESS, SORT, MATRIX, LINT],
+            ..kept_back("long-and-short")
+        },
+        Case { hosts: 100, widest: 200.0, ..kept_back("hundred") },
+    ]
+}
+
+impl Case {
+    pub(crate) fn replicas(&self, service: &Service) -> usize {
+        (service.replicas * self.hosts).div_ceil(24)
+    }
+
+    pub(crate) fn replica_cores(&self, service: &Service) -> f64 {
+        service.cores * self.cores / 4.0
+    }
+
+    /// The cores that the services leave, on average.
+    pub(crate) fn leftover(&self) -> f64 {
+        let used = self.services.iter().map(|it| self.replicas(it) as f64 * self.replica_cores(it));
+        self.hosts as f64 * self.cores - used.sum::<f64>()
+    }
+}
