@@ -59,6 +59,7 @@ impl Ledger {
             timeout: job.spec().timeout.filter(|_| task.batch),
             cpu: task.size.cpu,
             secrets: secrets.collect(),
+            priors: self.priors(job, self.host(task.host)),
             template,
             desired,
         })

@@ -7,7 +7,8 @@ use tailbound_model::{JobId, JobName, JobSpec, Millicores, Profile, TaskId};
 use tailbound_wire::{Hello, Report};
 
 use crate::{
-    AccessChange, Afterwards, HostId, Ledger, NoRoom, Refusal, RequestKey, Stamp, VolumeOrder,
+    AccessChange, Afterwards, HostId, Ledger, Lesson, NoRoom, Refusal, RequestKey, Stamp,
+    VolumeOrder,
 };
 
 /// One log entry. Its commands succeed or fail one by one, but after a conflict only
@@ -73,6 +74,8 @@ pub enum Change {
     StopTask { task: TaskRef, afterwards: Afterwards, reason: String },
     /// Places the job's next queued tasks, one on each listed host that still has the memory.
     Dispatch { job: JobId, hosts: Vec<HostId> },
+    /// Records what was learned of a program or a service.
+    Teach(Box<Lesson>),
     /// Adds a host, or a new start of its agent.
     Register(Hello),
     /// Records what a host reported.
@@ -122,6 +125,7 @@ impl Change {
             Self::Drive(task) => (None, [Some(*task), None]),
             Self::Declare(_)
             | Self::Refuse { .. }
+            | Self::Teach(_)
             | Self::Register(_)
             | Self::Report(_)
             | Self::SetLost { .. }

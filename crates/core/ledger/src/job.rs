@@ -9,7 +9,10 @@ use tailbound_model::{
     TaskId, Template, UnixMillis,
 };
 
-use crate::{HostId, Queued, Run, Steady, Task, history::Chains, queue::Queue};
+use crate::{
+    Exposure, Forecast, HostId, Lengths, PerResource, Queued, Run, Steady, Task, history::Chains,
+    queue::Queue,
+};
 
 /// A job that is running, or ended recently.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +62,13 @@ pub struct Job {
     /// When its profile last changed.
     #[serde(default)]
     pub learned: Steady,
+    /// How it has fared beside best-effort work, if it has a promise.
+    pub exposure: Option<Box<PerResource<Exposure>>>,
+    /// What its tasks are expected to do, if it is best-effort and its program is known.
+    pub forecast: Option<Box<Forecast>>,
+    /// How long the present version's tasks took to succeed.
+    #[serde(default)]
+    pub lengths: Lengths,
     pub(crate) templates: BTreeMap<u32, Arc<Template>>,
     pub(crate) queue: Queue,
     pub(crate) finished: Chains,

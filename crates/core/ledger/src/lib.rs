@@ -20,7 +20,9 @@ mod history;
 mod host;
 mod job;
 mod keys;
+mod lessons;
 mod outcome;
+mod programs;
 mod queue;
 mod records;
 mod specs;
@@ -29,6 +31,7 @@ mod stored;
 mod task;
 mod time;
 mod volumes;
+mod words;
 
 pub use access::{Access, AccessChange, Revocation, Role, Token};
 pub use change::{Cause, Change, Command, Declaration, Entry, Foreseen, Grant, TaskRef};
@@ -38,9 +41,11 @@ pub use history::{FINISHED_RETENTION, Finished, Listed};
 pub use host::{Host, HostId, Standing};
 pub use job::{FailedVersion, Job, JobState, KnownHarm, Release, Rollout};
 pub use keys::RequestKey;
+pub use lessons::{Exposure, Footprint, Forecast, Lengths, Lesson, PerResource, RESOURCES, Tally};
 pub use outcome::{
     Conflict, Displaced, Exclusion, NoRoom, Obstacle, Outcome, Placement, Receipt, Refusal,
 };
+pub use programs::{Programs, Relative};
 pub use queue::Queued;
 pub use records::{MAX_RECORDS, RECORD_RETENTION, Run};
 pub use state::{Ledger, TaskCounts};
@@ -48,3 +53,4 @@ pub use stored::Stored;
 pub use task::{Afterwards, Intent, Task, Trial};
 pub use time::{Stamp, Steady};
 pub use volumes::{Volume, VolumeOrder, VolumeRole};
+pub use words::Words;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tailbound_model::{HostName, JobId, JobName, Secret, Version};
 
 use crate::{
-    Access, Event, EventRef, Host, HostId, Job, Outcome, RequestKey, Stamp, Standing, Steady, Task,
-    TaskRef, Topic, events::EventLog, history::History, keys::Keys, records::Records,
+    Access, Event, EventRef, Host, HostId, Job, Outcome, Programs, RequestKey, Stamp, Standing,
+    Steady, Task, TaskRef, Topic, events::EventLog, history::History, keys::Keys, records::Records,
     volumes::Volumes,
 };
 
@@ -57,6 +57,8 @@ pub struct Ledger {
     /// The jobs that format 1 held. Their user ids were made from their ids, and stay as they were.
     #[serde(default)]
     pub(crate) first_ids: OrdMap<JobName, JobId>,
+    #[serde(default)]
+    pub(crate) programs: Programs,
     /// The sum of every job's [`Job::spec_bytes`].
     #[serde(skip)]
     pub(crate) spec_bytes: u64,
@@ -120,6 +122,11 @@ impl Ledger {
     /// Tokens, secrets and the certificate authority.
     pub fn access(&self) -> &Access {
         &self.access
+    }
+
+    /// What is known of best-effort programs.
+    pub fn programs(&self) -> &Programs {
+        &self.programs
     }
 
     /// The outcome already recorded under `key`.

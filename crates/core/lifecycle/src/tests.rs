@@ -53,6 +53,7 @@ fn task(class: Class, batch: bool) -> TaskAssignment {
         template: Arc::new(Template { class, ..Template::new(vec!["run".into()]) }),
         secrets: BTreeMap::new(),
         desired: Desired::Run,
+        priors: Vec::new(),
     }
 }
 

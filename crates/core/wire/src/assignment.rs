@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{Incarnation, JobId, JobName, Millicores, Secret, TaskId, Template, Version};
+use tailbound_model::{
+    Incarnation, JobId, JobName, Millicores, Resource, Secret, TaskId, Template, Version,
+};
 
 /// Everything that one host should hold. A task that is not listed must not run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +50,22 @@ pub struct TaskAssignment {
     pub first_id: Option<JobId>,
     /// Whether it should be running.
     pub desired: Desired,
+    /// The harm that its program is expected to do to the services of this host.
+    #[serde(default)]
+    pub priors: Vec<Prior>,
+}
+
+/// What other hosts, or earlier runs, have shown of a best-effort program beside one service.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prior {
+    /// The service.
+    pub victim: JobId,
+    /// What they contend for.
+    pub resource: Resource,
+    /// The use that the service was last found to bear, in cores or bytes a second.
+    pub safe_rate: f32,
+    /// The probability that more than that hurts it.
+    pub confidence: f32,
 }
 
 /// What the servers want of a task.

@@ -12,7 +12,7 @@ mod report;
 mod timing;
 mod volume;
 
-pub use assignment::{Assignment, Desired, TaskAssignment};
+pub use assignment::{Assignment, Desired, Prior, TaskAssignment};
 pub use digest::{BatchUse, Digest, Recurring, Resident, Tail, Throttle, Work};
 pub use load_test::{TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};

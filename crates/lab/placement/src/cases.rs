@@ -7,7 +7,7 @@ use crate::programs::*;
 pub enum Load {
     /// At random, for two thirds of the CPU that the services leave.
     TwoThirds,
-    /// Each kind of job always has tasks waiting.
+    /// More than the hosts could do even with no services.
     Backlog,
 }
 
@@ -47,6 +47,15 @@ pub fn cases() -> Vec<Case> {
         Case { widest: 1.0, ..like_mixed("singles") },
         Case { hosts: 6, widest: 12.0, ..like_mixed("small") },
         Case { programs: [&OPAQUE[..], &[COMPILE, PRIMES]].concat(), ..like_mixed("opaque") },
+        Case {
+            services: vec![
+                WEB,
+                Service { replicas: 10, ..SEARCH },
+                Service { replicas: 9, ..ORDERS },
+                Service { target_ms: 4, name: "quotes", ..SEARCH },
+            ],
+            ..like_mixed("delicate")
+        },
         Case { hosts: 12, cores: 16.0, programs: varied, ..kept_back("large-hosts") },
         Case { services: vec![WEB, API, IMAGES, SEARCH, ORDERS], ..kept_back("hidden-victim") },
         Case {

@@ -17,10 +17,15 @@ pub const STEP: f64 = 0.1;
 const STEPS_PER_WINDOW: u32 = 10;
 /// For how long work comes.
 pub const RUN: f64 = 600.0;
+/// A backlog starts with this much work waiting.
+const HEAD_START: f64 = 30.0;
 /// At two thirds load, the longest that the rest is waited for.
 const DRAIN: f64 = 1200.0;
 /// The longest task of a program, as a multiple of its shortest.
 const LONGEST: f64 = 24.0;
+
+/// A shorter task's delay counts against this length, or the briefest would decide every mean.
+const BRIEF: f64 = 5.0;
 
 /// Who places the work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,11 +86,16 @@ fn new_job(case: &Case, kind: usize, job: usize, now: f64, rng: &mut SmallRng) -
     lengths.map(|seconds| Work { job, program, kind, seconds, submitted: now }).collect()
 }
 
-/// The jobs of a run at two thirds load, latest first.
-fn arrivals(case: &Case, rng: &mut SmallRng) -> Vec<Vec<Work>> {
-    let (mut jobs, mut left) = (Vec::new(), case.leftover() * RUN * 2.0 / 3.0);
+/// The jobs of a run, latest first.
+fn arrivals(case: &Case, load: Load, rng: &mut SmallRng) -> Vec<Vec<Work>> {
+    let (cores, head_start) = match load {
+        Load::TwoThirds => (case.leftover() * 2.0 / 3.0, 0.0),
+        Load::Backlog => (1.3 * case.hosts as f64 * case.cores, HEAD_START),
+    };
+    let (mut jobs, mut left) = (Vec::new(), cores * (RUN + head_start));
     while left > 0.0 {
-        let (kind, at) = (rng.random_range(0..case.programs.len()), rng.random_range(0.0..RUN));
+        let (kind, at) =
+            (rng.random_range(0..case.programs.len()), rng.random_range(-head_start..RUN).max(0.0));
         let tasks = new_job(case, kind, jobs.len(), at, rng);
         // A task that waits for the disk counts as a core, or the disks would be overloaded.
         left -= tasks.iter().map(|it| it.seconds * it.program.uses.cores.max(1.0)).sum::<f64>();
@@ -107,18 +117,13 @@ pub fn run(case: &Case, load: Load, policy: Policy, seed: u64) -> Tally {
         windows: vec![(0.0, 0.0); case.services.len()],
         ..Tally::default()
     };
-    let mut coming = if load == Load::TwoThirds { arrivals(case, &mut rng) } else { Vec::new() };
-    let (mut jobs, mut unfinished) = (0, vec![0; case.programs.len()]);
+    let (mut coming, mut unfinished) =
+        (arrivals(case, load, &mut rng), vec![0; case.programs.len()]);
     for step in 0_u32.. {
         let now = f64::from(step) * STEP;
         let drained = load == Load::Backlog || unfinished.iter().all(|count| *count == 0);
         if now >= RUN && (drained || now >= RUN + DRAIN) {
             break;
-        }
-        let backlog = (case.hosts as f64 * case.cores * 0.75) as usize;
-        if let Some(kind) = unfinished.iter().position(|n| load == Load::Backlog && *n < backlog) {
-            coming.push(new_job(case, kind, jobs, now, &mut rng));
-            jobs += 1;
         }
         while let Some(tasks) = coming.pop_if(|tasks| tasks[0].submitted <= now) {
             unfinished[tasks[0].kind] += tasks.len();
@@ -158,7 +163,8 @@ impl Tally {
     fn finish(&mut self, task: &Running, now: f64) {
         let Work { program, kind, seconds, submitted, .. } = task.work;
         self.spent += task.spent;
-        self.slowdowns[usize::from(!program.is_harmless())].push((now - submitted) / seconds);
+        self.slowdowns[usize::from(!program.is_harmless())]
+            .push(1.0 + (now - submitted - seconds) / seconds.max(BRIEF));
         if now <= RUN {
             self.finished[kind] += seconds;
         }

@@ -45,6 +45,8 @@ pub struct Measured {
     pub waiting: f64,
     pub disk: f64,
     pub allowed: f64,
+    /// Why that is less than all, once the controller can say.
+    pub blame: Option<Blame>,
 }
 
 /// A job that the controller holds to blame.
@@ -54,6 +56,8 @@ pub struct Blame {
     pub victim: usize,
     pub resource: Resource,
     pub kept: f64,
+    /// The cores or the bytes a second that the victim bears.
+    pub safe_rate: f64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -204,6 +208,7 @@ impl Host {
             job.waiting += STEP * uses.cores * (wanted[at] - speeds[at]);
             job.disk += STEP * uses.disk * speeds[at];
             job.allowed = allowed[at];
+            job.blame = job.blame.filter(|_| allowed[at] < 1.0);
         }
     }
 
@@ -226,7 +231,8 @@ impl Host {
             if rng.random_bool(0.2) {
                 let job = self.tasks[rng.random_range(0..self.tasks.len())].work.job;
                 self.scapegoat = Some((job, now + 30.0));
-                self.news.push(Blame {
+                self.blame(Blame {
+                    safe_rate: 0.4,
                     job,
                     victim: replica.0,
                     resource: Resource::Cache,
@@ -234,6 +240,17 @@ impl Host {
                 });
             }
         }
+    }
+
+    fn blame(&mut self, blame: Blame) {
+        self.news.push(blame);
+        self.measured.entry(blame.job).or_default().blame = Some(blame);
+    }
+
+    /// Caps a job before it starts, on the servers' word.
+    pub fn forewarn(&mut self, blame: Blame) {
+        self.capped.insert(blame.job);
+        self.measured.entry(blame.job).or_default().blame = Some(blame);
     }
 
     /// Holds everything back, and those that do harm far enough to end it.
@@ -254,7 +271,7 @@ impl Host {
             jobs.dedup();
             for job in jobs.into_iter().filter(|_| kept < 1.0) {
                 self.capped.insert(job);
-                self.news.push(Blame { job, victim, resource, kept });
+                self.blame(Blame { job, victim, resource, kept, safe_rate: CAP * most });
             }
         }
     }

@@ -17,9 +17,9 @@ pub struct Rival {
     policy: Policy,
     load: Load,
     queue: Vec<Work>,
-    /// For each program: the seconds of work that have been started.
-    served: Vec<f64>,
+    kinds: usize,
     started: u64,
+    submitted: bool,
 }
 
 fn can_be_hurt(service: &Service) -> bool {
@@ -50,7 +50,14 @@ impl Rival {
                     .push((id, service, cores));
             }
         }
-        Self { policy, load, queue: Vec::new(), served: vec![0.0; case.programs.len()], started: 0 }
+        Self {
+            policy,
+            load,
+            queue: Vec::new(),
+            kinds: case.programs.len(),
+            started: 0,
+            submitted: false,
+        }
     }
 
     /// How loaded the host would be with `work`, if it may go there now.
@@ -85,18 +92,19 @@ impl Rival {
 impl Scheduler for Rival {
     fn submit(&mut self, tasks: Vec<Work>, _: &mut SmallRng) {
         self.queue.extend(tasks);
+        self.submitted = true;
     }
 
-    fn step(&mut self, _: f64, hosts: &mut [Host], _: &[(usize, u64)]) -> Vec<Running> {
-        let mut blocked = vec![false; self.served.len()];
+    fn step(&mut self, _: f64, hosts: &mut [Host], finished: &[(usize, u64)]) -> Vec<Running> {
+        if !std::mem::take(&mut self.submitted) && finished.is_empty() {
+            return Vec::new();
+        }
+        let mut blocked = vec![false; self.kinds];
         loop {
-            // With a backlog every program gets an equal part. Otherwise the oldest task goes first,
-            // or the shortest if that is known.
-            let turn = |(at, work): &(usize, &Work)| match (self.load, self.policy) {
-                (Load::Backlog, _) => self.served[work.kind],
-                (_, Policy::Ceiling) => work.seconds,
-                _ => *at as f64,
-            };
+            // The oldest task goes first, or the shortest if that is known and all will be done.
+            let shortest = (self.load, self.policy) == (Load::TwoThirds, Policy::Ceiling);
+            let turn =
+                |(at, work): &(usize, &Work)| if shortest { work.seconds } else { *at as f64 };
             let waiting = self.queue.iter().enumerate().filter(|(_, work)| !blocked[work.kind]);
             let Some((at, &work)) = waiting.min_by(|a, b| turn(a).total_cmp(&turn(b))) else {
                 return Vec::new();
@@ -107,7 +115,6 @@ impl Scheduler for Rival {
                 continue;
             };
             self.queue.remove(at);
-            self.served[work.kind] += work.seconds;
             self.started += 1;
             host.tasks.push(Running { id: self.started, work, done: 0.0, spent: 0.0 });
         }

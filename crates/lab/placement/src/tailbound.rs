@@ -10,8 +10,8 @@ use tailbound_model::{
 };
 use tailbound_planner::{Dispatcher, Fleet, Planner, Request, Survey, Tenure};
 use tailbound_wire::{
-    BatchUse, Desired, Digest, Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, Resident,
-    Tail, TaskStatus, Throttle,
+    BatchUse, Desired, Digest, Ending, ErrorBudget, Ground, Harm, Hello, Notice, NoticeKind, Phase,
+    Report, Resident, Restraint, Tail, TaskStatus, Throttle,
 };
 
 use crate::{
@@ -147,16 +147,26 @@ impl Tailbound {
                     done: 0.0,
                     spent: 0.0,
                 }));
-                //PRIOR host.capped.extend(work.filter(|_| !task.priors.is_empty()).map(|work| work.job));
-                let running =
-                    Phase::Running { pid: None, port: 1, ports: BTreeMap::new(), ready: true };
+                for (work, prior) in work.iter().zip(task.priors) {
+                    let victim =
+                        self.services.iter().position(|id| *id == prior.victim).expect("a service");
+                    let (resource, safe_rate) = (prior.resource, prior.safe_rate.into());
+                    host.forewarn(Blame { job: work.job, victim, resource, kept: 0.0, safe_rate });
+                }
+                let running = Phase::Running {
+                    pid: None,
+                    port: 1,
+                    ports: BTreeMap::new(),
+                    ready: true,
+                    trouble: None,
+                };
                 statuses.push(status(id, running));
             }
         }
         statuses
     }
 
-    fn notice(&self, Blame { job, victim, resource, kept }: Blame) -> Notice {
+    fn notice(&self, Blame { job, victim, resource, kept, .. }: Blame) -> Notice {
         let (culprit, victim) = (self.job_ids[&job], self.services[victim]);
         let harm = Harm { culprit, victim, resource, kept: kept as f32 };
         Notice { kind: NoticeKind::Harm(harm), job: Some(culprit), evidence: String::new() }
@@ -179,6 +189,7 @@ impl Tailbound {
                 requests: 1000,
                 work: None,
                 bad_windows: 0,
+                budget: ErrorBudget::UNSPENT,
                 tail: Tail::Measured { recent: service.tail, worst: service.tail },
                 recurring: None,
                 doubt: None,
@@ -191,10 +202,18 @@ impl Tailbound {
             digest.throttle =
                 if used.allowed < 1.0 { Throttle::Selective } else { digest.throttle };
             digest.batch.push(BatchUse {
-                //TASKS tasks: used.tasks as f32,
+                tasks: used.tasks as f32,
                 waiting_cpu: Millicores::from_cores(used.waiting),
                 disk_bytes: used.disk as u64,
                 allowed: used.allowed as f32,
+                restraint: used.blame.map(|blame| Restraint {
+                    ground: Ground::OwnUse,
+                    victim: self.services[blame.victim],
+                    resource: blame.resource,
+                    allowed: blame.safe_rate as f32,
+                    harmful_rate: blame.safe_rate as f32,
+                    confidence: 0.9,
+                }),
                 ..BatchUse::computing(self.job_ids[job], cpu)
             });
         }

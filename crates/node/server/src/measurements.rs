@@ -17,6 +17,9 @@ const DIGESTS_PER_TURN: usize = 2_048;
 /// Lets digests gather, since each new view copies the parts that it shares with the last.
 const GATHERING: Duration = Duration::from_millis(5);
 
+/// The time between looks for hosts that were forgotten.
+const PRUNING: Duration = Duration::from_secs(60);
+
 /// The planner's view of the fleet, behind a lock that is held only to clone or replace it.
 #[derive(Default)]
 pub struct Measurements(Mutex<Fleet>);
@@ -34,10 +37,14 @@ impl Measurements {
 
 /// Takes in digests for as long as the hub yields them.
 pub async fn follow(replica: Arc<Replica>, mut digests: mpsc::Receiver<Measured>) {
-    let (mut fleet, mut arrived) = (Fleet::default(), Vec::new());
+    let (mut fleet, mut arrived, mut pruned) = (Fleet::default(), Vec::new(), clock::now());
     while digests.recv_many(&mut arrived, DIGESTS_PER_TURN).await > 0 {
         for Measured { digest, not_before } in arrived.drain(..) {
             fleet.observe(digest, not_before);
+        }
+        if clock::now().since(pruned) >= PRUNING {
+            pruned = clock::now();
+            fleet.prune(&replica.applied(), pruned);
         }
         let outdated = replace(&mut *replica.measurements.0.lock(), fleet.clone());
         sleep(GATHERING).await;

@@ -81,6 +81,7 @@ fn task(cpu: u32) -> TaskAssignment {
         template: Arc::new(Template::new(Vec::new())),
         secrets: BTreeMap::new(),
         desired: Desired::Run,
+        priors: Vec::new(),
     }
 }
 

@@ -42,7 +42,7 @@ impl Ledger {
         if host.standing == Standing::Forgotten { Err(Conflict::Host) } else { Ok(host) }
     }
 
-    pub(super) fn job_mut(&mut self, id: JobId) -> &mut Job {
+    pub(crate) fn job_mut(&mut self, id: JobId) -> &mut Job {
         Arc::make_mut(&mut self.jobs[&id])
     }
 
@@ -103,6 +103,10 @@ impl Ledger {
         job.note_finished(&record);
         self.history.push(record, &mut job.finished);
         job.live.remove(&task.id);
+        if state == TaskState::Succeeded {
+            job.lengths.count += 1;
+            job.lengths.total += self.stamp.steady.since(task.assigned);
+        }
         if job.live.is_empty() {
             // An emptied map keeps its root node, and an ended job is kept for a long while.
             job.live.clear();

@@ -92,7 +92,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Evicts the newest best-effort tasks until the rest fit in the host's uncommitted memory.
+    /// Evicts best-effort tasks until the rest fit in the host's uncommitted memory: those of the
+    /// lowest priority first, and of those the newest, which have the least to lose.
     fn displace(&mut self, host: HostId, displaced: &mut Vec<Displaced>) {
         let host = self.host(host);
         if host.best_effort.memory <= host.free().memory {
@@ -100,7 +101,8 @@ impl Ledger {
         }
         let staying = host.tasks.values().filter(|t| !t.class.is_committed() && !t.is_stopping());
         let mut staying: Vec<_> = staying.cloned().collect();
-        staying.sort_by_key(|task| Reverse((task.assigned_index, task.id)));
+        let priority = |task: &Task| self.jobs[&task.job].spec().priority;
+        staying.sort_by_key(|task| (priority(task), Reverse((task.assigned_index, task.id))));
         let held: Memory = staying.iter().map(|task| task.size.memory).sum();
         let mut excess = held - host.free().memory;
         let name = host.name().clone();

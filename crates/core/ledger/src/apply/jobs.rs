@@ -6,8 +6,8 @@ use tailbound_model::{JobId, Millicores};
 
 use crate::{
     Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Host, Intent, Job,
-    Ledger, Refusal, Release, Rollout, Task, events::bounded, history::Chains, outcome::Rejection,
-    queue::Queue,
+    Ledger, Lengths, Refusal, Release, Rollout, Task, events::bounded, history::Chains,
+    outcome::Rejection, queue::Queue,
 };
 
 /// Ended jobs count until they expire, so this also allows 1,500 short jobs a second.
@@ -120,6 +120,9 @@ impl Ledger {
             sensitive_to: Vec::new(),
             vouched: None,
             learned: self.stamp.steady,
+            exposure: None,
+            forecast: None,
+            lengths: Lengths::default(),
             templates: BTreeMap::new(),
             queue: Queue::default(),
             finished: Chains::default(),
@@ -155,6 +158,7 @@ impl Ledger {
         }
         in_use.extend(job.stable.as_ref().map(|stable| stable.revision));
         job.templates.retain(|revision, _| in_use.contains(revision));
+        job.lengths = Lengths::default();
         (job.stopped, job.blocked, job.succeeded, job.failed) = (false, None, 0, 0);
         job.run = Arc::default();
         id

@@ -158,6 +158,7 @@ impl Ledger {
                 self.stop_task(*task, *afterwards, Some(reason));
             }
             Change::Dispatch { job, hosts } => self.dispatch(*job, hosts)?,
+            Change::Teach(lesson) => self.take_lesson(lesson),
             Change::Register(hello) => self.register(hello)?,
             Change::Report(report) => self.report(report)?,
             Change::SetLost { host, lost } => self.set_lost(*host, *lost)?,

@@ -4,7 +4,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 use tailbound_ledger::{Host, Job};
 use tailbound_model::counted;
 
-use super::{room::Room, sharing::Sharing};
+use super::room::{Need, Room};
 use crate::{Survey, placement::eligible_hosts};
 
 impl<'a> Survey<'a> {
@@ -42,7 +42,7 @@ impl<'a> Survey<'a> {
 
     /// What the hosts that could otherwise run the job are short of, if there are any.
     fn want_of_room(&self, job: &Job, hosts: &[&'a Host]) -> Option<String> {
-        let size = job.size();
+        let (size, need) = (job.size(), Need::of(job));
         let largest = hosts.iter().max_by_key(|host| host.budget.memory)?;
         if size.memory > largest.budget.memory {
             return Some(format!(
@@ -53,7 +53,7 @@ impl<'a> Survey<'a> {
         }
         let rooms: Vec<_> = hosts.iter().map(|host| Room::measure(self, host)).collect();
         let short = rooms.iter().filter(|room| size.memory > room.memory).count();
-        let open = rooms.iter().filter(|room| room.takes(size, Sharing::of(self, job))).count();
+        let open = rooms.iter().filter(|room| room.takes(&need)).count();
         let turns = counted(self.ledger.waiting().len(), "waiting job");
         let groups = [
             (short, "short of memory".to_owned()),
@@ -63,7 +63,7 @@ impl<'a> Survey<'a> {
         let groups = groups.into_iter().filter(|(hosts, _)| *hosts > 0);
         let groups: Vec<_> =
             groups.map(|(hosts, state)| format!("{} {state}", counted(hosts, "host"))).collect();
-        let merit = |room: &Room| (size.memory <= room.memory, room.appeal(size, 1.0));
+        let merit = |room: &Room| (size.memory <= room.memory, room.appeal(&need));
         let closest = rooms
             .iter()
             .reduce(|best, room| if merit(room) > merit(best) { room } else { best })?;

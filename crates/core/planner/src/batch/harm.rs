@@ -1,69 +1,80 @@
-//! Predicts how far a host would throttle a best-effort job, from the harm that hosts have shown.
+//! How exposed a host's services are, and the chance that a job hurts one of them.
 
-use std::time::Duration;
+use tailbound_ledger::{Forecast, Host, Job, PerResource, RESOURCES, Tally};
+use tailbound_model::Resource;
+use tailbound_wire::{BatchUse, Ground, Resident, Restraint, Tail};
 
-use tailbound_ledger::{Job, KnownHarm};
-use tailbound_model::{Class, JobId, Resource};
-use tailbound_wire::Throttle;
-
-use super::room::Room;
 use crate::Survey;
 
-/// Programs change, so harm that has not been seen again for this long is forgotten.
-const HARM_MEMORY: Duration = Duration::from_secs(24 * 3600);
-/// The guess for a job that presses on a resource to which the service is exposed.
-const SUSPECTED: f32 = 0.3;
-/// The guess for a harmful or device-bound job beside any other service that it has not met.
-const UNTRIED: f32 = 0.85;
-/// The guess for a job with a clean record beside a service that others have hurt.
-const UNSUSPECTED: f32 = 0.97;
+/// What is assumed without evidence weighs as much as this many seconds of it.
+const ASSUMED_SECONDS: f32 = 4.0;
+/// The chance that a service is hurt through a resource that it shows no sign of needing.
+const NO_SIGN: f32 = 0.05;
+/// The same for the disk, if most of its requests wait for it.
+const SYNCS: f32 = 0.95;
+/// A job that streams through memory about doubles a handler's time. So the cache starts to matter
+/// with the tail at the first share of its target, and matters as often as not at the second.
+const TAIL_SHARES: (f32, f32) = (0.25, 0.75);
+/// A target of this many seconds or less leaves as little to spare.
+const TIGHT_TARGET: f32 = 0.005;
 
-/// What `job` is known to do to `victim`.
-pub(super) fn known_harm<'a>(
-    survey: &Survey,
-    job: &'a Job,
-    victim: JobId,
-) -> Option<&'a KnownHarm> {
-    job.harms.get(&victim).filter(|harm| survey.since(harm.seen) < HARM_MEMORY)
+/// The chance of harm, going by `tally`, and by `assumed` while that is short.
+pub(super) fn chance(tally: Tally, assumed: f32) -> f32 {
+    (tally.harmed + ASSUMED_SECONDS * assumed) / (tally.met + ASSUMED_SECONDS)
 }
 
-/// The share of its unthrottled progress that `job`, which keeps `device` busy, is expected to keep
-/// on the host.
-pub(super) fn expected_kept(
-    survey: &Survey,
-    job: &Job,
-    device: Option<Resource>,
-    room: &Room,
-) -> f32 {
-    let quiet = room.view.is_none_or(|view| view.digest.throttle == Throttle::None);
-    if job.harms.is_empty() && device.is_none() && quiet {
-        return 1.0;
-    }
-    let allowed =
-        room.view.and_then(|view| view.allowance(job.id)).map(|allowance| allowance.share);
-    let services = room.host.tasks.values().filter(|task| task.class == Class::Guaranteed);
-    let beside = services.filter_map(|task| survey.ledger.job(task.job)).map(|service| {
-        if let Some(harm) = known_harm(survey, job, service.id) {
-            return harm.kept;
-        }
-        let harms = job.harms.keys().filter_map(|victim| known_harm(survey, job, *victim));
-        let mut pressed = harms.map(|harm| harm.resource).chain(device).peekable();
-        let guess = if pressed.peek().is_none() {
-            if service.sensitive_to.is_empty() { 1.0 } else { UNSUSPECTED }
-        } else if pressed.any(|resource| is_exposed(service, resource, room)) {
-            SUSPECTED
-        } else {
-            UNTRIED
+/// The chance that `service` is hurt by a job that presses on each resource. `resident` is one of
+/// its replicas, if any is measured.
+pub(super) fn exposure(service: &Job, resident: Option<&Resident>) -> PerResource<f32> {
+    let Some(promise) = &service.spec().template.promise else { return PerResource::default() };
+    let tail = match resident.map(|resident| resident.tail) {
+        Some(Tail::Measured { recent, .. }) => recent,
+        _ if promise.targets.iter().any(|it| it.latency.as_secs_f32() <= TIGHT_TARGET) => 1.0,
+        _ => 0.0,
+    };
+    let (roomy, tight) = TAIL_SHARES;
+    PerResource::new(|resource| {
+        let assumed = match resource {
+            Resource::Disk if resident.is_some_and(|it| it.waits_for_disk) => SYNCS,
+            Resource::Disk if resident.is_none() && !service.spec().template.volumes.is_empty() => {
+                0.5
+            }
+            Resource::Cache => (0.5 * (tail - roomy) / (tight - roomy)).clamp(NO_SIGN, 0.5),
+            Resource::Disk | Resource::Network => NO_SIGN,
+            // Every job presses on it, and idle priority answers that.
+            Resource::Cpu => 0.0,
         };
-        allowed.unwrap_or(guess)
-    });
-    beside.fold(1.0, f32::min)
+        chance(service.exposure.as_ref().map(|it| it[resource].harm).unwrap_or_default(), assumed)
+    })
 }
 
-/// Whether the service has been hurt through `resource`, or is seen to wait for it on this host.
-fn is_exposed(service: &Job, resource: Resource, room: &Room) -> bool {
-    let mut residents = room.view.iter().flat_map(|view| &view.digest.residents);
-    service.sensitive_to.contains(&resource)
-        || (resource == Resource::Disk
-            && residents.any(|resident| resident.job == service.id && resident.waits_for_disk))
+/// What the host holds against the job, if it is more likely true than not.
+pub(super) fn restraint(used: &BatchUse) -> Option<Restraint> {
+    used.restraint.filter(|it| it.ground != Ground::Experiment && it.confidence >= 0.5)
+}
+
+/// The chance that a task hurts one of the services that have this `exposure`.
+pub(super) fn risk(forecast: &Forecast, exposure: &PerResource<f32>) -> f32 {
+    RESOURCES.into_iter().map(|it| forecast.presses[it] * exposure[it]).fold(0.0, f32::max)
+}
+
+impl Survey<'_> {
+    /// For each resource, the chance that a job which presses on it hurts a service of this host.
+    pub(crate) fn exposure_of(&self, host: &Host) -> PerResource<f32> {
+        let residents = self.digest(host).map_or(&[][..], |digest| &digest.residents);
+        let mut most = PerResource::<f32>::default();
+        for task in host.tasks.values().filter(|task| task.class.is_committed()) {
+            let Some(service) = self.ledger.job(task.job) else { continue };
+            let own = exposure(service, residents.iter().find(|it| it.task == task.id));
+            RESOURCES.into_iter().for_each(|it| most[it] = most[it].max(own[it]));
+        }
+        most
+    }
+
+    /// The same for one service, going by one of its replicas if it has any.
+    pub(crate) fn exposure_of_service(&self, service: &Job) -> PerResource<f32> {
+        let replica = self.ledger.tasks_of(service).next();
+        let measured = replica.and_then(|(task, host)| self.view(host)?.resident(task.id));
+        exposure(service, measured.map(|(resident, _)| resident))
+    }
 }

@@ -1,60 +1,134 @@
-//! The batch lane: places queued best-effort work, moves harmful or starved work, and notices silent hosts.
+//! The batch lane: learns what programs do, places queued best-effort work, moves what is worth
+//! moving, and notices silent hosts.
 
-mod balance;
 mod dispatch;
 mod explain;
+mod forecast;
 mod harm;
+mod learn;
+mod line;
 mod moves;
-mod relocate;
+mod openings;
+mod overfill;
 mod room;
-mod sharing;
+mod round;
 mod silence;
 mod spread;
 
 use std::time::Duration;
 
 use rand::{SeedableRng, rngs::SmallRng};
-use tailbound_ledger::Draft;
+use tailbound_ledger::{Change, Draft, Ledger, Lesson};
 use tailbound_model::{JobId, Mono};
 
 use crate::{Fleet, Survey};
-use moves::Moves;
+use learn::Learner;
+use line::Line;
+use moves::Mover;
+use openings::Openings;
+use overfill::Claim;
 use silence::Silence;
+
+pub(crate) fn tune(name: &str, default: f32) -> f32 {
+    static ALL: std::sync::LazyLock<std::collections::BTreeMap<String, f32>> =
+        std::sync::LazyLock::new(|| {
+            std::env::vars()
+                .filter_map(|(k, v)| Some((k.strip_prefix("T_")?.to_owned(), v.parse().ok()?)))
+                .collect()
+        });
+    ALL.get(name).copied().unwrap_or(default)
+}
 
 /// The time between looks at every host.
 const PATROL_INTERVAL: Duration = Duration::from_millis(500);
+/// Waiting jobs that are looked at again in one patrol, in turn.
+const REVIEWED: usize = 256;
 
 /// Decides for the batch lane. Make a new one for each term as leader.
 #[derive(Clone, Debug)]
 pub struct Dispatcher {
     rng: SmallRng,
-    /// Waiting jobs take turns, from this one on.
-    next_job: JobId,
     patrolled: Mono,
     silence: Silence,
+    learner: Learner,
+    line: Line,
+    openings: Openings,
+    mover: Mover,
+    claims: Vec<Claim>,
+    /// The next review of waiting jobs starts with this one.
+    next_job: JobId,
+}
+
+fn teach(draft: &mut Draft, lessons: Vec<Lesson>) {
+    lessons.into_iter().for_each(|lesson| drop(draft.push(Change::Teach(Box::new(lesson)))));
+}
+
+fn revise_forecasts(draft: &mut Draft, jobs: impl Iterator<Item = JobId>) {
+    let ledger = draft.ledger();
+    let lessons = jobs.filter_map(|id| forecast::revise(ledger, ledger.job(id)?)).collect();
+    teach(draft, lessons);
 }
 
 impl Dispatcher {
     /// The same seed and inputs give the same decisions.
     pub fn new(seed: u64, now: Mono) -> Self {
-        let rng = SmallRng::seed_from_u64(seed);
-        Self { rng, next_job: JobId(0), patrolled: now, silence: Silence::new(now) }
+        Self {
+            rng: SmallRng::seed_from_u64(seed),
+            patrolled: now,
+            silence: Silence::new(now),
+            learner: Learner::default(),
+            line: Line::default(),
+            openings: Openings::default(),
+            mover: Mover::new(now),
+            claims: Vec::new(),
+            next_job: JobId(0),
+        }
     }
 
     /// Adds a bounded amount of work to `draft`. Call it after each commit, and every 50 ms or so.
     pub fn dispatch(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono) {
-        if now.since(self.patrolled) >= PATROL_INTERVAL {
-            self.patrolled = now;
-            let survey = Survey { ledger: draft.ledger(), fleet, now };
-            let mut changes = self.silence.patrol(&survey);
-            changes.extend(relocate::recall_unstarted(&survey));
-            let mut moves = Moves::default();
-            relocate::relocate(&survey, &mut self.rng, &mut moves);
-            balance::balance(&survey, &mut self.rng, &mut moves);
-            changes.extend(moves.changes);
-            changes.into_iter().for_each(|change| drop(draft.push(change)));
+        let joining = self.line.follow(draft.ledger());
+        revise_forecasts(draft, joining.iter().copied());
+        for job in joining.into_iter().filter_map(|id| draft.ledger().job(id)) {
+            self.line.join(job, now);
         }
-        let changes = self.place_waiting(&Survey { ledger: draft.ledger(), fleet, now });
+        let due = now.since(self.patrolled) >= PATROL_INTERVAL;
+        let reviewed = if due { self.patrol(draft, fleet, now) } else { Vec::new() };
+        let survey = Survey { ledger: draft.ledger(), fleet, now };
+        let changes = self.place_waiting(&survey, reviewed);
         changes.into_iter().for_each(|change| drop(draft.push(change)));
+    }
+
+    /// Learns, moves tasks and gives up on hosts. Returns the waiting jobs that it has reviewed.
+    fn patrol(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono) -> Vec<JobId> {
+        self.patrolled = now;
+        let survey = Survey { ledger: draft.ledger(), fleet, now };
+        let lessons = self.learner.patrol(&survey, PATROL_INTERVAL.as_secs_f32());
+        let mut jobs = self.next_for_review(draft.ledger(), now);
+        let reviewed = jobs.len();
+        jobs.extend(lessons.iter().filter_map(|lesson| match lesson {
+            Lesson::Footprint(job, _) => Some(*job),
+            _ => None,
+        }));
+        teach(draft, lessons);
+        let (waiting, taught) = jobs.split_at(reviewed);
+        let others = taught.iter().filter(|id| !waiting.contains(id));
+        revise_forecasts(draft, waiting.iter().chain(others).copied());
+
+        let survey = Survey { ledger: draft.ledger(), fleet, now };
+        let mut changes = self.silence.patrol(&survey);
+        changes.extend(self.mover.patrol(&survey, &mut self.rng));
+        changes.into_iter().for_each(|change| drop(draft.push(change)));
+        jobs.truncate(reviewed);
+        jobs
+    }
+
+    fn next_for_review(&mut self, ledger: &Ledger, now: Mono) -> Vec<JobId> {
+        let (waiting, first) = (ledger.waiting(), self.next_job);
+        let jobs = waiting.range(first..).chain(waiting.range(..first));
+        let jobs: Vec<_> = jobs.take(REVIEWED).copied().collect();
+        self.next_job = jobs.last().map_or(first, |last| JobId(last.0 + 1));
+        jobs.iter().filter_map(|id| ledger.job(*id)).for_each(|job| self.line.reconsider(job, now));
+        jobs
     }
 }

@@ -1,73 +1,262 @@
-//! What every move of a running best-effort task has in common.
+//! Moves a slow task if starting again elsewhere should finish it sooner, and the cell can afford it.
+//!
+//! A move destroys the work that the task has done. That is its price, twice over: the task must win
+//! the work back, and all moves together may destroy only a small share of what batch work gets done.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::rngs::SmallRng;
-use tailbound_ledger::{Afterwards, Change, HostId, Job, Task};
+use tailbound_ledger::{Afterwards, Change, Host, HostId, Job, Task};
+use tailbound_model::{JobId, Mono, Resource};
+use tailbound_wire::{BatchUse, Digest, Throttle};
 
-use super::room::Room;
+use super::{
+    dispatch::SAMPLE,
+    forecast::{expected, length},
+    harm::restraint,
+    room::{FREE, Need, Room},
+};
 use crate::{Survey, placement::eligible_hosts};
 
-/// Measurements must have caught up with a move before its hosts take part in another.
-const SETTLING: Duration = Duration::from_secs(3);
-/// Destinations compared for one task.
-const SAMPLE: usize = 64;
+/// The share of batch CPU time that moves may destroy. Those that only seek an emptier host stop at
+/// half of it, so that they leave some for tasks that are held back.
+const AFFORDABLE: f32 = 0.02;
+/// What was not spent fades over this many seconds, so that it is not spent all at once.
+const SAVED_SECONDS: f32 = 600.0;
+/// A task that is held back may overdraw this many core-seconds, or a small cell would never move one.
+const OVERDRAFT: f32 = 3.0;
+/// So may one that has lost this many times its work by waiting: it would never finish.
+const HOPELESS: f32 = 4.0;
+/// A job that runs below this share of its speed is slow.
+const SLOW: f32 = 0.75;
+/// For how long it must have been held back, or crowded. Each further move of a task waits twice as long.
+const HELD: Duration = Duration::from_secs(1);
+const CROWDED: Duration = Duration::from_secs(4);
+/// The seconds that a stop and a start take.
+const RESTART: f32 = 1.0;
+/// A move must cut the time left to this share, since both times are guesses.
+const MARGIN: f32 = 0.7;
+/// A task that has not started in this long may be starved.
+const MAX_UNSTARTED: Duration = Duration::from_secs(5);
+/// In one patrol: the most hosts that are read, tasks that a move is sought for, and tasks recalled.
+const MAX_HOSTS: u32 = 5000;
+const MAX_SEARCHES: usize = 32;
+const MAX_RECALLS: usize = 200;
+/// A job is expected back in the queue for this long after a task of it was stopped, beyond its `stop_timeout`.
+const MOVE_LASTS: Duration = Duration::from_secs(30);
 
-/// One patrol's moves. Each host takes part in one at most.
-#[derive(Default)]
-pub(super) struct Moves {
-    pub changes: Vec<Change>,
-    busy: Vec<HostId>,
+#[derive(Clone, Debug)]
+pub(super) struct Mover {
+    /// Core-seconds: those that batch work has used, and those that moves have destroyed.
+    used: f32,
+    destroyed: f32,
+    patrolled: Mono,
+    next_host: u32,
+    /// Since when each job has been slow on a host.
+    slow: BTreeMap<HostId, Vec<(JobId, Mono)>>,
+    /// Jobs with a task on its way, each until when it is expected.
+    moving: BTreeMap<JobId, Mono>,
 }
 
-impl Moves {
-    /// Evicts `task` towards `to`, and the `swap` task there, with its own reason, the other way.
-    pub fn start(
-        &mut self,
-        task: &Task,
-        to: HostId,
-        reason: String,
-        swap: Option<(&Task, String)>,
-    ) {
-        let evict = |task: &Task, to, reason| Change::StopTask {
-            task: task.reference(),
-            afterwards: Afterwards::Requeue(Some(to)),
-            reason,
-        };
-        self.changes.push(evict(task, to, reason));
-        self.changes.extend(swap.map(|(other, reason)| evict(other, task.host, reason)));
-        self.busy.extend([task.host, to]);
-    }
-}
-
-/// A sample of the other hosts that `task` may go to in this patrol.
-pub(super) fn destinations<'a>(
-    survey: &Survey<'a>,
-    task: &Task,
+/// The newest task of a job that is slow on one host.
+struct Slow<'a> {
+    task: &'a Task,
     job: &'a Job,
-    moves: &Moves,
-    rng: &mut SmallRng,
-) -> Vec<Room<'a>> {
-    if moves.busy.contains(&task.host) {
-        return Vec::new();
+    speed: f32,
+    lasted: Duration,
+    /// The service that it is held back for, unless it only shares the CPU or a device.
+    victim: Option<(JobId, Resource)>,
+}
+
+impl Mover {
+    pub(super) fn new(now: Mono) -> Self {
+        let (slow, moving) = Default::default();
+        Self { used: 0.0, destroyed: 0.0, patrolled: now, next_host: 0, slow, moving }
     }
-    let hosts = eligible_hosts(survey.ledger, &job.spec().require, rng).filter(|host| {
-        host.id != task.host
-            && !moves.busy.contains(&host.id)
-            && survey.suits(host, job).and_then(|()| survey.port_room(host, job, None)).is_ok()
+
+    pub(super) fn moving(&self) -> impl Iterator<Item = JobId> {
+        self.moving.keys().copied()
+    }
+
+    pub(super) fn patrol(&mut self, survey: &Survey, rng: &mut SmallRng) -> Vec<Change> {
+        let (slots, now) = (survey.ledger.host_slots(), survey.now);
+        let seconds = now.since(std::mem::replace(&mut self.patrolled, now)).as_secs_f32().min(1.0);
+        self.moving.retain(|_, until| now < *until);
+        let (mut changes, mut slow, mut cores) = (Vec::new(), Vec::new(), 0.0);
+        for _ in 0..slots.min(MAX_HOSTS) {
+            self.next_host = (self.next_host + 1) % slots;
+            let host = survey.ledger.host(HostId(self.next_host));
+            let before = self.slow.remove(&host.id).unwrap_or_default();
+            let view = (host.best_effort.cpu.0 > 0).then(|| survey.fresh(host)).flatten();
+            let Some((view, _)) = view else { continue };
+            cores += view.digest.best_effort_cpu.cores() as f32;
+            slow.extend(self.slow_on(survey, host, &view.digest, &before));
+            changes.extend(recall_unstarted(survey, host).take(MAX_RECALLS - changes.len()));
+        }
+        let kept = 1.0 - seconds / SAVED_SECONDS;
+        self.used = self.used * kept + cores * seconds * (slots as f32 / MAX_HOSTS as f32).max(1.0);
+        self.destroyed *= kept;
+
+        slow.sort_by(|a, b| a.done(survey).total_cmp(&b.done(survey)));
+        let (mut busy, mut searches) = (Vec::new(), 0);
+        for slow in slow {
+            if searches == MAX_SEARCHES
+                || busy.contains(&slow.task.host)
+                || !self.affords(survey, &slow)
+            {
+                continue;
+            }
+            searches += 1;
+            let Some((to, reason)) = slow.destination(survey, rng, &busy) else { continue };
+            // Measurements cannot follow more than one change to a host at a time.
+            busy.extend([slow.task.host, to]);
+            self.destroyed += slow.price(survey);
+            self.moving
+                .insert(slow.job.id, now + slow.job.spec().template.stop_timeout + MOVE_LASTS);
+            let (task, afterwards) = (slow.task.reference(), Afterwards::Requeue(Some(to)));
+            changes.push(Change::StopTask { task, afterwards, reason });
+        }
+        changes
+    }
+
+    fn affords(&self, survey: &Survey, slow: &Slow) -> bool {
+        let (spent, budget) =
+            (self.destroyed + slow.price(survey), super::tune("AFFORD", AFFORDABLE) * self.used);
+        let waited = slow.lasted.as_secs_f32() * (1.0 - slow.speed);
+        match slow.victim {
+            _ if !slow.task.batch => true,
+            Some(_) => {
+                spent <= budget + OVERDRAFT
+                    || waited >= super::tune("HOPELESS", HOPELESS) * slow.done(survey)
+            }
+            // Queued tasks have the first claim on idle room.
+            None => {
+                spent <= budget * super::tune("BALANCE", 0.5) && survey.ledger.waiting().is_empty()
+            }
+        }
+    }
+
+    /// The jobs that have been slow on the host for long enough. One that is only under the floor, as
+    /// when a dependency is slow, is not to blame and stays.
+    fn slow_on<'a>(
+        &mut self,
+        survey: &Survey<'a>,
+        host: &'a Host,
+        digest: &Digest,
+        before: &[(JobId, Mono)],
+    ) -> Vec<Slow<'a>> {
+        let (mut all, mut due) = (Vec::new(), Vec::new());
+        let is_free =
+            |used: &BatchUse| used.allowed >= FREE && used.waiting_cpu.0 * 4 < used.cpu.0.max(400);
+        for used in digest.batch.iter().filter(|used| !is_free(used)) {
+            let Some(job) = survey.ledger.job(used.job) else { continue };
+            let victim = blame(host, job, used).filter(|_| used.allowed < FREE);
+            let speed = match victim {
+                Some(_) => used.allowed,
+                None if used.allowed < FREE || digest.throttle == Throttle::Floor => continue,
+                None => (used.cpu.cores() / (used.cpu + used.waiting_cpu).cores()) as f32,
+            };
+            let tasks = || host.tasks.values().filter(|task| task.job == job.id);
+            let Some(task) = tasks().next_back().filter(|_| speed < SLOW) else { continue };
+            let since = before.iter().find(|it| it.0 == job.id).map_or(survey.now, |it| it.1);
+            all.push((job.id, since));
+            let lasted = survey.now.since(since).min(survey.since(task.assigned));
+            let least = if victim.is_some() { HELD } else { CROWDED };
+            if lasted >= least * 2_u32.pow(task.moves.min(9).into())
+                && !tasks().any(|it| it.is_stopping())
+            {
+                due.push(Slow { task, job, speed, lasted, victim });
+            }
+        }
+        if !all.is_empty() {
+            self.slow.insert(host.id, all);
+        }
+        due
+    }
+}
+
+/// The service of the host that the job has been shown to hurt, and through what.
+fn blame(host: &Host, job: &Job, used: &BatchUse) -> Option<(JobId, Resource)> {
+    let shown = || {
+        host.tasks.values().find_map(|task| Some((task.job, job.harms.get(&task.job)?.resource)))
+    };
+    restraint(used).map(|it| (it.victim, it.resource)).or_else(shown)
+}
+
+impl<'a> Slow<'a> {
+    /// The seconds of work at full speed that it would lose.
+    fn done(&self, survey: &Survey) -> f32 {
+        let (age, slow) =
+            (survey.since(self.task.assigned).as_secs_f32(), self.lasted.as_secs_f32());
+        if self.task.batch { age - slow * (1.0 - self.speed) } else { 0.0 }
+    }
+
+    fn price(&self, survey: &Survey) -> f32 {
+        self.done(survey) * expected(self.job).cores
+    }
+
+    /// The best of a sample of other hosts, if it should finish sooner there, and the reason.
+    fn destination(
+        &self,
+        survey: &Survey<'a>,
+        rng: &mut SmallRng,
+        busy: &[HostId],
+    ) -> Option<(HostId, String)> {
+        let Self { task, job, speed, .. } = *self;
+        let need = Need::of(job);
+        let hosts = eligible_hosts(survey.ledger, &job.spec().require, rng).filter(|host| {
+            host.id != task.host
+                && !busy.contains(&host.id)
+                && survey.suits(host, job).and_then(|()| survey.port_room(host, job, None)).is_ok()
+        });
+        let rooms = hosts.take(2 * SAMPLE).map(|host| Room::measure(survey, host));
+        // A task that is held back may crowd others, since the queue would take any idle room first.
+        let open = rooms
+            .filter(|room| room.takes(&need) || self.victim.is_some() && room.shares(&need, 2.0));
+        let best = open.max_by(|a, b| a.appeal(&need).total_cmp(&b.appeal(&need)))?;
+        let there = best.safety(&need) * best.speed(&need, 1.0);
+        // Lengths have a heavy tail, so a task has at least as much work before it as behind it.
+        let done = self.done(survey);
+        let usual = if task.batch { length(job).as_secs_f32() } else { SAVED_SECONDS };
+        let left = (usual - done).max(done * super::tune("TAIL", 1.0));
+        let (staying, moving) = (left / speed.max(0.01), RESTART + (done + left) / there);
+        (moving <= MARGIN * staying).then(|| (best.host.id, self.reason(survey, best.host, there)))
+    }
+
+    fn reason(&self, survey: &Survey, to: &Host, there: f32) -> String {
+        let (percent, seconds) = (self.speed * 100.0, self.lasted.as_secs());
+        let cause = match self.victim {
+            Some((victim, resource)) => format!(
+                "held to {percent:.0}% of its use for {seconds} s, because it hurts {} through the {resource}",
+                survey.job_name(victim)
+            ),
+            None => format!("for {seconds} s it has got {percent:.0}% of the CPU that it wants"),
+        };
+        format!(
+            "{cause}; moving to {}, where it should run at {:.0}%, at the cost of {:.0} s of its work",
+            to.name(),
+            there * 100.0,
+            self.done(survey)
+        )
+    }
+}
+
+/// Queues again the tasks that cannot even start, because committed work has since taken all of
+/// their host's CPU. They have no progress to lose.
+fn recall_unstarted<'a>(survey: &'a Survey, host: &'a Host) -> impl Iterator<Item = Change> {
+    let tasks = Room::is_saturated(survey, host).then(|| host.tasks.values());
+    let stuck = tasks.into_iter().flatten().filter(|task| {
+        !task.class.is_committed()
+            && task.phase.is_none()
+            && !task.is_stopping()
+            && survey.since(task.assigned) >= MAX_UNSTARTED
     });
-    hosts.take(SAMPLE).map(|host| Room::measure(survey, host)).collect()
-}
-
-/// Doubles a wait for each move after a task's first, so that wrong guesses cannot keep it from finishing.
-pub(super) fn backed_off(wait: Duration, task: &Task) -> Duration {
-    wait * 2_u32.pow(task.moves.saturating_sub(1).min(9).into())
-}
-
-/// Whether the host's digest describes the best-effort jobs that it has now.
-pub(super) fn is_settled(survey: &Survey, room: &Room) -> bool {
-    let mut tasks = room.host.tasks.values().filter(|task| !task.class.is_committed());
-    let mut listed = room.view.iter().flat_map(|view| &view.allowances);
-    tasks.all(|task| !task.is_stopping() && survey.since(task.assigned) >= SETTLING)
-        && listed.all(|listed| room.host.tasks.values().any(|task| task.job == listed.job))
+    stuck.map(|task| Change::StopTask {
+        task: task.reference(),
+        afterwards: Afterwards::Requeue(None),
+        reason: format!(
+            "it has not started in {} s, and committed tasks use nearly all of its host's CPU",
+            survey.since(task.assigned).as_secs()
+        ),
+    })
 }

@@ -1,37 +1,96 @@
-//! How much room a host has for best-effort work.
+//! How much room a host has for best-effort work, and how fast one more task would run there.
+//!
+//! Use is counted for each task that the ledger has there now, so a task's end makes room at once,
+//! and a start takes it, although the host's measurements follow a second or two later.
 
 use std::time::Duration;
 
-use tailbound_ledger::Host;
-use tailbound_model::{JobId, Memory, Resource, Resources};
-use tailbound_wire::Throttle;
+use tailbound_ledger::{Forecast, Host, Job, PerResource, RESOURCES, Task};
+use tailbound_model::{JobId, Memory, Millicores, Resource};
+use tailbound_wire::{BatchUse, Throttle};
 
-use super::sharing::Sharing;
+use super::{
+    forecast::{expected, occupied},
+    harm::risk,
+};
 use crate::{Survey, measured::HostView};
 
-/// A task counts at its declared CPU until it is this old and a digest covers it.
-pub(super) const RAMP_UP: Duration = Duration::from_secs(3);
-/// A task fits in measured idle CPU if that is at least this share of what it declared.
+/// A task counts at its forecast until it is this old and a digest covers it.
+const RAMP_UP: Duration = Duration::from_secs(3);
+/// Until then it counts at no less than this share of its declared `cpu`, in case it starts slowly.
+const UNPROVEN_SHARE: f32 = 0.25;
+/// The seconds from the end of one task to the start of the next. Brief tasks overlap to fill them.
+const TURNAROUND: f32 = 0.2;
+/// A task fits if this share of the CPU that it wants is idle.
 const MIN_IDLE_SHARE: f32 = 0.25;
+/// Tasks that wait for a device may ask for it this many times over, since one rarely fills it.
+const DEVICE_DEPTH: f32 = 1.6;
 /// A host whose committed tasks use more than this share of its CPU takes no work beyond its idle CPU.
 const HOT: f32 = 0.75;
 /// Past this share, idle-priority work hardly runs at all.
 const SATURATED: f64 = 0.9;
+/// A job that is allowed this share of its use runs freely.
+pub(super) const FREE: f32 = 0.95;
+const DEVICES: [Resource; 2] = [Resource::Disk, Resource::Network];
+
+/// What one task of a job would use if it got all the CPU that it wants.
+pub(super) struct PerTask {
+    pub cores: f32,
+    pub disk: f32,
+    pub network: f32,
+}
+
+impl PerTask {
+    /// Nothing, while the job has been there for under half of the measured time.
+    pub(super) fn of(used: &BatchUse) -> Option<Self> {
+        let wanted = cores(used.cpu + used.waiting_cpu);
+        (used.tasks >= 0.5).then(|| Self {
+            cores: wanted / used.tasks,
+            disk: used.disk_bytes as f32 / used.tasks,
+            network: used.network_bytes as f32 / used.tasks,
+        })
+    }
+}
+
+/// What one task takes of a host: cores, and shares of its devices.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Need {
+    pub forecast: Forecast,
+    pub cores: f32,
+    declared: f32,
+    pub memory: Memory,
+}
+
+impl Need {
+    /// Of a task that has yet to be measured where it runs.
+    pub(super) fn of(job: &Job) -> Self {
+        let (forecast, declared) = (expected(job), cores(job.size().cpu));
+        let running = forecast.seconds.map_or(1.0, |it| (1.0 - TURNAROUND / it).max(0.5));
+        let cores = (forecast.cores * running).max(UNPROVEN_SHARE * declared);
+        Self { forecast, cores, declared, memory: job.size().memory }
+    }
+}
+
+fn cores(cpu: Millicores) -> f32 {
+    cpu.cores() as f32
+}
 
 /// A host's CPU, in cores, with charges for what no digest covers yet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Room<'a> {
     pub(super) host: &'a Host,
-    pub(super) view: Option<&'a HostView>,
     capacity: f32,
     /// Used by committed tasks; at least their reservations if the measurements are stale.
     committed: f32,
     foreign: f32,
-    /// Used by best-effort tasks.
-    busy: f32,
+    /// Wanted by best-effort tasks, and the shares of the devices that they ask for.
+    wanted: f32,
+    occupied: PerResource<f32>,
     /// Declared by best-effort tasks.
     declared: f32,
     pub(super) memory: Memory,
+    /// Of its most exposed service.
+    pub(super) exposure: PerResource<f32>,
     floored: bool,
     saturated: bool,
     lag: f32,
@@ -39,54 +98,83 @@ pub(super) struct Room<'a> {
 
 impl<'a> Room<'a> {
     pub(super) fn measure(survey: &Survey<'a>, host: &'a Host) -> Self {
-        let cores = |cpu: tailbound_model::Millicores| cpu.cores() as f32;
         let view = survey.fresh(host).map(|(view, _)| view);
         let last_used = survey.digest(host).map(|digest| digest.committed_cpu).unwrap_or_default();
         let mut room = Self {
             host,
-            view,
             capacity: cores(host.budget.cpu).max(0.001),
             committed: cores(host.committed.cpu.max(last_used)),
             foreign: 0.0,
-            busy: cores(host.best_effort.cpu),
+            wanted: cores(host.best_effort.cpu),
+            occupied: PerResource::default(),
             declared: cores(host.best_effort.cpu),
             memory: host.spare_memory(),
+            exposure: survey.exposure_of(host),
             floored: false,
             saturated: Self::is_saturated(survey, host),
             lag: survey.lag(host),
         };
-        let Some(HostView { digest, foreign_cores, .. }) = view else { return room };
-        (room.committed, room.busy) = (cores(digest.committed_cpu), 0.0);
-        (room.foreign, room.floored) = (*foreign_cores, digest.throttle == Throttle::Floor);
-        let mut any_measured = false;
-        for task in host.tasks.values() {
-            let covered = task.assigned_index <= digest.reflects.index
-                && survey.since(task.assigned) >= RAMP_UP;
-            match (task.class.is_committed(), covered) {
-                (true, false) => room.committed += cores(task.charge.cpu),
-                (false, false) => room.busy += cores(task.size.cpu),
-                (false, true) => any_measured = true,
-                (true, true) => {}
-            }
-        }
-        if any_measured {
-            room.busy += cores(digest.best_effort_cpu);
+        if let Some(view) = view {
+            room.count_tasks(survey, view);
         }
         room
     }
 
-    fn idle(&self) -> f32 {
-        self.capacity - self.committed - self.foreign - self.busy
+    fn count_tasks(&mut self, survey: &Survey, view: &HostView) {
+        let digest = &view.digest;
+        (self.committed, self.wanted) = (cores(digest.committed_cpu), 0.0);
+        (self.foreign, self.floored) = (view.foreign_cores, digest.throttle == Throttle::Floor);
+        let covered = |task: &Task| {
+            task.assigned_index <= digest.reflects.index && survey.since(task.assigned) >= RAMP_UP
+        };
+        let (mut last, mut any_unlisted) = (None::<(JobId, Need)>, false);
+        for task in self.host.tasks.values() {
+            if task.class.is_committed() {
+                self.committed += if covered(task) { 0.0 } else { cores(task.charge.cpu) };
+                continue;
+            }
+            let used = covered(task).then(|| digest.batch.iter().find(|it| it.job == task.job));
+            let allowed = used.flatten().map_or(1.0, |used| used.allowed);
+            if let Some(None) = used {
+                any_unlisted = true;
+            } else if let Some(own) =
+                used.flatten().filter(|_| allowed >= FREE).and_then(PerTask::of)
+            {
+                self.wanted += own.cores;
+                self.occupied[Resource::Disk] += occupied(own.disk, own.cores);
+                self.occupied[Resource::Network] += occupied(own.network, own.cores);
+            } else {
+                last = last
+                    .filter(|(job, _)| *job == task.job)
+                    .or_else(|| survey.ledger.job(task.job).map(|job| (job.id, Need::of(job))));
+                // A cut may be lifted at any moment, so it frees no more than half.
+                last.inspect(|(_, need)| self.add(need, allowed.max(0.5)));
+            }
+        }
+        if any_unlisted {
+            let listed: Millicores = digest.batch.iter().map(|used| used.cpu).sum();
+            self.wanted += cores(digest.best_effort_cpu - listed);
+        }
+    }
+
+    fn add(&mut self, need: &Need, share: f32) {
+        self.wanted += share * need.cores;
+        DEVICES.into_iter().for_each(|it| self.occupied[it] += share * need.forecast.occupies[it]);
+    }
+
+    pub(super) fn charge(&mut self, need: &Need) {
+        self.add(need, 1.0);
+        self.declared += need.declared;
+        self.memory -= need.memory;
     }
 
     /// The cores that best-effort work can share.
-    pub(super) fn supply(&self) -> f32 {
+    fn supply(&self) -> f32 {
         (self.capacity - self.committed - self.foreign).max(0.01)
     }
 
-    /// Whether it would give more best-effort work its share of [`Room::supply`].
-    pub(super) fn is_open(&self) -> bool {
-        !self.floored && self.committed <= HOT * self.capacity
+    fn idle(&self) -> f32 {
+        self.supply() - self.wanted
     }
 
     /// Whether committed tasks are measured to leave next to no CPU.
@@ -95,48 +183,52 @@ impl<'a> Room<'a> {
         used.is_some_and(|used| used >= SATURATED * host.budget.cpu.cores())
     }
 
-    /// Whether one more task of `size` may go here.
-    pub(super) fn takes(&self, size: Resources, sharing: Sharing) -> bool {
-        let cpu = (size.cpu.cores() as f32).min(self.capacity);
-        // Under the floor, idle CPU is an effect of the throttle and no sign of room.
-        let has_idle = !self.floored && self.idle() >= MIN_IDLE_SHARE * cpu;
-        let shares = self.committed <= HOT * self.capacity
-            && self.declared + cpu <= sharing.times_cores() * self.capacity;
-        size.memory <= self.memory && !self.saturated && (has_idle || shares)
+    /// Whether a task that wants `cores` finds enough of them idle. Under the floor, idle CPU is an
+    /// effect of the throttle and no sign of room.
+    pub(super) fn has_idle(&self, cores: f32) -> bool {
+        !self.saturated && !self.floored && self.idle() >= MIN_IDLE_SHARE * cores.min(self.capacity)
     }
 
-    /// The share of its declared CPU that one more task of `size` would get.
-    pub(super) fn share(&self, size: Resources) -> f32 {
-        let wanted = self.busy + (size.cpu.cores() as f32).min(self.capacity);
-        (self.supply() / wanted.max(0.001)).clamp(0.01, 1.0)
+    /// Whether it has room for one more task.
+    pub(super) fn takes(&self, need: &Need) -> bool {
+        let device_is_free = |it| {
+            let own = need.forecast.occupies[it];
+            own < 0.1 || self.occupied[it] + own <= DEVICE_DEPTH
+        };
+        need.memory <= self.memory
+            && self.has_idle(need.cores)
+            && DEVICES.into_iter().all(device_is_free)
     }
 
-    /// The progress that a task of `size` would make, if it keeps the share `kept` beside the host's
-    /// services. Idle CPU breaks ties.
-    pub(super) fn appeal(&self, size: Resources, kept: f32) -> f32 {
+    /// Whether one more task may share busy CPU, while all declare at most `times` its cores.
+    pub(super) fn shares(&self, need: &Need, times: f32) -> bool {
+        need.memory <= self.memory
+            && self.committed <= HOT * self.capacity
+            && self.declared + need.declared.min(self.capacity) <= times * self.capacity
+    }
+
+    /// The chance that a task runs here without hurting a service.
+    pub(super) fn safety(&self, need: &Need) -> f32 {
+        1.0 - risk(&need.forecast, &self.exposure)
+    }
+
+    /// The share of its full speed at which a task runs, if `more` like it are added.
+    pub(super) fn speed(&self, need: &Need, more: f32) -> f32 {
+        let by_cpu = self.supply() / (self.wanted + more * need.cores).max(0.001);
+        let by_device = |it| {
+            let own: f32 = need.forecast.occupies[it];
+            1.0 / (1.0 + own * (self.occupied[it] + (more - 1.0) * own).max(0.0))
+        };
+        DEVICES.into_iter().map(by_device).fold(by_cpu.min(1.0), f32::min)
+    }
+
+    /// How good a place this is for one more task. Idle CPU breaks ties.
+    pub(super) fn appeal(&self, need: &Need) -> f32 {
         let trust = (1.0 - 0.8 * self.lag) * if self.floored { 0.5 } else { 1.0 };
-        trust * kept * self.share(size) + 0.05 * (self.idle() / self.capacity).max(0.0)
-    }
-
-    /// The device that `job` keeps busy here.
-    pub(super) fn device_of(&self, job: JobId) -> Option<Resource> {
-        Some(self.view?.allowance(job)?.device?.0)
-    }
-
-    /// The share of `device` that one more job gets here, with the job `leaving` gone.
-    pub(super) fn device_share(&self, device: Option<Resource>, leaving: Option<JobId>) -> f32 {
-        let jobs =
-            self.view.iter().flat_map(|view| &view.allowances).map(|allowance| allowance.job);
-        let rivals = jobs.filter(|job| {
-            Some(*job) != leaving && device.is_some() && self.device_of(*job) == device
-        });
-        1.0 / (1 + rivals.count()) as f32
-    }
-
-    pub(super) fn charge(&mut self, size: Resources) {
-        self.busy += size.cpu.cores() as f32;
-        self.declared += size.cpu.cores() as f32;
-        self.memory -= size.memory;
+        let tolerance: f32 = RESOURCES.into_iter().map(|it| 1.0 - self.exposure[it]).product();
+        trust * self.safety(need) * self.speed(need, 1.0)
+            + super::tune("IDLEW", 0.05) * (self.idle() / self.capacity).max(0.0)
+            + super::tune("TOLW", 0.0) * (1.0 - tolerance)
     }
 
     /// The numbers behind [`Room::takes`].

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tailbound_ledger::{Exclusion, Host, HostId, Job, NoRoom, Obstacle};
+use tailbound_ledger::{Exclusion, Host, HostId, Job, NoRoom, Obstacle, PerResource, RESOURCES};
 use tailbound_model::{Memory, Millicores, Resources};
 
 use super::{
@@ -19,6 +19,11 @@ use crate::Survey;
 const SAMPLE: usize = 16;
 /// The sample when replicas are spread over a label, large enough to meet each of its values.
 const SPREAD_SAMPLE: usize = 256;
+/// The sample grows to this many while too few of its hosts have memory that nobody uses.
+const ROOMY_SAMPLE: usize = 256;
+/// Making a host that bore a resource surely exposed to it counts as this much pressure. Services that
+/// can be hurt thus gather, up to a point, and leave hosts on which anything may run.
+const SPOILING: f32 = 0.5;
 /// Hosts whose pressure differs by less than this are picked between at random.
 const JITTER: f32 = 0.03;
 /// The hosts on which smaller sizes are tried, which bounds the cost of a refusal's advice.
@@ -41,20 +46,36 @@ struct Candidate<'a> {
     fit: Fit,
     /// The job's replicas here, old and new.
     replicas: u32,
+    /// The new ones, and the memory of each.
+    added: u32,
+    size: Memory,
 }
 
+/// The least is the best. The last part is the candidate's position.
+type Rank = (u32, bool, u32, usize);
+
 impl Candidate<'_> {
-    /// Emptier of this job first, then less pressed.
-    fn rank(&self, position: usize) -> Reverse<(u32, u32, usize)> {
-        Reverse((self.replicas, (self.fit.pressure * 1e6) as u32, position))
+    /// Emptier of this job first, then one where no best-effort task has to make way, then less pressed.
+    fn rank(&self, position: usize) -> Reverse<Rank> {
+        let displaces = self.size.0 * u64::from(self.added + 1) > self.host.spare_memory().0;
+        Reverse((self.replicas, displaces, (self.fit.pressure * 1e6) as u32, position))
     }
+}
+
+/// The pressure that a host counts as having, for the tolerance that a replica would take from it.
+fn spoiling(survey: &Survey, host: &Host, exposed: &PerResource<f32>) -> f32 {
+    let already = survey.exposure_of(host);
+    let added = RESOURCES
+        .into_iter()
+        .map(|it| (exposed[it].max(crate::batch::tune("UNK", 0.0)) - already[it]).max(0.0));
+    crate::batch::tune("SPOIL", SPOILING) * added.sum::<f32>()
 }
 
 /// The candidates that share one value of the job's `spread` label.
 #[derive(Default)]
 struct Zone {
     replicas: u32,
-    best: BinaryHeap<Reverse<(u32, u32, usize)>>,
+    best: BinaryHeap<Reverse<Rank>>,
 }
 
 /// The host's value of the label that the job spreads over.
@@ -83,17 +104,20 @@ pub(crate) fn choose_hosts(
     let mut candidates = Vec::new();
     let least = if job.spec().spread.is_some() { SPREAD_SAMPLE } else { SAMPLE };
     let mut wanted = least.max(2 * count as usize);
+    let (exposed, mut roomy) = (survey.exposure_of_service(staffed), 0);
     for host in eligible_hosts(survey.ledger, &job.spec().require, rng) {
         match fit_replicas(survey, host, search) {
             Err(miss) => misses.add(host, miss),
             Ok(mut fit) => {
-                fit.pressure += rng.random_range(0.0..JITTER);
+                fit.pressure += rng.random_range(0.0..JITTER) + spoiling(survey, host, &exposed);
                 let replicas = held.get(&host.id).copied().unwrap_or(0);
-                let candidate = Candidate { host, fit, replicas };
+                let candidate =
+                    Candidate { host, fit, replicas, added: 0, size: job.size().memory };
                 zones.entry(zone_of(host)).or_default().best.push(candidate.rank(candidates.len()));
                 candidates.push(candidate);
-                wanted -= usize::from(replicas == 0);
-                if wanted == 0 {
+                wanted -= usize::from(replicas == 0 && wanted > 0);
+                roomy += u32::from(replicas == 0 && job.size().memory <= host.spare_memory());
+                if wanted == 0 && (roomy >= count || candidates.len() >= ROOMY_SAMPLE) {
                     break;
                 }
             }
@@ -110,6 +134,7 @@ pub(crate) fn choose_hosts(
         chosen.push((candidate.host.id, candidate.fit.measurement_age_ms));
         zone.replicas += 1;
         candidate.replicas += 1;
+        candidate.added += 1;
         candidate.fit.replicas -= 1;
         if candidate.fit.replicas > 0 {
             zone.best.push(candidate.rank(position));
@@ -118,9 +143,8 @@ pub(crate) fn choose_hosts(
     if chosen.len() == count as usize {
         return (chosen, None);
     }
-    for Candidate { host, replicas, .. } in candidates {
-        let taken = replicas - held.get(&host.id).copied().unwrap_or(0);
-        misses.add(host, filled(job, host, taken));
+    for Candidate { host, added, .. } in candidates {
+        misses.add(host, filled(job, host, added));
     }
     let no_room = misses.explain(survey, search, chosen.len() as u32);
     (chosen, Some(no_room))

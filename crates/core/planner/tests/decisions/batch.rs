@@ -1,11 +1,10 @@
-//! The batch queue, and moves that follow learned harm.
+//! The batch queue.
 
 use tailbound_ledger::{AccessChange, JobState, Listed, Outcome, Refusal};
-use tailbound_model::{Resource, Secret, TaskId};
+use tailbound_model::{Secret, TaskId};
 use tailbound_planner::Request;
-use tailbound_wire::{Harm, Notice, NoticeKind};
 
-use crate::world::{HEALTHY, IDLE, Program, World, submit};
+use crate::world::{IDLE, Program, World, submit};
 
 const HOG: Program = Program { cores: 1.0, ..IDLE };
 
@@ -141,54 +140,6 @@ fn two_jobs_that_wait_together_never_get_the_same_port() {
     assert_eq!(world.host("h1").tasks.len(), 1);
 }
 
-/// A sensitive service with a throttled writer on h1, and a tolerant one with a hog on h2. Both are full.
-fn throttled_writer() -> World {
-    let mut world = World::new(2, 2.0);
-    world.programs.extend([("service", HEALTHY), ("hog", HOG)]);
-    world.accept("db service; promise; require = { host = 'h1' }");
-    world.accept("web service; promise; require = { host = 'h2' }");
-    world.accept("first hog; tasks = 1");
-    world.accept("second hog; tasks = 1");
-    world.run(5);
-    world
-}
-
-fn job_on(world: &World, host: &str) -> &'static str {
-    ["first", "second"].into_iter().find(|job| world.ready(job) == [host]).unwrap()
-}
-
-/// Has h1 cap `writer` for hurting `db` through the disk.
-fn hold_writer(world: &mut World, writer: &str) {
-    let (culprit, victim) = (world.job(writer).id, world.job("db").id);
-    let harm = Harm { culprit, victim, resource: Resource::Disk, kept: 0.02 };
-    world.notice(
-        "h1",
-        Notice { kind: NoticeKind::Harm(harm), job: Some(culprit), evidence: String::new() },
-    );
-    world.allowed.insert(("h1".into(), writer.into()), 0.02);
-}
-
-#[test]
-fn a_proven_culprit_changes_places_with_an_innocent_job_and_stays_away() {
-    let mut world = throttled_writer();
-    let (writer, innocent) = (job_on(&world, "h1"), job_on(&world, "h2"));
-    hold_writer(&mut world, writer);
-    world.run(10);
-    world.run_checking(30, |world| {
-        assert_eq!((job_on(world, "h1"), job_on(world, "h2")), (innocent, writer));
-    });
-}
-
-#[test]
-fn a_throttle_with_no_proven_harm_moves_nothing() {
-    let mut world = throttled_writer();
-    let held = job_on(&world, "h1");
-    let before = world.tasks(held);
-    world.allowed.insert(("h1".into(), held.into()), 0.5);
-    world.run(30);
-    assert_eq!(world.tasks(held), before);
-}
-
 #[test]
 fn best_effort_replicas_spread_over_hosts_and_zones() {
     for (replicas, spread) in [(6, ""), (2, "spread = 'zone'"), (4, "spread = 'zone'")] {
@@ -206,88 +157,95 @@ fn best_effort_replicas_spread_over_hosts_and_zones() {
     }
 }
 
-/// Three endless tasks that each want `cores`, all placed on h1 before h2 had room.
-fn crowded_host(cores: f64, seconds: u32) -> World {
+#[test]
+fn brief_tasks_run_twice_as_many_at_once() {
     let mut world = World::new(1, 4.0);
-    world.programs.insert("hog", Program { cores, ..IDLE });
-    for name in ["a", "b", "c"] {
-        world.accept(&format!("{name} hog; tasks = 1; cpu = 1"));
-    }
-    world.run(seconds);
-    world.register(2, 4.0, 1);
-    world.run(60);
-    world
-}
-
-fn hosts_of_hogs(world: &World) -> Vec<String> {
-    let mut hosts: Vec<_> = ["a", "b", "c"].iter().flat_map(|job| world.ready(job)).collect();
-    hosts.sort();
-    hosts
-}
-
-#[test]
-fn one_of_three_starved_tasks_moves_to_an_idle_host_and_stays() {
-    let mut world = crowded_host(4.0, 5);
-    assert_eq!(hosts_of_hogs(&world), ["h1", "h1", "h2"]);
-    let before = ["a", "b", "c"].map(|job| world.tasks(job));
-    world.run(100);
-    assert_eq!(["a", "b", "c"].map(|job| world.tasks(job)), before);
-}
-
-#[test]
-fn tasks_that_get_what_they_want_or_have_run_for_long_do_not_move() {
-    for world in [crowded_host(1.3, 5), crowded_host(4.0, 130)] {
-        assert_eq!(hosts_of_hogs(&world), ["h1", "h1", "h1"]);
-    }
-}
-
-#[test]
-fn tasks_that_end_before_they_are_measured_run_twice_as_many_at_once() {
-    let mut world = World::new(1, 4.0);
-    world.programs.insert("brief", Program { exit: Some(true), ..IDLE });
+    world.programs.insert("brief", Program { exit: Some(true), ..HOG });
     world.accept("many brief; tasks = 10000");
     world.run(5);
     assert_eq!(world.host("h1").tasks.len(), 8);
 }
 
 #[test]
-fn a_task_does_not_chase_idle_cpu_that_changes_hosts() {
-    let mut world = World::new(2, 4.0);
-    world.programs.insert("hog", Program { cores: 4.0, ..IDLE });
-    for zone in ["a", "b"] {
-        let there = format!("require = {{ zone = '{zone}' }}");
-        world.accept(&format!("tide-{zone} {zone}; class = 'reserved'; cpu = 3; {there}"));
-        world.accept(&format!("fixed-{zone} hog; tasks = 1; {there}"));
+fn a_task_waits_for_room_that_is_about_to_come() {
+    let mut world = World::new(1, 2.0);
+    world.programs.insert("hog", Program { exit: Some(true), ..HOG });
+    world.accept("before hog; tasks = 1");
+    world.programs.insert("before", HOG);
+    world.run(20);
+    world.programs.remove("before");
+    world.run(1);
+    world.programs.insert("hog", HOG);
+    for name in ["a", "b", "c", "d"] {
+        world.accept(&format!("{name} hog; tasks = 1"));
     }
-    world.accept("roamer hog; tasks = 1");
-    for (busy, idle) in [("a", "b"), ("b", "a")].into_iter().cycle().take(8) {
-        world.programs.extend([(busy, Program { cores: 3.0, ..IDLE }), (idle, IDLE)]);
-        world.run(50);
-    }
-    assert_eq!(world.tasks("roamer")[0].moves, 2);
+    world.run_checking(15, |world| assert_eq!(world.host("h1").tasks.len(), 2));
 }
 
 #[test]
-fn a_disk_culprit_is_not_sent_to_another_service_that_waits_for_the_disk() {
-    for syncing in ["h2", "h3"] {
-        let mut world = World::new(3, 2.0);
-        let store = Program { syncs: true, ..HEALTHY };
-        world.programs.extend([("service", HEALTHY), ("store", store), ("hog", HOG)]);
-        for host in ["h2", "h3"] {
-            let program = if host == syncing { "store" } else { "service" };
-            world.accept(&format!("on-{host} {program}; promise; require = {{ host = '{host}' }}"));
-            world.silent.insert(host.into());
+fn urgent_work_goes_first_and_shares_the_cpu_but_kills_nothing() {
+    let mut world = World::new(1, 2.0);
+    world.programs.insert("hog", HOG);
+    world.accept("backlog hog; tasks = 100");
+    world.run(5);
+    let running = world.tasks("backlog");
+    world.accept("urgent hog; tasks = 3; priority = 1");
+    world.run(1);
+    assert_eq!((world.tasks("urgent").len(), world.tasks("backlog")), (2, running));
+    world.programs.insert("backlog", Program { exit: Some(true), ..HOG });
+    world.programs.insert("urgent", Program { exit: Some(true), ..HOG });
+    world.run_checking(2, |world| assert_eq!(world.job("urgent").queued(), 0));
+}
+
+#[test]
+fn small_tasks_cannot_keep_an_urgent_large_one_from_its_memory() {
+    let mut world = World::new(1, 8.0);
+    world.programs.insert("hog", HOG);
+    world.accept("holder hog; tasks = 1; memory = '4GiB'");
+    world.run(1);
+    world.accept("large hog; tasks = 1; memory = '7GiB'; priority = 1");
+    world.run(1);
+    world.accept("small hog; tasks = 100; memory = '2GiB'");
+    world.run(100);
+    world.programs.insert("holder", Program { exit: Some(true), ..HOG });
+    world.run(1);
+    assert_eq!((world.tasks("large").len(), world.tasks("small").len()), (1, 0));
+}
+
+#[test]
+fn jobs_that_fit_nowhere_slow_no_other_and_start_once_they_fit() {
+    let finished = |stuck: u32| {
+        let mut world = World::new(100, 4.0);
+        world.programs.insert("ok", Program { exit: Some(true), ..HOG });
+        for number in 0..stuck {
+            world.accept(&format!(
+                "stuck{number} ok; tasks = 1; require.host = 'h{}'",
+                101 + number
+            ));
         }
-        world.accept("db store; promise; require = { host = 'h1' }");
-        world.run(5);
-        world.accept("writer hog; tasks = 1");
+        world.accept("many ok; tasks = 1000000");
+        world.run(3);
+        let finished = world.job("many").succeeded;
+        world.register(101, 4.0, 1);
         world.run(2);
-        assert_eq!(world.ready("writer"), ["h1"]);
-        world.silent.clear();
-        world.run(5);
-        hold_writer(&mut world, "writer");
-        world.run(10);
-        let hosts = world.ready("writer");
-        assert!(hosts.len() == 1 && hosts[0] != "h1" && hosts[0] != syncing, "{hosts:?}");
+        assert!(stuck == 0 || world.job("stuck0").succeeded == 1);
+        finished
+    };
+    let (free, hindered) = (finished(0), finished(500));
+    assert!(free > 3000 && hindered * 10 >= free * 9, "{free} and {hindered}");
+}
+
+#[test]
+fn a_service_takes_free_memory_before_it_displaces_anyone() {
+    let mut world = World::new(40, 4.0);
+    world.programs.insert("hog", HOG);
+    world.accept("busy x; class = 'reserved'; cpu = 2; require.host = 'h7'");
+    for number in (1..=40).filter(|number| *number != 7) {
+        world.accept(&format!(
+            "long{number} hog; tasks = 1; memory = '7GiB'; require.host = 'h{number}'"
+        ));
     }
+    world.run(2);
+    let receipt = world.accept("svc x; class = 'reserved'; memory = '2GiB'");
+    assert_eq!((receipt.placements[0].host.as_str(), receipt.displaced), ("h7", vec![]));
 }

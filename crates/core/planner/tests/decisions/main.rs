@@ -4,6 +4,7 @@ mod admission;
 mod batch;
 mod books;
 mod deploys;
+mod harm;
 mod hosts;
 mod overpacked;
 mod prepared;

@@ -147,12 +147,13 @@ impl Tasks {
             self.incarnation,
             held.map(|(_, version)| *version).unwrap_or_default(),
         );
-        let (mut sketches, mut batch) = (Vec::new(), BTreeMap::<JobId, Millicores>::new());
+        let (mut sketches, mut batch) = (Vec::new(), BTreeMap::<JobId, (Millicores, f32)>::new());
         for (&id, task) in &self.tasks {
             let Some(task) = task.as_ref().filter(|task| task.started <= start) else { continue };
             digest.memory_used += task.memory;
             if !task.class.is_committed() {
-                *batch.entry(task.job).or_default() += task.cpu;
+                let (cpu, tasks) = batch.entry(task.job).or_default();
+                (*cpu, *tasks) = (*cpu + task.cpu, *tasks + 1.0);
                 continue;
             }
             digest.committed_cpu += task.cpu;
@@ -175,9 +176,12 @@ impl Tasks {
             });
             sketches.push(JobWindow::of_spans(task.job, second, sketch));
         }
-        let wanted: Millicores = batch.values().copied().sum();
+        let wanted: Millicores = batch.values().map(|(cpu, _)| *cpu).sum();
         digest.best_effort_cpu = wanted.min(self.capacity.cpu - digest.committed_cpu);
-        digest.batch = batch.into_iter().map(|(job, cpu)| BatchUse::computing(job, cpu)).collect();
+        digest.batch = batch
+            .into_iter()
+            .map(|(job, (cpu, tasks))| BatchUse { tasks, ..BatchUse::computing(job, cpu) })
+            .collect();
         digest.batch.sort_by_key(|job| std::cmp::Reverse(job.cpu));
         digest.batch.truncate(BATCH_JOBS_NAMED);
         (digest, sketches)
@@ -207,6 +211,7 @@ mod tests {
             )),
             secrets: BTreeMap::new(),
             desired,
+            priors: Vec::new(),
         };
         let (version, tasks) = (Version { epoch: 0, index }, BTreeMap::from([(TaskId(7), task)]));
         Assignment { version, incarnation: Incarnation(1), tasks, removals: Vec::new() }

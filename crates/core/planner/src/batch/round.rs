@@ -1,0 +1,145 @@
+//! One call's view of the hosts, with its own placements charged.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap},
+};
+
+use rand::{RngExt, rngs::SmallRng};
+use tailbound_ledger::{Change, Host, HostId, Job};
+use tailbound_model::JobId;
+
+use super::{
+    overfill::Claim,
+    room::{Need, Room},
+    spread::Spread,
+};
+use crate::{Survey, placement::fixed_ports};
+
+/// A host that a job may go to. The greatest is the best.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Candidate {
+    /// The job's replicas near it, when they were last counted.
+    crowd: Reverse<(u32, u32)>,
+    rank: u32,
+    host: HostId,
+}
+
+pub(super) struct Round<'a> {
+    pub survey: Survey<'a>,
+    pub rng: &'a mut SmallRng,
+    pub claims: &'a mut Vec<Claim>,
+    /// Hosts looked at, those of them that suited the job, and tasks placed.
+    pub looks: usize,
+    pub suited: usize,
+    pub placed: usize,
+    /// Only ever looked up, so its order cannot reach a decision.
+    rooms: HashMap<HostId, Room<'a>>,
+    /// Hosts that were given a task with a fixed port, which the ledger does not show yet.
+    ports_given: BTreeSet<HostId>,
+    spreads: BTreeMap<JobId, Spread<'a>>,
+    /// The hosts of each job's next tasks, in the order of its queue.
+    hosts: BTreeMap<JobId, Vec<HostId>>,
+}
+
+impl<'a> Round<'a> {
+    pub(super) fn new(
+        survey: Survey<'a>,
+        rng: &'a mut SmallRng,
+        claims: &'a mut Vec<Claim>,
+    ) -> Self {
+        Self {
+            survey,
+            rng,
+            claims,
+            looks: 0,
+            suited: 0,
+            placed: 0,
+            rooms: HashMap::new(),
+            ports_given: BTreeSet::new(),
+            spreads: BTreeMap::new(),
+            hosts: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn finish(self) -> Vec<Change> {
+        self.hosts.into_iter().map(|(job, hosts)| Change::Dispatch { job, hosts }).collect()
+    }
+
+    pub(super) fn room(&mut self, host: HostId) -> &mut Room<'a> {
+        let survey = self.survey;
+        self.rooms.entry(host).or_insert_with(|| Room::measure(&survey, survey.ledger.host(host)))
+    }
+
+    /// How many of the job's tasks this round has placed.
+    pub(super) fn given(&self, job: &Job) -> usize {
+        self.hosts.get(&job.id).map_or(0, Vec::len)
+    }
+
+    /// How many it has not.
+    pub(super) fn left(&self, job: &Job) -> usize {
+        job.queued() as usize - self.given(job)
+    }
+
+    /// Whether the job could run on the host, if that had room.
+    pub(super) fn suits(&mut self, host: &Host, job: &'a Job) -> bool {
+        self.looks += 1;
+        let suits = self
+            .survey
+            .suits(host, job)
+            .and_then(|()| self.survey.port_room(host, job, None))
+            .is_ok()
+            && job.size().memory <= host.free().memory;
+        self.suited += usize::from(suits);
+        suits
+    }
+
+    /// Gives the job's next task to the host, unless its fixed ports may have just been given away, or
+    /// the host's memory is being gathered for another job.
+    pub(super) fn give(&mut self, host: HostId, job: &Job, need: &Need) -> bool {
+        let fixed = fixed_ports(&job.spec().template.ports).next().is_some();
+        if self.claims.iter().any(|claim| claim.bars(host, job))
+            || fixed && !self.ports_given.insert(host)
+        {
+            return false;
+        }
+        self.claims.retain(|claim| claim.job != job.id);
+        self.room(host).charge(need);
+        self.spreads.entry(job.id).and_modify(|spread| spread.add(host));
+        self.hosts.entry(job.id).or_default().push(host);
+        self.placed += 1;
+        true
+    }
+
+    fn candidate(&mut self, host: HostId, job: &Job, need: &Need) -> Candidate {
+        let crowd = Reverse(self.spreads.get(&job.id).map_or((0, 0), |spread| spread.crowd(host)));
+        let rank = (self.room(host).appeal(need) * 1e6) as u32 + self.rng.random_range(0..1000);
+        Candidate { crowd, rank, host }
+    }
+
+    /// Places up to `count` tasks on the best of `hosts`, for as long as they `take` another.
+    pub(super) fn place(
+        &mut self,
+        job: &'a Job,
+        need: &Need,
+        (hosts, count): (&[HostId], usize),
+        takes: impl Fn(&Room) -> bool,
+    ) -> usize {
+        if Spread::applies(job) && !hosts.is_empty() {
+            self.spreads.entry(job.id).or_insert_with(|| Spread::of(self.survey.ledger, job));
+        }
+        let mut best: BinaryHeap<_> =
+            hosts.iter().map(|it| self.candidate(*it, job, need)).collect();
+        let mut placed = 0;
+        while placed < count
+            && let Some(Candidate { host, crowd, .. }) = best.pop()
+        {
+            let outdated = self.spreads.get(&job.id).is_some_and(|it| it.crowd(host) != crowd.0);
+            if outdated || takes(self.room(host)) && self.give(host, job, need) {
+                placed += usize::from(!outdated);
+                best.push(self.candidate(host, job, need));
+            }
+        }
+        placed
+    }
+}
