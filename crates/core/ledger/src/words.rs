@@ -77,7 +77,7 @@ impl Words {
                 let is_hex = token.bytes().all(|byte| byte.is_ascii_hexdigit());
                 // Of `bzip2` and `part17` the letters are a word, and the whole is a number.
                 let letters = token.split(|c: char| c.is_ascii_digit()).next().unwrap_or_default();
-                if !letters.is_empty() && !(has_digit && is_hex) {
+                if !(letters.is_empty() || has_digit && is_hex) {
                     last_word = xxh3_64_with_seed(letters.as_bytes(), 0);
                     outline = xxh3_64_with_seed(letters.as_bytes(), outline);
                     words.push(last_word as u32);

@@ -131,8 +131,7 @@ pub(super) fn least_safety<'a>(
             safest = safest.max(round.room(host.id).safety(need));
         }
     }
-    (1.0 / (1.0 / safest + super::tune("IMPAT", 1.0) * waited.div_duration_f32(length(job))))
-        .min(safest - super::tune("ASSAFE", AS_SAFE))
+    (1.0 / (1.0 / safest + waited.div_duration_f32(length(job)))).min(safest - AS_SAFE)
 }
 
 /// Places up to `count` of the job's tasks, and returns how many.
@@ -160,7 +159,7 @@ fn place_in_room<'a>(
             continue;
         }
         let safety = room.safety(&need);
-        if safety < 1.0 - super::tune("ASSAFE", AS_SAFE) && least.is_none() {
+        if safety < 1.0 - AS_SAFE && least.is_none() {
             least = Some(least_safety(round, job, &need, line.choosy(job.id, survey.now)));
         }
         if Some(safety) < least {

@@ -164,8 +164,7 @@ pub(super) fn footprint(ledger: &Ledger, job: &Job) -> Footprint {
     let words = Words::of(&job.spec().template);
     ledger.programs().get(&words).copied().unwrap_or_else(|| {
         let kin = Kin::of(ledger, &words);
-        let share =
-            super::tune("INHERIT", 1.0) / kin.relatives.len().max(Programs::MAX_ALIKE) as f32;
+        let share = 1.0 / kin.relatives.len().max(Programs::MAX_ALIKE) as f32;
         Footprint {
             harm: PerResource::new(|it| kin.harm(it, Tally::default(), share)),
             ..Footprint::default()

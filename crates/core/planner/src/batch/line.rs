@@ -63,10 +63,7 @@ pub(super) struct Line {
 }
 
 fn cost(job: &Job) -> u64 {
-    let shares = job.queued().clamp(
-        super::tune("LO", SHARES.0 as f32) as u64,
-        super::tune("HI", SHARES.1 as f32) as u64,
-    );
+    let shares = job.queued().clamp(SHARES.0, SHARES.1);
     (length(job).as_secs_f32().max(1.0) * expected(job).cores.max(0.25) * 1e3) as u64 / shares
 }
 
@@ -146,9 +143,7 @@ impl Line {
         let (mark, most) = (waiter.place.mark + cost * count as u64, MAX_LEAD.max(2 * cost));
         waiter.place.mark = mark.clamp(clock.saturating_sub(most), *clock + most);
         waiter.served = now;
-        if super::tune("RESET", 1.0) > 0.0 {
-            waiter.choosy = None;
-        }
+        waiter.choosy = None;
         self.ready.insert(waiter.place);
     }
 

@@ -29,16 +29,6 @@ use openings::Openings;
 use overfill::Claim;
 use silence::Silence;
 
-pub(crate) fn tune(name: &str, default: f32) -> f32 {
-    static ALL: std::sync::LazyLock<std::collections::BTreeMap<String, f32>> =
-        std::sync::LazyLock::new(|| {
-            std::env::vars()
-                .filter_map(|(k, v)| Some((k.strip_prefix("T_")?.to_owned(), v.parse().ok()?)))
-                .collect()
-        });
-    ALL.get(name).copied().unwrap_or(default)
-}
-
 /// The time between looks at every host.
 const PATROL_INTERVAL: Duration = Duration::from_millis(500);
 /// Waiting jobs that are looked at again in one patrol, in turn.

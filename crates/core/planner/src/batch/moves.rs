@@ -120,19 +120,13 @@ impl Mover {
     }
 
     fn affords(&self, survey: &Survey, slow: &Slow) -> bool {
-        let (spent, budget) =
-            (self.destroyed + slow.price(survey), super::tune("AFFORD", AFFORDABLE) * self.used);
+        let (spent, budget) = (self.destroyed + slow.price(survey), AFFORDABLE * self.used);
         let waited = slow.lasted.as_secs_f32() * (1.0 - slow.speed);
         match slow.victim {
             _ if !slow.task.batch => true,
-            Some(_) => {
-                spent <= budget + OVERDRAFT
-                    || waited >= super::tune("HOPELESS", HOPELESS) * slow.done(survey)
-            }
+            Some(_) => spent <= budget + OVERDRAFT || waited >= HOPELESS * slow.done(survey),
             // Queued tasks have the first claim on idle room.
-            None => {
-                spent <= budget * super::tune("BALANCE", 0.5) && survey.ledger.waiting().is_empty()
-            }
+            None => spent <= budget * 0.5 && survey.ledger.waiting().is_empty(),
         }
     }
 
@@ -218,7 +212,7 @@ impl<'a> Slow<'a> {
         // Lengths have a heavy tail, so a task has at least as much work before it as behind it.
         let done = self.done(survey);
         let usual = if task.batch { length(job).as_secs_f32() } else { SAVED_SECONDS };
-        let left = (usual - done).max(done * super::tune("TAIL", 1.0));
+        let left = (usual - done).max(done);
         let (staying, moving) = (left / speed.max(0.01), RESTART + (done + left) / there);
         (moving <= MARGIN * staying).then(|| (best.host.id, self.reason(survey, best.host, there)))
     }

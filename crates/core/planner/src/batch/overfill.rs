@@ -91,18 +91,11 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
     // Less urgent work is not killed, but it shares its CPU at once.
     let mut placed =
         round.place(job, &need, (&yielding, count), |room| room.shares(&need, STARVED));
-    if waited >= SHARE_AFTER
-        && (ends * super::tune("SOON", SOON) < 1.0 || !job.spec().shape.is_batch())
-    {
+    if waited >= SHARE_AFTER && (ends * SOON < 1.0 || !job.spec().shape.is_batch()) {
         placed += round.place(job, &need, (&safe, count - placed), |room| room.shares(&need, EVEN));
         if job.live.is_empty() && round.given(job) == 0 {
             placed += round.place(job, &need, (&safe, 1), |room| room.shares(&need, STARVED));
         }
-    }
-    let share = super::tune("SHARE", 0.0);
-    if share > 0.0 {
-        placed +=
-            round.place(job, &need, (&safe, count - placed), |room| room.shares(&need, share));
     }
     // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.
     placed += round.place(job, &need, (&safe, count - placed), |room: &Room| room.takes(&need));

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Forecast, Host, Job, PerResource, RESOURCES, Task};
+use tailbound_ledger::{Forecast, Host, Job, PerResource, Task};
 use tailbound_model::{JobId, Memory, Millicores, Resource};
 use tailbound_wire::{BatchUse, Throttle};
 
@@ -225,10 +225,8 @@ impl<'a> Room<'a> {
     /// How good a place this is for one more task. Idle CPU breaks ties.
     pub(super) fn appeal(&self, need: &Need) -> f32 {
         let trust = (1.0 - 0.8 * self.lag) * if self.floored { 0.5 } else { 1.0 };
-        let tolerance: f32 = RESOURCES.into_iter().map(|it| 1.0 - self.exposure[it]).product();
         trust * self.safety(need) * self.speed(need, 1.0)
-            + super::tune("IDLEW", 0.05) * (self.idle() / self.capacity).max(0.0)
-            + super::tune("TOLW", 0.0) * (1.0 - tolerance)
+            + 0.05 * (self.idle() / self.capacity).max(0.0)
     }
 
     /// The numbers behind [`Room::takes`].

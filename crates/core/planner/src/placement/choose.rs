@@ -65,10 +65,8 @@ impl Candidate<'_> {
 /// The pressure that a host counts as having, for the tolerance that a replica would take from it.
 fn spoiling(survey: &Survey, host: &Host, exposed: &PerResource<f32>) -> f32 {
     let already = survey.exposure_of(host);
-    let added = RESOURCES
-        .into_iter()
-        .map(|it| (exposed[it].max(crate::batch::tune("UNK", 0.0)) - already[it]).max(0.0));
-    crate::batch::tune("SPOIL", SPOILING) * added.sum::<f32>()
+    let added = RESOURCES.into_iter().map(|it| (exposed[it] - already[it]).max(0.0));
+    SPOILING * added.sum::<f32>()
 }
 
 /// The candidates that share one value of the job's `spread` label.

@@ -223,6 +223,7 @@ fn jobs_that_fit_nowhere_slow_no_other_and_start_once_they_fit() {
                 101 + number
             ));
         }
+        world.run(2);
         world.accept("many ok; tasks = 1000000");
         world.run(3);
         let finished = world.job("many").succeeded;
