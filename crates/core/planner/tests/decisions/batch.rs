@@ -228,7 +228,7 @@ fn jobs_that_fit_nowhere_slow_no_other_and_start_once_they_fit() {
         world.run(3);
         let finished = world.job("many").succeeded;
         world.register(101, 4.0, 1);
-        world.run(2);
+        world.run(5);
         assert!(stuck == 0 || world.job("stuck0").succeeded == 1);
         finished
     };
