@@ -9,14 +9,13 @@
 //!   suspects, checks that this helped, then lets them back one at a time and step by step. A job
 //!   that brings the harm back keeps a cap on the resource that it hurts through.
 //!
-//! `service` and `windows` turn spans, the requests that `port` times, and kernel queues into
-//! evidence, and `doubt` says where that falls short; `job` and `cap` hold what is
+//! `service` and `windows` turn requests and kernel queues into
+//! evidence; `job` and `cap` hold what is
 //! known about each best-effort job; `pacer` enforces a rate by freezing where no knob can.
 
 mod budget;
 mod cap;
 mod controller;
-mod doubt;
 mod evidence;
 mod floor;
 mod halver;
@@ -37,7 +36,7 @@ pub use controller::{Controller, Decision, Health};
 pub use halver::Halver;
 pub use reading::{Guaranteed, Limits, PortReading, Reading, ServiceReading, Use, Waits};
 pub use tailbound_coverage::Flow;
-pub use tailbound_requests::{CLOSE_WAIT, Clocks, Intake, Piece, Stall};
+pub use tailbound_requests::{CLOSE_WAIT, Clocks, Intake, Piece};
 
 /// How often the controller is told the counters and decides.
 pub const TICK: Duration = Duration::from_millis(100);

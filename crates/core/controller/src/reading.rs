@@ -37,8 +37,12 @@ pub struct Reading {
 /// One guaranteed task's part of a [`Reading`].
 #[derive(Clone, Debug, Default)]
 pub struct ServiceReading {
-    /// The spans that arrived, whenever they ended.
+    /// One record for each request that has ended or become overdue.
     pub pieces: Vec<Piece>,
+    /// Whether it has requests that are not among those, or not in time.
+    pub unmeasured: bool,
+    /// Whether those are timed by their spans, so that only `waits` show the queues before them.
+    pub sampled: bool,
     /// What it used.
     pub used: Use,
     /// The queues around it.
@@ -52,21 +56,6 @@ pub struct ServiceReading {
 pub struct PortReading {
     /// Requests, from their arrival to their reply. They come a few ticks after their spans.
     pub timed: Vec<Piece>,
-    /// Late exchanges that may have been requests.
-    pub suspects: u64,
-    /// Requests whose replies were held back after their first packet.
-    pub stalls: Vec<crate::Stall>,
-    /// Whether the spans that those found may not have been theirs.
-    pub stalls_in_doubt: bool,
-    /// For how long several connections have waited, with no reply on any.
-    pub stuck_for: Duration,
-    /// If requests share connections and find every worker busy, how long a slow one probably takes.
-    /// It need not be worked out at every tick.
-    pub likely_tail: Option<Duration>,
-    /// Whether it has traffic that cannot be timed.
-    pub untimed: bool,
-    /// If so, the connections that were newly found to have waited past every target for a reply.
-    pub overdue: u64,
 }
 
 /// Rates of use.

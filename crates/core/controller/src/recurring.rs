@@ -26,10 +26,6 @@ const INCIDENT: u64 = 5;
 /// How often a window's queues are sampled.
 const SAMPLES: u64 = 10;
 
-/// Misses need no pooling if they plainly break a target in so many of so many latest windows.
-const SUDDEN: (usize, i64) = (2, 5);
-const SUDDEN_AND_SURE: (usize, i64) = (5, 8);
-
 /// One window's requests, or samples of its queues.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Count {
@@ -48,26 +44,6 @@ pub(crate) fn find(windows: &Windows, targets: &[Target], warm: i64) -> Option<R
         Some(Count { judged: SAMPLES, missed: windows.get(back)?.close_ticks.into() })
     });
     worst(spans.chain([queues]))
-}
-
-/// Likewise, but also counting replies that were held back, if any were. No throttle cures those, so
-/// they make no window bad, and a sudden run of them has to be noticed here.
-pub(crate) fn find_stalls(windows: &Windows, targets: &[Target], warm: i64) -> Option<Recurring> {
-    worst(targets.iter().enumerate().map(|(index, &target)| {
-        let stalled = |back| windows.get(back)?.stalled.get(index).copied();
-        let count = |back| {
-            let Count { judged, missed } = requests(windows.get(back)?, target);
-            let missed = missed + stalled(back).unwrap_or(0);
-            Some(Count { judged: judged.max(missed), missed })
-        };
-        (0..warm.min(POOLED.1)).filter_map(stalled).find(|&count| count > 0)?;
-        let quantile = target.quantile;
-        let habit = worst([pool(quantile, warm, count), sudden(quantile, warm, count)])?;
-        let pooled = || 0..i64::from(habit.seconds);
-        let missed: u64 = pooled().filter_map(count).map(|count| count.missed).sum();
-        let mostly = 2 * pooled().filter_map(stalled).sum::<u64>() > missed;
-        Some(Recurring { stalled: mostly, sure: habit.sure && !windows.stalls_in_doubt, ..habit })
-    }))
 }
 
 /// The surest of `habits`, and then the one with the most misses.
@@ -100,25 +76,6 @@ fn requests(window: &Window, target: Target) -> Count {
     tallies.fold(Count::default(), |most, tally| Count {
         judged: most.judged.max(tally.judged),
         missed: most.missed.max(tally.missed),
-    })
-}
-
-/// The misses of the latest few windows, if several of those are plainly bad.
-pub(crate) fn sudden(
-    quantile: Quantile,
-    warm: i64,
-    count: impl Fn(i64) -> Option<Count>,
-) -> Option<Recurring> {
-    let latest = |windows: i64| (0..warm.min(windows)).filter_map(&count);
-    let has = |(bad, windows)| {
-        latest(windows).filter(|it| it.missed >= quantile.convincing(it.judged)).count() >= bad
-    };
-    let sum = |part: fn(Count) -> u64| latest(SUDDEN.1).map(part).sum::<u64>() as f32;
-    has(SUDDEN).then(|| Recurring {
-        late_share: sum(|it| it.missed) / sum(|it| it.judged),
-        seconds: warm.min(SUDDEN.1) as u8,
-        sure: has(SUDDEN_AND_SURE),
-        stalled: false,
     })
 }
 

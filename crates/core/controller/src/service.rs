@@ -4,11 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use tailbound_model::{Millicores, Mono, Quantile, Target, TaskId, WINDOW};
 use tailbound_sketch::Summary;
-use tailbound_wire::{Doubt, Recurring, Resident, Tail, Work};
+use tailbound_wire::{Recurring, Resident, Tail, Work};
 
 use crate::{
     CLOSE_WAIT, Flow, GRACE, Guaranteed, ServiceReading, TICK, Use, Waits,
-    doubt::{self, Doubts},
     evidence::{self, missed},
     pieces::Pieces,
     recurring,
@@ -96,10 +95,6 @@ pub(crate) struct Service {
     /// What waits have lately added to its spans' tail, as a share of the tightest target.
     overhead: f64,
     pub recurring: Option<Recurring>,
-    /// The same with replies that were held back, which the search must not chase.
-    stalls: Option<Recurring>,
-    doubts: Doubts,
-    doubt: Option<Doubt>,
     work: Option<Work>,
     served_windows: i64,
     /// When a view was last [`View::queued`], if lately.
@@ -125,9 +120,6 @@ impl Service {
             recent: 0.0,
             overhead: 0.0,
             recurring: None,
-            stalls: None,
-            doubts: Doubts::default(),
-            doubt: None,
             work: None,
             served_windows: 0,
             queue_seen: None,
@@ -155,11 +147,6 @@ impl Service {
             *(if timely { &mut self.last_timely } else { &mut self.last_tardy }) = Some(now);
             self.pieces.add(piece);
         }
-        self.doubts.observe(now, &reading.port, self.tightest());
-        self.windows.add_doubtful(grid.window(now), &reading.port);
-        for stall in reading.port.stalls {
-            self.windows.add_stall(grid.window(now), stall, &self.spec.targets);
-        }
         for piece in reading.port.timed {
             self.windows.add_timed(grid.window(piece.at), &piece.spans);
             self.fresh_miss |= missed(&piece.spans) > 0;
@@ -185,8 +172,6 @@ impl Service {
         self.look_for_queue(now, WINDOW * RECENT_WINDOWS as u32);
         let warm = now.since(self.spec.started + self.spec.warmup).as_secs();
         self.recurring = recurring::find(&self.windows, &self.spec.targets, warm as i64);
-        self.stalls = recurring::find_stalls(&self.windows, &self.spec.targets, warm as i64);
-        self.doubt = self.find_doubt(now, warm as i64);
         let exporting = self.last_timely.is_some_and(|at| now.since(at) <= SPAN_PATIENCE);
         self.work = self.windows.take_work(exporting || self.used.cpu >= BUSY.cpu);
         let served = self.windows.get(0).is_some_and(|window| !window.spans.is_empty());
@@ -215,15 +200,6 @@ impl Service {
         let longer = self.windows.pooled(5 * RECENT_WINDOWS, part);
         let both_over = pooled.is_breach() && longer.is_breach();
         tail.min(evidence::tail(&longer, targets)).max(if both_over { 1.01 } else { 0.0 })
-    }
-
-    fn find_doubt(&self, now: Mono, warm: i64) -> Option<Doubt> {
-        let (limit, rarest) = (self.tightest(), self.spec.targets.last()?.quantile);
-        let since_spans = now.since(self.last_timely.unwrap_or(self.spec.started));
-        (self.doubts.stuck(limit, since_spans))
-            .or_else(|| self.doubts.saturated(now))
-            .or_else(|| doubt::overdue(&self.windows, rarest, warm))
-            .or_else(|| self.doubts.too_close(now, self.recent, limit))
     }
 
     /// The queues are sampled so seldom that their tail takes a while to show. It is forgotten
@@ -412,8 +388,8 @@ impl Service {
                 self.recurring,
             ),
             tail,
-            recurring: recurring::worst([self.recurring, self.stalls]),
-            doubt: self.doubt,
+            recurring: self.recurring,
+            doubt: None,
             waits_for_disk: self.waits_for_disk(),
         }
     }

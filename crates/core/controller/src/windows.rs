@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_model::{Millicores, Mono, Target, WINDOW};
+use tailbound_model::{Millicores, Mono, WINDOW};
 use tailbound_sketch::Summary;
 use tailbound_wire::Work;
 
-use crate::{PortReading, Stall, Use, evidence};
+use crate::{Use, evidence};
 
 /// As many as a digest's bit mask holds.
 const KEPT: i64 = 64;
@@ -51,12 +51,6 @@ pub(crate) struct Window {
     pub spans: Summary,
     /// Most of the same requests, as they were timed at the port.
     pub timed: Summary,
-    /// Where they cannot be timed, those that were caught waiting past every target.
-    pub overdue: u64,
-    /// Late exchanges that may have been requests.
-    pub suspects: u64,
-    /// For each target, the requests that missed it only because their replies were held back.
-    pub stalled: Vec<u64>,
     queued_ticks: u8,
     /// The ticks at which a request had waited too long, or nearly.
     pub close_ticks: u8,
@@ -74,8 +68,6 @@ impl Window {
 
 #[derive(Debug, Default)]
 pub(crate) struct Windows {
-    /// Whether the latest stalls may not have been of requests.
-    pub stalls_in_doubt: bool,
     all: BTreeMap<i64, Window>,
     /// For the latest windows: the mean use, and the seconds that it covers.
     used: BTreeMap<i64, (Use, f64)>,
@@ -118,25 +110,6 @@ impl Windows {
 
     pub fn add_timed(&mut self, window: i64, timed: &Summary) {
         self.all.entry(window).or_default().timed.merge(timed);
-    }
-
-    pub fn add_doubtful(&mut self, window: i64, port: &PortReading) {
-        if !port.stalls.is_empty() {
-            self.stalls_in_doubt = port.stalls_in_doubt;
-        }
-        if port.overdue + port.suspects > 0 {
-            let window = self.all.entry(window).or_default();
-            window.overdue += port.overdue;
-            window.suspects += port.suspects;
-        }
-    }
-
-    pub fn add_stall(&mut self, window: i64, stall: Stall, targets: &[Target]) {
-        let stalled = &mut self.all.entry(window).or_default().stalled;
-        stalled.resize(targets.len(), 0);
-        for (count, target) in stalled.iter_mut().zip(targets) {
-            *count += u64::from((stall.first..stall.whole).contains(&target.latency));
-        }
     }
 
     /// Notes a tick at which a request had waited too long outside the handler.

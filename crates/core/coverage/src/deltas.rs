@@ -1,39 +1,91 @@
-//! Merging a host's spans per job and window, for the trip up the hierarchy.
+//! Merging a host's records per job and window, for the trip up the hierarchy.
 //!
-//! Spans go up as soon as their window closes. A task's coverage of that window goes up only once
-//! its exporter has evidently sent them all, which may be a few closes later.
+//! Records go up as soon as their window closes. A task's coverage of that window goes up only once
+//! it has evidently given them all, which may be a few closes later.
 
 use std::collections::BTreeMap;
 
 use tailbound_feed::JobWindow;
 use tailbound_model::{JobId, Mono, TaskId};
-use tailbound_requests::Piece;
+use tailbound_requests::Records;
+use tailbound_sketch::Source;
 
 use crate::{
-    Sender,
+    Flow,
     exporter::{Exporter, Pending},
 };
 
-/// Holds spans until their window closes, so that each is sent exactly once.
+/// What shows that all of a task's requests have been counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Basis {
+    /// Its ports, at which none has been missed from this fleet second on.
+    Port {
+        /// That second.
+        since: u64,
+    },
+    /// Its exporter's having sent every span.
+    Spans,
+    /// Nothing.
+    Neither,
+}
+
+/// A committed task, as a window closes.
+#[derive(Clone, Copy, Debug)]
+pub struct Sender {
+    /// The task.
+    pub task: TaskId,
+    /// Its job.
+    pub job: JobId,
+    /// What its count of requests rests on.
+    pub basis: Basis,
+    /// The first fleet second of which records may still be held back, waiting to be paired.
+    pub settled: u64,
+    /// The share of its requests that its sampler records.
+    pub share: f32,
+    /// How its spans are arriving.
+    pub flow: Flow,
+    /// How many requests' spans its SDK holds before it drops any.
+    pub queue: u64,
+}
+
 #[derive(Debug, Default)]
-pub struct Deltas {
+struct Task {
+    exporter: Exporter,
+    /// Seconds that can be vouched for once they have settled, by its exporter and by its ports.
+    exported: Vec<Pending>,
+    watched: Vec<(u64, JobId)>,
+}
+
+/// Holds records until their window closes, so that each is sent exactly once.
+#[derive(Debug, Default)]
+pub(crate) struct Deltas {
     unsent: BTreeMap<(u64, JobId), JobWindow>,
-    exporters: BTreeMap<TaskId, Exporter>,
+    tasks: BTreeMap<TaskId, Task>,
     closed: u64,
 }
 
 impl Deltas {
-    /// Adds spans of a task of `job`.
-    pub fn add(&mut self, now: Mono, task: TaskId, job: JobId, piece: &Piece) {
-        let exporter = self.exporters.entry(task).or_default();
-        exporter.hear(piece.second, piece.spans.count(), now.since(piece.at), self.closed);
-        self.window(piece.second, job).series.add_both(&piece.spans);
+    /// Adds records of a task of `job`.
+    pub fn add(&mut self, now: Mono, task: TaskId, job: JobId, records: &Records) {
+        for piece in records.by_span.iter().chain(&records.other_spans) {
+            let exporter = &mut self.tasks.entry(task).or_default().exporter;
+            exporter.hear(piece.second, piece.spans.count(), now.since(piece.at), self.closed);
+        }
+        for piece in &records.by_span {
+            self.window(piece.second, job).series.add_both(&piece.spans);
+        }
+        for piece in &records.other_spans {
+            self.window(piece.second, job).series.add_spans(&piece.spans);
+        }
+        for piece in &records.at_port {
+            self.window(piece.second, job).series.add_requests(&piece.spans, Source::Port);
+        }
     }
 
     /// The task has a new process, whose spans say nothing of those that an earlier one held.
     pub fn started(&mut self, task: TaskId) {
-        if let Some(exporter) = self.exporters.get_mut(&task) {
-            exporter.lose_backlog();
+        if let Some(task) = self.tasks.get_mut(&task) {
+            task.exporter.lose_backlog();
         }
     }
 
@@ -41,34 +93,53 @@ impl Deltas {
         self.unsent.entry((second, job)).or_insert_with(|| JobWindow::empty(job, second))
     }
 
-    /// Takes every span, and closes no window.
+    /// Takes every record, and closes no window.
     pub fn take_all(&mut self) -> Vec<JobWindow> {
         std::mem::take(&mut self.unsent).into_values().collect()
     }
 
-    /// Takes the window `second`, and any late spans and coverage of earlier ones. `senders` has each
-    /// task that ran in it.
+    /// Takes the window `second`, and any late records and coverage of earlier ones. `senders` has
+    /// each task that ran in it.
     pub fn close(
         &mut self,
         second: u64,
         senders: impl IntoIterator<Item = Sender>,
     ) -> Vec<JobWindow> {
         self.closed = second;
-        let (mut before, mut vouched) = (std::mem::take(&mut self.exporters), Vec::new());
+        let mut before = std::mem::take(&mut self.tasks);
         for sender in senders {
             self.window(second, sender.job).tasks += 1;
-            let mut exporter = before.remove(&sender.task).unwrap_or_default();
-            vouched.extend(exporter.close(second, sender));
-            self.exporters.insert(sender.task, exporter);
+            let mut task = before.remove(&sender.task).unwrap_or_default();
+            task.exported.extend(task.exporter.close(second, sender));
+            // Later seconds are from before a step back of fleet time.
+            task.watched.retain(|&(earlier, _)| earlier < second);
+            if let Basis::Port { since } = sender.basis {
+                task.watched.push((second, sender.job));
+                task.watched.retain(|&(second, _)| second >= since);
+            } else if sender.basis == Basis::Neither {
+                task.watched.clear();
+            }
+            self.vouch(&mut task, sender.settled);
+            self.tasks.insert(sender.task, task);
         }
-        vouched.extend(before.into_values().flat_map(Exporter::end));
-        for Pending { second, job, share, .. } in vouched.into_iter().filter(|it| it.share > 0.0) {
-            let window = self.window(second, job);
-            window.measured += share;
-            window.spans_measured += share;
+        for mut ended in before.into_values() {
+            ended.exported.extend(std::mem::take(&mut ended.exporter).end());
+            self.vouch(&mut ended, u64::MAX);
         }
         let later = self.unsent.split_off(&(second + 1, JobId(0)));
         std::mem::replace(&mut self.unsent, later).into_values().collect()
+    }
+
+    fn vouch(&mut self, task: &mut Task, settled: u64) {
+        for (second, job) in task.watched.extract_if(.., |(second, _)| *second < settled) {
+            self.window(second, job).measured += 1.0;
+        }
+        let exported = task.exported.extract_if(.., |one| one.second < settled);
+        for Pending { second, job, share, by_spans, .. } in exported.filter(|one| one.share > 0.0) {
+            let window = self.window(second, job);
+            window.measured += if by_spans { share } else { 0.0 };
+            window.spans_measured += share;
+        }
     }
 }
 
@@ -76,14 +147,25 @@ impl Deltas {
 mod tests {
     use std::time::Duration;
 
+    use tailbound_requests::Piece;
     use tailbound_sketch::Recorder;
 
     use super::*;
-    use crate::Flow;
 
     const FIRST: u64 = 1000;
-    const SENDER: Sender =
-        Sender { task: TaskId(1), job: JobId(1), share: 1.0, flow: Flow::Timely, queue: 200 };
+    const SENDER: Sender = Sender {
+        task: TaskId(1),
+        job: JobId(1),
+        basis: Basis::Spans,
+        settled: u64::MAX,
+        share: 1.0,
+        flow: Flow::Timely,
+        queue: 200,
+    };
+
+    fn of_span(piece: Piece) -> Records {
+        Records { by_span: vec![piece], ..Records::default() }
+    }
 
     /// A task ends a span every tenth of a second for 20 s, and exports at the tenths that `exports`
     /// picks. Checks that no window grows once it is covered, and returns how many closes each waited.
@@ -96,7 +178,7 @@ mod tests {
             held.extend((tenth < 200).then_some(second));
             for second in held.extract_if(.., |_| exports(tenth)) {
                 let piece = Piece { second, at: Mono(0), spans: recorder.summary() };
-                deltas.add(Mono(0), TaskId(1), JobId(1), &piece);
+                deltas.add(Mono(0), TaskId(1), JobId(1), &of_span(piece));
             }
             if tenth % 10 == 2 && second > FIRST {
                 for window in deltas.close(second - 1, [SENDER]) {
@@ -147,7 +229,7 @@ mod tests {
             } else {
                 for end in held.drain(..) {
                     let piece = Piece { second: end / 10, at: at(end), spans: recorder.summary() };
-                    deltas.add(at(tenth), TaskId(1), JobId(1), &piece);
+                    deltas.add(at(tenth), TaskId(1), JobId(1), &of_span(piece));
                 }
             }
             if tenth % 10 == 2 && tenth > 10 {
@@ -193,7 +275,7 @@ mod tests {
             }
             if !late {
                 let piece = Piece { second, at: Mono(0), spans: recorder.summary() };
-                deltas.add(Mono(0), TaskId(1), JobId(1), &piece);
+                deltas.add(Mono(0), TaskId(1), JobId(1), &of_span(piece));
             }
             let flow = if late { Flow::Late } else { Flow::Timely };
             let windows = deltas.close(second, [Sender { flow, ..SENDER }]);
@@ -211,5 +293,19 @@ mod tests {
             assert!(uncovered(resumes, Flow::Silent, 200, Vec::clear) > 0);
             assert!(uncovered(resumes, Flow::Broken, 200, |held| held.truncate(3)) > 0);
         }
+    }
+
+    #[test]
+    fn a_port_vouches_for_a_second_once_it_has_settled_unless_packets_were_lost() {
+        let (mut deltas, mut covered) = (Deltas::default(), Vec::new());
+        for second in 10..20 {
+            let basis = Basis::Port { since: if second < 15 { 0 } else { 17 } };
+            let sender = Sender { basis, settled: second, flow: Flow::Silent, ..SENDER };
+            for window in deltas.close(second, [sender]) {
+                assert_eq!(window.spans_measured, 0.0);
+                covered.extend((window.measured == 1.0).then_some((window.second, second)));
+            }
+        }
+        assert_eq!(covered, [(10, 11), (11, 12), (12, 13), (13, 14), (17, 18), (18, 19)]);
     }
 }

@@ -5,7 +5,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_model::{JobId, TaskId};
+use tailbound_model::JobId;
+
+use crate::{Basis, Sender};
 
 /// A task that is not known to be late is waited for this many seconds at most.
 const PATIENCE: u64 = 3;
@@ -26,27 +28,14 @@ pub enum Flow {
     Broken,
 }
 
-/// A measured task, as a window closes.
-#[derive(Clone, Copy, Debug)]
-pub struct Sender {
-    /// The task.
-    pub task: TaskId,
-    /// Its job.
-    pub job: JobId,
-    /// The share of its requests that its sampler records.
-    pub share: f32,
-    /// How its spans are arriving.
-    pub flow: Flow,
-    /// How many requests' spans its SDK holds before it drops any.
-    pub queue: u64,
-}
-
 /// A closed second that is not vouched for yet, with the worst that was seen while it waited.
 #[derive(Debug)]
 pub(crate) struct Pending {
     pub second: u64,
     pub job: JobId,
     pub share: f32,
+    /// Whether its requests rest on its spans.
+    pub by_spans: bool,
     flow: Flow,
 }
 
@@ -86,7 +75,7 @@ impl Exporter {
         let mut pending = std::mem::take(&mut self.pending);
         // Later seconds are from before a step back of fleet time.
         pending.retain(|one| one.second < second && second <= one.second + MEMORY);
-        pending.push(Pending { second, job, share, flow });
+        pending.push(Pending { second, job, share, flow, by_spans: sender.basis == Basis::Spans });
         for one in &mut pending {
             (one.share, one.flow) = (one.share.min(share), one.flow.max(flow));
         }

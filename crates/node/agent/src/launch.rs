@@ -111,6 +111,9 @@ impl Launcher {
             ("TAILBOUND_CPU", assignment.cpu.cores().max(0.001).to_string()),
         ];
         let owned = |(name, value): &(&str, &str)| (name.to_string(), value.to_string());
+        // The `OTEL_*` variables have been weighed against the secrets too.
+        let mut secrets = assignment.secrets.clone();
+        secrets.retain(|name, _| tracing.iter().all(|(set, _)| set != name));
         let settings = template.env.clone().into_iter().chain(tracing);
         // Later entries win.
         let plain = (defaults.iter().map(owned))
@@ -118,7 +121,7 @@ impl Launcher {
             .chain(settings.map(|(name, value)| (name, expand(&value, &given))))
             .chain(given.clone());
         let plain = plain.map(|(name, value)| (name, Secret::new(value)));
-        let environment = plain.chain(assignment.secrets.clone()).collect();
+        let environment = plain.chain(secrets).collect();
 
         let mut command: Vec<String> =
             template.command.iter().map(|word| expand(word, &given)).collect();

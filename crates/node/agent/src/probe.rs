@@ -1,61 +1,92 @@
 //! Runs health checks.
 
-use std::{error::Error, io};
+use std::{error::Error, io, net::SocketAddr};
 
+use http::{Request, Uri, header};
+use http_body_util::{BodyExt, Empty};
+use hyper_util::rt::TokioIo;
+use rustix::net::sockopt;
+use tailbound_ingest::{CHECK_AGENT, check_traceparent};
 use tailbound_lifecycle::Reply;
 use tailbound_model::{Check, Probe};
-use tailbound_transport::https;
-use tokio::net::TcpStream;
+use tailbound_requests::CHECK_HOP_LIMIT;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
 /// Asks tasks at the address where routers will look for them.
 #[derive(Clone)]
 pub struct Prober {
     /// As it is written in a URL.
     host: String,
-    http: reqwest::Client,
 }
 
 impl Prober {
-    pub fn new(address: &str) -> anyhow::Result<Self> {
-        let host = if address.contains(':') { format!("[{address}]") } else { address.into() };
-        // A kept connection would occupy a single-threaded service, and hide a closed port.
-        let http = https::client(None)?
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .pool_max_idle_per_host(0)
-            .user_agent("tailbound-check");
-        Ok(Self { host, http: http.build()? })
+    pub fn new(address: &str) -> Self {
+        Self { host: if address.contains(':') { format!("[{address}]") } else { address.into() } }
     }
 
     pub async fn ask(&self, port: u16, check: &Check) -> Reply {
-        let address = format!("{}:{port}", self.host);
         let asked = async {
-            let Probe::Http(path) = &check.probe else {
-                return TcpStream::connect(&address)
-                    .await
-                    .map_or_else(|e| failure(&e), |_| Reply::Passed);
-            };
-            let url = format!("http://{address}/{}", path.strip_prefix('/').unwrap_or(path));
-            let request = self.http.get(url).header("connection", "close");
-            match request.header("traceparent", tailbound_ingest::check_traceparent()).send().await
-            {
-                Ok(mut response) => {
-                    // Closing with the body unread would reset the connection under the service.
-                    let _ = response.chunk().await;
-                    match response.status().as_u16() {
-                        200..400 => Reply::Passed,
-                        status => Reply::Failed(format!("GET {path} answered {status}")),
-                    }
-                }
-                Err(error) => failure(&error),
-            }
+            let address = format!("{}:{port}", self.host);
+            // A kept connection would occupy a single-threaded service, and hide a closed port.
+            let stream = connect(&address).await?;
+            let Probe::Http(path) = &check.probe else { return Ok(Reply::Passed) };
+            anyhow::Ok(match get(stream, &address, path).await? {
+                200..400 => Reply::Passed,
+                status => Reply::Failed(format!("GET {path} answered {status}")),
+            })
         };
-        tokio::time::timeout(check.timeout, asked).await.unwrap_or(Reply::TimedOut)
+        let answer = tokio::time::timeout(check.timeout, asked).await;
+        answer.map_or(Reply::TimedOut, |answer| {
+            answer.unwrap_or_else(|error| failure(error.root_cause()))
+        })
     }
 }
 
-fn failure(error: &(dyn Error + 'static)) -> Reply {
-    let root = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+/// Connects with the hop limit that keeps a check from being counted as a request.
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in lookup_host(address).await? {
+        let socket = if let SocketAddr::V4(_) = address {
+            let socket = TcpSocket::new_v4()?;
+            sockopt::set_ip_ttl(&socket, CHECK_HOP_LIMIT.into()).map(|()| socket)?
+        } else {
+            let socket = TcpSocket::new_v6()?;
+            sockopt::set_ipv6_unicast_hops(&socket, Some(CHECK_HOP_LIMIT)).map(|()| socket)?
+        };
+        outcome = socket.connect(address).await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
+}
+
+async fn get(stream: TcpStream, address: &str, path: &str) -> anyhow::Result<u16> {
+    let url = reqwest::Url::parse(&format!(
+        "http://{address}/{}",
+        path.strip_prefix('/').unwrap_or(path)
+    ))?;
+    let target =
+        url.as_str().parse::<Uri>()?.path_and_query().map_or("/".into(), ToString::to_string);
+    let request = Request::get(target)
+        .header(header::HOST, address)
+        .header(header::ACCEPT, "*/*")
+        .header(header::CONNECTION, "close")
+        .header(header::USER_AGENT, CHECK_AGENT)
+        .header("traceparent", check_traceparent())
+        .body(Empty::<&[u8]>::new())?;
+    let (mut sender, connection) =
+        hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    let exchange = async move {
+        let mut response = sender.send_request(request).await?;
+        // Closing with the body unread would reset the connection under the service.
+        let _ = response.frame().await;
+        Ok(response.status().as_u16())
+    };
+    tokio::join!(exchange, connection).0
+}
+
+fn failure(root: &(dyn Error + 'static)) -> Reply {
     match root.downcast_ref::<io::Error>().map(io::Error::kind) {
         Some(io::ErrorKind::ConnectionRefused) => Reply::Refused,
         _ => Reply::Failed(root.to_string()),

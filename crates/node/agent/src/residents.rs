@@ -359,7 +359,10 @@ impl Resident {
             job_name: assignment.job_name.clone(),
             template: assignment.template.clone(),
             token: self.record.token.expose().into(),
-            port: self.record.ports.as_ref().map_or(0, |ports| ports.main),
+            ports: (self.record.ports.iter())
+                .flat_map(|ports| ports.named.values().copied().chain([ports.main]))
+                .collect(),
+            secrets: assignment.secrets.clone(),
             started,
             job_is_new,
         })

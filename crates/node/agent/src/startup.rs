@@ -114,7 +114,7 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
     if let Some(address) = options.metrics {
         metrics.serve(address, guard.clone(), uplink.clone()).await?;
     }
-    let prober = Prober::new(&launcher.address)?;
+    let prober = Prober::new(&launcher.address);
     let residents = Residents::recover(folder.clone(), isolation, guard.clone(), launcher, volumes);
     let parts = Parts { folder, lifecycle, residents, guard, uplink, prober, metrics };
     supervisor::run(parts, evictions).await

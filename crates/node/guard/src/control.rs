@@ -11,8 +11,9 @@ use std::{
 use parking_lot::Mutex;
 use tailbound_controller::{Controller, Guaranteed, Limits, TICK};
 use tailbound_hierarchy::{FloorOrder, Uplink};
-use tailbound_isolation::Isolation;
-use tailbound_model::{HostName, Incarnation, JobId, Mono};
+use tailbound_isolation::{Isolation, Tap};
+use tailbound_model::{HostName, Incarnation, JobId, Mono, TaskId};
+use tailbound_requests::Clocks;
 use tailbound_transport::clock;
 use tailbound_wire::{Notice, NoticeKind};
 use tokio::sync::broadcast::{self, error::TryRecvError};
@@ -25,6 +26,7 @@ use crate::{
     knobs::Knobs,
     reporter::Reporter,
     sensors::Sensors,
+    spans::clocks,
     speeds::{self, Speeds},
 };
 
@@ -40,6 +42,8 @@ pub(crate) struct Control {
     uplink: Uplink,
     controller: Controller,
     sensors: Sensors,
+    /// Each committed task, and whether it is on trial.
+    committed: BTreeMap<TaskId, (Option<Watched>, bool)>,
     reporter: Reporter,
     knobs: BTreeMap<JobId, Knobs>,
     freezer: Freezer,
@@ -77,7 +81,8 @@ impl Control {
             freezer,
             earlier_speeds: if adopting { speeds::load(&speeds) } else { Speeds::new() },
             chores: Chores::start(isolation.clone(), speeds)?,
-            sensors: Sensors::new(isolation.clone()),
+            sensors: Sensors::new(isolation.clone())?,
+            committed: BTreeMap::new(),
             reporter: Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now),
             knobs: BTreeMap::new(),
             adopting,
@@ -123,32 +128,64 @@ impl Control {
     }
 
     fn handle(&mut self, command: Command) {
-        let now = clock::now();
+        let clocks = clocks(self.uplink.clock());
+        let now = clocks.now;
         match command {
             Command::Watch(task, spans) => {
-                self.watch(now, &task);
-                self.reporter.started(task.key.task);
-                self.sensors.add(task, *spans);
+                let on_trial = self.committed.get(&task.key.task).is_some_and(|(_, on)| *on);
+                if !on_trial {
+                    self.watch(now, &task);
+                }
+                self.sensors.add(clocks, &task, *spans, on_trial);
+                if task.key.committed {
+                    self.committed.insert(task.key.task, (Some(task), on_trial));
+                }
             }
+            Command::OnTrial(task, on) => self.set_on_trial(clocks, task, on),
             Command::AdoptedAll => (self.adopting, self.earlier_speeds) = (false, Speeds::new()),
             Command::TakeOver => self.undo_keeper(),
             Command::Stopping(task) => self.controller.stopping(task),
             Command::Forget(task) => {
                 self.controller.remove(now, task);
-                self.sensors.remove(task);
+                self.sensors.remove(clocks, task);
+                self.reporter.windows.forget(task);
+                self.committed.remove(&task);
                 self.knobs.values_mut().for_each(|knobs| knobs.remove(task));
             }
             Command::SendLastSpans(done) => {
+                // The kernel holds the last packets back for a moment.
+                std::thread::sleep(2 * Tap::DELAY);
+                self.sensors.flush(crate::spans::clocks(self.uplink.clock()));
                 self.tick();
                 self.reporter.send_last_spans();
                 let _gave_up = done.send(());
             }
-            Command::Applied(version) => self.reporter.applied(now, version),
+            Command::Applied(version) => self.reporter.windows.applied(now, version),
+        }
+    }
+
+    fn set_on_trial(&mut self, clocks: Clocks, task: TaskId, on: bool) {
+        let (watched, on_trial) = self.committed.entry(task).or_default();
+        let changed = std::mem::replace(on_trial, on) != on;
+        match watched.clone().filter(|_| changed) {
+            Some(_) if on => {
+                self.controller.remove(clocks.now, task);
+                self.sensors.ignore(clocks, task);
+                self.reporter.windows.forget(task);
+            }
+            Some(watched) => {
+                self.watch(clocks.now, &watched);
+                self.sensors.measure(clocks.now, &watched, None);
+            }
+            None => {}
         }
     }
 
     fn watch(&mut self, now: Mono, watched: &Watched) {
         let Watched { key, job_name, template, started, job_is_new, .. } = watched;
+        if key.committed {
+            self.reporter.windows.watch(key.task, *started);
+        }
         if let Some(promise) = &template.promise {
             let targets = promise.targets.clone();
             let spec = Guaranteed {
@@ -187,9 +224,11 @@ impl Control {
             }
         }
         let fleet = self.uplink.clock();
-        let mut reading = self
-            .sensors
-            .read(now, elapsed, |task, job, piece| self.reporter.add(now, task, job, piece));
+        self.reporter.windows.tick(now);
+        let mut reading = self.sensors.read(fleet, (now, elapsed), |task, records, busy| {
+            self.reporter.add(task, records, busy)
+        });
+        self.reporter.mark_unmeasured(&mut reading);
         reading.window_start = fleet.start_of(fleet.second(now));
         let decision = self.controller.tick(now, reading);
         self.actuate(&decision.limits);
@@ -213,10 +252,11 @@ impl Control {
             if !self.adopting {
                 self.chores.save(self.controller.speeds());
             }
-            self.reporter.send_digest(now, measured, &self.controller, &self.sensors);
+            self.reporter.send_digest(now, measured, &self.controller, &mut self.sensors);
         }
-        let (health, with_spans) =
-            (self.controller.health(), self.controller.with_spans().collect());
+        let with_spans =
+            self.committed.keys().filter(|&&task| self.reporter.windows.has_spans(task));
+        let (health, with_spans) = (self.controller.health(), with_spans.copied().collect());
         let unapplied_limits = self.knobs.values().map(Knobs::unapplied).sum::<usize>()
             + self.freezer.unapplied()
             + usize::from(self.chores.is_link_failing());

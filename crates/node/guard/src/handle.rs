@@ -1,7 +1,7 @@
 //! The agent's handle on the guard.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
     net::SocketAddr,
     path::PathBuf,
@@ -15,7 +15,7 @@ use tailbound_controller::{Health, TICK};
 use tailbound_hierarchy::Uplink;
 use tailbound_ingest::{Receiver, TaskEnv, task_env};
 use tailbound_isolation::{Isolation, TaskKey};
-use tailbound_model::{HostName, Incarnation, JobName, Mono, TaskId, Template, Version};
+use tailbound_model::{HostName, Incarnation, JobName, Mono, Secret, TaskId, Template, Version};
 use tailbound_transport::clock;
 use tailbound_wire::Throttle;
 
@@ -63,8 +63,10 @@ pub struct Watched {
     pub template: Arc<Template>,
     /// What its exports name it by.
     pub token: String,
-    /// Where it listens.
-    pub port: u16,
+    /// Its declared ports.
+    pub ports: Vec<u16>,
+    /// The variables that it gets from secrets.
+    pub secrets: BTreeMap<String, Secret>,
     /// When its process started.
     pub started: Mono,
     /// Whether its job's group was made for this start, and so has no limits left over.
@@ -97,12 +99,15 @@ pub struct Stats {
     pub forwarded_exports: u64,
     /// Exports that were meant for the user's collector and never got there.
     pub unforwarded_exports: u64,
+    /// Packets at committed tasks' ports that the agent had no room for.
+    pub lost_packets: u64,
     /// The time that the control thread has spent working.
     pub busy: Duration,
 }
 
 pub(crate) enum Command {
     Watch(Watched, Box<Spans>),
+    OnTrial(TaskId, bool),
     AdoptedAll,
     TakeOver,
     Stopping(TaskId),
@@ -170,10 +175,19 @@ impl Guard {
             host: &self.host,
             measured: task.template.promise.is_some(),
         };
-        let env = task_env(&env, &task.template.env);
-        let spans = Spans::register(&self.receiver, &task, self.uplink.clone());
+        let mut settings = task.template.env.clone();
+        settings
+            .extend(task.secrets.iter().map(|(name, value)| (name.clone(), value.expose().into())));
+        let env = task_env(&env, &settings);
+        let spans = Spans::register(&self.receiver, &task, &settings, self.uplink.clone());
         self.send(Command::Watch(task, Box::new(spans)));
         env
+    }
+
+    /// Says whether a committed task is being load-tested. Meanwhile it is neither measured nor
+    /// protected, and its exports count nowhere. Afterwards it starts afresh.
+    pub fn set_on_trial(&self, task: TaskId, on: bool) {
+        self.send(Command::OnTrial(task, on));
     }
 
     /// Says that every task of an earlier agent is watched, so an unknown token is now an error.

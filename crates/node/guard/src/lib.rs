@@ -1,16 +1,20 @@
 //! Measures a host's tasks and protects the guaranteed ones.
 //!
 //! ```text
-//!   receiver thread:  OTLP --> spans --> one intake per task
-//!                                              |
-//!   control thread:   packets, counters --> Controller --> knobs
-//!                                              +--> digests, sketches and notices --> uplink
+//!   receiver thread:  OTLP --> spans ---------+
+//!   tap thread:       packets --> exchanges --+
+//!   census thread:    sockets --> queues -----+
+//!                                             |
+//!   control thread:   counters, records --> Controller --> knobs
+//!                                             +--> digests, sketches and notices --> uplink
 //! ```
 //!
-//! The control thread takes an intake's contents by swapping them out, and pairs only a bounded
-//! number of spans with packets, so a flood cannot delay it. It never waits for the agent or the network. Every decision is made
-//! in `tailbound-controller`.
+//! The control thread swaps out what the others have gathered, and pairs only a bounded number of
+//! spans with exchanges, so a flood cannot delay it. It never waits for the agent or the network.
+//! `tailbound-requests` makes the records, `tailbound-coverage` vouches for them, and
+//! `tailbound-controller` decides what to throttle.
 
+mod census;
 mod chores;
 mod control;
 mod freezer;
@@ -20,6 +24,7 @@ mod meters;
 mod network;
 mod reporter;
 mod sensors;
+mod service;
 mod spans;
 mod speeds;
 mod standby;
@@ -27,3 +32,4 @@ mod timing;
 
 pub use handle::{Config, Eviction, Guard, Stats, Ticked, Watched};
 pub use standby::Standby;
+pub use timing::Timing;

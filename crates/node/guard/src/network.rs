@@ -1,41 +1,32 @@
 //! Sampling the queues that spans miss, and what each job sends.
 //!
-//! Listing every connection costs the kernel a walk over its whole hash table, so that is done about
-//! once a second, and sooner only when connections wait to be accepted or packets for a link. In
-//! between, a few sockets of each task are looked up by name.
+//! A census of the sockets comes about once a second, and sooner only when connections wait to be
+//! accepted or packets for a link. In between, a few sockets of each task are looked up by name.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use tailbound_isolation::{Qdiscs, Socket, SocketId, Sockets};
-use tailbound_model::Mono;
 use tailbound_requests::{AcceptQueue, CLOSE_WAIT, LinkQueue};
+
+use crate::census::Census;
 
 /// The sockets of one task or job that are looked up at each tick.
 const FOLLOWED: usize = 6;
-const CENSUS_EVERY: Duration = Duration::from_secs(1);
-/// Listings may take one part in this many of the time.
-const CENSUS_THRIFT: u32 = 50;
+/// A connection that has had data within this long is in use.
+const ACTIVE: Duration = Duration::from_secs(1);
 /// Data that has lain unread for this long on an accepted connection is not a request in a queue.
 const ABANDONED: Duration = Duration::from_secs(10);
 /// Once a request has waited this share of its limit, connections are listed more often for a while.
 const WARY_WAIT: f64 = 0.5;
 const WARY_TICKS: u8 = 100;
 
-/// Every TCP socket at one moment.
-pub(crate) struct Census {
-    listeners: Vec<Socket>,
-    connections: Vec<Socket>,
-}
-
 pub(crate) struct Network {
     sockets: Option<Sockets>,
     qdiscs: Option<Qdiscs>,
-    last_census: Mono,
-    census_cost: Duration,
     links: BTreeMap<u32, LinkQueue>,
 }
 
@@ -46,29 +37,8 @@ impl Network {
         Self {
             sockets: Sockets::open().inspect_err(warn).ok(),
             qdiscs: Qdiscs::open().inspect_err(warn).ok(),
-            last_census: Mono(0),
-            census_cost: Duration::ZERO,
             links: BTreeMap::new(),
         }
-    }
-
-    /// Lists the sockets if that is due, or `urgent` and affordable. The connections are left out
-    /// unless the listeners show that they are `wanted`.
-    pub fn census(
-        &mut self,
-        now: Mono,
-        urgent: bool,
-        wanted: impl FnOnce(&[Socket]) -> bool,
-    ) -> Option<Census> {
-        let affordable = CENSUS_EVERY.min(self.census_cost * CENSUS_THRIFT);
-        if now.since(self.last_census) < if urgent { affordable } else { CENSUS_EVERY } {
-            return None;
-        }
-        let (sockets, began) = (self.sockets.as_mut()?, Instant::now());
-        let listeners = sockets.listeners().ok()?;
-        let connections = if wanted(&listeners) { sockets.connections().ok()? } else { Vec::new() };
-        (self.last_census, self.census_cost) = (now, began.elapsed());
-        Some(Census { listeners, connections })
     }
 
     /// How long a packet of committed work waits for the slowest link.
@@ -114,25 +84,27 @@ impl Connections {
         let sent = seen.iter().map(growth).sum();
         if listed {
             seen.sort_by_cached_key(|socket| Reverse((socket.unread > 0, growth(socket))));
-            self.sent.clear();
             self.primed = true;
         }
-        self.sent.extend(seen.iter().map(|socket| (socket.id, socket.sent)));
+        // A census is a little older than the last look at the followed sockets.
+        let most =
+            |socket: &Socket| socket.sent.max(self.sent.get(&socket.id).copied().unwrap_or(0));
+        let totals: Vec<_> = seen.iter().map(|socket| (socket.id, most(socket))).collect();
+        if listed {
+            self.sent.clear();
+        }
+        self.sent.extend(totals);
         self.followed = seen.iter().take(FOLLOWED).map(|socket| socket.id).collect();
         (sent, seen)
     }
 
-    /// The bytes sent since the last call by a job whose sockets have these `inodes`.
-    pub fn sent_by(&mut self, network: &mut Network, census: Option<(&Census, &[u32])>) -> u64 {
-        let own = census.map(|(census, inodes)| {
-            let own = census.connections.iter().filter(|s| inodes.binary_search(&s.inode).is_ok());
-            own.copied().collect()
-        });
-        self.sample(network, own).0
+    /// The bytes sent since the last call by a job, of which a census may have found `all` sockets.
+    pub fn sent_by(&mut self, network: &mut Network, all: Option<Vec<Socket>>) -> u64 {
+        self.sample(network, all).0
     }
 }
 
-/// The queues at one guaranteed task's port.
+/// The queues at one committed task's ports.
 #[derive(Default)]
 pub(crate) struct Port {
     connections: Connections,
@@ -172,10 +144,6 @@ impl Port {
         self.unaccepted > 0
     }
 
-    pub fn is_listening(&self) -> bool {
-        !self.listeners.is_empty()
-    }
-
     /// Whether a request was lately slow, so that a census should look for overdue ones.
     pub fn is_wary(&self) -> bool {
         self.wary_ticks > 0
@@ -185,15 +153,16 @@ impl Port {
     pub fn sample(
         &mut self,
         network: &mut Network,
-        port: u16,
+        ports: &[u16],
         census: Option<&Census>,
         limit: Option<Duration>,
     ) -> PortSample {
         let at_port = |sockets: &[Socket]| -> Vec<Socket> {
-            sockets.iter().filter(|socket| socket.port == port).copied().collect()
+            sockets.iter().filter(|socket| ports.contains(&socket.port)).copied().collect()
         };
-        let (sent, seen) =
-            self.connections.sample(network, census.map(|c| at_port(&c.connections)));
+        let census =
+            census.and_then(|census| Some((&census.listeners, census.connections.as_ref()?)));
+        let (sent, seen) = self.connections.sample(network, census.map(|(_, all)| at_port(all)));
         let oldest = |counts: fn(&Socket) -> bool| {
             let waiting = seen.iter().filter(|socket| socket.unread > 0 && counts(socket));
             waiting.map(|socket| socket.since_received).max().unwrap_or_default()
@@ -203,8 +172,8 @@ impl Port {
         let reply = seen.iter().filter(|socket| socket.sending).map(|s| s.since_received).max();
 
         let mut head = Duration::ZERO;
-        if let Some(census) = census {
-            let listeners = at_port(&census.listeners);
+        if let Some((listeners, _)) = census {
+            let listeners = at_port(listeners);
             let places: u32 = listeners.iter().map(|listener| listener.unread).sum();
             self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
             self.sending = reply.is_some();
@@ -218,7 +187,7 @@ impl Port {
             sent,
             wait: unread.max(unaccepted),
             reply: reply.map(|age| age.saturating_sub(Sockets::resolution() / 2)),
-            active: seen.iter().any(|socket| socket.since_received < CENSUS_EVERY),
+            active: seen.iter().any(|socket| socket.since_received < ACTIVE),
             overdue: self.count_overdue(&seen, census.is_some(), limit),
         }
     }

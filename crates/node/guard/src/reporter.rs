@@ -1,33 +1,48 @@
-//! Sending digests and sketches up the hierarchy.
+//! Sending digests and sketches up the hierarchy. `tailbound-coverage` decides what they vouch for.
 
-use std::collections::VecDeque;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use tailbound_controller::{BRIEF_PAUSE, Controller, GRACE};
-use tailbound_coverage::{Deltas, Flow, Sender};
+use tailbound_controller::{Controller, GRACE, Reading};
+use tailbound_coverage::{Basis, Flow, Sender};
 use tailbound_hierarchy::{FleetTime, Uplink};
 use tailbound_isolation::Isolation;
-use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, TaskId, Version, WINDOW};
-use tailbound_requests::Piece;
-use tailbound_wire::Digest;
+use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, TaskId};
+use tailbound_requests::Records;
+use tailbound_wire::{Caveat, Digest, Doubt, Remark, Resident, Tail};
 
-use crate::{Stats, meters::Growth, sensors::Sensors};
+use crate::{
+    Stats,
+    meters::Growth,
+    sensors::{Sensors, Standing},
+};
 
-/// After a pause or a step of the fleet's clock, at most this many missed windows are closed.
-const MAX_CATCH_UP: u64 = 60;
+/// What a request may spend outside its span without any sample of the sockets showing it.
+const UNSEEN: Duration = Duration::from_millis(2);
+/// The most remarks in one digest.
+const MAX_REMARKS: usize = 64;
+
+/// What the latest review of a promised task found.
+struct Finding {
+    doubt: Option<Doubt>,
+    /// Whether its requests are known without its spans.
+    at_port: bool,
+    /// If a tail of this share of its target may be over it unseen.
+    too_close: Option<f32>,
+    /// The doubt if it is busy and sends no spans.
+    if_silent: Doubt,
+}
 
 pub(crate) struct Reporter {
     host: HostName,
     incarnation: Incarnation,
     isolation: Isolation,
     uplink: Uplink,
-    deltas: Deltas,
-    /// The first fleet second that has not been closed.
-    open: u64,
-    /// Whether the receiver has closed, so that no further window can be complete.
-    finished: bool,
-    /// The assignment that the last digest reflected, and those applied since, with their times.
-    reflects: Version,
-    applied: VecDeque<(Mono, Version)>,
+    pub windows: tailbound_coverage::Reporter,
+    findings: BTreeMap<TaskId, Finding>,
+    remarks: BTreeSet<Remark>,
     /// The CPU time of committed work, of best-effort work and of idleness.
     cpu: [Growth; 3],
     cpu_read: Mono,
@@ -47,12 +62,10 @@ impl Reporter {
             host,
             incarnation,
             isolation,
-            open: uplink.clock().second(now),
-            finished: false,
+            windows: tailbound_coverage::Reporter::new(now, uplink.clock().second(now)),
             uplink,
-            deltas: Deltas::default(),
-            reflects: Version::default(),
-            applied: VecDeque::new(),
+            findings: BTreeMap::new(),
+            remarks: BTreeSet::new(),
             cpu: Default::default(),
             cpu_read: now,
             totals: Stats::default(),
@@ -61,17 +74,24 @@ impl Reporter {
         reporter
     }
 
-    pub fn applied(&mut self, now: Mono, version: Version) {
-        self.applied.push_back((now, version));
+    pub fn add(&mut self, task: (TaskId, JobId), records: &Records, busy: bool) {
+        let spans = records.by_span.iter().chain(&records.other_spans);
+        self.totals.spans += spans.map(|piece| piece.spans.count()).sum::<u64>();
+        self.windows.add(task, records, busy);
     }
 
-    pub fn add(&mut self, now: Mono, task: TaskId, job: JobId, piece: &Piece) {
-        self.totals.spans += piece.spans.count();
-        self.deltas.add(now, task, job, piece);
+    /// Says which of the tasks have requests that are not being counted, or not in time.
+    pub fn mark_unmeasured(&self, reading: &mut Reading) {
+        for (&task, service) in &mut reading.services {
+            service.unmeasured = self.is_unmeasured(task);
+        }
     }
 
-    pub fn started(&mut self, task: TaskId) {
-        self.deltas.started(task);
+    fn is_unmeasured(&self, task: TaskId) -> bool {
+        self.findings.get(&task).is_some_and(|finding| {
+            finding.doubt.is_some_and(Doubt::is_blind)
+                || (!finding.at_port && self.windows.flow(task) != Flow::Timely)
+        })
     }
 
     /// Sends the sketches of each window that is due.
@@ -82,41 +102,30 @@ impl Reporter {
         controller: &mut Controller,
         sensors: &mut Sensors,
     ) {
-        let open = fleet.second(now - GRACE);
-        // If the fleet's clock stepped far back, start again from there.
-        if self.open > open + MAX_CATCH_UP {
-            self.open = open;
-        }
-        if self.open >= open || self.finished {
-            return;
-        }
-        let mut senders = Vec::new();
-        for (task, job, review) in sensors.review(&mut self.totals) {
-            let flow = controller.flow(task);
-            let flow = if review.rejected && flow != Flow::Timely { Flow::Broken } else { flow };
-            senders.push(Sender { task, job, share: review.coverage, flow, queue: review.queue });
-            if let Some(complaint) = review.complaint {
-                controller.complain(now, task, &complaint);
-            }
-        }
-        for second in self.open.max(open - MAX_CATCH_UP)..open {
-            // Windows that were missed may have gaps, unless a brief pause explains them.
-            let missed = |sender: &Sender| {
-                let pause = if sender.flow == Flow::Timely { 1 } else { BRIEF_PAUSE.as_secs() };
-                let flow = if second + pause + 1 < open { Flow::Broken } else { sender.flow };
-                Sender { flow, ..*sender }
+        let senders = || {
+            let (standings, remarks) = sensors.review(fleet, &mut self.totals);
+            self.remarks = remarks;
+            self.findings.clear();
+            let sender = |standing: Standing| {
+                if let Some(complaint) = &standing.exports.complaint {
+                    controller.complain(now, standing.task, complaint);
+                }
+                self.findings.insert(standing.task, Finding::of(&standing));
+                if standing.is_untimed {
+                    self.remarks.insert(Remark { job: standing.job, caveat: Caveat::NoPackets });
+                }
+                sender(&standing, fleet)
             };
-            let deltas = self.deltas.close(second, senders.iter().map(missed));
+            standings.into_iter().map(sender).collect()
+        };
+        for (second, deltas) in self.windows.close(fleet.second(now - GRACE), senders) {
             self.uplink.sketches(Some(second), deltas);
         }
-        self.open = open;
     }
 
-    /// Sends the spans of the windows that are still open, and leaves those windows uncovered.
+    /// Sends the records of the windows that are still open, and leaves those windows uncovered.
     pub fn send_last_spans(&mut self) {
-        self.finished = true;
-        let deltas = self.deltas.take_all();
-        self.uplink.sketches(None, deltas);
+        self.uplink.sketches(None, self.windows.finish());
     }
 
     /// Sends the digest of the window that ended at `measured`.
@@ -125,18 +134,16 @@ impl Reporter {
         now: Mono,
         measured: Mono,
         controller: &Controller,
-        sensors: &Sensors,
+        sensors: &mut Sensors,
     ) {
-        while let Some((_, version)) = self.applied.pop_front_if(|(at, _)| *at <= measured - WINDOW)
-        {
-            self.reflects = version;
-        }
         let [committed_cpu, best_effort_cpu, idle] = self.cpu_use(now);
         let all = Millicores::from_cores(self.isolation.cpus().count() as f64);
+        let mut residents = controller.residents();
+        residents.iter_mut().for_each(|resident| self.add_doubt(resident));
         let digest = Digest {
             host: self.host.clone(),
             incarnation: self.incarnation,
-            reflects: self.reflects,
+            reflects: self.windows.reflects(measured),
             awaited_report: 0,
             blocked: false,
             committed_cpu,
@@ -145,12 +152,28 @@ impl Reporter {
             memory_used: sensors.memory_used(),
             link_rate: self.isolation.link_rate(),
             throttle: controller.throttle(),
-            residents: controller.residents(),
+            residents,
             batch: controller.batch(),
-            remarks: Vec::new(),
-            calls: Vec::new(),
+            remarks: self.remarks.iter().take(MAX_REMARKS).cloned().collect(),
+            calls: std::mem::take(&mut sensors.calls),
         };
         self.uplink.digest(digest, measured);
+    }
+
+    fn add_doubt(&self, resident: &mut Resident) {
+        let Some(finding) = self.findings.get(&resident.task) else { return };
+        let recent = match resident.tail {
+            Tail::Measured { recent, .. } => recent,
+            Tail::Idle | Tail::Unmeasured => 0.0,
+        };
+        let silent = !finding.at_port && self.windows.flow(resident.task) == Flow::Silent;
+        let too_close = finding.too_close.is_some_and(|least| recent > least);
+        resident.doubt = (finding.doubt)
+            .or(silent.then_some(finding.if_silent))
+            .or(too_close.then_some(Doubt::TooClose));
+        if recent <= 1.0 && self.is_unmeasured(resident.task) {
+            resident.tail = Tail::Unmeasured;
+        }
     }
 
     fn cpu_use(&mut self, now: Mono) -> [Millicores; 3] {
@@ -162,5 +185,37 @@ impl Reporter {
             idle.take(self.isolation.idle_time()),
         ];
         times.map(|time| Millicores::from_cores(time.as_secs_f64() / seconds))
+    }
+}
+
+impl Finding {
+    fn of(standing: &Standing) -> Self {
+        let too_close = 1.0 - UNSEEN.div_duration_f32(standing.tightest);
+        Self {
+            doubt: standing.doubt,
+            at_port: standing.port_since.is_some(),
+            too_close: standing.is_untimed.then_some(too_close),
+            if_silent: if standing.is_untimed { Doubt::NoPackets } else { Doubt::Unseen },
+        }
+    }
+}
+
+fn sender(standing: &Standing, fleet: FleetTime) -> Sender {
+    let Standing { task, job, exports, .. } = standing;
+    let basis = match standing.port_since {
+        _ if standing.doubt == Some(Doubt::Shared) => Basis::Neither,
+        Some(Mono(0)) => Basis::Port { since: 0 },
+        Some(since) => Basis::Port { since: fleet.second(since) + 1 },
+        None if standing.may_send_spans => Basis::Spans,
+        None => Basis::Neither,
+    };
+    Sender {
+        task: *task,
+        job: *job,
+        basis,
+        settled: fleet.second(standing.settled),
+        share: exports.coverage,
+        flow: if exports.rejected { Flow::Broken } else { Flow::Timely },
+        queue: exports.queue,
     }
 }

@@ -1,17 +1,25 @@
 //! Gathering one reading of every task for the controller.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    time::Duration,
+};
 
-use tailbound_controller::{PortReading, Reading, ServiceReading, Waits};
-use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, Socket, TaskGroup, socket_inodes};
-use tailbound_model::{JobId, Memory, Millicores, Mono, Promise, TaskId};
-use tailbound_requests::{Piece, reply_wait, run_queue_wait};
+use tailbound_controller::Reading;
+use tailbound_hierarchy::FleetTime;
+use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup};
+use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
+use tailbound_requests::{Clocks, Records};
+use tailbound_wire::{Calls, Caveat, Doubt, Remark};
 
 use crate::{
     Stats, Watched,
+    census::{Census, Taker, Wanted},
     meters::UseMeter,
-    network::{Census, Connections, Network, Port},
-    spans::{Review, Spans},
+    network::{Connections, Network},
+    service::Service,
+    spans::{Review, Spans, clocks},
     timing::Timing,
 };
 
@@ -26,28 +34,34 @@ const COMPUTING: f64 = 0.05;
 /// Behind a queue this long, it is worth finding every reply that waits in it.
 const NOTABLE_LINK_WAIT: Duration = Duration::from_micros(500);
 
+/// A pattern is reported as matching nothing once its task has served requests for this many seconds.
+const UNMATCHED_AFTER: u32 = 10;
+
 struct Task {
     group: TaskGroup,
     started: Mono,
     spans: Spans,
     pids: Vec<u32>,
-    /// Present for a guaranteed task.
+    /// Present for a committed task that is not on trial.
     service: Option<Service>,
+    /// The reviews at which it had served since the one before, and whether it has again.
+    served: (u32, bool),
 }
 
-struct Service {
-    port: u16,
-    promise: Promise,
-    queues: Port,
-    meter: UseMeter,
-    run_queue: RunQueueCounter,
-}
-
-impl Service {
-    fn new(port: u16, promise: Promise) -> Self {
-        let (queues, meter, run_queue) = Default::default();
-        Self { port, promise, queues, meter, run_queue }
-    }
+/// How far a committed task's records can be trusted, as a window closes.
+pub(crate) struct Standing {
+    pub task: TaskId,
+    pub job: JobId,
+    pub exports: Review,
+    pub doubt: Option<Doubt>,
+    /// If its ports alone show its requests, since when they have missed none.
+    pub port_since: Option<Mono>,
+    /// All that ended before this has been recorded.
+    pub settled: Mono,
+    pub may_send_spans: bool,
+    /// Whether it has a promise, and traffic at ports that may not be watched.
+    pub is_untimed: bool,
+    pub tightest: Duration,
 }
 
 struct Job {
@@ -63,33 +77,44 @@ struct Job {
 pub(crate) struct Sensors {
     isolation: Isolation,
     network: Network,
-    timing: Timing,
+    census: Taker,
+    pub timing: Timing,
     tasks: BTreeMap<TaskId, Task>,
     jobs: BTreeMap<JobId, Job>,
-    /// Tasks that have ended or been started again, whose last spans are still to be taken.
-    retired: Vec<Task>,
+    /// The last records of tasks that have ended or been started again.
+    retired: Vec<((TaskId, JobId), Records)>,
     relisted: Mono,
+    /// Whom the committed tasks call, if that has been found anew since it was last taken.
+    pub calls: Vec<Calls>,
 }
 
 impl Sensors {
-    pub fn new(isolation: Isolation) -> Self {
-        Self {
+    pub fn new(isolation: Isolation) -> io::Result<Self> {
+        Ok(Self {
             isolation,
             network: Network::open(),
-            timing: Timing::default(),
+            census: Taker::start()?,
+            timing: Timing::start()?,
             tasks: BTreeMap::new(),
             jobs: BTreeMap::new(),
             retired: Vec::new(),
             relisted: Mono(0),
-        }
+            calls: Vec::new(),
+        })
     }
 
-    pub fn add(&mut self, Watched { key, template, port, started, .. }: Watched, spans: Spans) {
-        let service = template.promise.clone().map(|promise| Service::new(port, promise));
-        let task =
-            Task { group: self.isolation.task(key), started, spans, pids: Vec::new(), service };
-        if let Some(earlier) = self.tasks.insert(key.task, task) {
-            self.retire(earlier);
+    /// Adds a task, or takes note of its restart. It is not measured while it is `on_trial`.
+    pub fn add(&mut self, clocks: Clocks, watched: &Watched, spans: Spans, on_trial: bool) {
+        let Watched { key, started, .. } = *watched;
+        let earlier = self.tasks.remove(&key.task).and_then(|Task { service, spans, .. }| {
+            let mut service = service?;
+            self.retired.push(((key.task, key.job), service.flush(clocks, None, &spans)));
+            Some(service)
+        });
+        let (group, pids, served) = (self.isolation.task(key), Vec::new(), (0, false));
+        self.tasks.insert(key.task, Task { group, started, spans, pids, service: None, served });
+        if key.committed && !on_trial {
+            self.measure(clocks.now, watched, earlier);
         }
         if !key.committed {
             self.jobs.entry(key.job).or_insert_with(|| Job {
@@ -103,65 +128,81 @@ impl Sensors {
         }
     }
 
-    pub fn remove(&mut self, task: TaskId) {
+    /// Starts measuring a committed task that has been added.
+    pub fn measure(&mut self, now: Mono, watched: &Watched, earlier: Option<Service>) {
+        let Some(task) = self.tasks.get_mut(&watched.key.task) else { return };
+        let service = task.service.insert(Service::new(now, watched, earlier));
+        service.is_watched = service.wants_watching(now);
+        if service.is_watched {
+            let (is_new, patterns) = (now.since(task.started) < YOUNG, task.spans.patterns());
+            self.timing.watch(watched.key.task, &service.ports, service.limit(), patterns, is_new);
+        }
+    }
+
+    /// Stops measuring a committed task.
+    pub fn ignore(&mut self, clocks: Clocks, id: TaskId) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        let Some(mut service) = task.service.take() else { return };
+        let records = service.flush(clocks, self.timing.forget(id), &task.spans);
+        self.retired.push(((id, task.group.key().job), records));
+    }
+
+    pub fn remove(&mut self, clocks: Clocks, task: TaskId) {
+        self.ignore(clocks, task);
         let Some(task) = self.tasks.remove(&task) else { return };
         let job = task.group.key().job;
         if !self.tasks.values().any(|other| other.group.key().job == job) {
             self.jobs.remove(&job);
         }
-        self.retire(task);
     }
 
-    fn retire(&mut self, task: Task) {
-        task.service.iter().for_each(|service| self.timing.forget(service.port));
-        self.retired.push(task);
+    /// Has the next reading give every record that waits to be paired.
+    pub fn flush(&mut self, clocks: Clocks) {
+        let mut traffic = self.timing.take();
+        for (&id, Task { group, service, spans, .. }) in &mut self.tasks {
+            let records = service.as_mut().map(|it| it.flush(clocks, traffic.remove(&id), spans));
+            self.retired.extend(records.map(|records| ((id, group.key().job), records)));
+        }
     }
 
-    /// Reads everything. Each piece of spans is also shown to `seen`, exactly once.
+    /// Reads everything. Each task's records are also shown to `seen`, exactly once, with whether it is busy.
     pub fn read(
         &mut self,
-        now: Mono,
-        elapsed: Duration,
-        mut seen: impl FnMut(TaskId, JobId, &Piece),
+        fleet: FleetTime,
+        (now, elapsed): (Mono, Duration),
+        mut seen: impl FnMut((TaskId, JobId), &Records, bool),
     ) -> Reading {
         let since_listed = now.since(self.relisted);
         let newcomer = self.relist(now);
-        let (census, link_wait) = self.survey(now, elapsed, newcomer);
-        self.timing.read_packets(now);
-        let mut reading = Reading::default();
-        for (&id, task) in &mut self.tasks {
-            let Some(service) = &mut task.service else { continue };
-            let pieces = task.spans.take();
-            pieces.iter().for_each(|piece| seen(id, task.group.key().job, piece));
-            let limit = (!self.timing.covers(now, service.port)).then(|| service.promise.loosest());
-            let sample =
-                service.queues.sample(&mut self.network, service.port, census.as_ref(), limit);
-            if service.queues.is_listening() {
-                self.timing.watch(service.port, &service.promise);
-            }
-            let port = PortReading {
-                untimed: limit.is_some() && sample.active,
-                overdue: sample.overdue,
-                ..self.timing.settle(service.port, &task.spans)
-            };
-            let ready = service.run_queue.take();
-            let waits = Waits {
-                socket: sample.wait,
-                run_queue: run_queue_wait(ready.waited, ready.waits),
-                link: reply_wait(link_wait, sample.reply),
-            };
-            let used = service.meter.take(task.group.cpu_time(), sample.sent, elapsed);
-            reading.services.insert(id, ServiceReading { pieces, used, waits, port });
+        let (mut census, link_wait) = self.survey(now, elapsed, newcomer);
+        let (mut traffic, mut reading) = (self.timing.take(), Reading::default());
+        let clocks = clocks(fleet);
+        for (key, records) in self.retired.drain(..) {
+            seen(key, &records, false);
+            reading.services.entry(key.0).or_default().pieces.extend(records.verdicts);
         }
-        for task in self.retired.drain(..) {
-            let (key, pieces) = (task.group.key(), task.spans.take());
-            pieces.iter().for_each(|piece| seen(key.task, key.job, piece));
-            reading.services.entry(key.task).or_default().pieces.extend(pieces);
+        for (&id, task) in &mut self.tasks {
+            let Some(service) = &mut task.service else {
+                task.spans.take(|_| Records::default());
+                continue;
+            };
+            let traffic = traffic.remove(&id);
+            let (queues, sent) = (
+                (&mut self.network, census.as_ref(), link_wait),
+                traffic.as_ref().map(|it| it.sent),
+            );
+            let mut read = service.read(&task.group, queues, sent, elapsed);
+            let records = service.settle(clocks, traffic, &task.spans);
+            seen((id, task.group.key().job), &records, service.is_busy());
+            task.served.1 |= !records.verdicts.is_empty();
+            read.pieces = reading.services.remove(&id).map(|last| last.pieces).unwrap_or_default();
+            read.pieces.extend(records.verdicts);
+            reading.services.insert(id, read);
         }
         for (&id, job) in &mut self.jobs {
             let sent = job.meter.sent(&job.group).unwrap_or_else(|| {
-                let inodes = census.as_ref().map(|_| socket_inodes(&job.pids));
-                job.connections.sent_by(&mut self.network, census.as_ref().zip(inodes.as_deref()))
+                let own = census.as_mut().and_then(|census| census.jobs.as_mut()?.remove(&id));
+                job.connections.sent_by(&mut self.network, own)
             });
             let used = job.meter.take(job.group.cpu_time(), sent, elapsed);
             reading.jobs.insert(id, used);
@@ -229,19 +270,86 @@ impl Sensors {
             self.network.forget_links();
         }
         let link_wait = if in_use { self.network.link_wait(elapsed) } else { Duration::ZERO };
-        let wanted = |listeners: &[Socket]| {
-            in_use || services().any(|service| listeners.iter().any(|it| it.port == service.port))
+        let wanted = || {
+            let uncounted = self.jobs.iter().filter(|(_, job)| job.group.sent().is_none());
+            let committed = self.tasks.iter().filter(|(_, task)| task.service.is_some());
+            Wanted {
+                ports: services().flat_map(|service| service.ports.iter().copied()).collect(),
+                jobs: uncounted.map(|(&id, job)| (id, job.pids.clone())).collect(),
+                callers: committed
+                    .map(|(&id, it)| (id, it.group.key().job, it.pids.clone()))
+                    .collect(),
+            }
         };
-        (self.network.census(now, urgent || link_wait >= NOTABLE_LINK_WAIT, wanted), link_wait)
+        let mut census = self.census.poll(now, urgent || link_wait >= NOTABLE_LINK_WAIT, wanted);
+        if let Some(census) = &mut census {
+            self.watch_listeners(now, census);
+            census.calls.take().into_iter().for_each(|calls| self.calls = calls);
+        }
+        (census, link_wait)
     }
 
-    /// How each guaranteed task's exports have gone since the last call.
-    pub fn review(&mut self, totals: &mut Stats) -> Vec<(TaskId, JobId, Review)> {
-        let reviews = self.tasks.iter_mut().filter_map(|(&id, task)| {
-            let review = task.spans.review(totals);
-            task.service.is_some().then(|| (id, task.group.key().job, review))
-        });
-        reviews.collect()
+    /// Watches the ports of the tasks that listen or are starting, and no others.
+    fn watch_listeners(&mut self, now: Mono, census: &Census) {
+        for (&id, task) in &mut self.tasks {
+            let Some(service) = &mut task.service else { continue };
+            service.has_listened |=
+                census.listeners.iter().any(|it| service.ports.contains(&it.port));
+            let wanted = service.wants_watching(now);
+            match (std::mem::replace(&mut service.is_watched, wanted), wanted) {
+                (true, false) => drop(self.timing.forget(id)),
+                (false, true) => {
+                    self.timing.watch(
+                        id,
+                        &service.ports,
+                        service.limit(),
+                        task.spans.patterns(),
+                        false,
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// How each committed task's records stand, and what to remark on of any job. It also adds the
+    /// exports since the last call to `totals`.
+    pub fn review(
+        &mut self,
+        fleet: FleetTime,
+        totals: &mut Stats,
+    ) -> (Vec<Standing>, BTreeSet<Remark>) {
+        let (clocks, is_refused) = (clocks(fleet), self.timing.is_refused());
+        let (mut standings, mut remarks) = (Vec::new(), BTreeSet::new());
+        totals.lost_packets = self.timing.lost_packets();
+        for (&id, task) in &mut self.tasks {
+            let (job, exports) = (task.group.key().job, task.spans.review(totals));
+            let mut remark = |caveat| _ = remarks.insert(Remark { job, caveat });
+            exports.dropped_telemetry.then(|| remark(Caveat::TelemetryDropped));
+            let Some(service) = &mut task.service else { continue };
+            let (doubt, caveats) = service.review(clocks);
+            caveats.into_iter().for_each(&mut remark);
+            task.served = (task.served.0.saturating_add(task.served.1.into()), false);
+            if task.served.0 >= UNMATCHED_AFTER {
+                task.spans
+                    .patterns()
+                    .unmatched()
+                    .for_each(|it| remark(Caveat::Unmatched(it.into())));
+            }
+            let tightest = service.targets.iter().map(|target| target.latency).min();
+            standings.push(Standing {
+                task: id,
+                job,
+                exports,
+                doubt,
+                port_since: service.whole_since.filter(|_| service.is_counted_at_port(clocks.now)),
+                settled: service.settled,
+                may_send_spans: tightest.is_some() || !service.has_listened,
+                is_untimed: is_refused && service.is_active && tightest.is_some(),
+                tightest: tightest.unwrap_or(Duration::MAX),
+            });
+        }
+        (standings, remarks)
     }
 
     pub fn memory_used(&self) -> Memory {

@@ -1,28 +1,40 @@
 //! One task's spans, from the receiver's thread to the control thread.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tailbound_hierarchy::Uplink;
-use tailbound_ingest::{Receiver, Registration, Span, Stats};
+use tailbound_hierarchy::{FleetTime, Uplink};
+use tailbound_ingest::{Receiver, Registration, Stats};
 use tailbound_model::SpanFilter;
-use tailbound_requests::{Intake, Piece};
+use tailbound_requests::{Clocks, Intake, Patterns, Records, Role, Span};
 use tailbound_transport::clock;
 
 use crate::Watched;
 
-/// Spans recorded under one hold of an intake's lock, which bounds the control thread's wait for it.
+/// The most spans of one tick that wait to be paired with their requests, which bounds the control
+/// thread's work. The rest of a flood count as they are.
+const MAX_WAITING: usize = 1 << 15;
+/// Those are recorded so many under one hold of the lock, which bounds the control thread's wait for it.
 const CHUNK: usize = 1024;
-/// The most spans of one tick whose times are kept, for pairing with the packets of their requests.
-const MAX_TIMES: usize = 8192;
 
-/// The start and end of spans, on the wall clock. `None` while nobody wants them.
-type Times = Option<Vec<(Duration, Duration)>>;
+/// This moment, on the three clocks.
+pub(crate) fn clocks(fleet: FleetTime) -> Clocks {
+    let (now, wall) = clock::now_and_wall_nanos();
+    Clocks {
+        now,
+        wall: Duration::from_nanos(wall),
+        fleet: Duration::from_millis(fleet.millis(now).0),
+    }
+}
+
+struct Inbox {
+    waiting: Vec<Span>,
+    flood: Intake,
+}
 
 pub(crate) struct Spans {
     registration: Registration,
-    intake: Arc<Mutex<Intake>>,
-    times: Arc<Mutex<Times>>,
+    inbox: Arc<Mutex<Inbox>>,
     /// The receiver's figures at the last review.
     reviewed: Stats,
     queue: u64,
@@ -36,49 +48,55 @@ pub(crate) struct Review {
     pub rejected: bool,
     /// How many requests' spans its SDK holds before it drops any.
     pub queue: u64,
+    /// Whether it has exported logs or metrics that had nowhere to go.
+    pub dropped_telemetry: bool,
     /// What was wrong, for users.
     pub complaint: Option<String>,
 }
 
 impl Spans {
     /// A task with no promise is registered too, so that its exports succeed and are forwarded.
-    pub fn register(receiver: &Receiver, task: &Watched, uplink: Uplink) -> Self {
+    pub fn register(
+        receiver: &Receiver,
+        task: &Watched,
+        env: &BTreeMap<String, String>,
+        uplink: Uplink,
+    ) -> Self {
         let (targets, filter) = match &task.template.promise {
             Some(promise) => (promise.targets.clone(), task.template.spans.clone()),
             None => (Vec::new(), SpanFilter { kinds: Vec::new(), ..SpanFilter::default() }),
         };
-        let intake = Arc::new(Mutex::new(Intake::new(targets)));
-        let times = Arc::new(Mutex::new(Times::None));
-        let (sink, time_sink) = (intake.clone(), times.clone());
-        let registration = receiver.register(&task.token, filter, move |spans: &[Span]| {
-            let (now, wall) = clock::now_and_wall_nanos();
-            let wall = Duration::from_nanos(wall);
-            let fleet = Duration::from_millis(uplink.clock().millis(now).0);
+        let inbox =
+            Arc::new(Mutex::new(Inbox { waiting: Vec::new(), flood: Intake::new(targets) }));
+        let sink = inbox.clone();
+        let registration = receiver.register(&task.token, filter, move |mut spans: &[Span]| {
+            let mut inbox = sink.lock();
+            let room = spans.len().min(MAX_WAITING - inbox.waiting.len());
+            inbox.waiting.extend(spans.split_off(..room).unwrap_or_default());
+            drop(inbox);
             for chunk in spans.chunks(CHUNK) {
-                let spans = chunk
-                    .iter()
-                    .map(|s| (Duration::from_nanos(s.end_unix_nanos), s.duration, s.failed));
-                sink.lock().record(tailbound_requests::Clocks { now, wall, fleet }, spans);
-            }
-            if let Some(times) = &mut *time_sink.lock() {
-                times.extend(spans.iter().take(MAX_TIMES - times.len()).map(|span| {
-                    let end = Duration::from_nanos(span.end_unix_nanos);
-                    (end.saturating_sub(span.duration), end)
-                }));
+                let counted = chunk.iter().filter(|span| span.role != Role::LeftOut);
+                sink.lock().flood.record(clocks(uplink.clock()), counted.map(Span::record));
             }
         });
-        registration.expect_sampling(&task.template.env);
-        let queue = tailbound_ingest::queue_size(&task.template.env);
-        Self { registration, intake, times, reviewed: Stats::default(), queue }
+        registration.expect_sampling(env);
+        let queue = tailbound_ingest::queue_size(env);
+        Self { registration, inbox, reviewed: Stats::default(), queue }
     }
 
-    pub fn take(&self) -> Vec<Piece> {
-        self.intake.lock().take()
+    /// Has `join` make records of the spans since the last call.
+    pub fn take(&self, join: impl FnOnce(&[Span]) -> Records) -> Records {
+        let mut inbox = self.inbox.lock();
+        let (waiting, flood) = (std::mem::take(&mut inbox.waiting), inbox.flood.take());
+        drop(inbox);
+        let mut records = join(&waiting);
+        records.verdicts.extend_from_slice(&flood);
+        records.by_span.extend(flood);
+        records
     }
 
-    /// The start and end of each span since the last call. None are kept before the first.
-    pub fn take_times(&self) -> Vec<(Duration, Duration)> {
-        self.times.lock().replace(Vec::new()).unwrap_or_default()
+    pub fn patterns(&self) -> &Arc<Patterns> {
+        self.registration.patterns()
     }
 
     /// Also adds the exports since the last review to `totals`.
@@ -95,14 +113,14 @@ impl Spans {
         let rejected = rejections(&now) > rejections(&before);
         let queue = requests_held(self.queue, &now);
         let complaint = if rejected {
-            now.last_rejection.map(|reason| format!("spans were rejected: {reason}"))
+            now.last_rejection.as_ref().map(|reason| format!("spans were rejected: {reason}"))
         } else {
             (hidden > 0).then(|| {
                 format!("its sampler sent {seen} spans and kept back about {hidden}; sample every request")
             })
         };
         let coverage = if hidden == 0 { 1.0 } else { seen as f32 / (seen + hidden) as f32 };
-        Review { coverage, rejected, queue, complaint }
+        Review { coverage, rejected, queue, dropped_telemetry: now.dropped_items > 0, complaint }
     }
 }
 

@@ -1,184 +1,286 @@
-//! Timing guaranteed tasks' requests from the packets at their ports.
+//! Following the packets at committed tasks' ports, on a thread of its own.
+//!
+//! Every packet on the machine passes a tap's filter, so there is a tap only while a port is watched.
+//! Its ring grows with the traffic. Opening and closing one wait for every CPU, which is why the
+//! control thread does neither.
 
 use std::{
-    collections::BTreeMap,
-    thread::{self, JoinHandle},
+    collections::{BTreeMap, HashMap},
+    io,
+    net::{IpAddr, UdpSocket},
+    sync::Arc,
+    thread,
     time::Duration,
 };
 
-use tailbound_controller::PortReading;
-use tailbound_isolation::{Result, Tap};
-use tailbound_model::{Mono, Promise};
-use tailbound_requests::{Clocks, Exchanges, Intake, Paired, Pairing, Segment, Workers};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tailbound_isolation::Tap;
+use tailbound_model::{Mono, TaskId};
+use tailbound_requests::{Patterns, Ports, Segment, Traffic};
 use tailbound_transport::clock;
 
-use crate::spans::Spans;
+/// A ring is to hold the packets of this long, in case the thread waits for a CPU.
+const SLACK: Duration = Duration::from_millis(300);
+const GROWTH: usize = 4;
+const MAX_RING: usize = Tap::SMALL * GROWTH * GROWTH;
+/// The traffic is measured over at least this long.
+const STRETCH: Duration = Duration::from_millis(100);
+/// How long the thread waits for packets before it looks whether they are still wanted.
+const NAP: Duration = Duration::from_millis(500);
+/// A packet is stamped a little before it is in the ring, and several CPUs' are not quite in order.
+const DISORDER: Duration = Duration::from_millis(2);
+/// Within this much of the packets before it, a packet's timestamp has not seen the clock step.
+const BELIEVABLE: Duration = Duration::from_millis(500);
+/// The blocks that the control thread reads itself, so that its figures are fresh.
+const BLOCKS_IN_A_TICK: usize = 4;
+/// So many of this machine's addresses, and of others, are remembered.
+const MAX_ADDRESSES: usize = 1024;
 
-const REVIEW_EVERY: Duration = Duration::from_secs(1);
-/// Requests may be sharing connections if one in this many comes before the last has been answered.
-const SHARED_ONE_IN: usize = 10;
-/// The exchanges of one second that may have no span.
-const HEALTH_CHECKS: usize = 2;
-/// After packets were lost, the sockets are sampled as well for this long.
-const DISTRUST: Duration = Duration::from_secs(5);
-
-struct Port {
-    exchanges: Exchanges,
-    pairing: Pairing,
-    timed: Intake,
-    workers: Workers,
-    /// When it was last reviewed, and the spans and exchanges since.
-    reviewed: Mono,
-    spans: usize,
-    answers: usize,
-}
-
-impl Port {
-    /// Does what is needed only once a second. Returns [`PortReading::likely_tail`].
-    fn review(&mut self, now: Mono, wall: Duration) -> Option<Duration> {
-        if now.since(self.reviewed) < REVIEW_EVERY {
-            return None;
-        }
-        self.reviewed = now;
-        self.exchanges.sweep(wall);
-        let (spans, answers) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.answers));
-        // A request in two packets overlaps too, but each has an exchange of its own.
-        let one_each = spans.abs_diff(answers) <= HEALTH_CHECKS + spans / SHARED_ONE_IN;
-        let shared = self.exchanges.take_overlaps() > spans / SHARED_ONE_IN && !one_each;
-        shared.then(|| self.workers.likely_tail(wall))?
-    }
-}
-
-/// Every packet on the machine passes a tap's filter, so there is one only while a task listens.
-/// Opening and closing it wait for every CPU, which the control thread must not do.
-#[derive(Default)]
-enum Source {
-    #[default]
-    Closed,
-    Opening(JoinHandle<Result<Tap>>),
-    Open(Tap),
-    Refused,
-}
-
-impl Source {
-    fn refused(error: impl std::fmt::Display) -> Self {
-        tracing::warn!(%error, "time outside spans is sampled, and not timed for each request");
-        Self::Refused
-    }
-
-    /// Its next state, on the way to watching `ports`.
-    fn towards(self, ports: &[u16]) -> Self {
-        let aside = thread::Builder::new().name("tap".into());
-        match self {
-            Self::Closed if !ports.is_empty() => {
-                aside.spawn(Tap::open).map_or_else(Self::refused, Self::Opening)
-            }
-            Self::Opening(opening) if opening.is_finished() => match opening.join() {
-                Ok(opened) => {
-                    opened.map_or_else(Self::refused, |tap| Self::Open(tap).towards(ports))
-                }
-                Err(panic) => std::panic::resume_unwind(panic),
-            },
-            Self::Open(tap) if ports.is_empty() => {
-                let _else_closed_here = aside.spawn(move || drop(tap));
-                Self::Closed
-            }
-            Self::Open(tap) => tap.watch(ports).map_or_else(Self::refused, |()| Self::Open(tap)),
-            unchanged => unchanged,
-        }
-    }
+struct Watch {
+    ports: Vec<u16>,
+    connections: Ports,
+    /// Whether the filter passes its packets whole.
+    whole: bool,
 }
 
 #[derive(Default)]
-pub(crate) struct Timing {
-    source: Source,
-    ports: BTreeMap<u16, Port>,
-    lost_packets: Option<Mono>,
+struct State {
+    tap: Option<Tap>,
+    refused: bool,
+    stopped: bool,
+    tasks: BTreeMap<TaskId, Watch>,
+    /// In order of their ports.
+    owners: Vec<(u16, TaskId)>,
+    /// Whether each address is this machine's. A router also sees packets for other machines' ports.
+    addresses: HashMap<IpAddr, bool>,
+    /// Every packet before this has been followed.
+    seen: Mono,
+    /// When the ring was last found to have overflowed, until it has been read up to then.
+    gap: Option<Mono>,
+    /// What the packets have taken up in the ring, and how many it has had no room for.
+    bytes: usize,
+    lost: u64,
 }
 
-impl Timing {
-    /// Starts timing a port that its task listens on, if that is allowed.
-    pub fn watch(&mut self, port: u16, promise: &Promise) {
-        if self.ports.contains_key(&port) {
-            return;
+impl State {
+    fn filter(&mut self) -> Vec<(u16, u32)> {
+        let mut ports = Vec::new();
+        for watch in self.tasks.values_mut() {
+            watch.whole = watch.connections.wants_whole_packets();
+            let copied = if watch.whole { Tap::WHOLE } else { Tap::START };
+            ports.extend(watch.ports.iter().map(|&port| (port, copied)));
         }
-        let watched = Port {
-            exchanges: Exchanges::default(),
-            pairing: Pairing::new(promise.loosest()),
-            timed: Intake::new(promise.targets.clone()),
-            workers: Workers::default(),
-            reviewed: Mono(0),
-            spans: 0,
-            answers: 0,
-        };
-        self.ports.insert(port, watched);
-        self.set_filter();
-    }
-
-    pub fn forget(&mut self, port: u16) {
-        if self.ports.remove(&port).is_some() {
-            self.set_filter();
-        }
+        ports
     }
 
     fn set_filter(&mut self) {
-        let ports: Vec<u16> = self.ports.keys().copied().collect();
-        self.source = std::mem::take(&mut self.source).towards(&ports);
-    }
-
-    /// Whether every request at the port is seen.
-    pub fn covers(&self, now: Mono, port: u16) -> bool {
-        matches!(self.source, Source::Open(_))
-            && self.ports.get(&port).is_some_and(|port| !port.exchanges.is_full())
-            && self.lost_packets.is_none_or(|at| now.since(at) > DISTRUST)
-    }
-
-    /// Follows the packets since the last tick.
-    pub fn read_packets(&mut self, now: Mono) {
-        if matches!(self.source, Source::Opening(_)) {
-            self.set_filter();
+        let owners = self
+            .tasks
+            .iter()
+            .flat_map(|(&id, watch)| watch.ports.iter().map(move |&port| (port, id)));
+        self.owners = owners.collect();
+        self.owners.sort_unstable();
+        let ports = self.filter();
+        if let Some(Err(error)) = self.tap.as_ref().map(|tap| tap.watch(&ports)) {
+            self.refuse(&error);
         }
-        let Source::Open(tap) = &mut self.source else { return };
-        let complete = tap.drain(|packet| {
-            if let Some(segment) = Segment::parse(packet.headers, packet.outgoing)
-                && let Some(port) = self.ports.get_mut(&segment.port)
-                && let Some(exchange) = port.exchanges.follow(packet.at, &segment)
-            {
-                port.pairing.add(exchange);
-                port.answers += 1;
+    }
+
+    fn refuse(&mut self, error: &tailbound_isolation::Error) {
+        tracing::warn!(%error, "requests are timed by their spans, and not at their ports");
+        self.refused = true;
+    }
+
+    /// Follows the packets of one block, and says whether there was one.
+    fn read_block(&mut self) -> bool {
+        let Some(tap) = &mut self.tap else { return false };
+        let (now, kernel_now, is_empty) = (clock::now(), Tap::now(), tap.is_empty());
+        let (earliest, mut latest, mut known) = (self.seen - BELIEVABLE, self.seen, None);
+        let bytes = tap.read_block(|packet| {
+            let at = (now - kernel_now.saturating_sub(packet.at)).max(earliest);
+            latest = latest.max(at - DISORDER);
+            let Some(segment) = Segment::parse(packet.bytes, packet.length, packet.outgoing) else {
+                return;
+            };
+            let (address, port) = (segment.service.ip(), segment.service.port());
+            if known == Some(address) || is_local(&mut self.addresses, address) {
+                known = Some(address);
+                let owner = self.owners.binary_search_by_key(&port, |&(port, _)| port);
+                if let Some(watch) =
+                    owner.ok().and_then(|at| self.tasks.get_mut(&self.owners[at].1))
+                {
+                    watch.connections.follow(at, &segment);
+                }
             }
         });
-        if !complete {
-            // A request whose reply was lost would seem to be still waiting.
-            self.ports.values_mut().for_each(|port| port.exchanges = Exchanges::default());
-            self.lost_packets = Some(now);
+        let lost = bytes.map_or(0, |_| tap.take_lost());
+        self.seen = if is_empty { latest.max(now - DISORDER) } else { latest };
+        self.bytes += bytes.unwrap_or(0);
+        self.note_loss(now, lost, is_empty);
+        if self.tasks.values().any(|watch| watch.whole != watch.connections.wants_whole_packets()) {
+            self.set_filter();
         }
+        bytes.is_some()
     }
 
-    /// Pairs the port's exchanges with its task's new `spans`.
-    pub fn settle(&mut self, port: u16, spans: &Spans) -> PortReading {
-        let (Source::Open(_), Some(port)) = (&self.source, self.ports.get_mut(&port)) else {
-            return PortReading::default();
-        };
-        let (now, wall) = clock::now_and_wall_nanos();
-        let wall = Duration::from_nanos(wall);
-        let spans = spans.take_times();
-        port.workers.add(&spans);
-        port.spans += spans.len();
-        port.exchanges.stalls.take_new().into_iter().for_each(|it| port.pairing.defer(it));
-        let Paired { requests, suspects, stalls_in_doubt } = port.pairing.settle(wall, &spans);
-        let stalls = port.exchanges.stalls.settle(wall, &requests);
-        let requests = requests.iter().map(|request| (request.answered, request.took, false));
-        port.timed.record(Clocks { now, wall, fleet: wall }, requests);
-        let stuck_for = wall.saturating_sub(port.exchanges.stuck_since().unwrap_or(wall));
-        PortReading {
-            timed: port.timed.take(),
-            suspects,
-            stalls,
-            stalls_in_doubt,
-            stuck_for,
-            likely_tail: port.review(now, wall),
-            ..PortReading::default()
+    /// What the ring holds came before the packets that it had no room for, and still counts. But where
+    /// the gap lies is not known, so nothing that waits is believed until the ring has been read past it.
+    fn note_loss(&mut self, now: Mono, lost: u64, is_empty: bool) {
+        if lost > 0 && self.lost == 0 {
+            tracing::warn!(lost, "the packet ring overflowed, so some requests go uncounted");
+        }
+        self.lost += lost;
+        self.gap = (lost > 0).then_some(now).or(self.gap);
+        if let Some(gap) = self.gap {
+            self.tasks.values_mut().for_each(|watch| watch.connections.lose_packets(now));
+            self.gap = (self.seen < gap && !is_empty).then_some(gap);
         }
     }
+}
+
+fn is_local(known: &mut HashMap<IpAddr, bool>, address: IpAddr) -> bool {
+    if known.len() >= MAX_ADDRESSES {
+        known.clear();
+    }
+    let is_foreign = |error: io::Error| error.kind() == io::ErrorKind::AddrNotAvailable;
+    *known.entry(address).or_insert_with(|| !UdpSocket::bind((address, 0)).is_err_and(is_foreign))
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    wanted: Condvar,
+}
+
+/// The ports that are watched. Dropping it ends its thread.
+pub struct Timing(Arc<Shared>);
+
+impl Timing {
+    /// Starts the thread, which has nothing to do yet.
+    pub fn start() -> io::Result<Self> {
+        let shared = Arc::<Shared>::default();
+        let theirs = shared.clone();
+        thread::Builder::new().name("tap".into()).spawn(move || run(&theirs))?;
+        Ok(Self(shared))
+    }
+
+    /// Follows a task's `ports`, where a request is late after `limit`. If it `is_new`, it has taken
+    /// no request yet.
+    pub fn watch(
+        &self,
+        task: TaskId,
+        ports: &[u16],
+        limit: Duration,
+        patterns: &Arc<Patterns>,
+        is_new: bool,
+    ) {
+        let mut state = self.0.state.lock();
+        let watch = state.tasks.entry(task).or_insert_with(|| {
+            let mut connections = Ports::new(limit, patterns.clone());
+            if !is_new {
+                // The tap may have yet to be opened.
+                connections.lose_packets(clock::now() + STRETCH);
+            }
+            Watch { ports: Vec::new(), connections, whole: false }
+        });
+        watch.connections.renew(limit, patterns.clone());
+        watch.ports = ports.into();
+        state.set_filter();
+        self.0.wanted.notify_one();
+    }
+
+    /// Stops following a task's ports, and gives what is left of their traffic.
+    pub fn forget(&self, task: TaskId) -> Option<Traffic> {
+        let mut state = self.0.state.lock();
+        let (mut watch, seen) = (state.tasks.remove(&task)?, state.seen);
+        state.set_filter();
+        Some(watch.connections.take(seen))
+    }
+
+    /// What has happened at each watched task's ports. There is nothing if packets may not be read.
+    pub fn take(&self) -> BTreeMap<TaskId, Traffic> {
+        let mut state = self.0.state.lock();
+        if state.refused {
+            return BTreeMap::new();
+        }
+        (0..BLOCKS_IN_A_TICK).take_while(|_| state.read_block()).for_each(drop);
+        let seen = if state.tap.is_some() { state.seen } else { clock::now() };
+        state.tasks.iter_mut().map(|(&task, watch)| (task, watch.connections.take(seen))).collect()
+    }
+
+    /// Whether packets may not be read.
+    pub fn is_refused(&self) -> bool {
+        self.0.state.lock().refused
+    }
+
+    /// The packets that the ring has had no room for.
+    pub fn lost_packets(&self) -> u64 {
+        self.0.state.lock().lost
+    }
+}
+
+impl Drop for Timing {
+    fn drop(&mut self) {
+        self.0.state.lock().stopped = true;
+        self.0.wanted.notify_one();
+    }
+}
+
+fn run(Shared { state, wanted }: &Shared) {
+    crate::control::raise_priority();
+    let (mut state, mut measured) = (state.lock(), clock::now());
+    while !state.stopped {
+        let Some(tap) = state.tap.as_ref().filter(|_| !state.tasks.is_empty() && !state.refused)
+        else {
+            if let Some(unwanted) = state.tap.take() {
+                MutexGuard::unlocked(&mut state, || drop(unwanted));
+            } else if state.tasks.is_empty() || state.refused {
+                wanted.wait(&mut state);
+            } else {
+                open(&mut state, Tap::SMALL);
+            }
+            continue;
+        };
+        let (bell, ring) = (tap.bell(), tap.ring_bytes());
+        MutexGuard::unlocked(&mut state, move || bell.wait(NAP));
+        while state.read_block() {
+            MutexGuard::bump(&mut state);
+        }
+        let stretch = clock::now().since(measured);
+        if stretch >= STRETCH {
+            let needed = std::mem::take(&mut state.bytes) as f64 * SLACK.div_duration_f64(stretch);
+            measured = clock::now();
+            if needed > ring as f64 && ring < MAX_RING {
+                open(&mut state, ring * GROWTH);
+                (state.bytes, measured) = (0, clock::now());
+            }
+        }
+    }
+}
+
+/// Opens a tap. One that it replaces is read until it has shown every packet from before that, and
+/// those that both have seen count once, as any repeated packet does.
+fn open(state: &mut MutexGuard<'_, State>, ring_bytes: usize) {
+    let opening = thread::spawn(move || Tap::open(ring_bytes));
+    let read_on = |state: &mut MutexGuard<'_, State>| {
+        MutexGuard::unlocked(state, || thread::sleep(Duration::from_millis(2)));
+        while state.read_block() {}
+    };
+    while !opening.is_finished() {
+        read_on(state);
+    }
+    let opened = opening.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    let tap = match opened.and_then(|tap| tap.watch(&state.filter()).map(|()| tap)) {
+        Ok(tap) => tap,
+        Err(error) if state.tap.is_none() => return state.refuse(&error),
+        Err(error) => return tracing::debug!(%error, "the packet ring cannot grow"),
+    };
+    let since = clock::now();
+    while state.tap.is_some() && state.seen < since {
+        read_on(state);
+    }
+    let earlier = state.tap.replace(tap);
+    state.seen = state.seen.max(since);
+    state.set_filter();
+    thread::spawn(move || drop(earlier));
 }

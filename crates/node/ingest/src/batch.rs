@@ -1,38 +1,51 @@
 //! Deciding which spans of an export are requests.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tailbound_model::{SpanFilter, SpanKind};
+use tailbound_requests::{Patterns, Role, Span, Verdict};
 
-use crate::decode::RawSpan;
+use crate::{
+    decode::RawSpan,
+    nesting::{Awaited, Family},
+};
 
 /// A trace's randomness and a sampler's threshold are both numbers below this.
 pub(crate) const SAMPLING_RANGE: u64 = 1 << 56;
 
-/// The span that the agent's health checks name as their caller, as bytes and in hex.
-pub(crate) const CHECK_SPAN: (&[u8], &str) = (b"tb-check", "74622d636865636b");
+/// The span that the agent's health checks name as their caller.
+const CHECK_SPAN: u64 = u64::from_be_bytes(*b"tb-check");
+
+/// Their `User-Agent`, which gives them away to an SDK that does not read `traceparent`, as Go's.
+pub const CHECK_AGENT: &str = "tailbound-check";
 
 /// A `traceparent` header for a health check. An SDK copies its span ID into the check's own span,
 /// which is then not taken for a request. Calls that the check causes have other parents, and count.
 pub fn check_traceparent() -> String {
-    format!("00-{:032x}-{}-00", rand::random::<u128>().max(1), CHECK_SPAN.1)
+    format!("00-{:032x}-{CHECK_SPAN:016x}-00", rand::random::<u128>().max(1))
 }
 
-/// One request that a task served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Span {
-    /// When it ended, on the task's wall clock. It may be anything: the task chose it.
-    pub end_unix_nanos: u64,
-    /// How long it took.
-    pub duration: Duration,
-    /// Whether its status is an error.
-    pub failed: bool,
+/// One task's choice of spans.
+#[derive(Debug)]
+pub(crate) struct Filter {
+    kinds: Vec<SpanKind>,
+    pub patterns: Arc<Patterns>,
+}
+
+impl From<SpanFilter> for Filter {
+    fn from(filter: SpanFilter) -> Self {
+        Self { patterns: Arc::new(Patterns::new(&filter)), kinds: filter.kinds }
+    }
 }
 
 /// What one export holds.
 #[derive(Debug, Default)]
 pub(crate) struct Batch {
+    /// Those that count, and the SERVER spans that are left out, which name their requests too.
     pub requests: Vec<Span>,
+    /// How many of them count.
+    pub counted: u64,
+    family: Family,
     /// Sound spans that the filter left out.
     pub ignored: u64,
     /// Spans that end before they start, or have no start. Counting them as instant would flatter
@@ -43,39 +56,67 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
-    pub fn add(&mut self, filter: &SpanFilter, span: RawSpan<'_>) {
-        let RawSpan { start_unix_nanos, end_unix_nanos, failed, .. } = span;
+    pub fn add(&mut self, filter: &Filter, span: RawSpan<'_>) {
+        let RawSpan { start_unix_nanos, end_unix_nanos, .. } = span;
         if start_unix_nanos == 0 || end_unix_nanos < start_unix_nanos {
             self.reversed += 1;
-        } else if is_request(filter, &span) {
-            let duration = Duration::from_nanos(end_unix_nanos - start_unix_nanos);
-            self.requests.push(Span { end_unix_nanos, duration, failed });
-            if let Some(threshold) = sampling_threshold(span.trace_state) {
-                self.unsampled += threshold as f64 / (SAMPLING_RANGE - threshold) as f64;
-            }
-        } else {
-            self.ignored += 1;
+            return;
         }
+        let kind = kind(&span);
+        let verdict = filter.kinds.contains(&kind).then(|| {
+            match span.is_check || span.parent == CHECK_SPAN {
+                true => Verdict::Excluded,
+                false => filter.patterns.verdict(&span.names),
+            }
+        });
+        let (counts, is_served) = (verdict == Some(Verdict::Counts), kind == SpanKind::Server);
+        if is_served || kind == SpanKind::Internal {
+            let is_request = is_served && verdict.is_some_and(|it| it != Verdict::Unlisted);
+            self.family.add(
+                &span,
+                is_request,
+                (is_served && counts).then_some(self.requests.len()),
+            );
+        }
+        *(if counts { &mut self.counted } else { &mut self.ignored }) += 1;
+        let role = match (counts, is_served) {
+            (true, true) => Role::Served,
+            (true, false) => Role::Other,
+            (false, true) if verdict.is_some() => Role::LeftOut,
+            (false, _) => return,
+        };
+        let duration = Duration::from_nanos(end_unix_nanos - start_unix_nanos);
+        let (failed, path) = (span.failed || span.bad_answer, span.names.path_hash());
+        self.requests.push(Span { end_unix_nanos, duration, failed, role, path });
+        if let Some(threshold) = sampling_threshold(span.trace_state).filter(|_| counts) {
+            self.unsampled += threshold as f64 / (SAMPLING_RANGE - threshold) as f64;
+        }
+    }
+
+    /// Leaves one span of each request.
+    pub fn drop_nested(&mut self, awaited: &mut Awaited) {
+        let nested = std::mem::take(&mut self.family).nested(awaited);
+        if nested.is_empty() {
+            return;
+        }
+        let count = nested.len() as u64;
+        self.unsampled *= (self.counted - count) as f64 / self.counted as f64;
+        (self.counted, self.ignored) = (self.counted - count, self.ignored + count);
+        let (mut places, mut nested) = (0.., nested.into_iter().peekable());
+        self.requests
+            .retain(|_| places.next().and_then(|place| nested.next_if_eq(&place)).is_none());
     }
 }
 
-fn is_request(filter: &SpanFilter, span: &RawSpan<'_>) -> bool {
-    let kind = match span.kind {
+fn kind(span: &RawSpan<'_>) -> SpanKind {
+    match span.kind {
         2 => SpanKind::Server,
         3 => SpanKind::Client,
         4 => SpanKind::Producer,
         5 => SpanKind::Consumer,
         // OTLP lets a receiver take an unspecified kind as internal.
         _ => SpanKind::Internal,
-    };
-    let matches = |pattern: &String| match pattern.strip_suffix('*') {
-        Some(start) => span.name.starts_with(start.as_bytes()),
-        None => span.name == pattern.as_bytes(),
-    };
-    filter.kinds.contains(&kind)
-        && !span.is_check
-        && (filter.include.is_empty() || filter.include.iter().any(matches))
-        && !filter.exclude.iter().any(matches)
+    }
 }
 
 /// The `th` value of a trace state's `ot` entry: up to 14 hex digits, padded on the right. A
@@ -93,11 +134,13 @@ fn sampling_threshold(trace_state: &[u8]) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use tailbound_requests::Names;
+
     use super::*;
 
     fn server(name: &str) -> RawSpan<'_> {
-        let name = name.as_bytes();
-        RawSpan { name, kind: 2, start_unix_nanos: 5, end_unix_nanos: 5, ..RawSpan::default() }
+        let names = Names { name: name.as_bytes(), ..Names::default() };
+        RawSpan { names, kind: 2, start_unix_nanos: 5, end_unix_nanos: 5, ..RawSpan::default() }
     }
 
     #[test]
@@ -107,10 +150,43 @@ mod tests {
             exclude: vec!["GET /health".into()],
             ..SpanFilter::default()
         };
+        let is_request = |span| {
+            let mut batch = Batch::default();
+            batch.add(&filter.clone().into(), span);
+            batch.counted == 1
+        };
         let names = ["GET /", "GET /health", "GET /healthy", "pay", "payment", ""];
-        let counted = names.map(|name| is_request(&filter, &server(name)));
+        let counted = names.map(|name| is_request(server(name)));
         assert_eq!(counted, [true, false, true, true, false, false]);
-        assert!(!is_request(&filter, &RawSpan { kind: 3, ..server("pay") }));
+        assert!(!is_request(RawSpan { kind: 3, ..server("pay") }));
+    }
+
+    /// Each span is a kind, an id, a parent and flags. Gives the ids of those that count.
+    fn outermost(exports: &[&[(i32, u64, u64, u32)]]) -> Vec<u64> {
+        let (filter, mut awaited) = (SpanFilter::default().into(), Awaited::default());
+        let counted = |spans: &&[(i32, u64, u64, u32)]| {
+            let mut batch = Batch::default();
+            for &(kind, id, parent, flags) in *spans {
+                let end_unix_nanos = 100 + id;
+                batch.add(
+                    &filter,
+                    RawSpan { kind, id, parent, flags, end_unix_nanos, ..server("") },
+                );
+            }
+            batch.drop_nested(&mut awaited);
+            assert_eq!(batch.counted, batch.requests.len() as u64);
+            batch.requests.into_iter().map(|span| span.end_unix_nanos - 100)
+        };
+        exports.iter().flat_map(counted).collect()
+    }
+
+    #[test]
+    fn a_request_with_several_server_spans_counts_once() {
+        assert_eq!(outermost(&[&[(2, 3, 2, 0), (1, 2, 1, 0), (2, 1, 9, 0), (2, 4, 9, 0)]]), [1, 4]);
+        assert_eq!(outermost(&[&[(2, 2, 1, 0x100)], &[(2, 1, 9, 0x300), (2, 3, 3, 0)]]), [2, 3]);
+        // A service that calls itself serves two requests.
+        assert_eq!(outermost(&[&[(2, 3, 2, 0), (3, 2, 1, 0), (2, 1, 0, 0)]]), [3, 1]);
+        assert_eq!(outermost(&[&[(2, 2, 1, 0x300), (2, 1, 0, 0x100)]]), [2, 1]);
     }
 
     #[test]
@@ -125,7 +201,7 @@ mod tests {
         ] {
             let mut batch = Batch::default();
             let span = RawSpan { trace_state: trace_state.as_bytes(), ..server("") };
-            batch.add(&SpanFilter::default(), span);
+            batch.add(&SpanFilter::default().into(), span);
             assert_eq!((batch.requests.len(), batch.unsampled), (1, unsampled), "{trace_state}");
         }
     }

@@ -15,7 +15,8 @@ const QUEUE_SIZE: (&str, &str) = ("OTEL_BSP_MAX_QUEUE_SIZE", "32768");
 
 /// What a task with a promise gets, unless its job says otherwise. With an SDK's own defaults,
 /// spans come up to 5 s late, a 2 s stall drops them, and callers decide which are recorded.
-const MEASURED_DEFAULTS: [(&str, &str); 4] = [
+const MEASURED_DEFAULTS: [(&str, &str); 5] = [
+    ("OTEL_PHP_AUTOLOAD_ENABLED", "true"),
     ("OTEL_TRACES_EXPORTER", "otlp"),
     ("OTEL_TRACES_SAMPLER", "always_on"),
     ("OTEL_BSP_SCHEDULE_DELAY", "100"),

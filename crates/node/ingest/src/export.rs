@@ -53,7 +53,7 @@ impl Intake {
             None => Err(Rejection::Starting),
         };
         match outcome {
-            Ok(reversed) => reply::accepted(transport, reversed),
+            Ok((signal, rejected)) => reply::accepted(transport, signal, rejected),
             Err(rejection) => {
                 if let Some(task) = task {
                     let mut stats = task.stats.lock();
@@ -68,17 +68,17 @@ impl Intake {
         }
     }
 
-    /// Takes in one export, and gives the number of its spans that were rejected.
+    /// Takes in one export, and gives its signal and the number of its items that were rejected.
     async fn receive(
         &self,
         task: &Arc<Task>,
         head: &Parts,
         body: &mut Incoming,
-    ) -> Result<u64, Rejection> {
+    ) -> Result<(Signal, u64), Rejection> {
         let envelope = Envelope::of(head)?;
         let mut lease = Lease::new(body::WAITING, &task.waiting_bytes, &self.waiting_bytes);
         let body = body::read(body, envelope.transport, &mut lease).await?;
-        task.in_turn(|| self.digest(task, envelope, body)).await
+        Ok((envelope.signal, task.in_turn(|| self.digest(task, envelope, body)).await?))
     }
 
     /// Nothing is counted until the whole export has been read, and nothing fails after that, so
@@ -90,9 +90,13 @@ impl Intake {
         let is_new = if signal == Signal::Traces {
             decode::spans(encoding, &message, |span| batch.add(&task.filter, span))?;
             let fingerprint = xxh3_64_with_seed(&message, xxh3_64(task.token.as_bytes()));
-            task.count(fingerprint, &batch, &self.counted)
+            task.count(fingerprint, &mut batch, &self.counted)
         } else {
-            decode::check(encoding, signal, &message)?;
+            let items = decode::check(encoding, signal, &message)?;
+            if self.forwarder.is_none() {
+                task.stats.lock().dropped_items += items;
+                return Ok(items);
+            }
             true
         };
         if is_new && let Some(forwarder) = &self.forwarder {

@@ -18,6 +18,7 @@ use hyper_util::{
 };
 use parking_lot::Mutex;
 use tailbound_model::SpanFilter;
+use tailbound_requests::Patterns;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::oneshot,
@@ -96,7 +97,7 @@ impl Receiver {
     }
 
     /// Accepts exports that carry `token`, until the result is dropped. `sink` gets the spans that
-    /// pass `filter`, each once, before their export is answered. It runs on the receiver's thread,
+    /// pass `filter`, and the SERVER spans that do not, each once, before their export is answered. It runs on the receiver's thread,
     /// so it must not wait.
     pub fn register(
         &self,
@@ -143,6 +144,11 @@ impl Registration {
         if let Some(share) = crate::env::sampled_share(job_env) {
             self.task.expect_sampling(share);
         }
+    }
+
+    /// The patterns of its filter, which its requests at a port are held to as well.
+    pub fn patterns(&self) -> &Arc<Patterns> {
+        &self.task.filter.patterns
     }
 
     /// What the task has sent so far.

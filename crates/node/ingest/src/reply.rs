@@ -14,7 +14,7 @@ use serde_json::json;
 use crate::{
     MAX_EXPORT_BYTES, TOKEN_HEADER,
     decode::Malformed,
-    request::{Encoding, Transport},
+    request::{Encoding, Signal, Transport},
 };
 
 /// What gRPC escapes in `grpc-message`, besides everything outside ASCII.
@@ -22,6 +22,9 @@ const GRPC_ESCAPES: &AsciiSet = &CONTROLS.add(b'%');
 
 pub(crate) const REVERSED: &str =
     "spans that end before they start, or have no start, are rejected";
+
+const NO_COLLECTOR: &str = "this host's agent keeps no logs or metrics; start it with --otlp-forward, or \
+    set OTEL_EXPORTER_OTLP_ENDPOINT in the job's env";
 
 type GrpcBody = StreamBody<stream::Iter<array::IntoIter<Result<Frame<Bytes>, Infallible>, 2>>>;
 pub(crate) type Reply = Response<Either<Full<Bytes>, GrpcBody>>;
@@ -113,15 +116,20 @@ struct PartialSuccess {
     error_message: String,
 }
 
-/// The answer to an export that was accepted, except for its `reversed` spans.
-pub(crate) fn accepted(transport: Transport, reversed: u64) -> Reply {
-    let partial = || PartialSuccess { rejected: reversed, error_message: REVERSED.into() };
-    let response = ExportResponse { partial_success: (reversed > 0).then(partial) };
+/// The answer to an export that was accepted, except for so many `rejected` items.
+pub(crate) fn accepted(transport: Transport, signal: Signal, rejected: u64) -> Reply {
+    let (key, reason) = match signal {
+        Signal::Traces => ("rejectedSpans", REVERSED),
+        Signal::Metrics => ("rejectedDataPoints", NO_COLLECTOR),
+        Signal::Logs => ("rejectedLogRecords", NO_COLLECTOR),
+    };
+    let partial = || PartialSuccess { rejected, error_message: reason.into() };
+    let response = ExportResponse { partial_success: (rejected > 0).then(partial) };
     match transport {
         Transport::Http(Encoding::Protobuf) => http(Encoding::Protobuf, response.encode_to_vec()),
-        Transport::Http(Encoding::Json) if reversed == 0 => http(Encoding::Json, "{}"),
+        Transport::Http(Encoding::Json) if rejected == 0 => http(Encoding::Json, "{}"),
         Transport::Http(Encoding::Json) => {
-            let partial = json!({"rejectedSpans": reversed.to_string(), "errorMessage": REVERSED});
+            let partial = json!({key: rejected.to_string(), "errorMessage": reason});
             http(Encoding::Json, json!({"partialSuccess": partial}).to_string())
         }
         Transport::Grpc => {

@@ -7,7 +7,13 @@ use tailbound_model::{Mono, SpanFilter};
 use tailbound_transport::clock;
 
 use crate::{
-    Span, batch::Batch, budget::Held, connections::Roster, counted::Counted, reply::REVERSED,
+    Span,
+    batch::{Batch, Filter},
+    budget::Held,
+    connections::Roster,
+    counted::Counted,
+    nesting::Awaited,
+    reply::REVERSED,
 };
 
 /// At least this many of a task's latest batches are recognised if they come again: over 10
@@ -28,7 +34,7 @@ const MAX_CONNECTIONS: usize = 768;
 pub struct Stats {
     /// Trace exports that were counted.
     pub exports: u64,
-    /// Spans that went to the sink.
+    /// Spans that count.
     pub spans: u64,
     /// Spans that the filter left out.
     pub ignored_spans: u64,
@@ -43,6 +49,8 @@ pub struct Stats {
     pub rejected_exports: u64,
     /// Why an export or a span was last rejected.
     pub last_rejection: Option<String>,
+    /// Metrics and log records that were rejected, since there is no collector to pass them on to.
+    pub dropped_items: u64,
     /// Exports that the user's collector has accepted.
     pub forwarded_exports: u64,
     /// Exports that were meant for the user's collector and never got there.
@@ -53,7 +61,7 @@ pub(crate) type Sink = Box<dyn Fn(&[Span]) + Send + Sync>;
 
 pub(crate) struct Task {
     pub token: String,
-    pub filter: SpanFilter,
+    pub filter: Filter,
     pub stats: Mutex<Stats>,
     pub connections: Mutex<Roster>,
     pub waiting_bytes: Held,
@@ -68,6 +76,7 @@ pub(crate) struct Task {
 struct History {
     newer: HashSet<u64>,
     older: HashSet<u64>,
+    awaited: Awaited,
     /// The part of a span that `Stats::unsampled_spans` is still owed.
     unsampled: f64,
     /// How many more requests a span stands for, unless its batch says so itself.
@@ -87,7 +96,7 @@ impl Task {
     pub fn new(token: &str, filter: SpanFilter, sink: Sink) -> Self {
         Self {
             token: token.into(),
-            filter,
+            filter: filter.into(),
             stats: Mutex::default(),
             connections: Mutex::new(Roster::new(MAX_CONNECTIONS)),
             waiting_bytes: Held::default(),
@@ -118,21 +127,22 @@ impl Task {
     }
 
     /// Hands `batch` to the sink and says so, unless the same `fingerprint` came before.
-    pub fn count(&self, fingerprint: u64, batch: &Batch, counted: &Counted) -> bool {
+    pub fn count(&self, fingerprint: u64, batch: &mut Batch, counted: &Counted) -> bool {
         let (mut history, mut stats) = (self.history.lock(), self.stats.lock());
         let empty = batch.requests.is_empty() && batch.ignored + batch.reversed == 0;
         if !empty && (counted.by_earlier_agent(fingerprint) || !history.is_new(fingerprint)) {
             stats.duplicate_exports += 1;
             return false;
         }
+        batch.drop_nested(&mut history.awaited);
         stats.exports += 1;
-        stats.spans += batch.requests.len() as u64;
+        stats.spans += batch.counted;
         stats.ignored_spans += batch.ignored;
         stats.reversed_spans += batch.reversed;
         if batch.reversed > 0 {
             stats.last_rejection = Some(REVERSED.into());
         }
-        let expected = history.unsampled_per_span * batch.requests.len() as f64;
+        let expected = history.unsampled_per_span * batch.counted as f64;
         let unsampled =
             history.unsampled + if batch.unsampled > 0.0 { batch.unsampled } else { expected };
         stats.unsampled_spans = stats.unsampled_spans.saturating_add(unsampled as u64);

@@ -43,4 +43,4 @@ pub use link::Link;
 pub use qdisc::{Qdisc, Qdiscs};
 pub use rustix::process::Signal;
 pub use sockets::{Socket, SocketId, Sockets, socket_inodes};
-pub use tap::{Packet, Tap};
+pub use tap::{Bell, Packet, Tap};

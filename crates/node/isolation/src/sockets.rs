@@ -1,6 +1,10 @@
 //! TCP queues, read through `sock_diag`. Offsets follow `linux/inet_diag.h` and `linux/tcp.h`.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use rustix::time::{ClockId, clock_getres};
 
@@ -10,12 +14,19 @@ use crate::{
 };
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const INET_DIAG_REQ_BYTECODE: u16 = 1;
+const INET_DIAG_BC_JMP: u8 = 1;
+const INET_DIAG_BC_S_EQ: u8 = 11;
 const INET_DIAG_INFO: u16 = 2;
 const INET_DIAG_SKMEMINFO: u16 = 7;
+const WITH_QUEUES: u8 = 1 << (INET_DIAG_INFO - 1) | 1 << (INET_DIAG_SKMEMINFO - 1);
 const ESTABLISHED: u32 = 1 << 1;
 const LISTEN: u32 = 1 << 10;
 const ID_BYTES: usize = 48;
 const MESSAGE_BYTES: usize = 72;
+
+/// The most ports that one filter names.
+const MAX_PORTS: usize = 2048;
 
 /// The most file descriptors of one process that are searched for sockets.
 const MAX_DESCRIPTORS: usize = 256;
@@ -63,37 +74,99 @@ impl Sockets {
         Duration::from_nanos(clock_getres(ClockId::MonotonicCoarse).tv_nsec as u64)
     }
 
-    /// Every listening socket.
-    pub fn listeners(&mut self) -> Result<Vec<Socket>> {
-        self.dump(LISTEN)
+    /// The sockets that listen on these ports.
+    pub fn listeners(&mut self, ports: &[u16]) -> Result<Vec<Socket>> {
+        self.list(LISTEN, &filter(ports, true), |_| true)
     }
 
-    /// Every connection. The kernel walks its whole hash table, which can take a few milliseconds.
-    pub fn connections(&mut self) -> Result<Vec<Socket>> {
-        self.dump(ESTABLISHED)
+    /// The connections to these ports. The kernel walks its whole hash table to find them, which takes
+    /// from a millisecond up.
+    pub fn connections(&mut self, ports: &[u16]) -> Result<Vec<Socket>> {
+        self.list(ESTABLISHED, &filter(ports, true), |_| true)
+    }
+
+    /// The connections with these `inodes`, which are in rising order. The kernel cannot pick those out,
+    /// so this takes a microsecond or two for every connection on the machine.
+    pub fn connections_of(&mut self, inodes: &[u32]) -> Result<Vec<Socket>> {
+        self.list(ESTABLISHED, &[], |socket| inodes.binary_search(&socket.inode).is_ok())
+    }
+
+    /// The far end of each connection with one of these `inodes` that this machine opened.
+    pub fn callees(&mut self, inodes: &[u32]) -> Result<Vec<(u32, SocketAddr)>> {
+        let (mut listening, mut found) = (Vec::new(), Vec::new());
+        self.dump(LISTEN, 0, &[], |answer| listening.extend(u16_at(answer, 4).map(u16::from_be)))?;
+        listening.sort_unstable();
+        listening.dedup();
+        self.dump(ESTABLISHED, 0, &filter(&listening, false), |answer| {
+            found.extend(far_end(answer).filter(|(inode, _)| inodes.binary_search(inode).is_ok()));
+        })?;
+        Ok(found)
     }
 
     /// One socket, in a few microseconds; `None` once it has closed.
     pub fn get(&mut self, id: SocketId) -> Result<Option<Socket>> {
         let mut found = None;
-        self.0.ask(SOCK_DIAG_BY_FAMILY, false, &request(id, !0), |answer| found = parse(answer))?;
+        self.0.ask(SOCK_DIAG_BY_FAMILY, false, &request(id, !0, WITH_QUEUES), |answer| {
+            found = parse(answer)
+        })?;
         Ok(found)
     }
 
-    fn dump(&mut self, states: u32) -> Result<Vec<Socket>> {
+    fn list(
+        &mut self,
+        states: u32,
+        filter: &[u8],
+        keep: impl Fn(&Socket) -> bool,
+    ) -> Result<Vec<Socket>> {
         let mut found = Vec::new();
-        for family in [libc::AF_INET as u8, libc::AF_INET6 as u8] {
-            let request = request(SocketId { family, id: [0; ID_BYTES] }, states);
-            self.0
-                .ask(SOCK_DIAG_BY_FAMILY, true, &request, |answer| found.extend(parse(answer)))?;
-        }
+        self.dump(states, WITH_QUEUES, filter, |answer| found.extend(parse(answer).filter(&keep)))?;
         Ok(found)
+    }
+
+    fn dump(
+        &mut self,
+        states: u32,
+        wanted: u8,
+        filter: &[u8],
+        mut each: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        for family in [libc::AF_INET as u8, libc::AF_INET6 as u8] {
+            let request = request(SocketId { family, id: [0; ID_BYTES] }, states, wanted);
+            self.0.ask(SOCK_DIAG_BY_FAMILY, true, &[&request, filter].concat(), &mut each)?;
+        }
+        Ok(())
     }
 }
 
-fn request(SocketId { family, id }: SocketId, states: u32) -> Vec<u8> {
-    let wanted = 1 << (INET_DIAG_INFO - 1) | 1 << (INET_DIAG_SKMEMINFO - 1);
+fn request(SocketId { family, id }: SocketId, states: u32, wanted: u8) -> Vec<u8> {
     [&[family, libc::IPPROTO_TCP as u8, wanted, 0][..], &states.to_ne_bytes(), &id].concat()
+}
+
+/// An attribute that has the kernel `keep` only the sockets at these ports, or drop just those.
+///
+/// Each step says how far to jump if its test holds, and if not. A socket is kept if the jumps land
+/// on the program's end, and dropped if they land 4 bytes past it.
+fn filter(ports: &[u16], keep: bool) -> Vec<u8> {
+    let step = |code: u8, yes: u8, no: u16| [[code, yes], no.to_ne_bytes()].concat();
+    let ports = &ports[..ports.len().min(MAX_PORTS)];
+    let (if_named, if_not) = if keep { (0, 4) } else { (4, 0) };
+    let length = 4 + 12 * ports.len() as u16 + 4;
+    let mut bytes = [length.to_ne_bytes(), INET_DIAG_REQ_BYTECODE.to_ne_bytes()].concat();
+    for &port in ports {
+        bytes.extend([step(INET_DIAG_BC_S_EQ, 8, 12), step(0, 0, port)].concat());
+        bytes.extend(step(INET_DIAG_BC_JMP, 4, length - bytes.len() as u16 + if_named));
+    }
+    [bytes, step(INET_DIAG_BC_JMP, 4, 4 + if_not)].concat()
+}
+
+/// A socket's inode and its peer.
+fn far_end(message: &[u8]) -> Option<(u32, SocketAddr)> {
+    let address = message.get(24..)?;
+    let address = match i32::from(message[0]) {
+        libc::AF_INET => IpAddr::from(*address.first_chunk::<4>()?),
+        _ => IpAddr::from(*address.first_chunk::<16>()?).to_canonical(),
+    };
+    Some((u32_at(message, 68)?, SocketAddr::new(address, u16::from_be(u16_at(message, 6)?))))
 }
 
 fn parse(message: &[u8]) -> Option<Socket> {
@@ -149,17 +222,22 @@ mod tests {
         let mut client = TcpStream::connect(address).unwrap();
         client.write_all(b"hello").unwrap();
         let mut sockets = Sockets::open().unwrap();
-        let own = |all: Vec<Socket>| all.into_iter().find(|s| s.port == address.port()).unwrap();
+        let ports = [1, address.port(), 2];
+        let own = |all: Vec<Socket>| <[Socket; 1]>::try_from(all).unwrap()[0];
 
-        let waiting = own(sockets.connections().unwrap());
+        let waiting = own(sockets.connections(&ports).unwrap());
         assert_eq!((waiting.inode, waiting.unread, waiting.unanswered), (0, 5, true));
-        let queue = own(sockets.listeners().unwrap());
+        let queue = own(sockets.listeners(&ports).unwrap());
         assert_eq!(queue.unread, 1);
         assert!(socket_inodes(&[std::process::id()]).contains(&queue.inode));
 
         let (mut accepted, _) = listener.accept().unwrap();
         assert_eq!(sockets.get(queue.id).unwrap().unwrap().unread, 0);
         assert_ne!(sockets.get(waiting.id).unwrap().unwrap().inode, 0);
+        let mine = socket_inodes(&[std::process::id()]);
+        let callees = sockets.callees(&mine).unwrap();
+        assert_eq!(callees.iter().filter(|(_, far_end)| *far_end == address).count(), 1);
+        assert!(callees.iter().all(|(_, far_end)| *far_end != client.local_addr().unwrap()));
         accepted.write_all(b"hi").unwrap();
         assert!(!sockets.get(waiting.id).unwrap().unwrap().unanswered);
     }

@@ -15,4 +15,3 @@ mod knobs;
 mod otel;
 mod python;
 mod queueing;
-mod tap;

@@ -3,7 +3,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use tailbound_client::api::{LatencyQuery, WhyQuery};
+use tailbound_client::api::{LatencyQuery, LatencySeries, WhyQuery};
 use tailbound_devcluster::Cluster;
 use tailbound_isolation::Tap;
 use tailbound_model::{PromiseState, Quantile, Target};
@@ -75,7 +75,8 @@ impl Shop {
             tokio::time::sleep(Duration::from_millis(250)).await;
         }
         self.becomes(verdict).await;
-        let windows = self.cluster.client().latency("shop", LatencyQuery::default()).await.unwrap();
+        let spans = LatencyQuery { source: Some(LatencySeries::Spans), ..LatencyQuery::default() };
+        let windows = self.cluster.client().latency("shop", spans).await.unwrap();
         assert!(windows.iter().any(|window| window.count > 0));
         assert!(windows.iter().all(|window| window.targets.iter().all(|target| target.over == 0)));
     }
@@ -91,7 +92,7 @@ async fn gunicorns_accept_queue_breaks_the_promise() {
 async fn a_queue_inside_the_process_is_seen_and_long_polls_are_not_taken_for_one() {
     let shop = Shop::start("pool_service.py", r#""pool_service""#).await;
     // An agent that may not read packets cannot tell the two apart, so it only has its doubts.
-    if Tap::open().is_err() {
+    if Tap::open(Tap::SMALL).is_err() {
         return shop.overload(PromiseState::AtRisk).await;
     }
     let mut polls = Vec::new();
@@ -107,7 +108,7 @@ async fn a_queue_inside_the_process_is_seen_and_long_polls_are_not_taken_for_one
 #[tokio::test(flavor = "multi_thread")]
 async fn replies_that_nagle_holds_back_break_the_promise_and_why_names_the_cure() {
     // An agent that may not read packets cannot see this.
-    if Tap::open().is_err() {
+    if Tap::open(Tap::SMALL).is_err() {
         return;
     }
     let shop = Shop::promising(30, "nagle_service.py", r#""nagle_service""#).await;

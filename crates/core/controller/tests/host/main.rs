@@ -3,8 +3,6 @@
 mod churn;
 mod floor;
 mod measuring;
-mod port;
 mod search;
 mod slack;
-mod stalls;
 mod world;

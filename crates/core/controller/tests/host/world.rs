@@ -55,7 +55,6 @@ pub struct World {
     pub one_worker: bool,
     pub service_use: Use,
     pub waits: Waits,
-    pub port: PortReading,
     /// Its spans are exported once in this many ticks.
     pub export_every: u64,
     /// The requests and late requests of each second, as a client sees them.
@@ -87,7 +86,6 @@ impl World {
             one_worker: false,
             service_use: Use { cpu: 1.0, ..Use::default() },
             waits: Waits::default(),
-            port: PortReading::default(),
             export_every: 1,
             windows: BTreeMap::new(),
             unexported: Vec::new(),
@@ -172,12 +170,13 @@ impl World {
         }
         self.serve(slowdown);
         self.now = self.now + TICK;
-        let port = PortReading { timed: self.time_at_port(), ..self.port.clone() };
+        let port = PortReading { timed: self.time_at_port() };
         let service = ServiceReading {
             pieces: intake.take(),
             used: self.service_use,
             waits: self.waits,
             port,
+            ..ServiceReading::default()
         };
         reading.services.insert(SERVICE.0, service);
         let decision = self.controller.tick(self.now, reading);

@@ -1,23 +1,223 @@
-//! Timing requests from their arrival at a task's port to the first byte of their reply.
+//! Following the connections at one task's ports, to find each request and its answer.
 //!
-//! ```text
-//!   packet headers --> Segment --> Exchanges --> Exchange --+
-//!                                                           +--> Pairing --> timed requests
-//!   spans --------------------------------------------------+
-//! ```
-//!
-//! [`Stalls`] finds the replies whose second half then waited for an acknowledgement.
-//! Where requests share connections all that fails, and [`Workers`] guesses from the spans alone.
-//! Times here are on the host's wall clock, since 1970, as both packets and spans are stamped.
+//! A request runs from its last byte in to its reply's last byte out, plus what the service took to
+//! accept its connection. `stream` puts packets in order, `crate::protocol` finds the requests in
+//! them, and `asks` keeps those that wait.
 
-mod exchanges;
-mod pairing;
+mod asks;
+mod connection;
 mod segment;
-mod stalls;
-mod workers;
+mod stream;
 
-pub use exchanges::{Exchange, Exchanges};
-pub use pairing::{Paired, Pairing};
-pub use segment::Segment;
-pub use stalls::{Stall, Stalls};
-pub use workers::Workers;
+use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
+
+pub(crate) use asks::{End, Talk};
+use connection::Connection;
+pub use segment::{CHECK_HOP_LIMIT, Segment};
+pub(crate) use stream::Data;
+use tailbound_model::{Mono, WINDOW};
+
+use crate::{Patterns, Verdict, protocol::Tickets};
+
+/// Past this many at one task's ports, new connections are not followed.
+const MAX_CONNECTIONS: usize = 1 << 17;
+/// The most exchanges that wait to be taken, which is seconds of a busy task's.
+const MAX_EXCHANGES: usize = 1 << 19;
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// While a task answers nothing, its overdue requests are told of this often. Its clients may be
+/// waiting for their connections, and so send nothing new that could make a window bad.
+const STUCK: Duration = Duration::from_millis(400);
+const _: () = assert!(2 * STUCK.as_nanos() < WINDOW.as_nanos());
+
+/// How a request ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Outcome {
+    /// With a reply that was not seen to be an error.
+    #[default]
+    Answered,
+    /// With an error, a refusal or a reset.
+    Failed,
+    /// Its client gave up after the target, or Tailbound did.
+    Unanswered,
+}
+
+/// How much of an exchange could be seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sight {
+    /// Its start, end and outcome.
+    #[default]
+    Plain,
+    /// Only its start and end.
+    Opaque,
+    /// It shared an opaque connection, so it may be no request or several, and may have taken longer.
+    Shared,
+}
+
+/// A request and its answer, as its port saw them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Exchange {
+    /// When its first byte came in. A handler may start from then on.
+    pub opened: Mono,
+    /// When it ended.
+    pub answered: Mono,
+    /// How long its client was kept waiting by this host.
+    pub took: Duration,
+    /// How it ended.
+    pub outcome: Outcome,
+    /// How much was seen.
+    pub sight: Sight,
+    /// What the job's filter makes of it.
+    pub verdict: Verdict,
+    /// [`crate::Names::path_hash`].
+    pub path: u32,
+    /// The same for requests of one kind; 0 if nothing is known of it.
+    pub kind: u32,
+    /// The size of its reply.
+    pub bytes: u32,
+    /// Whether its reply was so large that its clock was stopped before the end.
+    pub cut_short: bool,
+    /// Whether its reply paused for the client's acknowledgement.
+    pub nagle: bool,
+    /// Whether it was told of as overdue.
+    pub alerted: bool,
+    /// Whether it had been given up on, and so counted, before it ended.
+    pub counted: bool,
+}
+
+/// What has happened at a task's ports since it was last asked.
+#[derive(Clone, Debug, Default)]
+pub struct Traffic {
+    /// The requests that have ended, nearly in order.
+    pub exchanges: Vec<Exchange>,
+    /// Those found waiting past every target, with their ages so far.
+    pub overdue: Vec<Exchange>,
+    /// Whether requests are overdue and none is being answered.
+    pub stuck: bool,
+    /// The bytes of replies.
+    pub sent: u64,
+    /// Every request that ended before this has been given.
+    pub settled: Mono,
+    /// When the oldest request that still waits came in.
+    pub oldest_waiting: Option<Mono>,
+    /// No request has been missed since this.
+    pub whole_since: Mono,
+}
+
+/// What all of a task's connections write to and learn from.
+#[derive(Debug)]
+pub(crate) struct Shared {
+    /// A request that takes longer than this has missed every target.
+    limit: Duration,
+    patterns: Arc<Patterns>,
+    traffic: Traffic,
+    last_answer: Mono,
+    has_listened: bool,
+    /// Whether the start of each packet has proved too little to follow its protocol by.
+    pub wants_whole_packets: bool,
+    pub tickets: Tickets,
+}
+
+impl Shared {
+    fn emit(&mut self, exchange: Exchange) {
+        if self.traffic.exchanges.len() < MAX_EXCHANGES {
+            self.traffic.exchanges.push(exchange);
+        } else {
+            self.traffic.whole_since = exchange.answered;
+        }
+    }
+
+    fn alert(&mut self, overdue: Exchange) {
+        if overdue.verdict != Verdict::Excluded && self.traffic.overdue.len() < MAX_EXCHANGES {
+            self.traffic.overdue.push(overdue);
+        }
+    }
+}
+
+/// The client's end and the service's port.
+type Key = (SocketAddr, u16);
+
+/// The connections at one task's ports.
+#[derive(Debug)]
+pub struct Ports {
+    connections: HashMap<Key, Connection>,
+    /// Those that may have requests.
+    busy: Vec<Key>,
+    shared: Shared,
+    swept: Mono,
+}
+
+impl Ports {
+    /// `limit` is the loosest of the task's targets.
+    pub fn new(limit: Duration, patterns: Arc<Patterns>) -> Self {
+        let shared = Shared {
+            limit,
+            patterns,
+            traffic: Traffic::default(),
+            last_answer: Mono(0),
+            has_listened: false,
+            wants_whole_packets: false,
+            tickets: Tickets::default(),
+        };
+        Self { connections: HashMap::new(), busy: Vec::new(), shared, swept: Mono(0) }
+    }
+
+    /// Takes a changed promise or filter.
+    pub fn renew(&mut self, limit: Duration, patterns: Arc<Patterns>) {
+        (self.shared.limit, self.shared.patterns) = (limit, patterns);
+    }
+
+    /// Takes the next packet at any of the ports.
+    pub fn follow(&mut self, at: Mono, segment: &Segment<'_>) {
+        let key = (segment.client, segment.service.port());
+        let starts = !segment.outgoing && (segment.opens || segment.data.length > 0);
+        let connection = if starts && self.connections.len() < MAX_CONNECTIONS {
+            self.connections.entry(key).or_insert_with(|| Connection::new(segment))
+        } else if let Some(connection) = self.connections.get_mut(&key) {
+            connection
+        } else {
+            if starts {
+                self.shared.traffic.whole_since = at;
+            }
+            return;
+        };
+        connection.follow(at, segment, &mut self.shared);
+        if connection.has_requests() && !std::mem::replace(&mut connection.listed, true) {
+            self.busy.push(key);
+        }
+    }
+
+    /// Some packets up to `at` were not seen. A request whose reply was lost would seem to be waiting,
+    /// so all are forgotten.
+    pub fn lose_packets(&mut self, at: Mono) {
+        self.connections.clear();
+        self.busy.clear();
+        self.shared.traffic.whole_since = at;
+    }
+
+    /// Whether its packets should be copied whole, and not just their starts.
+    pub fn wants_whole_packets(&self) -> bool {
+        self.shared.wants_whole_packets
+    }
+
+    /// Takes what has happened, given that every packet up to `now` has been followed.
+    pub fn take(&mut self, now: Mono) -> Traffic {
+        let shared = &mut self.shared;
+        shared.traffic.settled = now;
+        let silent = now.since(shared.last_answer) >= STUCK.max(shared.limit);
+        self.busy.retain(|key| {
+            self.connections.get_mut(key).is_some_and(|connection| {
+                connection.review(now, silent.then_some(STUCK), shared);
+                connection.listed = connection.has_requests();
+                connection.listed
+            })
+        });
+        if now.since(self.swept) >= SWEEP_EVERY {
+            let crowded = self.connections.len() > MAX_CONNECTIONS / 4 * 3;
+            self.connections.retain(|_, connection| !connection.is_over(now, crowded));
+            self.swept = now;
+        }
+        let next = Traffic { whole_since: shared.traffic.whole_since, ..Traffic::default() };
+        let traffic = std::mem::replace(&mut shared.traffic, next);
+        Traffic { stuck: silent && !traffic.overdue.is_empty(), ..traffic }
+    }
+}

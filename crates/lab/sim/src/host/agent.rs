@@ -143,14 +143,14 @@ impl Agent {
 
     fn supervise(&mut self, io: &mut Io, machine: &mut Machine) {
         let now = machine.clock.mono(io.now);
-        for (id, action) in self.lifecycle.advance(now, &At(&self.guard.controller, now)) {
+        for (id, action) in self.lifecycle.advance(now, &At(&self.guard, now)) {
             self.act(io, machine, id, action);
         }
         if let Some(version) =
             self.lifecycle.settled().filter(|&version| Some(version) > self.settled)
         {
             self.settled = Some(version);
-            self.guard.applied.push_back((now, version));
+            self.guard.reporter.applied(now, version);
         }
     }
 

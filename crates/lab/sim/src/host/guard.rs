@@ -1,33 +1,28 @@
 //! The measuring and protecting half of an agent, around the real controller.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use tailbound_controller::{Controller, GRACE, Guaranteed, Reading, TICK};
-use tailbound_coverage::{Deltas, Flow, Sender};
+use tailbound_coverage::{Basis, Flow, Reporter, Sender};
 use tailbound_feed::HostFeed;
 use tailbound_lifecycle::Conditions;
-use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId, Version, WINDOW};
-use tailbound_requests::{Clocks, Intake};
+use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
+use tailbound_requests::{Clocks, Join, Role, Span};
 use tailbound_wire::{Digest, Hello, Throttle};
 
 use super::machine::{Machine, Process};
 use crate::network::Io;
 
-/// After a pause or a step of the fleet's clock, at most this many missed windows are closed.
-const MAX_CATCH_UP: u64 = 60;
+/// The spans that an SDK holds, as the agent sets it.
+const SDK_QUEUE: u64 = 32_768;
+/// A task that uses this many cores is serving someone.
+const BUSY: f64 = 0.05;
 
 pub struct Guard {
     pub controller: Controller,
     hello: Hello,
-    intakes: BTreeMap<TaskId, (JobId, Intake)>,
-    deltas: Deltas,
-    /// The first fleet second that has not been closed.
-    open: u64,
-    reflects: Version,
-    pub applied: VecDeque<(Mono, Version)>,
+    joins: BTreeMap<TaskId, (JobId, Join)>,
+    pub reporter: Reporter,
     /// Core-ticks of committed and of best-effort work since the last digest, and when that was.
     used: ([f64; 2], Mono),
     digests: u64,
@@ -35,19 +30,19 @@ pub struct Guard {
 }
 
 /// The guard as the lifecycle sees it at one moment.
-pub struct At<'a>(pub &'a Controller, pub Mono);
+pub struct At<'a>(pub &'a Guard, pub Mono);
 
 impl Conditions for At<'_> {
     fn objection(&self) -> Option<String> {
-        self.0.health().at(self.1).err()
+        self.0.controller.health().at(self.1).err()
     }
 
     fn has_spans(&self, task: TaskId) -> bool {
-        self.0.with_spans().any(|other| other == task)
+        self.0.reporter.has_spans(task)
     }
 
     fn is_throttling(&self) -> bool {
-        self.0.throttle() != Throttle::None
+        self.0.controller.throttle() != Throttle::None
     }
 }
 
@@ -60,11 +55,8 @@ impl Guard {
         Self {
             controller: Controller::new(now, adopting),
             hello,
-            intakes: BTreeMap::new(),
-            deltas: Deltas::default(),
-            open: feed.time().second(now),
-            reflects: Version::default(),
-            applied: VecDeque::new(),
+            joins: BTreeMap::new(),
+            reporter: Reporter::new(now, feed.time().second(now)),
             used: ([0.0; 2], now),
             digests: 0,
             last_tick: now,
@@ -76,7 +68,8 @@ impl Guard {
         let template = &process.assignment.template;
         if let Some(promise) = &template.promise {
             let (targets, warmup) = (promise.targets.clone(), template.warmup);
-            self.intakes.insert(id, (job, Intake::new(targets.clone())));
+            self.joins.insert(id, (job, Join::new(now, &targets)));
+            self.reporter.watch(id, started);
             self.controller.add_guaranteed(id, Guaranteed { job, name, targets, started, warmup });
         } else if !template.class.is_committed() {
             self.controller.add_best_effort(now, id, job);
@@ -84,7 +77,8 @@ impl Guard {
     }
 
     pub fn forget(&mut self, now: Mono, id: TaskId) {
-        self.intakes.remove(&id);
+        self.joins.remove(&id);
+        self.reporter.forget(id);
         self.controller.remove(now, id);
     }
 
@@ -96,6 +90,7 @@ impl Guard {
         feed: &mut HostFeed,
     ) -> Vec<(TaskId, String)> {
         let now = machine.clock.mono(io.now);
+        self.reporter.tick(now);
         let reading = self.read(io, machine, feed);
         let decision = self.controller.tick(now, reading);
         for (id, process) in machine.living().filter(|(_, process)| process.class().is_committed())
@@ -129,12 +124,17 @@ impl Guard {
             let (used, committed) =
                 (std::mem::take(&mut process.used), process.class().is_committed());
             self.used.0[usize::from(!committed)] += used;
-            if let Some((job, intake)) = self.intakes.get_mut(id) {
-                let spans = process.spans.drain(..).map(|(end, duration)| (end, duration, false));
-                intake.record(Clocks { now, wall, fleet: fleet_now }, spans);
+            if let Some((job, join)) = self.joins.get_mut(id) {
+                let span = |(end, duration): (Duration, Duration)| {
+                    let end_unix_nanos = end.as_nanos() as u64;
+                    Span { end_unix_nanos, duration, failed: false, role: Role::Served, path: 0 }
+                };
+                let spans: Vec<Span> = process.spans.drain(..).map(span).collect();
+                let records = join.settle(Clocks { now, wall, fleet: fleet_now }, None, &spans);
+                self.reporter.add((*id, *job), &records, used / elapsed >= BUSY);
                 let service = reading.services.entry(*id).or_default();
-                (service.pieces, service.used.cpu) = (intake.take(), used / elapsed);
-                service.pieces.iter().for_each(|piece| self.deltas.add(now, *id, *job, piece));
+                (service.pieces, service.used.cpu) = (records.verdicts, used / elapsed);
+                service.unmeasured = self.reporter.flow(*id) != Flow::Timely;
             } else if !committed {
                 reading.jobs.entry(process.assignment.job).or_default().cpu += used / elapsed;
             }
@@ -143,36 +143,29 @@ impl Guard {
     }
 
     fn close_windows(&mut self, now: Mono, feed: &mut HostFeed) {
-        let open = feed.time().second(now - GRACE);
-        if self.open > open + MAX_CATCH_UP {
-            self.open = open;
-        }
-        for second in self.open.max(open - MAX_CATCH_UP)..open {
-            let sender = |(&task, &(job, _)): (&_, &(_, _))| Sender {
-                task,
-                job,
-                share: 1.0,
-                flow: Flow::Timely,
-                queue: u64::MAX,
-            };
-            let deltas = self.deltas.close(second, self.intakes.iter().map(sender));
+        let sender = |(&task, &(job, _)): (&_, &(_, _))| Sender {
+            task,
+            job,
+            basis: Basis::Spans,
+            settled: u64::MAX,
+            share: 1.0,
+            flow: Flow::Timely,
+            queue: SDK_QUEUE,
+        };
+        let senders = || self.joins.iter().map(sender).collect();
+        for (second, deltas) in self.reporter.close(feed.time().second(now - GRACE), senders) {
             feed.push_sketches(now, Some(second), deltas);
         }
-        self.open = self.open.max(open);
     }
 
     fn digest(&mut self, now: Mono, measured: Mono) -> Digest {
-        while let Some((_, version)) = self.applied.pop_front_if(|(at, _)| *at <= measured - WINDOW)
-        {
-            self.reflects = version;
-        }
         let (used, since) = std::mem::replace(&mut self.used, ([0.0; 2], now));
         let [committed_cpu, best_effort_cpu] =
             used.map(|used| Millicores::from_cores(used / ticks(now.since(since))));
         Digest {
             host: self.hello.host.clone(),
             incarnation: self.hello.incarnation,
-            reflects: self.reflects,
+            reflects: self.reporter.reflects(measured),
             awaited_report: 0,
             blocked: false,
             committed_cpu,

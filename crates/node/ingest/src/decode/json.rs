@@ -9,9 +9,11 @@ use serde::{
     Deserialize, Deserializer,
     de::{self, DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor},
 };
+use serde_json::value::RawValue;
+use tailbound_requests::Names;
 
-use super::{Malformed, RawSpan, STATUS_ERROR};
-use crate::{batch::CHECK_SPAN, request::Signal};
+use super::{Malformed, RawSpan, STATUS_ERROR, attributes};
+use crate::request::Signal;
 
 /// A key in its two spellings.
 pub(crate) type Key = [&'static str; 2];
@@ -52,6 +54,13 @@ struct Span<'a> {
     trace_state: Option<Text<'a>>,
     #[serde(borrow, alias = "parent_span_id")]
     parent_span_id: Option<Text<'a>>,
+    #[serde(borrow, alias = "span_id")]
+    span_id: Option<Text<'a>>,
+    #[serde(borrow, alias = "trace_id")]
+    trace_id: Option<Text<'a>>,
+    #[serde(borrow)]
+    attributes: Option<Attributes<'a>>,
+    flags: Option<Number>,
     kind: Option<Number>,
     #[serde(alias = "start_time_unix_nano")]
     start_time_unix_nano: Option<Number>,
@@ -65,23 +74,98 @@ struct Status {
     code: Option<Number>,
 }
 
+/// The attributes that matter, one of each. An odd value costs only its own attribute.
+#[derive(Default)]
+struct Attributes<'a>([Option<(attributes::Key, AnyValue<'a>)>; attributes::Key::COUNT]);
+
+#[derive(Deserialize)]
+struct KeyValue<'a> {
+    #[serde(borrow)]
+    key: Option<Text<'a>>,
+    #[serde(borrow)]
+    value: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct AnyValue<'a> {
+    #[serde(borrow, alias = "string_value")]
+    string_value: Option<Text<'a>>,
+    #[serde(alias = "int_value")]
+    int_value: Option<Number>,
+}
+
+impl<'de: 'a, 'a> Deserialize<'de> for Attributes<'a> {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_any(Self::default())
+    }
+}
+
+impl<'de: 'a, 'a> Visitor<'de> for Attributes<'a> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a list of attributes")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut list: A) -> Result<Self, A::Error> {
+        while let Some(KeyValue { key, value }) = list.next_element()? {
+            if let Some((key, value)) =
+                key.and_then(|key| attributes::Key::of(key.0.as_bytes())).zip(value)
+            {
+                self.0[key as usize] =
+                    serde_json::from_str(value.get()).ok().map(|value| (key, value));
+            }
+        }
+        Ok(self)
+    }
+
+    /// Some hand-written exporters give them as an object, which OTLP does not have.
+    fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<Self, A::Error> {
+        IgnoredAny.visit_map(fields).map(|_| self)
+    }
+}
+
 pub(super) fn spans(export: &[u8], mut visit: impl FnMut(RawSpan<'_>)) -> Result<(), Malformed> {
     items(Signal::Traces, export, |span: Span<'_>| {
         let number = |field: Option<Number>| field.unwrap_or_default().0;
-        visit(RawSpan {
-            name: span.name.unwrap_or_default().0.as_bytes(),
-            trace_state: span.trace_state.unwrap_or_default().0.as_bytes(),
+        let (name, trace_state) =
+            (span.name.unwrap_or_default(), span.trace_state.unwrap_or_default());
+        let mut raw = RawSpan {
+            names: Names { name: name.0.as_bytes(), ..Names::default() },
+            id: id(span.span_id),
+            parent: id(span.parent_span_id),
+            trace: id(span.trace_id),
+            flags: number(span.flags) as u32,
+            trace_state: trace_state.0.as_bytes(),
             kind: number(span.kind) as i32,
             start_unix_nanos: number(span.start_time_unix_nano),
             end_unix_nanos: number(span.end_time_unix_nano),
             failed: number(span.status.and_then(|status| status.code)) as i32 == STATUS_ERROR,
-            is_check: span.parent_span_id.is_some_and(|id| id.0.eq_ignore_ascii_case(CHECK_SPAN.1)),
-        });
+            ..RawSpan::default()
+        };
+        for (key, value) in span.attributes.iter().flat_map(|all| &all.0).flatten() {
+            value.string_value.iter().for_each(|text| key.set_text(&mut raw, text.0.as_bytes()));
+            value.int_value.iter().for_each(|number| key.set_number(&mut raw, number.0));
+        }
+        visit(raw);
     })
 }
 
-pub(super) fn check(signal: Signal, export: &[u8]) -> Result<(), Malformed> {
-    items(signal, export, |_: IgnoredAny| {})
+/// The last 8 bytes of an identifier in hex, or 0.
+fn id(text: Option<Text<'_>>) -> u64 {
+    let last = |Text(text): Text<'_>| {
+        u64::from_str_radix(text.get(text.len().checked_sub(16)?..)?, 16).ok()
+    };
+    text.and_then(last).unwrap_or(0)
+}
+
+pub(super) fn check(
+    signal: Signal,
+    export: &[u8],
+    mut each: impl FnMut(),
+) -> Result<(), Malformed> {
+    items(signal, export, |_: IgnoredAny| each())
 }
 
 fn items<'a, T: Deserialize<'a>>(

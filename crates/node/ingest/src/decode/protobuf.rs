@@ -3,8 +3,7 @@
 //! A generated decoder builds every span before any can be looked at, and a span can be two bytes
 //! long, so one legal export could make it allocate a gigabyte.
 
-use super::{Malformed, RawSpan, STATUS_ERROR};
-use crate::batch::CHECK_SPAN;
+use super::{Malformed, RawSpan, STATUS_ERROR, attributes::Key};
 
 /// The field numbers that lead from an export through resources and scopes to its items. They are
 /// the same for spans, metrics and log records.
@@ -13,14 +12,22 @@ pub(crate) const PATH_TO_ITEMS: [u64; 3] = [1, 2, 2];
 /// Field numbers in OTLP's `Span` and `Status`.
 pub(crate) mod number {
     pub const TRACE_ID: u64 = 1;
+    pub const SPAN_ID: u64 = 2;
     pub const TRACE_STATE: u64 = 3;
     pub const PARENT_SPAN_ID: u64 = 4;
     pub const NAME: u64 = 5;
     pub const KIND: u64 = 6;
     pub const START_TIME: u64 = 7;
     pub const END_TIME: u64 = 8;
+    pub const ATTRIBUTES: u64 = 9;
     pub const STATUS: u64 = 15;
+    pub const FLAGS: u64 = 16;
     pub const STATUS_CODE: u64 = 3;
+    /// In `KeyValue` and `AnyValue`.
+    pub const KEY: u64 = 1;
+    pub const VALUE: u64 = 2;
+    pub const STRING: u64 = 1;
+    pub const INTEGER: u64 = 3;
 }
 
 /// What follows a field's key.
@@ -29,7 +36,7 @@ pub(crate) enum Value<'a> {
     Varint(u64),
     Fixed64(u64),
     Bytes(&'a [u8]),
-    Fixed32,
+    Fixed32(u32),
 }
 
 impl<'a> Value<'a> {
@@ -92,7 +99,10 @@ pub(crate) fn take_field<'a>(input: &mut &'a [u8]) -> Result<(u64, Value<'a>), M
             Value::Fixed64(u64::from_le_bytes(bytes))
         }
         2 => Value::Bytes(take_varint(input).and_then(|length| take_bytes(input, length))?),
-        5 => take_bytes(input, 4).map(|_| Value::Fixed32)?,
+        5 => {
+            let bytes = take_bytes(input, 4)?.try_into().expect("4 bytes were taken");
+            Value::Fixed32(u32::from_le_bytes(bytes))
+        }
         _ => return Err(malformed("a field has a wire type that proto3 does not use")),
     };
     Ok((key >> 3, value))
@@ -136,8 +146,12 @@ fn span(mut message: &[u8]) -> Result<RawSpan<'_>, Malformed> {
         let (field, value) = take_field(&mut message)?;
         match field {
             number::TRACE_STATE => span.trace_state = value.bytes()?,
-            number::PARENT_SPAN_ID => span.is_check = value.bytes()? == CHECK_SPAN.0,
-            number::NAME => span.name = value.bytes()?,
+            number::TRACE_ID => span.trace = id(value.bytes()?),
+            number::SPAN_ID => span.id = id(value.bytes()?),
+            number::PARENT_SPAN_ID => span.parent = id(value.bytes()?),
+            number::FLAGS => span.flags = if let Value::Fixed32(flags) = value { flags } else { 0 },
+            number::ATTRIBUTES => _ = attribute(value.bytes()?, &mut span),
+            number::NAME => span.names.name = value.bytes()?,
             number::KIND => span.kind = value.enumeration()?,
             number::START_TIME => span.start_unix_nanos = value.fixed64()?,
             number::END_TIME => span.end_unix_nanos = value.fixed64()?,
@@ -153,4 +167,23 @@ fn span(mut message: &[u8]) -> Result<RawSpan<'_>, Malformed> {
         }
     }
     Ok(span)
+}
+
+/// The last 8 bytes of an identifier, or 0.
+fn id(bytes: &[u8]) -> u64 {
+    bytes.last_chunk().copied().map_or(0, u64::from_be_bytes)
+}
+
+/// Reads an attribute, if it is one that matters and its key comes first, as every SDK writes it.
+#[inline(always)]
+fn attribute<'a>(mut pair: &'a [u8], span: &mut RawSpan<'a>) -> Option<()> {
+    let (number::KEY, Value::Bytes(name)) = take_field(&mut pair).ok()? else { return None };
+    let key = Key::of(name)?;
+    let (number::VALUE, Value::Bytes(mut value)) = take_field(&mut pair).ok()? else { return None };
+    match take_field(&mut value).ok()? {
+        (number::STRING, Value::Bytes(text)) => key.set_text(span, text),
+        (number::INTEGER, Value::Varint(number)) => key.set_number(span, number),
+        _ => {}
+    }
+    Some(())
 }

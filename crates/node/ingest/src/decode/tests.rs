@@ -18,11 +18,11 @@ type Fields = (Vec<u8>, Vec<u8>, i32, u64, u64, bool);
 fn scanned(encoding: Encoding, body: &[u8]) -> Result<Vec<Fields>, Malformed> {
     let (mut found, mut batch) = (Vec::new(), Batch::default());
     spans(encoding, body, |span| {
-        batch.add(&SpanFilter::default(), span);
-        let RawSpan { name, trace_state, kind, start_unix_nanos, end_unix_nanos, failed, .. } =
+        batch.add(&SpanFilter::default().into(), span);
+        let RawSpan { names, trace_state, kind, start_unix_nanos, end_unix_nanos, failed, .. } =
             span;
         found.push((
-            name.into(),
+            names.name.into(),
             trace_state.into(),
             kind,
             start_unix_nanos,
@@ -60,8 +60,45 @@ fn the_span_of_a_health_check_is_no_request_in_either_encoding() {
     let json = serde_json::to_vec(&export).unwrap();
     for (encoding, body) in [(Encoding::Protobuf, export.encode_to_vec()), (Encoding::Json, json)] {
         let mut batch = Batch::default();
-        super::spans(encoding, &body, |span| batch.add(&SpanFilter::default(), span)).unwrap();
-        assert_eq!((batch.requests.len(), batch.ignored), (2, 1));
+        super::spans(encoding, &body, |span| batch.add(&SpanFilter::default().into(), span))
+            .unwrap();
+        assert_eq!((batch.counted, batch.ignored), (2, 1));
+    }
+}
+
+#[test]
+fn attributes_name_a_request_and_say_that_it_failed_in_either_encoding() {
+    let text = |text: &str| Value::StringValue(text.into());
+    let spans = [
+        ("url.path", text("/events")),
+        ("user_agent.original", text(crate::CHECK_AGENT)),
+        ("http.response.status_code", Value::IntValue(429)),
+        ("http.status_code", text("404")),
+        ("rpc.grpc.status_code", Value::IntValue(8)),
+        ("rpc.response.status_code", text("UNAVAILABLE")),
+        ("http.response.status_code", Value::DoubleValue(0.5)),
+    ];
+    let spans = spans.map(|(key, value)| {
+        let value = Some(AnyValue { value: Some(value) });
+        let attributes = vec![KeyValue { key: key.into(), value, ..Default::default() }];
+        Span {
+            attributes,
+            kind: 2,
+            start_time_unix_nano: 5,
+            end_time_unix_nano: 6,
+            ..Default::default()
+        }
+    });
+    let scope_spans = vec![ScopeSpans { spans: spans.into(), ..Default::default() }];
+    let export =
+        Export { resource_spans: vec![ResourceSpans { scope_spans, ..Default::default() }] };
+    let json = serde_json::to_vec(&export).unwrap();
+    let filter = SpanFilter { exclude: vec!["/events".into()], ..SpanFilter::default() }.into();
+    for (encoding, body) in [(Encoding::Protobuf, export.encode_to_vec()), (Encoding::Json, json)] {
+        let mut batch = Batch::default();
+        super::spans(encoding, &body, |span| batch.add(&filter, span)).unwrap();
+        let counted = batch.requests.iter().filter(|span| span.role == crate::Role::Served);
+        assert!(counted.map(|span| span.failed).eq([true, false, true, true, false]));
     }
 }
 

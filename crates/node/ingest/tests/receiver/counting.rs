@@ -7,6 +7,7 @@ use std::{
 
 use prost::Message;
 use serde_json::json;
+use tailbound_ingest::Role;
 use tonic::codec::CompressionEncoding::Gzip;
 
 use super::{exports::*, *};
@@ -33,11 +34,13 @@ async fn every_transport_delivers_every_span_once_even_when_retried() {
         }
     }
     let expected = (1..=3600).map(|n| Span {
+        role: Role::Served,
+        path: 0,
         end_unix_nanos: START + n * 1000,
         duration: Duration::from_micros(n),
         failed: n % 50 == 0,
     });
-    assert!(task.spans.lock().iter().copied().eq(expected));
+    assert!(task.spans.lock().iter().map(|&span| Span { path: 0, ..span }).eq(expected));
     let stats = task.registration.stats();
     assert_eq!((stats.exports, stats.duplicate_exports, stats.spans), (6, 6, 3600));
     assert!(bystander.spans.lock().is_empty());
@@ -98,7 +101,13 @@ async fn json_is_read_however_it_was_written() {
          "name": "a \"quoted\" name", "status": {"code": "STATUS_CODE_ERROR"}},
     ]}]}]});
     assert_eq!(task.status("traces", JSON, body.to_string().into()).await, 200);
-    let span = |failed| Span { end_unix_nanos: 3000, duration: Duration::from_micros(2), failed };
+    let span = |failed| Span {
+        end_unix_nanos: 3000,
+        duration: Duration::from_micros(2),
+        failed,
+        role: Role::Served,
+        path: 0,
+    };
     assert_eq!(*task.spans.lock(), [span(false), span(true)]);
 }
 

@@ -100,3 +100,15 @@ async fn an_unknown_token_is_told_to_retry_only_while_the_agent_starts() {
     receiver.all_registered();
     assert_eq!(post.send().await.unwrap().status(), 401);
 }
+
+#[tokio::test]
+async fn logs_that_have_nowhere_to_go_are_rejected_with_the_cure() {
+    let receiver = start(None);
+    let task = Task::new(&receiver);
+    let logs = br#"{"resourceLogs": [{"scopeLogs": [{"logRecords": [{}, {}]}]}]}"#;
+    let answer = task.post("logs", JSON, logs.into()).send().await.unwrap();
+    let partial = &answer.json::<serde_json::Value>().await.unwrap()["partialSuccess"];
+    assert_eq!(partial["rejectedLogRecords"], "2");
+    assert!(partial["errorMessage"].as_str().unwrap().contains("--otlp-forward"));
+    assert_eq!(task.registration.stats().dropped_items, 2);
+}

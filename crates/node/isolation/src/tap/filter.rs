@@ -1,9 +1,11 @@
 //! The classic BPF program that picks a tap's packets. It sees each from its IP header on.
+//!
+//! For each port P, it is what `tcpdump` would call
+//! `tcp and (inbound and dst port P or outbound and src port P)`, less bare acknowledgements.
 
 use libc::{
-    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGT,
-    BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM, BPF_MSH, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_X,
-    sock_filter,
+    BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JMP, BPF_JSET,
+    BPF_LD, BPF_LDX, BPF_MEM, BPF_MSH, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_X, sock_filter,
 };
 
 /// `linux/filter.h` has this, and the `libc` crate has not.
@@ -14,8 +16,6 @@ const DIRECTION: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
 const TCP: u32 = libc::IPPROTO_TCP as u32;
 const FRAGMENT_OFFSET: u32 = 0x1fff;
 const FIN_SYN_RST: u32 = 0b111;
-/// As much of a TCP header as ends with its timestamps, if it has them.
-const TCP_BYTES: u32 = 32;
 
 /// Scratch words: the length of the TCP header and its data, and of the header alone, and how much of
 /// the packet to copy.
@@ -67,16 +67,13 @@ const LOCAL_PORT: [sock_filter; 8] = [
     step(BPF_LD | BPF_H | BPF_IND, 2),
 ];
 
-/// Passes the headers, unless the packet is a bare acknowledgement.
-const PASS: [sock_filter; 16] = [
+/// Passes as many bytes as A says, unless the packet is a bare acknowledgement.
+const PASS: [sock_filter; 13] = [
+    step(BPF_ST, COPIED),
     step(BPF_LD | BPF_B | BPF_IND, 12),
     step(BPF_ALU | BPF_AND, 0xf0),
     step(BPF_ALU | BPF_RSH, 2),
     step(BPF_ST, TCP_HEADER),
-    branch(BPF_JGT, TCP_BYTES, 0, 1),
-    step(BPF_LD | BPF_IMM, TCP_BYTES),
-    step(BPF_ALU | BPF_ADD | BPF_X, 0),
-    step(BPF_ST, COPIED),
     step(BPF_LD | BPF_B | BPF_IND, 13),
     branch(BPF_JSET, FIN_SYN_RST, 4, 0),
     step(BPF_LDX | BPF_MEM, TCP_HEADER),
@@ -87,15 +84,19 @@ const PASS: [sock_filter; 16] = [
     step(BPF_RET | BPF_A, 0),
 ];
 
-pub(super) fn program(ports: &[u16]) -> Vec<sock_filter> {
+pub(super) fn program(ports: &[(u16, u32)]) -> Vec<sock_filter> {
     let family = [
         step(BPF_LD | BPF_ABS, ETHER_TYPE),
         branch(BPF_JEQ, libc::ETH_P_IP as u32, 0, IPV4.len() as u8),
     ];
     let mut program = [&family[..], &IPV4, &IPV6, &LOCAL_PORT].concat();
-    for (later, &port) in (0..ports.len() as u32).rev().zip(ports) {
+    for (later, &(port, copied)) in (0..ports.len() as u32).rev().zip(ports) {
         // A branch reaches only 255 steps, so a jump does the rest.
-        program.extend([branch(BPF_JEQ, port.into(), 0, 1), step(BPF_JMP | BPF_JA, 2 * later + 1)]);
+        program.extend([
+            branch(BPF_JEQ, port.into(), 0, 2),
+            step(BPF_LD | BPF_IMM, copied),
+            step(BPF_JMP | BPF_JA, 3 * later + 1),
+        ]);
     }
     program.push(DROP);
     program.extend(PASS);

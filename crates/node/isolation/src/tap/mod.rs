@@ -1,8 +1,8 @@
-//! The headers of TCP packets to and from chosen ports, with the kernel's timestamps.
+//! The TCP packets to and from chosen ports, with the kernel's timestamps.
 //!
-//! A packet socket copies them into a ring that is shared with this process, so reading takes no
-//! system call. It sees a packet as it enters the machine, and as it leaves the link's queue.
-//! No byte of payload is copied, and nothing at all of other ports' traffic.
+//! A packet socket copies the start of each into a ring that is shared with this process, so reading
+//! takes no system call. It sees a packet as it enters the machine, and as it leaves the link's queue.
+//! Nothing at all of other ports' traffic is copied.
 
 mod filter;
 
@@ -11,51 +11,81 @@ use std::{
     io,
     os::fd::{AsRawFd, OwnedFd},
     ptr::{self, NonNull},
-    sync::atomic::{AtomicU32, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
     time::Duration,
 };
 
 use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
     mm::{self, MapFlags, ProtFlags},
     net::{self, AddressFamily, SocketFlags, SocketType},
+    time::{ClockId, clock_gettime},
 };
 
 use crate::{Error, Result};
 
-/// Room for the kernel's 80 bytes, and for the longest headers that the filter passes.
-const FRAME_BYTES: usize = 160;
-/// Whole frames and whole pages, whichever size pages have.
-const BLOCK_BYTES: usize = 5 << 16;
-/// 16,384 frames in 2.5 MiB. When it is read ten times a second, that is 160,000 packets a second.
-const RING_BYTES: usize = 8 * BLOCK_BYTES;
-const FRAMES: usize = RING_BYTES / FRAME_BYTES;
+/// The kernel packs packets into a block, and hands it over when it is full or [`Tap::DELAY`] old.
+/// One has room for the largest usual packet, and is whole pages, whichever size pages have.
+const BLOCK_BYTES: usize = 128 << 10;
+/// Where a block's status and its count of packets are, and where it says its first packet is.
+const STATUS: usize = 8;
+const PACKETS: usize = 12;
+const FIRST_PACKET: usize = 16;
 
 /// One packet that carries data, or opens or closes a connection.
 #[derive(Clone, Copy, Debug)]
 pub struct Packet<'a> {
-    /// On the wall clock, since 1970.
+    /// On the clock that [`Tap::now`] reads.
     pub at: Duration,
     /// Whether it was sent from a watched port, and not to one.
     pub outgoing: bool,
-    /// Its IP header and its TCP header, up to the 32nd byte.
-    pub headers: &'a [u8],
+    /// Its start, from its IP header on.
+    pub bytes: &'a [u8],
+    /// Its whole length.
+    pub length: usize,
 }
 
 /// Watches ports of this network namespace.
 #[derive(Debug)]
 pub struct Tap {
-    socket: OwnedFd,
+    socket: Arc<OwnedFd>,
     ring: NonNull<c_void>,
+    blocks: usize,
     next: usize,
 }
 
 // SAFETY: the mapping belongs to this value alone, and is tied to no thread.
 unsafe impl Send for Tap {}
 
+/// Waits for a tap's packets, without holding the tap.
+#[derive(Clone, Debug)]
+pub struct Bell(Arc<OwnedFd>);
+
+impl Bell {
+    /// Returns once a block is ready, or after `patience`.
+    pub fn wait(&self, patience: Duration) {
+        let patience = Timespec::try_from(patience).ok();
+        let _interrupted = poll(&mut [PollFd::new(&self.0, PollFlags::IN)], patience.as_ref());
+    }
+}
+
 impl Tap {
-    /// A tap that watches no port yet. Needs `CAP_NET_RAW`.
-    pub fn open() -> Result<Self> {
-        Self::map_ring()
+    /// The longest that the kernel holds a packet back, give or take its tick.
+    pub const DELAY: Duration = Duration::from_millis(20);
+    /// A ring of this size holds over a second of light traffic.
+    pub const SMALL: usize = 8 << 20;
+    /// Enough of a packet for the head of most requests and replies.
+    pub const START: u32 = 2 << 10;
+    /// All of any usual packet.
+    pub const WHOLE: u32 = 96 << 10;
+
+    /// A tap that watches no port yet, with a ring of this size. Needs `CAP_NET_RAW`. Opening and
+    /// closing one wait for every CPU.
+    pub fn open(ring_bytes: usize) -> Result<Self> {
+        Self::map_ring(ring_bytes.div_ceil(BLOCK_BYTES))
             .and_then(|tap| {
                 // Nothing is received until it is bound, so the filter is in place first.
                 tap.set_filter(&[])?;
@@ -65,62 +95,116 @@ impl Tap {
             .map_err(|cause| Error::new("open a packet socket", cause))
     }
 
-    /// Watches these ports, and no others.
-    pub fn watch(&self, ports: &[u16]) -> Result<()> {
+    /// The time since 1970 by the kernel, which a library that fakes the time does not change.
+    pub fn now() -> Duration {
+        Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default()
+    }
+
+    /// Watches these ports and no others, copying so many bytes of each one's packets.
+    pub fn watch(&self, ports: &[(u16, u32)]) -> Result<()> {
         self.set_filter(ports).map_err(|cause| Error::new("filter a packet socket", cause))
     }
 
-    /// Shows `each` the packets since the last call, in order. Returns whether the ring had room for all.
-    pub fn drain(&mut self, mut each: impl FnMut(Packet<'_>)) -> bool {
-        for _ in 0..FRAMES {
-            // SAFETY: `next` is below `FRAMES`, so the frame lies within the mapping.
-            let frame = unsafe { self.ring.byte_add(self.next * FRAME_BYTES) };
-            // SAFETY: a frame is aligned, and starts with the word through which it is handed over.
-            let status = unsafe { AtomicU32::from_ptr(frame.cast().as_ptr()) };
-            if status.load(Ordering::Acquire) & libc::TP_STATUS_USER == 0 {
-                return true;
-            }
-            // SAFETY: the kernel has filled the frame, and leaves it alone until it is handed back.
-            let (header, link, bytes) = unsafe {
-                let link = frame.byte_add(libc::TPACKET2_HDRLEN - size_of::<libc::sockaddr_ll>());
-                (
-                    frame.cast::<libc::tpacket2_hdr>().read(),
-                    link.cast::<libc::sockaddr_ll>().read(),
-                    frame.cast::<[u8; FRAME_BYTES]>().as_ref(),
-                )
+    /// What to wait on for its packets.
+    pub fn bell(&self) -> Bell {
+        Bell(self.socket.clone())
+    }
+
+    /// The size of its ring.
+    pub fn ring_bytes(&self) -> usize {
+        self.blocks * BLOCK_BYTES
+    }
+
+    fn word(&self, at: usize) -> &AtomicU32 {
+        // SAFETY: `next` is below `blocks`, and a block starts with aligned words that are shared.
+        unsafe {
+            AtomicU32::from_ptr(self.ring.byte_add(self.next * BLOCK_BYTES + at).cast().as_ptr())
+        }
+    }
+
+    /// Shows `each` the packets of the next block, in order, and returns the bytes that they took up
+    /// there. `None` if the kernel is still filling it.
+    pub fn read_block(&mut self, mut each: impl FnMut(Packet<'_>)) -> Option<usize> {
+        if self.word(STATUS).load(Ordering::Acquire) & libc::TP_STATUS_USER == 0 {
+            return None;
+        }
+        // SAFETY: the kernel has filled the block, and leaves it alone until it is handed back.
+        let block = unsafe {
+            self.ring.byte_add(self.next * BLOCK_BYTES).cast::<[u8; BLOCK_BYTES]>().as_ref()
+        };
+        let (mut at, mut used) = (self.word(FIRST_PACKET).load(Ordering::Relaxed) as usize, 0);
+        for _ in 0..self.word(PACKETS).load(Ordering::Relaxed) {
+            let Some(frame) = block.get(at..).filter(|it| it.len() >= libc::TPACKET3_HDRLEN) else {
+                break;
             };
-            let start = usize::from(header.tp_net);
+            // SAFETY: the frame is long enough for both headers, and any bytes are valid in them.
+            let (header, link) = unsafe {
+                let link =
+                    frame.as_ptr().add(libc::TPACKET3_HDRLEN - size_of::<libc::sockaddr_ll>());
+                let header = frame.as_ptr().cast::<libc::tpacket3_hdr>();
+                (header.read_unaligned(), link.cast::<libc::sockaddr_ll>().read_unaligned())
+            };
+            let (start, copied) = (usize::from(header.tp_net), header.tp_snaplen as usize);
             each(Packet {
                 at: Duration::new(header.tp_sec.into(), header.tp_nsec),
                 outgoing: link.sll_pkttype == libc::PACKET_OUTGOING,
-                headers: bytes.get(start..start + header.tp_snaplen as usize).unwrap_or_default(),
+                bytes: frame.get(start..start + copied).unwrap_or_default(),
+                length: header.tp_len as usize,
             });
-            status.store(libc::TP_STATUS_KERNEL, Ordering::Release);
-            self.next = (self.next + 1) % FRAMES;
+            (at, used) = (at + header.tp_next_offset as usize, used + start + copied);
         }
-        false
+        self.word(PACKETS).store(0, Ordering::Relaxed);
+        self.word(STATUS).store(libc::TP_STATUS_KERNEL, Ordering::Release);
+        self.next = (self.next + 1) % self.blocks;
+        Some(used)
     }
 
-    fn map_ring() -> io::Result<Self> {
+    /// Whether every packet so far has been read, and none waits in a block that is being filled.
+    pub fn is_empty(&self) -> bool {
+        self.word(PACKETS).load(Ordering::Acquire) == 0
+    }
+
+    /// How many packets the ring has had no room for, since the last call.
+    pub fn take_lost(&self) -> u64 {
+        let (mut counts, mut length) = ([0u32; 3], size_of::<[u32; 3]>() as u32);
+        let (socket, name) = (self.socket.as_raw_fd(), libc::PACKET_STATISTICS);
+        // SAFETY: the counts are writable for the length given.
+        unsafe {
+            libc::getsockopt(
+                socket,
+                libc::SOL_PACKET,
+                name,
+                counts.as_mut_ptr().cast(),
+                &mut length,
+            )
+        };
+        counts[1].into()
+    }
+
+    fn map_ring(blocks: usize) -> io::Result<Self> {
         let socket =
             net::socket_with(AddressFamily::PACKET, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
-        let version = libc::tpacket_versions::TPACKET_V2 as i32;
+        let version = libc::tpacket_versions::TPACKET_V3 as i32;
         set_option(&socket, libc::SOL_PACKET, libc::PACKET_VERSION, &version)?;
-        let layout = libc::tpacket_req {
+        let layout = libc::tpacket_req3 {
             tp_block_size: BLOCK_BYTES as u32,
-            tp_block_nr: (RING_BYTES / BLOCK_BYTES) as u32,
-            tp_frame_size: FRAME_BYTES as u32,
-            tp_frame_nr: FRAMES as u32,
+            tp_block_nr: blocks as u32,
+            tp_frame_size: BLOCK_BYTES as u32,
+            tp_frame_nr: blocks as u32,
+            tp_retire_blk_tov: Self::DELAY.as_millis() as u32,
+            tp_sizeof_priv: 0,
+            tp_feature_req_word: 0,
         };
         set_option(&socket, libc::SOL_PACKET, libc::PACKET_RX_RING, &layout)?;
-        let access = ProtFlags::READ | ProtFlags::WRITE;
+        let (bytes, access) = (blocks * BLOCK_BYTES, ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: a new mapping, at an address of the kernel's choosing.
         let ring =
-            unsafe { mm::mmap(ptr::null_mut(), RING_BYTES, access, MapFlags::SHARED, &socket, 0) }?;
-        Ok(Self { socket, ring: NonNull::new(ring).ok_or(io::ErrorKind::Other)?, next: 0 })
+            unsafe { mm::mmap(ptr::null_mut(), bytes, access, MapFlags::SHARED, &socket, 0) }?;
+        let ring = NonNull::new(ring).ok_or(io::ErrorKind::Other)?;
+        Ok(Self { socket: Arc::new(socket), ring, blocks, next: 0 })
     }
 
-    fn set_filter(&self, ports: &[u16]) -> io::Result<()> {
+    fn set_filter(&self, ports: &[(u16, u32)]) -> io::Result<()> {
         let mut program = filter::program(ports);
         let len = program.len().try_into().map_err(io::Error::other)?;
         let program = libc::sock_fprog { len, filter: program.as_mut_ptr() };
@@ -146,8 +230,8 @@ impl Tap {
 
 impl Drop for Tap {
     fn drop(&mut self) {
-        // SAFETY: this is the mapping that `map_ring` made, and no packet outlives `drain`.
-        let _cannot_fail = unsafe { mm::munmap(self.ring.as_ptr(), RING_BYTES) };
+        // SAFETY: this is the mapping that `map_ring` made, and no packet outlives `read_block`.
+        let _cannot_fail = unsafe { mm::munmap(self.ring.as_ptr(), self.ring_bytes()) };
     }
 }
 
@@ -172,34 +256,57 @@ mod tests {
 
     use super::*;
 
-    fn converse(listener: &TcpListener) -> (TcpStream, TcpStream) {
+    fn converse(listener: &TcpListener, turns: usize) -> (TcpStream, TcpStream) {
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (mut server, _) = listener.accept().unwrap();
-        client.write_all(b"secret").unwrap();
-        server.read_exact(&mut [0; 6]).unwrap();
-        server.write_all(b"secret").unwrap();
-        client.read_exact(&mut [0; 6]).unwrap();
+        for _ in 0..turns {
+            client.write_all(&[7; 3000]).unwrap();
+            server.read_exact(&mut [0; 3000]).unwrap();
+            server.write_all(b"ok").unwrap();
+            client.read_exact(&mut [0; 2]).unwrap();
+        }
         (client, server)
     }
 
+    /// The direction of each packet, and how much of it was left out.
+    fn read_all(tap: &mut Tap) -> Vec<(bool, usize)> {
+        let mut seen = Vec::new();
+        while !tap.is_empty() {
+            tap.bell().wait(Tap::DELAY);
+            tap.read_block(|packet| {
+                seen.push((packet.outgoing, packet.length - packet.bytes.len()))
+            });
+        }
+        seen
+    }
+
     #[test]
-    fn shows_only_the_headers_of_a_watched_port_and_only_to_the_privileged() {
+    fn shows_the_starts_of_a_watched_ports_packets_and_only_to_the_privileged() {
         let privileged = capabilities(None).unwrap().effective.contains(CapabilitySet::NET_RAW);
-        assert_eq!(Tap::open().is_ok(), privileged);
-        let Ok(mut tap) = Tap::open() else { return };
+        assert_eq!(Tap::open(Tap::SMALL).is_ok(), privileged);
+        let Ok(mut tap) = Tap::open(Tap::SMALL) else { return };
         for (address, header_bytes) in [("127.0.0.1:0", 52), ("[::1]:0", 72)] {
             // A machine may have no IPv6.
             let [Ok(watched), Ok(other)] = [address; 2].map(TcpListener::bind) else { continue };
-            tap.watch(&[watched.local_addr().unwrap().port()]).unwrap();
-            let _open = (converse(&other), converse(&watched));
+            tap.watch(&[(1, Tap::WHOLE), (watched.local_addr().unwrap().port(), 1000)]).unwrap();
+            let _open = (converse(&other, 1), converse(&watched, 1));
             tap.watch(&[]).unwrap();
 
-            let mut seen = Vec::new();
-            assert!(tap.drain(|packet| seen.push((packet.outgoing, packet.headers.len()))));
+            let mut seen = read_all(&mut tap);
             // A slow machine may send a packet twice.
             seen.dedup();
-            let (inward, outward) = ((false, header_bytes), (true, header_bytes));
-            assert_eq!(seen, [inward, outward, inward, outward]);
+            assert_eq!(seen, [(false, 0), (true, 0), (false, 2000 + header_bytes), (true, 0)]);
         }
+    }
+
+    #[test]
+    fn counts_the_packets_that_it_has_no_room_for() {
+        let Ok(mut tap) = Tap::open(2 * BLOCK_BYTES) else { return };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        tap.watch(&[(listener.local_addr().unwrap().port(), Tap::WHOLE)]).unwrap();
+        let _open = converse(&listener, 500);
+        tap.watch(&[]).unwrap();
+        let (seen, lost) = (read_all(&mut tap).len() as u64, tap.take_lost());
+        assert!(lost > 0 && seen + lost >= 1002, "{seen} and {lost}");
     }
 }

@@ -21,11 +21,11 @@ const TAIL: f64 = 0.01;
 
 /// The start and end of one task's latest spans.
 #[derive(Debug, Default)]
-pub struct Workers(VecDeque<(Duration, Duration)>);
+pub(crate) struct Workers(VecDeque<(Duration, Duration)>);
 
 impl Workers {
     /// Takes spans that have just arrived.
-    pub fn add(&mut self, spans: &[(Duration, Duration)]) {
+    pub fn add(&mut self, spans: impl Iterator<Item = (Duration, Duration)>) {
         self.0.extend(spans);
         self.0.drain(..self.0.len().saturating_sub(MAX_SPANS));
     }

@@ -1,0 +1,57 @@
+//! Whether one task's spans are arriving, and in time.
+
+use std::time::Duration;
+
+use tailbound_model::{Mono, WINDOW};
+
+use crate::Flow;
+
+/// Spans older than this on arrival, or none for this long, leave a busy task unmeasured.
+const PATIENCE: Duration = Duration::from_millis(2500);
+/// The longest that an exporter is expected to wait before it tries a lost agent again.
+const EXPORT_BACKOFF: Duration = Duration::from_secs(10);
+/// By this long after any moment of a window, that window has been closed.
+const CLOSED: Duration = WINDOW.saturating_add(Duration::from_millis(350));
+
+#[derive(Debug, Default)]
+pub(crate) struct Arrivals {
+    pub started: Mono,
+    /// Whether it seems to be serving someone.
+    pub busy: bool,
+    /// When spans first came after the agent last started or woke.
+    pub heard_again: Option<Mono>,
+    last_timely: Option<Mono>,
+    last_tardy: Option<Mono>,
+}
+
+impl Arrivals {
+    /// Notes spans that `ended` then.
+    pub fn hear(&mut self, now: Mono, ended: Mono) {
+        self.heard_again.get_or_insert(now);
+        let timely = now.since(ended) <= PATIENCE;
+        *(if timely { &mut self.last_timely } else { &mut self.last_tardy }) = Some(now);
+    }
+
+    pub fn has_spans(&self) -> bool {
+        self.last_timely.or(self.last_tardy).is_some()
+    }
+
+    pub fn flow(&self, now: Mono) -> Flow {
+        let silent = now.since(self.last_timely.unwrap_or(self.started)) > PATIENCE;
+        let since_tardy = self.last_tardy.map_or(Duration::MAX, |at| now.since(at));
+        if silent && self.busy && since_tardy > PATIENCE {
+            Flow::Silent
+        } else if since_tardy <= 2 * PATIENCE {
+            Flow::Late
+        } else {
+            Flow::Timely
+        }
+    }
+
+    /// Whether its exporter can be trusted to have sent what it held while the agent was away, which
+    /// was until it `returned`. An exporter backs off for seconds, and an idle task never sends.
+    pub fn has_caught_up(&self, now: Mono, returned: Mono) -> bool {
+        let sent = self.heard_again.map_or(returned + EXPORT_BACKOFF, |at| at + CLOSED);
+        self.started >= returned || now >= sent
+    }
+}

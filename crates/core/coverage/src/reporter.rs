@@ -1,0 +1,159 @@
+//! Closing a host's windows, and deciding which of them it can vouch for.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tailbound_feed::JobWindow;
+use tailbound_model::{JobId, Mono, TaskId, Version, WINDOW};
+use tailbound_requests::Records;
+
+use crate::{Basis, Flow, Sender, arrivals::Arrivals, deltas::Deltas};
+
+/// A longer gap between ticks means that the agent was paused, and that spans may still be waiting.
+const PAUSE: Duration = Duration::from_secs(1);
+/// An exporter outwaits a pause of the agent this long, which is half its usual timeout.
+const BRIEF_PAUSE: Duration = Duration::from_secs(5);
+/// After a pause or a step of the fleet's clock, at most this many missed windows are closed.
+const MAX_CATCH_UP: u64 = 60;
+
+/// What one host has yet to report, and what it knows of its tasks' exporters.
+#[derive(Debug)]
+pub struct Reporter {
+    deltas: Deltas,
+    tasks: BTreeMap<TaskId, Arrivals>,
+    /// The first fleet second that has not been closed.
+    open: u64,
+    /// Whether the receiver has closed, so that no further window can be complete.
+    finished: bool,
+    last_tick: Mono,
+    /// Since when ticks have come without a pause, and what the gap before that did to the spans.
+    watching_since: Mono,
+    interruption: Flow,
+    /// The assignment that the last digest reflected, and those applied since, with their times.
+    reflects: Version,
+    applied: VecDeque<(Mono, Version)>,
+}
+
+impl Reporter {
+    /// One that starts in the fleet second `open`.
+    pub fn new(now: Mono, open: u64) -> Self {
+        Self {
+            deltas: Deltas::default(),
+            tasks: BTreeMap::new(),
+            open,
+            finished: false,
+            last_tick: now,
+            watching_since: now,
+            interruption: Flow::Broken,
+            reflects: Version::default(),
+            applied: VecDeque::new(),
+        }
+    }
+
+    /// A committed task has a new process, or has been adopted with one that `started` earlier.
+    pub fn watch(&mut self, task: TaskId, started: Mono) {
+        self.tasks.entry(task).or_default().started = started;
+        self.deltas.started(task);
+    }
+
+    /// The task has left. Its last records may still be added.
+    pub fn forget(&mut self, task: TaskId) {
+        self.tasks.remove(&task);
+    }
+
+    /// Begins a tick.
+    pub fn tick(&mut self, now: Mono) {
+        let elapsed = now.since(std::mem::replace(&mut self.last_tick, now));
+        if elapsed > PAUSE {
+            self.watching_since = now;
+            self.interruption = if elapsed <= BRIEF_PAUSE { Flow::Late } else { Flow::Broken };
+            self.tasks.values_mut().for_each(|arrivals| arrivals.heard_again = None);
+        }
+    }
+
+    /// Takes a task's records of this tick. It is `busy` if it seems to be serving someone.
+    pub fn add(&mut self, (task, job): (TaskId, JobId), records: &Records, busy: bool) {
+        self.deltas.add(self.last_tick, task, job, records);
+        if let Some(arrivals) = self.tasks.get_mut(&task) {
+            arrivals.busy = busy;
+            let spans = records.by_span.iter().chain(&records.other_spans);
+            spans.for_each(|piece| arrivals.hear(self.last_tick, piece.at));
+        }
+    }
+
+    /// How the task's spans are arriving, whether or not they are needed.
+    pub fn flow(&self, task: TaskId) -> Flow {
+        self.tasks.get(&task).map_or(Flow::Broken, |arrivals| arrivals.flow(self.last_tick))
+    }
+
+    /// Whether any span of the task has arrived.
+    pub fn has_spans(&self, task: TaskId) -> bool {
+        self.tasks.get(&task).is_some_and(Arrivals::has_spans)
+    }
+
+    /// Closes the seconds before `open`, and returns each with what is to be sent. If there are any,
+    /// it asks for the `senders`, whose flow need only say whether exports were rejected.
+    pub fn close(
+        &mut self,
+        open: u64,
+        senders: impl FnOnce() -> Vec<Sender>,
+    ) -> Vec<(u64, Vec<JobWindow>)> {
+        // If the fleet's clock stepped far back, start again from there.
+        if self.open > open + MAX_CATCH_UP {
+            self.open = open;
+        }
+        if self.open >= open || self.finished {
+            return Vec::new();
+        }
+        let senders: Vec<_> = senders().into_iter().map(|sender| self.weigh(sender)).collect();
+        let seconds = std::mem::replace(&mut self.open, open).max(open - MAX_CATCH_UP)..open;
+        let close = |second| {
+            let missed = |&(sender, has_spans): &(Sender, bool)| {
+                // Windows that were missed may have gaps, unless a brief pause explains them.
+                let pause = if sender.flow == Flow::Timely { 1 } else { BRIEF_PAUSE.as_secs() };
+                let flow = if second + pause + 1 < open { Flow::Broken } else { sender.flow };
+                let basis = match sender.basis {
+                    Basis::Port { since } if second < since && has_spans => Basis::Spans,
+                    basis => basis,
+                };
+                Sender { flow, basis, ..sender }
+            };
+            (second, self.deltas.close(second, senders.iter().map(missed)))
+        };
+        seconds.map(close).collect()
+    }
+
+    /// The sender with its true flow, and whether it has spans.
+    fn weigh(&self, sender: Sender) -> (Sender, bool) {
+        let arrivals = self.tasks.get(&sender.task);
+        let caught_up =
+            arrivals.is_some_and(|it| it.has_caught_up(self.last_tick, self.watching_since));
+        let flow =
+            self.flow(sender.task).max(if caught_up { Flow::Timely } else { self.interruption });
+        // An exporter that is behind, and is turned away too, may give up.
+        let flow = if flow == Flow::Timely { flow } else { flow.max(sender.flow) };
+        (Sender { flow, ..sender }, self.has_spans(sender.task))
+    }
+
+    /// Takes the records of the windows that are still open, and leaves those windows uncovered.
+    pub fn finish(&mut self) -> Vec<JobWindow> {
+        self.finished = true;
+        self.deltas.take_all()
+    }
+
+    /// Notes that the host now runs this version of its assignment.
+    pub fn applied(&mut self, now: Mono, version: Version) {
+        self.applied.push_back((now, version));
+    }
+
+    /// The assignment that the host held throughout the window that ended at `measured`.
+    pub fn reflects(&mut self, measured: Mono) -> Version {
+        while let Some((_, version)) = self.applied.pop_front_if(|(at, _)| *at <= measured - WINDOW)
+        {
+            self.reflects = version;
+        }
+        self.reflects
+    }
+}

@@ -1,0 +1,385 @@
+//! Making one record of each request, from the exchanges at a task's ports and from its spans.
+//!
+//! Every exchange is a request, unless the job's filter leaves it out or it is a long poll. Its span,
+//! if it has one, names it and may say that it failed (`pairing`). A span is a request by itself only
+//! where the port has shown fewer requests than the spans do (`credit`). So nothing counts twice,
+//! however late the spans come, whatever their clock says, and whether or not they are sampled.
+
+mod credit;
+mod pairing;
+mod polls;
+mod signs;
+mod sizes;
+
+use std::{collections::VecDeque, time::Duration};
+
+use credit::Credit;
+use pairing::{Held, Pairing, Timed};
+use polls::Polls;
+use signs::Signs;
+use tailbound_model::{Mono, Target};
+use tailbound_wire::{Caveat, Doubt};
+
+use crate::{Clocks, Exchange, Intake, Outcome, Piece, Sight, Traffic, Verdict};
+
+/// How long an exchange waits for its span, which an SDK exports within 100 ms.
+const EXCHANGE_PATIENCE: Duration = Duration::from_millis(600);
+/// How long a span waits for a reply that has not left, as behind a full link.
+const SPAN_PATIENCE: Duration = Duration::from_secs(1);
+/// A span that ends this long after an opaque reply seemed to was still sending it.
+const STILL_SENDING: Duration = Duration::from_millis(250);
+/// What a span has shown too late to correct its own exchange is charged to one of the next so many.
+const MAX_DEBTS: usize = 4096;
+const DEBT_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What a span is to the promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A request that was served, perhaps at a port.
+    Served,
+    /// A request of a kind that has no port, such as a message from a queue.
+    Other,
+    /// Served, but left out by the job's filter, or the agent's own health check.
+    LeftOut,
+}
+
+/// The outermost span of one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    /// When it ended, on the task's wall clock. It may be anything: the task chose it.
+    pub end_unix_nanos: u64,
+    /// How long it took.
+    pub duration: Duration,
+    /// Whether it says that the request failed.
+    pub failed: bool,
+    /// Whether it counts.
+    pub role: Role,
+    /// [`crate::Names::path_hash`].
+    pub path: u32,
+}
+
+impl Span {
+    /// As [`Intake::record`] takes it.
+    pub fn record(&self) -> (Duration, Duration, bool) {
+        (Duration::from_nanos(self.end_unix_nanos), self.duration, self.failed)
+    }
+}
+
+/// One tick's records.
+#[derive(Clone, Debug, Default)]
+pub struct Records {
+    /// Requests that were timed at a port.
+    pub at_port: Vec<Piece>,
+    /// Spans that are requests by themselves.
+    pub by_span: Vec<Piece>,
+    /// The other spans, whose requests were timed at a port.
+    pub other_spans: Vec<Piece>,
+    /// The requests again, as soon as each was known to be good, late or failed. One that is overdue
+    /// is here with its age so far, and not when it ends.
+    pub verdicts: Vec<Piece>,
+    /// Every request and span that ended before this, and has come, has been given.
+    pub settled: Mono,
+}
+
+/// A record: when it ended, how long it took and whether it failed.
+type Record = (Mono, Duration, bool);
+
+#[derive(Debug, Default)]
+struct Found {
+    at_port: Vec<Record>,
+    /// Those that were told of as overdue, as they ended and as they were told of.
+    alerted: Vec<Record>,
+    overdue: Vec<Record>,
+    by_span: Vec<Span>,
+    other_spans: Vec<Span>,
+}
+
+/// One task's exchanges and spans that are not records yet.
+#[derive(Debug)]
+pub struct Join {
+    /// The tightest and the loosest of its targets.
+    tightest: Duration,
+    loosest: Duration,
+    intake: Intake,
+    pairing: Pairing,
+    /// Spans whose exchanges may not have ended yet.
+    spans: Vec<Timed>,
+    credit: Credit,
+    debts: VecDeque<Record>,
+    polls: Polls,
+    signs: Signs,
+    whole_since: Mono,
+    found: Found,
+}
+
+impl Join {
+    /// What a task with no targets is taken to allow, to tell a client that gave up from one that left.
+    pub const UNPROMISED: Duration = Duration::from_secs(1);
+
+    /// For a task that was promised `targets`, which may be none.
+    pub fn new(now: Mono, targets: &[Target]) -> Self {
+        let latencies = || targets.iter().map(|target| target.latency);
+        Self {
+            tightest: latencies().min().unwrap_or(Self::UNPROMISED),
+            loosest: latencies().max().unwrap_or(Self::UNPROMISED),
+            intake: Intake::new(targets.to_vec()),
+            pairing: Pairing::default(),
+            spans: Vec::new(),
+            credit: Credit::default(),
+            debts: VecDeque::new(),
+            polls: Polls::default(),
+            signs: Signs::new(now),
+            whole_since: Mono(0),
+            found: Found::default(),
+        }
+    }
+
+    /// Takes what has come since the last call. `traffic` is `None` if the ports are not watched.
+    pub fn settle(&mut self, clocks: Clocks, traffic: Option<Traffic>, spans: &[Span]) -> Records {
+        let now = clocks.now;
+        let unwatched = || Traffic { settled: Mono(u64::MAX), ..Traffic::default() };
+        let traffic = traffic.unwrap_or_else(unwatched);
+        if traffic.whole_since > std::mem::replace(&mut self.whole_since, traffic.whole_since) {
+            // Spans will stand in for the exchanges that were missed.
+            self.credit = Credit::default();
+        }
+        self.signs.begin(clocks, &traffic, spans);
+        self.take_exchanges(now, &traffic);
+        self.take_spans(clocks, &traffic, spans);
+        let waits = self.signs.spans_pair(now);
+        while let Some(held) = self.pairing.next_due(now - EXCHANGE_PATIENCE, waits) {
+            if !self.release_alone(now, held) {
+                self.pairing.uncredit_last();
+            }
+        }
+        self.signs.count_unpaired(self.pairing.expire(now - EXCHANGE_PATIENCE), self.loosest);
+        self.credit.expire(now);
+        while self.debts.pop_front_if(|debt| now.since(debt.0) > DEBT_PATIENCE).is_some() {}
+
+        let held = self.spans.iter().map(|span| span.end).chain(self.pairing.oldest_unreleased());
+        let settled = held.fold(traffic.settled.min(now), Mono::min);
+        self.records(clocks, settled)
+    }
+
+    /// Makes records of all that is held, as no more will come.
+    pub fn finish(&mut self, clocks: Clocks, traffic: Option<Traffic>, spans: &[Span]) -> Records {
+        let last = |it| Traffic { settled: Mono(u64::MAX), oldest_waiting: None, ..it };
+        let traffic = last(traffic.unwrap_or_default());
+        self.take_exchanges(clocks.now, &traffic);
+        self.take_spans(clocks, &traffic, spans);
+        while let Some(held) = self.pairing.next_due(Mono(u64::MAX), false) {
+            self.release_alone(clocks.now, held);
+        }
+        self.records(clocks, clocks.now)
+    }
+
+    /// Notes connections that samples have found waiting past the target, where ports are not watched.
+    pub fn sampled_overdue(&mut self, count: u64) {
+        self.signs.sampled_overdue += count as f64;
+    }
+
+    /// Whether some of its recent requests were known only by their spans.
+    pub fn needs_spans(&self, now: Mono) -> bool {
+        self.signs.needs_spans(now)
+    }
+
+    /// Whether its requests are mostly timed by their spans, which may leave out a queue.
+    pub fn is_by_spans(&self) -> bool {
+        self.signs.is_by_spans()
+    }
+
+    /// Whether any request has come to its ports.
+    pub fn has_requests(&self) -> bool {
+        self.signs.has_requests
+    }
+
+    /// What may be wrong with its records. It takes some work, and is meant for once a second.
+    pub fn review(&mut self, clocks: Clocks) -> (Option<Doubt>, Vec<Caveat>) {
+        let mut caveats = self.signs.caveats(clocks.now);
+        caveats.extend(self.polls.were_seen(clocks.now).then_some(Caveat::LongPolls));
+        (self.signs.doubt(clocks, self.tightest), caveats)
+    }
+
+    fn take_exchanges(&mut self, now: Mono, traffic: &Traffic) {
+        for overdue in &traffic.overdue {
+            if self.polls.is_news(now, overdue, traffic.stuck) {
+                self.found.overdue.push((overdue.answered, overdue.took, false));
+            }
+        }
+        let (has_spans, may_pair) = (self.signs.has_spans(now), self.signs.may_pair(now));
+        for &exchange in &traffic.exchanges {
+            let is_rough = exchange.sight == Sight::Shared && !self.is_bad(&exchange);
+            if is_rough && has_spans {
+                continue;
+            }
+            let credited = exchange.verdict == Verdict::Counts && !exchange.counted && !is_rough;
+            if credited {
+                self.credit.add(now, self.is_bad(&exchange));
+            }
+            let held = Held::new(exchange, credited);
+            if may_pair {
+                self.pairing.add(held);
+            } else {
+                self.release_alone(now, held);
+            }
+        }
+    }
+
+    fn take_spans(&mut self, clocks: Clocks, traffic: &Traffic, spans: &[Span]) {
+        let now = clocks.now;
+        let mut waiting = std::mem::take(&mut self.spans);
+        let seen_until = clocks.wall.saturating_sub(now.since(traffic.settled)).as_nanos() as u64;
+        let (is_idle, is_watched) = (!self.signs.has_traffic, traffic.settled < Mono(u64::MAX));
+        let is_portless =
+            |span: &Span| is_idle && (!is_watched || span.end_unix_nanos < seen_until);
+        for span in spans {
+            match span.role {
+                Role::Other => self.found.by_span.push(*span),
+                Role::LeftOut if is_portless(span) => {}
+                Role::Served if is_portless(span) => self.found.by_span.push(*span),
+                _ => waiting.push(Timed::new(clocks, *span)),
+            }
+        }
+        waiting.retain(|timed| {
+            let patient = now.since(timed.came) < SPAN_PATIENCE;
+            if patient && !timed.has_been_passed(traffic.settled) {
+                return true;
+            }
+            if let Some(held) = self.pairing.claim(timed) {
+                self.release_with(now, held, timed);
+            } else if patient && traffic.oldest_waiting.is_some_and(|at| timed.may_follow(at)) {
+                return true;
+            } else if timed.span.role == Role::Served {
+                self.release_span(now, timed.span);
+            }
+            false
+        });
+        self.spans = waiting;
+    }
+
+    fn is_bad(&self, exchange: &Exchange) -> bool {
+        exchange.took > self.tightest || exchange.outcome != Outcome::Answered
+    }
+
+    fn is_bad_span(&self, span: &Span) -> bool {
+        span.duration > self.tightest || span.failed
+    }
+
+    /// An exchange and its span.
+    fn release_with(&mut self, now: Mono, held: Held, timed: &Timed) {
+        let (mut exchange, span) = (held.exchange, timed.span);
+        if held.credited {
+            self.credit.withdraw(self.is_bad(&exchange));
+        }
+        let counts = span.role == Role::Served;
+        self.signs.count_paired(now);
+        self.polls.learn(now, &exchange, counts, self.loosest);
+        let takes_its_place = !held.released && !exchange.counted && self.signs.is_by_spans();
+        match counts {
+            false => return,
+            true if takes_its_place && !self.is_bad(&exchange) => {
+                return self.found.by_span.push(span);
+            }
+            true => self.found.other_spans.push(span),
+        }
+        if exchange.verdict == Verdict::Excluded || exchange.counted {
+            return;
+        }
+        let was_bad = self.is_bad(&exchange);
+        let unfinished = match exchange.sight {
+            Sight::Plain => false,
+            Sight::Opaque => timed.end.since(exchange.answered) >= STILL_SENDING,
+            Sight::Shared => true,
+        };
+        if unfinished || exchange.cut_short {
+            exchange.took = (exchange.took + timed.end.since(exchange.answered)).max(span.duration);
+        }
+        if span.failed && exchange.outcome == Outcome::Answered {
+            exchange.outcome = Outcome::Failed;
+        }
+        if !held.released || exchange.verdict == Verdict::Unlisted {
+            self.record(&exchange);
+        } else if self.is_bad(&exchange) && !was_bad {
+            self.owe(now, exchange.took, span.failed);
+        }
+    }
+
+    /// An exchange that has found no span, or will not wait for one. Returns whether it counts.
+    fn release_alone(&mut self, now: Mono, held: Held) -> bool {
+        let mut exchange = held.exchange;
+        let bad = self.is_bad(&exchange);
+        if exchange.sight == Sight::Shared && !bad {
+            if self.signs.has_spans(now) {
+                return false;
+            }
+            self.credit.add(now, false);
+        }
+        let pairs = self.signs.spans_pair_surely(now);
+        let counts = exchange.verdict != Verdict::Excluded
+            && self.polls.is_request(now, &exchange, self.loosest, pairs)
+            && !exchange.counted
+            && (bad || !self.signs.is_by_spans());
+        if !counts {
+            if held.credited {
+                self.credit.withdraw(bad);
+            }
+            return false;
+        }
+        let unsure = exchange.sight != Sight::Plain || exchange.cut_short;
+        if let Some((_, took, failed)) = self.debts.pop_front_if(|_| unsure && !bad) {
+            exchange.took = exchange.took.max(took);
+            exchange.outcome = if failed { Outcome::Failed } else { exchange.outcome };
+        }
+        self.signs.count_alone(&exchange);
+        self.record(&exchange);
+        true
+    }
+
+    /// A span that has found no exchange.
+    fn release_span(&mut self, now: Mono, span: Span) {
+        let bad = self.is_bad_span(&span);
+        self.signs.count_orphan();
+        match self.credit.spend(bad) {
+            None => self.found.by_span.push(span),
+            Some(was_bad) => {
+                if bad && !was_bad {
+                    self.owe(now, span.duration, span.failed);
+                }
+                self.found.other_spans.push(span);
+            }
+        }
+    }
+
+    fn owe(&mut self, now: Mono, took: Duration, failed: bool) {
+        if self.debts.len() < MAX_DEBTS {
+            self.debts.push_back((now, took, failed));
+        }
+    }
+
+    fn record(&mut self, exchange: &Exchange) {
+        self.signs.count_record(exchange, exchange.took > self.tightest);
+        let record = (exchange.answered, exchange.took, exchange.outcome != Outcome::Answered);
+        let told = exchange.alerted && self.polls.was_news(exchange);
+        if told { self.found.alerted.push(record) } else { self.found.at_port.push(record) }
+    }
+
+    fn records(&mut self, clocks: Clocks, settled: Mono) -> Records {
+        let Self { intake, found, .. } = self;
+        let late = found.by_span.iter().filter(|span| span.duration > self.tightest).count();
+        self.signs.count_by_span(clocks.now, found.by_span.len(), late);
+        let on_wall = |(end, took, failed): Record| {
+            (clocks.wall.saturating_sub(clocks.now.since(end)), took, failed)
+        };
+        let [at_port, alerted, overdue] =
+            [&mut found.at_port, &mut found.alerted, &mut found.overdue].map(|records| {
+                intake.record(clocks, records.drain(..).map(on_wall));
+                intake.take()
+            });
+        let [by_span, other_spans] = [&mut found.by_span, &mut found.other_spans].map(|spans| {
+            intake.record(clocks, std::mem::take(spans).iter().map(Span::record));
+            intake.take()
+        });
+        let verdicts = [&at_port[..], &by_span, &overdue].concat();
+        Records { at_port: [at_port, alerted].concat(), by_span, other_spans, verdicts, settled }
+    }
+}

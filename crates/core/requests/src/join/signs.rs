@@ -1,0 +1,208 @@
+//! What a task's recent exchanges and spans say about how far its records can be trusted.
+
+use std::time::Duration;
+
+use tailbound_model::Mono;
+use tailbound_wire::{Caveat, Doubt};
+
+use super::{Role, Span, sizes::Sizes};
+use crate::{Clocks, Exchange, Outcome, Sight, Traffic, Verdict, workers::Workers};
+
+/// Counts fade over about this long.
+const FADE: Duration = Duration::from_secs(4);
+/// A task has stopped sending spans once requests have come for this long without any.
+const SPAN_SILENCE: Duration = Duration::from_secs(10);
+/// How long it is remembered that requests were known only by their spans, which may come late.
+const SPAN_MEMORY: Duration = Duration::from_secs(60);
+/// How long a doubt outlasts its sign, which comes and goes near the limit.
+const LINGER: Duration = Duration::from_secs(10);
+/// A task's first exchanges wait for their spans, as if this many had been paired.
+const PRESUMED_PAIRS: f64 = 4.0;
+/// With this many times as many requests in spans as at the port, the port carries only side traffic.
+const DOMINANCE: f64 = 4.0;
+/// A share of the requests that is too large to overlook.
+const MANY: f64 = 0.05;
+/// The health checks of a balancer or two, over the time that counts take to fade.
+const HEALTH_CHECKS: f64 = 10.0;
+/// Samples catch about one in this many of the requests that are just late.
+const CAUGHT_ONE_IN: f64 = 5.0;
+
+/// Fading counts.
+#[derive(Debug, Default)]
+pub(super) struct Signs {
+    /// Records from the port and from spans, and the late ones among each.
+    at_port: f64,
+    by_span: f64,
+    late: f64,
+    late_spans: f64,
+    nagle: f64,
+    /// Exchanges that found a span, and timely ones that did not.
+    paired: f64,
+    unpaired: f64,
+    /// Served spans, and those that found no exchange.
+    spans: f64,
+    orphans: f64,
+    /// Answered exchanges that could not be read, and those that shared a connection too.
+    opaque: f64,
+    shared: f64,
+    pub sampled_overdue: f64,
+
+    /// Whether anything has come to its ports, and whether any request has.
+    pub has_traffic: bool,
+    pub has_requests: bool,
+    faded: Mono,
+    last_paired: Option<Mono>,
+    last_span: Option<Mono>,
+    last_by_span: Option<Mono>,
+    /// When the first exchange came that no span has followed.
+    unspanned_since: Option<Mono>,
+    lingering: Option<(Mono, Doubt)>,
+    workers: Workers,
+    sizes: Sizes,
+}
+
+impl Signs {
+    pub fn new(now: Mono) -> Self {
+        Self { faded: now, ..Self::default() }
+    }
+
+    pub fn begin(&mut self, Clocks { now, .. }: Clocks, traffic: &Traffic, spans: &[Span]) {
+        let left =
+            (-now.since(std::mem::replace(&mut self.faded, now)).div_duration_f64(FADE)).exp();
+        let Self { at_port, by_span, late, late_spans, nagle, paired, unpaired, .. } = self;
+        let records = [at_port, by_span, late, late_spans, nagle, paired, unpaired];
+        let Self { spans: served, orphans, opaque, shared, sampled_overdue, .. } = self;
+        let all = records.into_iter().chain([served, orphans, opaque, shared, sampled_overdue]);
+        all.for_each(|count| *count *= left);
+
+        for exchange in traffic.exchanges.iter().filter(|it| it.verdict != Verdict::Excluded) {
+            self.has_requests = true;
+            self.unspanned_since.get_or_insert(now);
+            self.shared += f64::from(exchange.sight == Sight::Shared);
+            self.opaque +=
+                f64::from(exchange.sight == Sight::Opaque && exchange.outcome == Outcome::Answered);
+        }
+        self.has_requests |= !traffic.overdue.is_empty();
+        self.has_traffic |= traffic.oldest_waiting.is_some() || !traffic.exchanges.is_empty();
+        if !spans.is_empty() {
+            (self.last_span, self.unspanned_since) = (Some(now), None);
+        }
+        if self.has_traffic {
+            self.spans += spans.iter().filter(|span| span.role != Role::Other).count() as f64;
+        }
+        if self.shared >= 1.0 {
+            self.workers.add(spans.iter().filter(|span| span.role == Role::Served).map(|span| {
+                let end = Duration::from_nanos(span.end_unix_nanos);
+                (end.saturating_sub(span.duration), end)
+            }));
+        }
+    }
+
+    /// Whether its requests still seem to have spans.
+    pub fn has_spans(&self, now: Mono) -> bool {
+        self.last_span.is_some()
+            && self.unspanned_since.is_none_or(|at| now.since(at) < SPAN_SILENCE)
+    }
+
+    /// Whether an exchange may find a span at all.
+    pub fn may_pair(&self, now: Mono) -> bool {
+        self.has_spans(now) || self.spans_pair(now)
+    }
+
+    /// Whether most exchanges find their spans soon, so that it is worth waiting for them.
+    pub fn spans_pair(&self, now: Mono) -> bool {
+        let is_new = self.unspanned_since.is_none_or(|at| now.since(at) < FADE / 4);
+        let presumed = self.has_spans(now) || is_new;
+        presumed && self.paired + PRESUMED_PAIRS >= self.unpaired
+    }
+
+    /// Whether they do so well that an exchange with no span has evidently never had one.
+    pub fn spans_pair_surely(&self, now: Mono) -> bool {
+        self.last_paired.is_some_and(|at| now.since(at) < FADE / 2)
+            && self.paired >= self.unpaired
+            && self.orphans <= MANY * self.spans
+    }
+
+    pub fn needs_spans(&self, now: Mono) -> bool {
+        self.last_by_span.is_some_and(|at| now.since(at) <= SPAN_MEMORY)
+    }
+
+    pub fn is_by_spans(&self) -> bool {
+        self.by_span > DOMINANCE * (self.paired + self.unpaired).max(self.at_port)
+    }
+
+    pub fn count_paired(&mut self, now: Mono) {
+        (self.paired, self.last_paired) = (self.paired + 1.0, Some(now));
+    }
+
+    pub fn count_unpaired(&mut self, exchanges: impl Iterator<Item = Exchange>, limit: Duration) {
+        let is_plain =
+            |it: &Exchange| it.verdict != Verdict::Excluded && it.outcome == Outcome::Answered;
+        // Long polls say nothing of how well requests are traced, unless none are.
+        let traced = self.paired >= 1.0;
+        self.unpaired +=
+            exchanges.filter(|it| is_plain(it) && !(traced && it.took > limit)).count() as f64;
+    }
+
+    pub fn count_orphan(&mut self) {
+        self.orphans += 1.0;
+    }
+
+    pub fn count_alone(&mut self, exchange: &Exchange) {
+        if exchange.sight == Sight::Opaque && exchange.outcome == Outcome::Answered {
+            self.sizes.add(exchange.bytes);
+        }
+    }
+
+    pub fn count_record(&mut self, exchange: &Exchange, is_late: bool) {
+        self.at_port += 1.0;
+        self.late += f64::from(is_late);
+        self.nagle += f64::from(is_late && exchange.nagle);
+    }
+
+    pub fn count_by_span(&mut self, now: Mono, count: usize, late: usize) {
+        self.by_span += count as f64;
+        self.late_spans += late as f64;
+        // A stray span now and then is not worth waiting for an exporter.
+        if count > 0 && self.by_span > MANY * MANY * self.at_port {
+            self.last_by_span = Some(now);
+        }
+    }
+
+    /// Whether `count` is more than chance, and many among the requests.
+    fn is_many(&self, count: f64) -> bool {
+        count >= 2.0 && count > MANY * (self.at_port + self.by_span)
+    }
+
+    pub fn doubt(&mut self, Clocks { now, wall, .. }: Clocks, target: Duration) -> Option<Doubt> {
+        let (replies_changed, has_spans) = (self.sizes.review(), self.has_spans(now));
+        let unexplained = (self.sampled_overdue - self.late_spans).max(0.0);
+        let doubt = if self.is_many(self.shared) && !has_spans {
+            Some(Doubt::Shared)
+        } else if self.is_many(self.shared) {
+            self.workers.likely_tail(wall).filter(|&tail| tail > target).map(|_| Doubt::Saturated)
+        } else if has_spans {
+            // Spans come a little after their exchanges, and may come in bursts.
+            let untraced = self.opaque.min(self.unpaired - self.orphans) - HEALTH_CHECKS;
+            let behind = self.opaque - HEALTH_CHECKS > self.spans;
+            (behind && self.is_many(untraced)).then_some(Doubt::Untraced)
+        } else {
+            replies_changed.then_some(Doubt::RepliesChanged)
+        };
+        let overdue = unexplained >= 1.5 && unexplained * CAUGHT_ONE_IN >= self.by_span / 100.0;
+        let doubt = doubt.or(overdue.then_some(Doubt::Overdue));
+        let stands = |&(at, doubt): &(Mono, Doubt)| now.since(at) <= LINGER && !doubt.is_blind();
+        self.lingering = doubt.map(|doubt| (now, doubt)).or(self.lingering.filter(stands));
+        self.lingering.map(|(_, doubt)| doubt)
+    }
+
+    pub fn caveats(&self, now: Mono) -> Vec<Caveat> {
+        let has_spans = self.has_spans(now);
+        let all = [
+            (self.is_many(self.opaque) && !has_spans, Caveat::Encrypted),
+            (self.is_many(self.shared) && has_spans, Caveat::SharedConnections),
+            (self.nagle >= 2.0 && 2.0 * self.nagle > self.late, Caveat::Nagle),
+        ];
+        all.into_iter().filter_map(|(holds, caveat)| holds.then_some(caveat)).collect()
+    }
+}

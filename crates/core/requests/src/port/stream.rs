@@ -1,0 +1,109 @@
+//! One direction of a connection: its bytes in order, each once.
+
+/// Past this many packets beyond a hole, the hole is given up on.
+const MAX_HELD: usize = 64;
+
+/// Bytes of a stream, of which only the first may have been copied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Data<'a> {
+    pub seen: &'a [u8],
+    pub length: usize,
+}
+
+impl Data<'_> {
+    pub fn after(self, bytes: usize) -> Self {
+        let seen = self.seen.get(bytes..).unwrap_or_default();
+        Self { seen, length: self.length.saturating_sub(bytes) }
+    }
+
+    /// Whether some were not copied.
+    pub fn is_cut(self) -> bool {
+        self.seen.len() < self.length
+    }
+}
+
+/// What comes next in a stream.
+pub(super) enum Next<'a> {
+    Data(Data<'a>),
+    Hole,
+    End,
+}
+
+#[derive(Debug)]
+struct Held {
+    sequence: u32,
+    seen: Vec<u8>,
+    length: usize,
+    finishes: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Stream {
+    /// The sequence number of the next byte.
+    next: Option<u32>,
+    /// Packets that came before their turn.
+    held: Vec<Held>,
+    pub ended: bool,
+}
+
+impl Stream {
+    pub fn open(&mut self, sequence: u32) {
+        self.next.get_or_insert(sequence.wrapping_add(1));
+    }
+
+    /// Shows `each` what this packet adds. A retransmission, or the same packet on a second
+    /// interface, adds nothing.
+    pub fn take(
+        &mut self,
+        sequence: u32,
+        data: Data<'_>,
+        finishes: bool,
+        mut each: impl FnMut(Next<'_>),
+    ) {
+        self.next.get_or_insert(sequence);
+        if self.ahead(sequence) <= 0 {
+            self.deliver(sequence, data, finishes, &mut each);
+        } else if !self.held.iter().any(|it| it.sequence == sequence && it.length >= data.length) {
+            self.held.push(Held {
+                sequence,
+                seen: data.seen.into(),
+                length: data.length,
+                finishes,
+            });
+        }
+        while let Some(first) =
+            (0..self.held.len()).min_by_key(|&n| self.ahead(self.held[n].sequence))
+        {
+            if self.ahead(self.held[first].sequence) > 0 {
+                if self.held.len() <= MAX_HELD {
+                    return;
+                }
+                self.next = Some(self.held[first].sequence);
+                each(Next::Hole);
+            }
+            let Held { sequence, seen, length, finishes } = self.held.swap_remove(first);
+            self.deliver(sequence, Data { seen: &seen, length }, finishes, &mut each);
+        }
+    }
+
+    fn ahead(&self, sequence: u32) -> i32 {
+        sequence.wrapping_sub(self.next.unwrap_or(sequence)).cast_signed()
+    }
+
+    fn deliver(
+        &mut self,
+        sequence: u32,
+        data: Data<'_>,
+        finishes: bool,
+        each: &mut impl FnMut(Next<'_>),
+    ) {
+        let new = data.after(self.ahead(sequence).unsigned_abs() as usize);
+        if new.length > 0 {
+            self.next = Some(sequence.wrapping_add(data.length as u32));
+            each(Next::Data(new));
+        }
+        if finishes && !std::mem::replace(&mut self.ended, true) {
+            each(Next::End);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! HTTP/2's header compression (RFC 7541), as far as timing needs it.
+//!
+//! A full decoder must have seen a connection from its start. This one passes over references to
+//! entries that it missed: newer entries come first in the table, so the rest still read right.
+
+use std::{borrow::Cow, collections::VecDeque};
+
+const STATIC_ENTRIES: usize = 61;
+/// What each entry costs besides its name and value.
+const ENTRY_BYTES: usize = 32;
+/// Older entries than fit in this are forgotten. Keeping more than the sender does is harmless, as it
+/// never refers to those.
+const TABLE_BYTES: usize = 8192;
+
+/// The headers that matter here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Name {
+    Method,
+    Path,
+    Status,
+    ContentType,
+    GrpcStatus,
+    Other,
+    /// It was defined before the connection was first seen.
+    Unknown,
+}
+
+#[derive(Debug)]
+struct Entry {
+    name: Name,
+    value: Box<[u8]>,
+}
+
+/// One side's table, newest first.
+#[derive(Debug, Default)]
+pub(super) struct Decoder {
+    entries: VecDeque<Entry>,
+    bytes: usize,
+}
+
+impl Decoder {
+    /// Shows `each` the headers of a whole `block`. `None` if it is malformed.
+    pub fn decode(&mut self, mut block: &[u8], mut each: impl FnMut(Name, &[u8])) -> Option<()> {
+        while let Some(&first) = block.first() {
+            let bits = match first {
+                0x80.. => 7,
+                0x40.. => 6,
+                0x20.. => 5,
+                _ => 4,
+            };
+            let index = integer(&mut block, bits)?;
+            if bits == 7 {
+                let (name, value) = self.entry(index);
+                each(name, value);
+            } else if bits != 5 {
+                let name = match index {
+                    0 => named(&text(string(&mut block)?)?),
+                    _ => self.entry(index).0,
+                };
+                let value = string(&mut block)?;
+                let value = if name == Name::Other { Cow::default() } else { text(value)? };
+                each(name, &value);
+                if bits == 6 {
+                    self.add(Entry { name, value: value.into() });
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn entry(&self, index: usize) -> (Name, &[u8]) {
+        const STATUSES: [&[u8]; 7] = [b"200", b"204", b"206", b"304", b"400", b"404", b"500"];
+        match index {
+            2 => (Name::Method, b"GET"),
+            3 => (Name::Method, b"POST"),
+            4 => (Name::Path, b"/"),
+            5 => (Name::Path, b"/index.html"),
+            8..=14 => (Name::Status, STATUSES[index - 8]),
+            31 => (Name::ContentType, b""),
+            ..=STATIC_ENTRIES => (Name::Other, b""),
+            _ => (self.entries.get(index - STATIC_ENTRIES - 1))
+                .map_or((Name::Unknown, b""), |entry| (entry.name, &entry.value)),
+        }
+    }
+
+    fn add(&mut self, entry: Entry) {
+        self.bytes += ENTRY_BYTES + entry.value.len();
+        self.entries.push_front(entry);
+        while let Some(old) = self.entries.pop_back_if(|_| self.bytes > TABLE_BYTES) {
+            self.bytes -= ENTRY_BYTES + old.value.len();
+        }
+    }
+}
+
+fn named(name: &[u8]) -> Name {
+    match name {
+        b":method" => Name::Method,
+        b":path" => Name::Path,
+        b":status" => Name::Status,
+        b"content-type" => Name::ContentType,
+        b"grpc-status" => Name::GrpcStatus,
+        _ => Name::Other,
+    }
+}
+
+fn integer(block: &mut &[u8], bits: u32) -> Option<usize> {
+    let most = (1 << bits) - 1;
+    let mut value = usize::from(*block.split_off_first()?) & most;
+    if value < most {
+        return Some(value);
+    }
+    for shift in [0, 7, 14, 21] {
+        let byte = *block.split_off_first()?;
+        value += usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+/// Whether it is compressed, and its bytes.
+fn string<'a>(block: &mut &'a [u8]) -> Option<(bool, &'a [u8])> {
+    let compressed = *block.first()? >= 0x80;
+    let length = integer(block, 7)?;
+    Some((compressed, block.split_off(..length)?))
+}
+
+fn text((compressed, bytes): (bool, &[u8])) -> Option<Cow<'_, [u8]>> {
+    if !compressed {
+        return Some(bytes.into());
+    }
+    let mut plain = Vec::new();
+    httlib_huffman::decode(bytes, &mut plain, httlib_huffman::DecoderSpeed::FourBits).ok()?;
+    Some(plain.into())
+}

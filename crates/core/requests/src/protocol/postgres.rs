@@ -1,0 +1,142 @@
+//! PostgreSQL's protocol. A request is a simple query, or the messages up to a Sync that execute one.
+
+use super::{
+    Framing,
+    reader::{Lost, NONSENSE, Step},
+};
+use crate::port::{Data, Sight, Talk};
+
+/// The first half of the code of a connection's first message: version 3, or a special request.
+const STARTUP: [u8; 2] = [0, 3];
+const SPECIAL: [u8; 2] = [4, 210];
+/// The second half in a request to cancel a query, which is not answered.
+const CANCEL: [u8; 2] = [22, 46];
+
+/// The classes of SQLSTATE that blame the caller, as a 404 does: its data, a constraint, its
+/// transaction's state, its login, its database's name and its syntax.
+const CALLERS_ERRORS: [&[u8]; 6] = [b"22", b"23", b"25", b"28", b"3D", b"42"];
+/// An error's code is among its first fields.
+const ERROR_START: usize = 48;
+
+/// The length and code of a connection's first message, which has no type.
+fn opening(bytes: &[u8]) -> Option<(usize, [u8; 2], [u8; 2])> {
+    let &[0, 0, a, b, c, d, e, f] = bytes.first_chunk()? else { return None };
+    let length = usize::from(u16::from_be_bytes([a, b]));
+    (length >= 8 && [STARTUP, SPECIAL].contains(&[c, d])).then_some((length, [c, d], [e, f]))
+}
+
+/// The type of the next message, and its whole length.
+fn message(bytes: &[u8]) -> Result<(u8, usize), Step> {
+    let &[kind, ref length @ ..] = bytes.first_chunk::<5>().ok_or(Step::Need)?;
+    match u32::from_be_bytes(*length) {
+        length @ 4..0x4000_0000 if kind.is_ascii_alphanumeric() => Ok((kind, length as usize + 1)),
+        _ => Err(NONSENSE),
+    }
+}
+
+pub(super) fn recognises(data: Data<'_>) -> bool {
+    let sync = data.seen.ends_with(b"S\0\0\0\x04");
+    opening(data.seen).is_some_and(|(length, ..)| length == data.length)
+        || matches!(message(data.seen), Ok((b'Q', length)) if length == data.length)
+        || matches!(message(data.seen), Ok((b'P' | b'B', _)) if sync)
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Postgres {
+    /// Whether the next reply is one byte, which says whether TLS follows.
+    negotiating: bool,
+    /// Whether messages have come since the last Sync.
+    in_batch: bool,
+    copying: bool,
+    /// Whether the latest request ends with the bytes being passed over.
+    request_ends: bool,
+}
+
+impl Framing for Postgres {
+    fn request(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
+        if std::mem::take(&mut self.request_ends) {
+            talk.more_of_last(true);
+        }
+        match opening(data.seen) {
+            Some((_, SPECIAL, CANCEL)) => return Step::Stop(Lost::Mute),
+            Some((length, code, _)) => {
+                self.negotiating = code == SPECIAL;
+                talk.open_prelude();
+                return Step::Take(length as u64);
+            }
+            None => {}
+        }
+        let (kind, length) = match message(data.seen) {
+            Ok(message) => message,
+            Err(step) => return step,
+        };
+        let starts = matches!(kind, b'Q' | b'F' | b'P' | b'B' | b'D' | b'E' | b'C' | b'S');
+        // A Sync that follows a COPY's data takes the place of the one that came before it.
+        if starts && !(kind == b'S' && self.copying) && !std::mem::replace(&mut self.in_batch, true)
+        {
+            let ask = talk.open(Sight::Plain, None);
+            (ask.complete, ask.prelude) = (false, true);
+        }
+        if matches!(kind, b'Q' | b'F' | b'E') {
+            talk.queue().back_mut().into_iter().for_each(|ask| ask.prelude = false);
+        }
+        match kind {
+            b'Q' | b'F' | b'S' => (self.in_batch, self.request_ends) = (false, true),
+            // The end of a COPY's data.
+            b'c' | b'f' => self.request_ends = true,
+            b'p' => talk.open_prelude(),
+            _ => {}
+        }
+        Step::Take(length as u64)
+    }
+
+    fn reply(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
+        if let Some(&first) = data.seen.first()
+            && std::mem::take(&mut self.negotiating)
+            && first != b'E'
+        {
+            talk.finish_prelude();
+            return if first == b'N' { Step::Take(1) } else { Step::Stop(Lost::Encrypted) };
+        }
+        let (kind, length) = match message(data.seen) {
+            Ok(message) => message,
+            Err(step) => return step,
+        };
+        let Some(start) = data.seen.get(5..length.min(if kind == b'E' { ERROR_START } else { 9 }))
+        else {
+            return if matches!(kind, b'E' | b'R') {
+                Step::Need
+            } else {
+                Step::Take(length as u64)
+            };
+        };
+        match kind {
+            b'Z' => {
+                talk.finish(0);
+                self.copying = false;
+            }
+            // It asks for a password, unless it says that the login is done or nearly so.
+            b'R' if !matches!(start, [0, 0, 0, 0 | 12]) => talk.finish_prelude(),
+            b'E' => {
+                let code =
+                    start.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C"));
+                if !CALLERS_ERRORS.iter().any(|class| code.is_some_and(|it| it.starts_with(class)))
+                {
+                    talk.mark_failed(0);
+                } else if talk.queue().front().is_some_and(|ask| ask.prelude)
+                    && start.starts_with(b"SFATAL")
+                {
+                    return Step::Stop(Lost::Mute);
+                }
+            }
+            // A COPY waits for the client's data, and replication never ends.
+            b'G' => {
+                talk.more(0, false);
+                self.copying = true;
+            }
+            b'W' => return Step::Stop(Lost::Mute),
+            _ => {}
+        }
+        Step::Take(length as u64)
+    }
+}

@@ -1,0 +1,155 @@
+//! Listing sockets, on a thread of its own.
+//!
+//! The kernel walks its whole table of connections to answer, however few are wanted. So each kind of
+//! listing takes no more than a small share of the time, and comes less often on a crowded machine.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    io,
+    net::SocketAddr,
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use tailbound_isolation::{Socket, Sockets, socket_inodes};
+use tailbound_model::{JobId, Mono, TaskId};
+use tailbound_transport::clock;
+use tailbound_wire::Calls;
+
+const LIST_EVERY: Duration = Duration::from_secs(1);
+const CALLS_EVERY: Duration = Duration::from_secs(10);
+/// Listings of connections, and of whom tasks call, may take one part in this many of the time.
+const THRIFT: u32 = 50;
+const CALLS_THRIFT: u32 = 200;
+
+/// What to list.
+#[derive(Debug, Default)]
+pub(crate) struct Wanted {
+    /// The committed tasks' ports.
+    pub ports: Vec<u16>,
+    /// The processes of the best-effort jobs whose traffic the kernel does not count.
+    pub jobs: Vec<(JobId, Vec<u32>)>,
+    /// The processes of committed tasks.
+    pub callers: Vec<(TaskId, JobId, Vec<u32>)>,
+}
+
+/// What was found. A part is `None` if it was not due.
+#[derive(Debug, Default)]
+pub(crate) struct Census {
+    pub listeners: Vec<Socket>,
+    pub connections: Option<Vec<Socket>>,
+    pub jobs: Option<BTreeMap<JobId, Vec<Socket>>>,
+    pub calls: Option<Vec<Calls>>,
+}
+
+/// Asks for one census at a time, and never waits for it.
+pub(crate) struct Taker {
+    ask: mpsc::Sender<Wanted>,
+    answers: mpsc::Receiver<Census>,
+    asked: Mono,
+    waiting: bool,
+}
+
+impl Taker {
+    pub fn start() -> io::Result<Self> {
+        let ((ask, asks), (answer, answers)) = (mpsc::channel(), mpsc::channel());
+        thread::Builder::new().name("census".into()).spawn(move || {
+            let Ok(sockets) = Sockets::open() else { return };
+            let mut lister = Lister { sockets, due: Default::default(), callees: BTreeMap::new() };
+            asks.into_iter().try_for_each(|wanted| answer.send(lister.list(&wanted))).unwrap_or(());
+        })?;
+        Ok(Self { ask, answers, asked: Mono(0), waiting: false })
+    }
+
+    /// Gives a census that has come, and asks for the next if that is due or `urgent`.
+    pub fn poll(
+        &mut self,
+        now: Mono,
+        urgent: bool,
+        wanted: impl FnOnce() -> Wanted,
+    ) -> Option<Census> {
+        let census = self.answers.try_recv().ok();
+        self.waiting &= census.is_none();
+        if !self.waiting && (urgent || now.since(self.asked) >= LIST_EVERY) {
+            (self.asked, self.waiting) = (now, self.ask.send(wanted()).is_ok());
+        }
+        census
+    }
+}
+
+struct Lister {
+    sockets: Sockets,
+    /// When connections, and then calls, may next be listed.
+    due: [Mono; 2],
+    /// For each socket of a committed task that has been looked for, whom it calls, if anyone.
+    callees: BTreeMap<u32, Option<SocketAddr>>,
+}
+
+impl Lister {
+    fn list(&mut self, wanted: &Wanted) -> Census {
+        let listeners = self.sockets.listeners(&wanted.ports).unwrap_or_default();
+        let mut census = Census { listeners, ..Census::default() };
+        let cpu = clock::thread_cpu();
+        if clock::now() >= self.due[0] {
+            let is_in_use = !census.listeners.is_empty();
+            census.connections = if is_in_use {
+                self.sockets.connections(&wanted.ports).ok()
+            } else {
+                Some(Vec::new())
+            };
+            census.jobs = Some(self.of_jobs(&wanted.jobs));
+            self.due[0] = clock::now() + (clock::thread_cpu() - cpu) * THRIFT;
+        }
+        let cpu = clock::thread_cpu();
+        if clock::now() >= self.due[1] && census.connections.is_some() {
+            census.calls = Some(self.calls(&wanted.callers, &census));
+            self.due[1] =
+                clock::now() + CALLS_EVERY.max((clock::thread_cpu() - cpu) * CALLS_THRIFT);
+        }
+        census
+    }
+
+    fn of_jobs(&mut self, jobs: &[(JobId, Vec<u32>)]) -> BTreeMap<JobId, Vec<Socket>> {
+        let held: Vec<_> = jobs.iter().map(|(job, pids)| (*job, socket_inodes(pids))).collect();
+        let all: BTreeSet<u32> = held.iter().flat_map(|(_, inodes)| inodes).copied().collect();
+        let found = match Vec::from_iter(all) {
+            all if all.is_empty() => Vec::new(),
+            all => self.sockets.connections_of(&all).unwrap_or_default(),
+        };
+        let own = |inodes: Vec<u32>| {
+            found
+                .iter()
+                .filter(|socket| inodes.binary_search(&socket.inode).is_ok())
+                .copied()
+                .collect()
+        };
+        held.into_iter().map(|(job, inodes)| (job, own(inodes))).collect()
+    }
+
+    /// The kernel is asked only about sockets that are new, and not at the tasks' own ports.
+    fn calls(&mut self, callers: &[(TaskId, JobId, Vec<u32>)], census: &Census) -> Vec<Calls> {
+        let held: Vec<_> = callers.iter().map(|(.., pids)| socket_inodes(pids)).collect();
+        let mut all: BTreeSet<u32> = held.iter().flatten().copied().collect();
+        let at_ports = census.listeners.iter().chain(census.connections.iter().flatten());
+        at_ports.for_each(|socket| _ = all.remove(&socket.inode));
+        self.callees.retain(|inode, _| all.remove(inode));
+        if !all.is_empty() {
+            let new = Vec::from_iter(all);
+            self.callees.extend(new.iter().map(|&inode| (inode, None)));
+            let found = self.sockets.callees(&new).unwrap_or_default();
+            self.callees.extend(found.into_iter().map(|(inode, far_end)| (inode, Some(far_end))));
+        }
+        let of_task = |(&(task, job, _), inodes): (&(_, _, _), Vec<u32>)| {
+            let mut counts = BTreeMap::<SocketAddr, usize>::new();
+            let far_ends = inodes.iter().filter_map(|inode| *self.callees.get(inode)?);
+            far_ends.for_each(|far_end| *counts.entry(far_end).or_default() += 1);
+            let mut to = Vec::from_iter(counts.keys().copied());
+            to.sort_by_key(|far_end| Reverse(counts[far_end]));
+            to.truncate(Calls::MAX);
+            (!to.is_empty()).then_some(Calls { task, job, to })
+        };
+        callers.iter().zip(held).filter_map(of_task).collect()
+    }
+}

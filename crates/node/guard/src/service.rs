@@ -1,0 +1,158 @@
+//! Everything that is measured of one committed task.
+
+use std::time::Duration;
+
+use tailbound_controller::{ServiceReading, Waits};
+use tailbound_isolation::{RunQueueCounter, TaskGroup};
+use tailbound_model::{Mono, SpanKind, Target};
+use tailbound_requests::{Clocks, Join, Records, Traffic, reply_wait, run_queue_wait};
+use tailbound_wire::{Caveat, Doubt};
+
+use crate::{
+    Watched,
+    census::Census,
+    meters::UseMeter,
+    network::{Network, Port},
+    spans::Spans,
+};
+
+/// A task's ports are watched from its start, but after this long only once it listens on one.
+const STARTING: Duration = Duration::from_secs(10);
+/// A task that uses this many cores, or sends this many bytes a second, is serving someone.
+const BUSY: (f64, f64) = (0.05, 2e4);
+/// A task that has answered nothing for this long, with requests overdue, is stuck.
+const STUCK: Duration = Duration::from_secs(2);
+/// After packets were lost, its figures are doubted for this long.
+const DISTRUST: Duration = Duration::from_secs(5);
+
+pub(crate) struct Service {
+    /// None if it has no promise.
+    pub targets: Vec<Target>,
+    /// Its declared ports, unless its requests are of a kind that has none.
+    pub ports: Vec<u16>,
+    /// Whether it has ever been seen to listen on one, and whether they are being watched.
+    pub has_listened: bool,
+    pub is_watched: bool,
+    pub queues: Port,
+    pub meter: UseMeter,
+    pub run_queue: RunQueueCounter,
+    join: Join,
+    added: Mono,
+    /// Its use of CPU and of the link, over about a second.
+    used: (f64, f64),
+    /// As its latest traffic and records gave them. `whole_since` is `None` without a tap.
+    pub whole_since: Option<Mono>,
+    pub settled: Mono,
+    lost_packets: Option<Mono>,
+    stuck: Option<(Mono, Mono)>,
+    /// Whether samples have lately found data at its ports.
+    pub is_active: bool,
+}
+
+impl Service {
+    /// `earlier` is the same task's, from before its process started again.
+    pub fn new(now: Mono, watched: &Watched, earlier: Option<Self>) -> Self {
+        let template = &watched.template;
+        let targets: Vec<_> =
+            template.promise.iter().flat_map(|promise| promise.targets.clone()).collect();
+        let serves = template.spans.kinds.contains(&SpanKind::Server);
+        let ports = if serves { watched.ports.clone() } else { Vec::new() };
+        match earlier.filter(|earlier| earlier.targets == targets) {
+            Some(earlier) => Self { ports, added: now, meter: UseMeter::default(), ..earlier },
+            None => Self {
+                join: Join::new(now, &targets),
+                targets,
+                ports,
+                has_listened: false,
+                is_watched: false,
+                queues: Port::default(),
+                meter: UseMeter::default(),
+                run_queue: RunQueueCounter::default(),
+                added: now,
+                used: (0.0, 0.0),
+                whole_since: None,
+                settled: now,
+                lost_packets: None,
+                stuck: None,
+                is_active: false,
+            },
+        }
+    }
+
+    /// A request that takes longer than this has missed every target.
+    pub fn limit(&self) -> Duration {
+        self.targets.iter().map(|target| target.latency).max().unwrap_or(Join::UNPROMISED)
+    }
+
+    pub fn wants_watching(&self, now: Mono) -> bool {
+        !self.ports.is_empty() && (self.has_listened || now.since(self.added) < STARTING)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.used.0 >= BUSY.0 || self.used.1 >= BUSY.1
+    }
+
+    /// Whether its ports alone show all of its requests.
+    pub fn is_counted_at_port(&self, now: Mono) -> bool {
+        let has_shown_it = self.join.has_requests() || self.targets.is_empty();
+        self.whole_since.is_some() && has_shown_it && !self.join.needs_spans(now)
+    }
+
+    /// Makes its records of this tick.
+    pub fn settle(&mut self, clocks: Clocks, traffic: Option<Traffic>, spans: &Spans) -> Records {
+        let since = traffic.as_ref().map(|traffic| traffic.whole_since);
+        if std::mem::replace(&mut self.whole_since, since)
+            .is_some_and(|before| since > Some(before))
+        {
+            self.lost_packets = Some(clocks.now);
+        }
+        if traffic.as_ref().is_some_and(|traffic| traffic.stuck) {
+            let first = self.stuck.filter(|(_, last)| clocks.now.since(*last) < STUCK);
+            self.stuck = Some((first.map_or(clocks.now, |(first, _)| first), clocks.now));
+        }
+        let records = spans.take(|spans| self.join.settle(clocks, traffic, spans));
+        self.settled = records.settled;
+        records
+    }
+
+    /// Makes records of all that waits to be paired.
+    pub fn flush(&mut self, clocks: Clocks, traffic: Option<Traffic>, spans: &Spans) -> Records {
+        spans.take(|spans| self.join.finish(clocks, traffic, spans))
+    }
+
+    /// Its use and its queues. `sent` is what its watched ports have sent.
+    pub fn read(
+        &mut self,
+        group: &TaskGroup,
+        (network, census, link_wait): (&mut Network, Option<&Census>, Duration),
+        sent: Option<u64>,
+        elapsed: Duration,
+    ) -> ServiceReading {
+        let limit = sent.is_none().then(|| self.limit());
+        let sample = self.queues.sample(network, &self.ports, census, limit);
+        self.join.sampled_overdue(sample.overdue);
+        self.is_active = sample.active;
+        let ready = self.run_queue.take();
+        let waits = Waits {
+            socket: sample.wait,
+            run_queue: run_queue_wait(ready.waited, ready.waits),
+            link: reply_wait(link_wait, sample.reply),
+        };
+        let used = self.meter.take(group.cpu_time(), sent.unwrap_or(sample.sent), elapsed);
+        let blend = |old: f64, new: f64| old + (new - old) * elapsed.as_secs_f64().min(1.0);
+        self.used = (blend(self.used.0, used.cpu), blend(self.used.1, used.network));
+        let sampled = sent.is_none() || self.join.is_by_spans();
+        ServiceReading { used, waits, sampled, ..ServiceReading::default() }
+    }
+
+    /// What may be wrong with its records, once a second.
+    pub fn review(&mut self, clocks: Clocks) -> (Option<Doubt>, Vec<Caveat>) {
+        let (doubt, caveats) = self.join.review(clocks);
+        let lost = self.lost_packets.is_some_and(|at| clocks.now.since(at) <= DISTRUST);
+        let stuck = self.stuck.is_some_and(|(first, last)| {
+            last.since(first) >= STUCK && clocks.now.since(last) < STUCK
+        });
+        let own = stuck.then_some(Doubt::Unanswered).or(lost.then_some(Doubt::LostPackets));
+        (own.or(doubt), caveats)
+    }
+}
