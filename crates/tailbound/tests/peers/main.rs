@@ -12,6 +12,7 @@ mod dashboard;
 mod discovery;
 mod full_disk;
 mod knobs;
+mod matrix;
 mod otel;
 mod python;
 mod queueing;

@@ -212,11 +212,16 @@ impl Join {
             if is_rough && has_spans {
                 continue;
             }
-            let credited = exchange.verdict == Verdict::Counts && !exchange.counted && !is_rough;
+            let is_aside = self.signs.is_by_spans() && !self.is_bad(&exchange);
+            let credited = exchange.verdict == Verdict::Counts && !(exchange.counted || is_rough || is_aside);
             if credited {
                 self.credit.add(now, self.is_bad(&exchange));
             }
-            let held = Held::new(exchange, credited);
+            let left_out = exchange.verdict == Verdict::Excluded
+                || (may_pair
+                    && exchange.verdict == Verdict::Counts
+                    && self.polls.is_muted(&exchange));
+            let held = Held::new(exchange, credited, left_out);
             if may_pair {
                 self.pairing.add(held);
             } else {
@@ -318,7 +323,8 @@ impl Join {
         let counts = exchange.verdict != Verdict::Excluded
             && self.polls.is_request(now, &exchange, self.loosest, pairs)
             && !exchange.counted
-            && (bad || !self.signs.is_by_spans());
+            // Beside spans of other work, it is side traffic. A span may have made way for it, though.
+            && (bad || held.credited || !self.signs.is_by_spans());
         if !counts {
             if held.credited {
                 self.credit.withdraw(bad);

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use tailbound_model::Mono;
 
 use super::{Role, Span};
-use crate::{Clocks, Exchange, Outcome, Sight, Verdict};
+use crate::{Clocks, Exchange, Outcome, Sight};
 
 /// How far a span's times may be off. Some SDKs read the wall clock in whole milliseconds.
 const SKEW: Duration = Duration::from_micros(1500);
@@ -45,13 +45,13 @@ impl Timed {
         opened <= self.start + SKEW
     }
 
-    fn distance(&self, exchange: &Exchange) -> Option<Duration> {
+    fn distance(&self, Held { exchange, left_out, .. }: &Held) -> Option<Duration> {
         let fits = self.may_follow(exchange.opened) && self.start <= exchange.answered + SKEW;
         let hides_outcome = exchange.sight != Sight::Plain && exchange.outcome == Outcome::Answered;
         let unlike = [
             self.span.path != exchange.path && self.span.path != 0 && exchange.path != 0,
             self.span.failed != (exchange.outcome == Outcome::Failed) && !hides_outcome,
-            (self.span.role == Role::LeftOut) != (exchange.verdict == Verdict::Excluded),
+            (self.span.role == Role::LeftOut) != *left_out,
         ];
         let apart = self.end.since(exchange.answered).max(exchange.answered.since(self.end));
         fits.then(|| apart + UNLIKE * unlike.into_iter().map(u32::from).sum::<u32>())
@@ -65,12 +65,14 @@ pub(super) struct Held {
     pub credited: bool,
     /// Whether it has been made a record without waiting for its span.
     pub released: bool,
+    /// Whether it is expected not to count.
+    left_out: bool,
     claimed: bool,
 }
 
 impl Held {
-    pub fn new(exchange: Exchange, credited: bool) -> Self {
-        Self { exchange, credited, released: false, claimed: false }
+    pub fn new(exchange: Exchange, credited: bool, left_out: bool) -> Self {
+        Self { exchange, credited, left_out, released: false, claimed: false }
     }
 }
 
@@ -110,7 +112,7 @@ impl Pairing {
                 if best.is_some_and(|(least, _)| apart >= least) {
                     return;
                 }
-                let found = span.distance(&held.exchange).map(|distance| (distance, place));
+                let found = span.distance(held).map(|distance| (distance, place));
                 best = best.into_iter().chain(found).min();
             }
         };

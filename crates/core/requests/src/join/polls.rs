@@ -48,7 +48,8 @@ impl Polls {
         self.kinds.get(&exchange.kind).copied().unwrap_or(0)
     }
 
-    fn is_muted(&self, exchange: &Exchange) -> bool {
+    /// Whether requests of its kind have been found not to count.
+    pub fn is_muted(&self, exchange: &Exchange) -> bool {
         let least = i8::from(exchange.verdict == Verdict::Unlisted);
         exchange.kind != 0 && self.score(exchange) < least
     }

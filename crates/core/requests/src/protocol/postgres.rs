@@ -64,6 +64,7 @@ impl Framing for Postgres {
                 talk.open_prelude();
                 return Step::Take(length as u64);
             }
+            None if data.seen.len() < 8 && data.seen.starts_with(&[0]) => return Step::Need,
             None => {}
         }
         let (kind, length) = match message(data.seen) {
@@ -104,11 +105,7 @@ impl Framing for Postgres {
         };
         let Some(start) = data.seen.get(5..length.min(if kind == b'E' { ERROR_START } else { 9 }))
         else {
-            return if matches!(kind, b'E' | b'R') {
-                Step::Need
-            } else {
-                Step::Take(length as u64)
-            };
+            return Step::Need;
         };
         match kind {
             b'Z' => {

@@ -1,0 +1,109 @@
+//! Requests that end otherwise than with an answer, and packets that come otherwise than once and in order.
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tailbound_requests::{CHECK_HOP_LIMIT, Segment};
+
+use crate::wire::{FIN, RST, SYN, Wire};
+
+pub const GET: &str = "GET / HTTP/1.1\r\n\r\n";
+pub const OK: &str = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+
+#[test]
+fn a_wait_to_be_accepted_counts_with_the_request_that_follows() {
+    let knocking = || {
+        let mut wire = Wire::old();
+        wire.flag(0, false, SYN).flag(1000, false, SYN).flag(1000, true, SYN);
+        wire
+    };
+    assert_eq!(knocking().ask(1020, GET).reply(1022, OK).requests(1100), "1002");
+    assert_eq!(knocking().ask(5000, GET).reply(5002, OK).requests(5100), "2");
+    assert_eq!(Wire::old().flag(0, false, SYN).requests(10_000), "10000?");
+}
+
+#[test]
+fn refusals_count_once_the_task_has_listened_unless_they_are_of_its_health_check() {
+    let refused = |wire: &mut Wire, hop_limit| {
+        wire.sequences[0] -= 1000;
+        wire.hop_limit = hop_limit;
+        wire.flag(100, false, SYN).flag(100, true, RST).requests(200)
+    };
+    assert_eq!(refused(&mut Wire::old(), 64), "");
+    assert_eq!(refused(&mut Wire::open(), 64), "0!");
+    assert_eq!(refused(&mut Wire::open(), CHECK_HOP_LIMIT), "");
+    assert_eq!(Wire::open().flag(1, true, FIN).ask(2, GET).flag(2, true, RST).requests(9), "0!");
+}
+
+#[test]
+fn a_request_that_is_dropped_fails_and_one_that_crosses_an_idle_close_does_not() {
+    assert_eq!(Wire::open().ask(1, GET).flag(4, true, RST).requests(9), "3!");
+    assert_eq!(Wire::open().ask(1, GET).reply(2, &OK[..39]).flag(4, true, FIN).requests(9), "3!");
+    let mut wire = Wire::open();
+    assert_eq!(wire.ask(1, GET).reply(2, OK).flag(90, true, FIN).ask(91, GET).requests(900), "1");
+}
+
+#[test]
+fn a_client_that_leaves_counts_only_after_the_target() {
+    assert_eq!(Wire::open().ask(0, GET).flag(80, false, FIN).reply(500, OK).requests(900), "80?");
+    assert_eq!(Wire::open().ask(0, GET).flag(20, false, RST).requests(900), "");
+    assert_eq!(Wire::open().ask(0, GET).flag(0, false, FIN).reply(70, OK).requests(900), "70");
+}
+
+#[test]
+fn an_overdue_request_is_told_of_at_once_and_counted_once() {
+    let mut wire = Wire::open();
+    wire.ask(0, GET);
+    assert!(wire.take(40).overdue.is_empty());
+    let told =
+        (1..=20).map(|tick| wire.take(100 * tick)).filter(|it| it.stuck && it.overdue.len() == 1);
+    assert_eq!(told.count(), 5);
+    assert_eq!(wire.requests(10_000), "10000?");
+    assert_eq!(wire.reply(30_000, OK).ask(30_001, GET).reply(30_003, OK).requests(30_100), "2");
+}
+
+#[test]
+fn packets_that_overtake_a_lost_one_wait_for_it() {
+    let mut wire = Wire::open();
+    let first = wire.sequences[0];
+    wire.sequences[0] += 5;
+    wire.ask(0, &GET[5..]).sequences[0] = first;
+    assert_eq!(wire.ask(200, &GET[..5]).reply(203, OK).requests(300), "3");
+}
+
+#[test]
+fn a_reply_that_waits_for_an_acknowledgement_is_marked() {
+    let paused = |acknowledged| {
+        let mut wire = Wire::open();
+        wire.ask(10, GET).reply(11, &OK[..38]).clock = acknowledged;
+        wire.reply(52, &OK[38..]).take(99).exchanges[0].nagle
+    };
+    assert_eq!([paused(52), paused(11)], [true, false]);
+}
+
+#[test]
+fn damaged_traffic_of_any_protocol_is_survived_and_leaves_nothing_waiting() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let samples = [crate::protocols::samples(), crate::tls::samples()].concat();
+    for _ in 0..30_000 {
+        let (mut wire, script) = (Wire::open(), &samples[random.random_range(..samples.len())]);
+        (wire.packet, wire.copied) = (random.random_range(5..200), random.random_range(0..400));
+        for (at, (outgoing, bytes)) in (0..).zip(script.iter().cycle().take(2 * script.len())) {
+            let mut bytes = bytes.clone();
+            for _ in 0..random.random_range(0..3) {
+                let place = random.random_range(..bytes.len());
+                bytes[place] = random.random();
+            }
+            if *outgoing {
+                wire.reply(at, bytes)
+            } else {
+                wire.ask(at, bytes)
+            };
+        }
+        wire.flag(100, true, RST).take(100);
+        let after = wire.take(20_000);
+        assert!(after.exchanges.is_empty() && after.overdue.is_empty());
+    }
+    for _ in 0..300_000 {
+        let bytes: Vec<u8> = (0..random.random_range(1..90)).map(|_| random.random()).collect();
+        assert!(Segment::parse(&bytes, bytes.len(), true).is_none() || bytes.len() >= 20);
+    }
+}

@@ -1,0 +1,242 @@
+//! Each request counts once, whatever its spans are like.
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tailbound_model::{Mono, Quantile, Target};
+use tailbound_requests::{Clocks, Exchange, Join, Outcome, Piece, Role, Sight, Span, Traffic};
+use tailbound_sketch::Summary;
+use tailbound_wire::{Caveat, Doubt};
+
+use crate::wire::{LIMIT, MS, START};
+
+const TARGET: Target = Target { quantile: Quantile::P99, latency: LIMIT };
+const SECONDS: u32 = 20;
+const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+const RATES: [u32; 3] = [20, 400, 8000];
+
+/// Requests of one kind, which wait and are then handled in 2 ms.
+#[derive(Clone, Copy)]
+struct Kind {
+    rate: u32,
+    wait: Duration,
+    /// How the port sees them, if it does.
+    exchange: Option<Exchange>,
+    /// The share that have spans, what those are, and how late they come and how far behind their clock is.
+    traced: f64,
+    role: Role,
+    span_fails: bool,
+    lag: Duration,
+    drift: Duration,
+    from_second: u32,
+}
+
+fn plain(rate: u32) -> Kind {
+    let exchange = Some(Exchange { kind: 1, bytes: 500, ..Exchange::default() });
+    let (wait, lag, drift) = Default::default();
+    Kind {
+        rate,
+        wait,
+        exchange,
+        traced: 1.0,
+        role: Role::Served,
+        span_fails: false,
+        lag,
+        drift,
+        from_second: 0,
+    }
+}
+
+impl Kind {
+    fn seen(self, change: impl Fn(&mut Exchange)) -> Self {
+        let mut exchange = self.exchange;
+        exchange.iter_mut().for_each(change);
+        Self { exchange, ..self }
+    }
+
+    fn by(self, sight: Sight) -> Self {
+        if sight == Sight::Plain { self } else { self.seen(|it| (it.sight, it.kind) = (sight, 0)) }
+    }
+}
+
+#[derive(Default)]
+struct Outcomes {
+    requests: Summary,
+    spans: Summary,
+    verdicts: Summary,
+    doubt: Option<Doubt>,
+    caveats: Vec<Caveat>,
+}
+
+impl Outcomes {
+    /// The requests, the late ones and the failed ones, each over a second.
+    fn rates(&self) -> [f64; 3] {
+        let late = self.requests.tally(TARGET).map_or(0, |tally| tally.over);
+        [self.requests.count(), late, self.requests.errors()]
+            .map(|it| it as f64 / f64::from(SECONDS))
+    }
+
+    #[track_caller]
+    fn expect(&self, expected: [u32; 3], within: f64) {
+        let close = |(found, wanted): (&f64, u32)| {
+            (found - f64::from(wanted)).abs() <= within * f64::from(wanted.max(1))
+        };
+        assert!(
+            self.rates().iter().zip(expected).all(close),
+            "{:?} for {expected:?}",
+            self.rates()
+        );
+    }
+}
+
+fn run(kinds: &[Kind]) -> Outcomes {
+    let (mut random, mut exchanges, mut spans) =
+        (SmallRng::seed_from_u64(1), Vec::new(), Vec::new());
+    for kind in kinds {
+        for _ in 0..kind.rate * (SECONDS - kind.from_second) {
+            let second = random.random_range(f64::from(kind.from_second)..SECONDS.into());
+            let (opened, took) = (START + Duration::from_secs_f64(second), kind.wait + 2 * MS);
+            let (answered, alerted) = (opened + took, took > 4 * LIMIT);
+            exchanges.extend(kind.exchange.map(|it| Exchange {
+                opened,
+                answered,
+                took,
+                alerted,
+                ..it
+            }));
+            let end = answered + Duration::from_micros(random.random_range(0..100));
+            let end_unix_nanos = (EPOCH + end.since(START) - kind.drift).as_nanos() as u64;
+            let span = Span {
+                end_unix_nanos,
+                duration: 2 * MS,
+                failed: kind.span_fails,
+                role: kind.role,
+                path: 0,
+            };
+            spans.extend(
+                random.random_bool(kind.traced).then_some((end + kind.lag + 70 * MS, span)),
+            );
+        }
+    }
+    exchanges.sort_by_key(|exchange| exchange.answered);
+    spans.sort_by_key(|&(comes, _)| comes);
+    let (mut join, mut found) = (Join::new(START, &[TARGET]), Outcomes::default());
+    let (mut exchanges, mut spans) = (&exchanges[..], &spans[..]);
+    for tick in 1..20 * SECONDS + 50 {
+        let now: Mono = START + 100 * MS * tick;
+        let (settled, wall) = (now - 20 * MS, EPOCH + now.since(START));
+        let ended =
+            exchanges.split_off(..exchanges.partition_point(|it| it.answered <= settled)).unwrap();
+        let came = spans.split_off(..spans.partition_point(|it| it.0 <= now)).unwrap();
+        let overdue = ended.iter().filter(|it| it.alerted).copied().collect();
+        let traffic = Traffic { exchanges: ended.into(), overdue, settled, ..Traffic::default() };
+        let clocks = Clocks { now, wall, fleet: wall };
+        let records =
+            join.settle(clocks, Some(traffic), &Vec::from_iter(came.iter().map(|it| it.1)));
+        let add = |to: &mut Summary, all: &[&[Piece]]| {
+            all.concat().iter().for_each(|it| to.merge(&it.spans))
+        };
+        add(&mut found.requests, &[&records.at_port, &records.by_span]);
+        add(&mut found.spans, &[&records.other_spans, &records.by_span]);
+        add(&mut found.verdicts, &[&records.verdicts]);
+        if tick % 10 == 0 && tick <= 10 * SECONDS {
+            (found.doubt, found.caveats) = join.review(clocks);
+        }
+    }
+    found
+}
+
+#[test]
+fn the_port_is_the_measure_whether_spans_are_prompt_late_skewed_sampled_or_absent() {
+    for (rate, sight) in
+        RATES.into_iter().flat_map(|rate| [Sight::Plain, Sight::Opaque].map(|it| (rate, it)))
+    {
+        let base = plain(rate).by(sight);
+        for kind in [
+            base,
+            Kind { lag: 7000 * MS, ..base },
+            Kind { drift: 12_000 * MS, ..base },
+            Kind { drift: 30 * MS, ..base },
+            Kind { traced: 0.1, ..base },
+            Kind { traced: 0.0, ..base },
+        ] {
+            let found = run(&[kind, Kind { rate: rate / 4, wait: 100 * MS, ..kind }]);
+            found.expect([rate + rate / 4, rate / 4, 0], 0.0);
+            assert_eq!(found.verdicts, found.requests);
+            assert!(kind.traced < 1.0 || found.spans.count() == found.requests.count());
+        }
+    }
+}
+
+#[test]
+fn a_failure_counts_once_whichever_of_the_two_shows_it() {
+    for rate in RATES {
+        let failing = Kind { span_fails: true, ..plain(rate / 4) };
+        let at_port = failing.seen(|it| it.outcome = Outcome::Failed);
+        for kind in [failing, at_port, Kind { traced: 0.0, ..at_port }] {
+            run(&[plain(rate), kind]).expect([rate + rate / 4, 0, rate / 4], 0.02);
+        }
+        let (good, bad) = (plain(rate).by(Sight::Opaque), failing.by(Sight::Opaque));
+        run(&[good, bad]).expect([rate + rate / 4, 0, rate / 4], 0.0);
+        let late = [good, bad].map(|kind| Kind { lag: 2000 * MS, ..kind });
+        run(&late).expect([rate + rate / 4, 0, rate / 4], 0.15);
+    }
+}
+
+#[test]
+fn spans_of_work_that_has_no_port_count_exactly() {
+    for rate in RATES {
+        let portless = Kind { exchange: None, ..plain(rate) };
+        let found = run(&[portless]);
+        assert_eq!((&found.requests, found.rates()[0]), (&found.spans, rate.into()));
+        run(&[plain(rate), Kind { role: Role::Other, ..portless }]).expect([2 * rate, 0, 0], 0.0);
+        run(&[plain(rate), portless]).expect([2 * rate, 0, 0], 0.05);
+    }
+}
+
+#[test]
+fn long_polls_with_no_span_and_requests_whose_spans_are_left_out_do_not_count() {
+    for (rate, sight) in
+        [(20, Sight::Plain), (400, Sight::Plain), (20, Sight::Opaque), (400, Sight::Opaque)]
+    {
+        let slow =
+            Kind { wait: 700 * MS, from_second: 1, ..plain(5) }.seen(|it| it.kind = 2).by(sight);
+        let polled = run(&[plain(rate).by(sight), Kind { traced: 0.0, ..slow }]);
+        let left_out = run(&[plain(rate).by(sight), Kind { role: Role::LeftOut, ..slow }]);
+        // With no path to go by, a tenth may swap spans with a request that ends as they do.
+        let mistaken = if sight == Sight::Plain { 0.1 } else { 0.5 };
+        for found in [&polled, &left_out] {
+            let told = found.verdicts.tally(TARGET).unwrap().missed;
+            assert!(
+                found.rates()[1] <= mistaken && told <= 15,
+                "{rate}, {sight:?}: {:?}, {told}",
+                found.rates()
+            );
+        }
+        assert_eq!(polled.caveats, [Caveat::LongPolls]);
+        run(&[plain(rate).by(sight), slow]).expect([rate + 5, 5, 0], 0.06);
+    }
+}
+
+#[test]
+fn shared_connections_are_timed_by_spans_or_doubted() {
+    let shared = plain(400).by(Sight::Shared);
+    let traced = run(&[shared, Kind { rate: 40, wait: 300 * MS, ..shared }]);
+    traced.expect([440, 40, 0], 0.01);
+    assert_eq!((traced.doubt, &traced.caveats[..]), (None, &[Caveat::SharedConnections][..]));
+    assert_eq!(run(&[Kind { traced: 0.0, ..shared }]).doubt, Some(Doubt::Shared));
+}
+
+#[test]
+fn errors_that_may_hide_in_encrypted_replies_are_doubted() {
+    let (traced, untraced) =
+        (plain(100).by(Sight::Opaque), Kind { traced: 0.0, ..plain(100).by(Sight::Opaque) });
+    assert_eq!(run(&[traced, Kind { rate: 1, ..untraced }]).doubt, None);
+    assert_eq!(run(&[traced, untraced]).doubt, Some(Doubt::Untraced));
+    let varied: Vec<_> =
+        (0..100).map(|n| Kind { rate: 1, ..untraced }.seen(|it| it.bytes += n)).collect();
+    let healthy = run(&varied);
+    assert_eq!((healthy.doubt, &healthy.caveats[..]), (None, &[Caveat::Encrypted][..]));
+    let error_pages = Kind { rate: 10, from_second: 10, ..untraced }.seen(|it| it.bytes = 180);
+    assert_eq!(run(&[&varied[..], &[error_pages]].concat()).doubt, Some(Doubt::RepliesChanged));
+}

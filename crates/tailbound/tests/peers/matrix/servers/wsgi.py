@@ -1,0 +1,13 @@
+"""For gunicorn. /work takes 20 ms, /fail answers 500 and /shed 429."""
+
+import time
+
+STATUSES = {"/fail": "500 Internal Server Error", "/shed": "429 Too Many Requests"}
+
+
+def app(environ, start_response):
+    path = environ["PATH_INFO"]
+    if path == "/work":
+        time.sleep(0.02)
+    start_response(STATUSES.get(path, "200 OK"), [("Content-Length", "2")])
+    return [b"ok"]
