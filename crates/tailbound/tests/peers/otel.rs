@@ -9,7 +9,7 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tailbound_client::api::{LatencyQuery, Task};
+use tailbound_client::api::{LatencyQuery, LatencySeries, Task};
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_transport::{clock, https};
 
@@ -75,6 +75,7 @@ async fn assert_measured(cluster: &Cluster, job: &str, from: f64, mut sent: Vec<
             from: Some(from),
             to: Some(from + 600.0),
             step: Some(600),
+            source: Some(LatencySeries::Spans),
             ..Default::default()
         };
         let window = cluster.client().latency(job, query).await.ok()?.into_iter().next()?;

@@ -213,7 +213,8 @@ impl Join {
                 continue;
             }
             let is_aside = self.signs.is_by_spans() && !self.is_bad(&exchange);
-            let credited = exchange.verdict == Verdict::Counts && !(exchange.counted || is_rough || is_aside);
+            let credited =
+                exchange.verdict == Verdict::Counts && !(exchange.counted || is_rough || is_aside);
             if credited {
                 self.credit.add(now, self.is_bad(&exchange));
             }
