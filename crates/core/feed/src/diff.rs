@@ -1,5 +1,7 @@
 //! The change from one of a host's assignments to a later one.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tailbound_model::{TaskId, Version};
 use tailbound_wire::{Assignment, TaskAssignment, VolumeId};
@@ -9,7 +11,8 @@ use tailbound_wire::{Assignment, TaskAssignment, VolumeId};
 pub struct AssignmentDiff {
     pub(crate) base: Version,
     pub(crate) version: Version,
-    changed: Vec<(TaskId, TaskAssignment)>,
+    #[serde(with = "tailbound_wire::shared_tasks")]
+    changed: BTreeMap<TaskId, TaskAssignment>,
     removed: Vec<TaskId>,
     /// All of them: they are few, and soon done.
     removals: Vec<VolumeId>,

@@ -16,6 +16,7 @@ pub struct Assignment {
     /// one, can name it, so a starting agent's first assignment is never stale.
     pub incarnation: Incarnation,
     /// A task stays listed until its end is committed.
+    #[serde(with = "crate::shared_tasks")]
     pub tasks: BTreeMap<TaskId, TaskAssignment>,
     /// The volumes that an operator wants deleted. No other is, whether or not a task has it.
     pub removals: Vec<crate::VolumeId>,

@@ -9,6 +9,7 @@ mod digest;
 mod load_test;
 mod protection;
 mod report;
+pub mod shared_tasks;
 mod timing;
 mod volume;
 

@@ -25,9 +25,9 @@ impl Image {
             (PROGRAM, "tailbound"),
         ] {
             copy(program, &root.join("bin").join(name));
-            let libraries =
-                String::from_utf8(run(Command::new(program).env("LD_TRACE_LOADED_OBJECTS", "1")))
-                    .unwrap();
+            // A static program runs instead, and names none.
+            let traced = Command::new(program).env("LD_TRACE_LOADED_OBJECTS", "1").output();
+            let libraries = String::from_utf8(traced.unwrap().stdout).unwrap();
             for library in libraries.split_whitespace().filter(|word| word.starts_with('/')) {
                 copy(library, &root.join(&library[1..]));
             }

@@ -209,3 +209,21 @@ fn digests_tell_of_an_agent_that_has_not_been_at_work_for_three_seconds() {
         assert_eq!(sent_digest(&mut fleet).blocked, blocked, "after {millis} ms");
     }
 }
+
+#[test]
+fn a_jobs_secrets_travel_once_however_many_of_its_tasks_a_host_has() {
+    let secrets =
+        BTreeMap::from([("KEY".into(), tailbound_model::Secret::new("x".repeat(60_000)))]);
+    let tasks = (0..500).map(|index| {
+        let desired = if index == 7 { Desired::Stop } else { Desired::Run };
+        (
+            TaskId(index.into()),
+            TaskAssignment { index, desired, secrets: secrets.clone(), ..task(1) },
+        )
+    });
+    let mut ledger = Ledger::default();
+    ledger.change(&mut Fleet::new(1, 1), |next| next.tasks.extend(tasks));
+    let bytes = postcard::to_stdvec(&ledger.assignment).unwrap();
+    assert!(bytes.len() < 130_000, "{} bytes", bytes.len());
+    assert!(postcard::from_bytes::<Option<Assignment>>(&bytes).unwrap() == ledger.assignment);
+}
