@@ -22,7 +22,7 @@ is half the work. We found four separate causes.
 | Longer freezes in the keeper, say 4 s | Halves a job that catches up on a second, and not one like `pv -L` that catches up on everything |
 | Take the baseline as the mean use under the floor, which can never overstate | Holds a job that runs flat out to 19%. Kept only for work that comes in lumps |
 | **Save the baselines in a file, and have the keeper meter too** | Chosen. Both use the same `Halver` |
-| **For a job with no baseline, run four ticks at a time and ignore the first** | Chosen. The backlog is gone by the second tick, so the rest show its own rate |
+| **For a job with no baseline, run two ticks at a time and ignore the first** | Chosen. The backlog is gone by the second tick, which shows its own rate. Four ticks failed 10 of the simulator's seeds: a job that ended within one such run was never held. It now also waits before its first |
 
 A job that does its backlog in one call cannot be sliced, and pays afterwards. Its lumps then grow, since each freeze leaves a larger
 backlog: 0.1, 0.3, 1.0 and 2.0 s of work. In the model, charging a lump's excess twice left 66% in the worst 5 s for a job that catches up on

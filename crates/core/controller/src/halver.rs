@@ -35,8 +35,11 @@ const BASELINES: [usize; 3] = [20, 30, 50];
 /// How many free ticks it takes to know that use.
 const KNOWN_AFTER: usize = 6;
 /// A job whose use is not known runs for this many ticks at a time, to get past its backlog.
-const TRIAL_TICKS: u32 = 4;
-const _: () = assert!(TRIAL_TICKS as f64 * crate::TICK.as_secs_f64() <= SHARE);
+const TRIAL_TICKS: u32 = 2;
+/// How many such runs it gets.
+const TRIAL_RUNS: usize = 4;
+/// It waits for the first, so that a job which is done by then has been halved too.
+const TRIAL_WAIT: f64 = TRIAL_TICKS as f64 * crate::TICK.as_secs_f64() * (1.0 / SHARE - 1.0);
 
 /// Holds one job's running time, and its use of each resource, to the floor's share.
 #[derive(Debug, Default)]
@@ -88,7 +91,7 @@ impl Halver {
         self.unbroken = 0;
         self.hold = on.then(|| Hold {
             baseline: metered(known.unwrap_or_default()),
-            time: Pacer::default(),
+            time: Pacer::owing(if known.is_none() { TRIAL_WAIT } else { 0.0 }),
             metered: Default::default(),
             slice: Slice::CAUTIOUS,
             trial: known.is_none().then(Trial::default),
@@ -175,7 +178,7 @@ impl Hold {
         trial.unbroken.extend(free);
         trial.total = trial.total.zip(used, |total, rate| total + rate * seconds);
         trial.seconds += seconds;
-        if trial.unbroken.len() >= KNOWN_AFTER {
+        if trial.unbroken.len() >= TRIAL_RUNS {
             // Work that comes in lumps falls due while the job is frozen, and shows only in the total.
             let overall = metered(trial.total.map(|total| total / trial.seconds));
             let or = |first: f64, second: f64| if first > 0.0 { first } else { second };

@@ -11,6 +11,10 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
+    pub fn owing(debt: f64) -> Self {
+        Self { debt }
+    }
+
     /// Charges `seconds` of use at the rate `used`, and returns how many seconds of the allowed rate
     /// that was. Debt past `max_debt` is forgiven, so a rate that was set too low cannot freeze the
     /// job for good.

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId, Mono, TaskId, UnixMillis, Version};
 use tailbound_sketch::Which;
@@ -191,6 +192,13 @@ pub enum ToHost {
     Assignment(Arc<Assignment>),
     /// The change from the assignment that it was sent before.
     Diff(AssignmentDiff),
+    /// One of those two as it passes through relays, which is for the transport.
+    Sealed {
+        /// The message, encoded.
+        body: Bytes,
+        /// A server's.
+        signature: Bytes,
+    },
     /// The leader does not know this start of the host, and wants its Hello.
     Introduce,
     /// Its Hello was refused, for this reason.

@@ -9,12 +9,14 @@ mod link;
 mod parent;
 pub mod relay;
 mod revoked;
+mod seal;
 mod uplink;
 
 use std::process::ExitCode;
 
 pub use hub::{Hub, HubEvents, HubStats, LogError};
 pub use link::parse_address;
+pub use seal::seal;
 pub use tailbound_feed::{
     ALL_BATCH, Account, Attempts, Cell, Excerpt, FleetTime, FloorOrder, JobWindow, LogChunk,
     LogQuery, Measured, Member, Named, Request, Spell, Window, WindowQuery, Worst,

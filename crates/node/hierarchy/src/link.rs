@@ -58,6 +58,16 @@ impl<T: Serialize> Outlet<T> {
 
     /// Writes messages as they come, and pauses for `linger` after each batch.
     pub async fn drain(&self, sender: &mut Sender, linger: Duration) -> Broken {
+        self.drain_through(sender, linger, Ok).await
+    }
+
+    /// Like [`Outlet::drain`], but passes each message through `last_step`, with no lock held.
+    pub async fn drain_through(
+        &self,
+        sender: &mut Sender,
+        linger: Duration,
+        last_step: impl Fn(T) -> io::Result<T>,
+    ) -> Broken {
         loop {
             let (batch, _) = mem::take(&mut *self.queue.lock());
             if batch.is_empty() {
@@ -65,7 +75,7 @@ impl<T: Serialize> Outlet<T> {
                 continue;
             }
             for message in batch {
-                sender.queue(&message)?;
+                sender.queue(&last_step(message)?)?;
                 if sender.queued_bytes() >= WRITE_BYTES {
                     sender.flush().await?;
                 }

@@ -8,7 +8,7 @@ use tailbound_feed::{
     Lease, LogChunk, LogQuery, ToHost, Up,
 };
 use tailbound_model::{HostName, Incarnation, Mono};
-use tailbound_transport::{Identity, Role, Sender, clock, revocation};
+use tailbound_transport::{Identity, Role, Sender, Verifier, clock, revocation};
 use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     link::{Broken, read_clocks},
     parent::{Parents, Session},
+    seal,
 };
 
 /// Log queries that may wait, and answers likewise. Any more are refused or dropped.
@@ -67,6 +68,7 @@ struct Shared {
     host: HostName,
     incarnation: Incarnation,
     state: Mutex<State>,
+    verifier: Mutex<Verifier>,
     changed: Notify,
     assignments: watch::Sender<Option<Arc<Assignment>>>,
     refusal: watch::Sender<Option<String>>,
@@ -95,6 +97,7 @@ impl Uplink {
                 heard: Mono(0),
                 attachments: 0,
             }),
+            verifier: Mutex::default(),
             changed: Notify::new(),
             assignments: watch::Sender::new(None),
             refusal: watch::Sender::new(None),
@@ -226,6 +229,10 @@ impl Shared {
 
 impl Session for Arc<Shared> {
     fn handle_down(&self, down: Down) {
+        let down = match seal::open(&self.identity, &mut self.verifier.lock(), down) {
+            Ok(down) => down,
+            Err(error) => return tracing::warn!("ignoring an assignment from the relay: {error}"),
+        };
         let (now, own) = read_clocks();
         let event = self.change(|state| {
             state.heard = now;

@@ -1,9 +1,9 @@
-//! A host whose only relay is revoked, and does not say so.
+//! A host whose only relay is revoked and does not say so, or makes up assignments.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tailbound_feed::{Down, FromHost, Opening, ToHost, Up};
-use tailbound_hierarchy::Uplink;
+use tailbound_hierarchy::{Uplink, seal};
 use tailbound_model::{Incarnation, Resources, Version};
 use tailbound_transport::{Connection, Identity, Listener, Role, testing::TestAuthority};
 use tailbound_wire::{Assignment, Hello};
@@ -16,7 +16,11 @@ fn to_host(message: ToHost) -> Down {
 
 /// Plays the relay: has `signer` answer the host's challenge, and sends an assignment right behind.
 /// Returns whether the host took it.
-async fn is_obeyed(authority: &TestAuthority, signer: &Identity) -> bool {
+async fn is_obeyed(
+    authority: &TestAuthority,
+    signer: &Identity,
+    wrap: impl Fn(Down) -> Down,
+) -> bool {
     let relay = authority.identity(Role::Relay, "relay");
     let mut port = Listener::bind(([127, 0, 0, 1], 0).into(), &relay, &[Role::Agent]).unwrap();
     let hello = Hello {
@@ -41,7 +45,7 @@ async fn is_obeyed(authority: &TestAuthority, signer: &Identity) -> bool {
     sender
         .queue(&to_host(ToHost::Attestation(challenge, signer.attest(challenge).unwrap())))
         .unwrap();
-    sender.send(&to_host(ToHost::Assignment(Arc::new(assignment)))).await.unwrap();
+    sender.send(&wrap(to_host(ToHost::Assignment(Arc::new(assignment))))).await.unwrap();
 
     // The host reads in order, so it has seen the assignment by the time that it hangs up.
     let revoked = vec![("relay/relay".into(), Version { epoch: 9, index: 0 })];
@@ -55,8 +59,27 @@ async fn is_obeyed(authority: &TestAuthority, signer: &Identity) -> bool {
 async fn a_host_obeys_a_relay_only_on_a_servers_word_that_it_is_not_revoked() {
     let authority = TestAuthority::default();
     let server = authority.identity(Role::Server, "server");
-    assert!(is_obeyed(&authority, &server).await);
-    assert!(!is_obeyed(&authority, &authority.identity(Role::Relay, "relay")).await);
+    let sealed = |down| seal(&server, down).unwrap();
+    assert!(is_obeyed(&authority, &server, sealed).await);
+    assert!(!is_obeyed(&authority, &authority.identity(Role::Relay, "relay"), sealed).await);
     server.revoke([("relay/relay".into(), Version { epoch: 1, index: 0 })]);
-    assert!(!is_obeyed(&authority, &server).await);
+    assert!(!is_obeyed(&authority, &server, sealed).await);
+}
+
+#[tokio::test]
+async fn a_host_takes_only_the_assignment_that_a_server_sealed_for_it() {
+    let authority = TestAuthority::default();
+    let server = authority.identity(Role::Server, "server");
+    assert!(!is_obeyed(&authority, &server, |unsealed| unsealed).await);
+    let stranger = TestAuthority::default().identity(Role::Server, "server");
+    for signer in [authority.identity(Role::Relay, "relay"), stranger] {
+        assert!(!is_obeyed(&authority, &server, |down| seal(&signer, down).unwrap()).await);
+    }
+    let meant_for_another = |down| {
+        let Down::Host(_, start, message) = down else { unreachable!() };
+        let sealed = seal(&server, Down::Host("other".parse().unwrap(), start, message));
+        let Down::Host(.., message) = sealed.unwrap() else { unreachable!() };
+        to_host(message)
+    };
+    assert!(!is_obeyed(&authority, &server, meant_for_another).await);
 }

@@ -1,16 +1,10 @@
 //! A server's signed word on which relays are revoked, which reaches a host through those relays.
 
-use std::time::Duration;
-
-use anyhow::{Result, anyhow, ensure};
-use rcgen::SigningKey;
-use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
-use rustls::pki_types::{CertificateDer, UnixTime};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tailbound_model::Version;
-use x509_parser::{prelude::FromDer, x509::SubjectPublicKeyInfo};
 
-use crate::{Identity, Role, certificate::Facts, revocation::of_role};
+use crate::{Identity, Role, Signature, Verifier, revocation::of_role};
 
 /// Sets these signatures apart from all else that a node's key signs.
 const PURPOSE: &str = "tailbound: the revoked relays";
@@ -18,37 +12,22 @@ const PURPOSE: &str = "tailbound: the revoked relays";
 #[derive(Serialize, Deserialize)]
 struct Attestation {
     revoked: Vec<(String, Version)>,
-    certificate: Vec<u8>,
-    signature: Vec<u8>,
-}
-
-fn signed_part(challenge: u128, revoked: &[(String, Version)]) -> Result<Vec<u8>> {
-    Ok(postcard::to_stdvec(&(PURPOSE, challenge, revoked))?)
+    signature: Signature,
 }
 
 impl Identity {
     /// A server's answer to a host's challenge.
     pub fn attest(&self, challenge: u128) -> Result<Vec<u8>> {
         let revoked = of_role(&self.0.revocations.borrow(), Role::Relay);
-        let signature = self.0.key.pair.sign(&signed_part(challenge, &revoked)?)?;
-        let certificate = self.0.current.load().certified.cert[0].to_vec();
-        Ok(postcard::to_stdvec(&Attestation { revoked, certificate, signature })?)
+        let signature = self.sign(&(PURPOSE, challenge, &revoked))?;
+        Ok(postcard::to_stdvec(&Attestation { revoked, signature })?)
     }
 
     /// Checks that a server of this cluster gave `answer` to `challenge`, and learns its revocations.
     /// It is an error if any was news, since the relay that brought the answer may be the one.
     pub fn check_attestation(&self, challenge: u128, answer: &[u8]) -> Result<()> {
-        let Attestation { revoked, certificate, signature } = postcard::from_bytes(answer)?;
-        let certificate = CertificateDer::from(certificate);
-        let Facts { peer, expires, public_key, .. } = Facts::read(&certificate)?;
-        // The challenge shows that the answer is recent, so this host's wall clock is left out of it.
-        let when_valid = UnixTime::since_unix_epoch(Duration::from_millis(expires.0));
-        self.0.trust.callers.verify_client_cert(&certificate, &[], when_valid)?;
-        ensure!(peer.role == Role::Server, "it comes from {peer}");
-        let (_, key) = SubjectPublicKeyInfo::from_der(&public_key)?;
-        UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, &key.subject_public_key.data)
-            .verify(&signed_part(challenge, &revoked)?, &signature)
-            .map_err(|_| anyhow!("{peer} did not sign it"))?;
+        let Attestation { revoked, signature } = postcard::from_bytes(answer)?;
+        Verifier::default().check(self, &(PURPOSE, challenge, &revoked), signature)?;
         ensure!(!self.revoke(revoked), "it tells of a revocation that the relay did not");
         Ok(())
     }

@@ -20,6 +20,7 @@ mod labels;
 mod listener;
 mod peer;
 pub mod revocation;
+mod signing;
 pub mod testing;
 mod trust;
 
@@ -31,3 +32,4 @@ pub use identity::Identity;
 pub use labels::{Labels, parse_label};
 pub use listener::Listener;
 pub use peer::{NodeName, Peer, Role};
+pub use signing::{Signature, Verifier};

@@ -210,7 +210,7 @@ impl HostFeed {
                 (replica.through, replica.stored) = (through, stored);
             }
             ToHost::Time(answer) => self.clock.handle_answer(answer),
-            ToHost::Attestation(..) => {}
+            ToHost::Attestation(..) | ToHost::Sealed { .. } => {}
             ToHost::Floor(order) => {
                 let new = self.floors.insert(order);
                 if self.floors.len() > FLOORS_REMEMBERED {

@@ -56,9 +56,10 @@ impl Shared {
             }
             (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),
         };
+        let seal = |down| crate::seal(&self.identity, down);
         tokio::select! {
             biased;
-            broken = outlet.drain(&mut sender, SHARED_LINGER) => broken,
+            broken = outlet.drain_through(&mut sender, SHARED_LINGER, seal) => broken,
             broken = self.receive(id, &mut receiver, &outlet) => broken,
             broken = revocations => broken,
         }
