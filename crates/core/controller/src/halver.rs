@@ -182,7 +182,8 @@ impl Hold {
             // Work that comes in lumps falls due while the job is frozen, and shows only in the total.
             let overall = metered(trial.total.map(|total| total / trial.seconds));
             let or = |first: f64, second: f64| if first > 0.0 { first } else { second };
-            let found = metered(mean(trial.unbroken.iter())).zip(overall, or);
+            let least = trial.unbroken.iter().copied().reduce(|a, b| a.zip(b, f64::min));
+            let found = metered(least.unwrap_or_default()).zip(overall, or);
             (self.baseline, self.trial) = (self.baseline.zip(found, or), None);
         }
     }
