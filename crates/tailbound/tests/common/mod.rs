@@ -56,6 +56,14 @@ pub async fn ready_tasks(cluster: &Cluster, job: &str, count: usize) -> Vec<Task
     .await
 }
 
+/// Runs a server's own command line with `flags` in place of `--join`.
+pub fn run_offline(cluster: &Cluster, server: &str, flags: &[&str]) -> std::process::Output {
+    let mut argv = cluster.node(server).argv.clone();
+    let join = argv.iter().position(|word| word == "--join").unwrap();
+    argv.splice(join..join + 2, flags.iter().map(|flag| (*flag).to_owned()));
+    std::process::Command::new(&argv[0]).args(&argv[1..]).output().unwrap()
+}
+
 /// Repeats `check` until it gives something.
 pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + PATIENCE;

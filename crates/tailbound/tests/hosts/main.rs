@@ -9,4 +9,5 @@ mod programs;
 mod spans;
 mod support;
 mod tasks;
+mod volumes;
 mod weights;

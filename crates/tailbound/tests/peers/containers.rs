@@ -12,7 +12,7 @@ use tailbound_model::TaskState;
 use crate::common::{self, PROGRAM, eventually, small_config};
 
 /// An image of this machine's `sh`, `cat` and `sleep` and of the program under test, in podman's store.
-struct Image(String);
+pub struct Image(pub String);
 
 impl Image {
     fn build(stop_signal: &str) -> Self {
@@ -24,26 +24,25 @@ impl Image {
             ("/bin/sleep", "sleep"),
             (PROGRAM, "tailbound"),
         ] {
-            copy(program, &root.join("bin").join(name));
-            // A static program runs instead, and names none.
-            let traced = Command::new(program).env("LD_TRACE_LOADED_OBJECTS", "1").output();
-            let libraries = String::from_utf8(traced.unwrap().stdout).unwrap();
-            for library in libraries.split_whitespace().filter(|word| word.starts_with('/')) {
-                copy(library, &root.join(&library[1..]));
-            }
+            install(program, &root, &format!("bin/{name}"));
         }
         symlink("bin", root.join("only-in-the-image")).unwrap();
-        let archive = scratch.path("image.tar");
-        run(Command::new("tar").arg("-C").arg(&root).arg("-cf").arg(&archive).arg("."));
-        let unique =
-            archive.parent().unwrap().file_name().unwrap().to_string_lossy().to_lowercase();
-        let name = format!("localhost/tailbound-test{unique}");
         let changes = [
             &format!("--change=STOPSIGNAL {stop_signal}"),
             "--change=ENV FROM=image",
             "--change=ENV KEPT=yes",
             r#"--change=CMD ["sh", "-c", "echo $FROM $KEPT $PWD /only*; exit 3"]"#,
         ];
+        Self::import(&root, &changes)
+    }
+
+    /// Takes in `root`, which is in a scratch folder.
+    pub fn import(root: &Path, changes: &[&str]) -> Self {
+        let archive = root.with_extension("tar");
+        run(Command::new("tar").arg("-C").arg(root).arg("-cf").arg(&archive).arg("."));
+        let unique =
+            archive.parent().unwrap().file_name().unwrap().to_string_lossy().to_lowercase();
+        let name = format!("localhost/tailbound-test{unique}");
         run(Command::new("podman").arg("import").args(changes).arg(&archive).arg(&name));
         Self(name)
     }
@@ -60,12 +59,23 @@ impl Drop for Image {
     }
 }
 
+/// Copies a program to `place` in `root`, and its libraries to theirs.
+pub fn install(program: &str, root: &Path, place: &str) {
+    copy(program, &root.join(place));
+    // A static program runs instead, and names none.
+    let traced = Command::new(program).env("LD_TRACE_LOADED_OBJECTS", "1").output();
+    let libraries = String::from_utf8(traced.unwrap().stdout).unwrap();
+    for library in libraries.split_whitespace().filter(|word| word.starts_with('/')) {
+        copy(library, &root.join(&library[1..]));
+    }
+}
+
 fn copy(from: &str, to: &Path) {
     fs::create_dir_all(to.parent().unwrap()).unwrap();
     fs::copy(from, to).unwrap();
 }
 
-fn run(command: &mut Command) -> Vec<u8> {
+pub fn run(command: &mut Command) -> Vec<u8> {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
     output.stdout

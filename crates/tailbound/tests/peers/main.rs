@@ -9,6 +9,7 @@ mod bench;
 mod chaos;
 mod containers;
 mod dashboard;
+mod databases;
 mod discovery;
 mod full_disk;
 mod knobs;

@@ -6,11 +6,11 @@ use serde_json::{Value, json};
 use tailbound_devcluster::Cluster;
 
 use crate::{
-    common, hollow_cluster,
+    common,
+    common::run_offline,
+    hollow_cluster,
     http::{Api, SERVICE},
-    job_names,
-    membership::run_offline,
-    ranked_servers,
+    job_names, ranked_servers,
 };
 
 async fn new_token(admin: &Api, token: Value) -> Api {

@@ -15,6 +15,7 @@ mod reading;
 mod rehearsal;
 mod requests;
 mod revocation;
+mod secrets;
 mod stored;
 
 use tailbound_devcluster::{Cluster, Config};

@@ -1,12 +1,12 @@
 //! Replacing servers, backups, and recovery from a lost quorum.
 
-use std::{fs, process::Command};
+use std::fs;
 
-use tailbound_devcluster::Cluster;
 use tailbound_transport::Role;
 
 use crate::{
-    common, hollow_cluster,
+    common::{self, run_offline},
+    hollow_cluster,
     http::{Api, SERVICE},
     job_names, ranked_servers,
     revocation::enrol_again,
@@ -19,14 +19,6 @@ async fn wait_for_voters(api: &Api, count: usize) {
         (members.len() == count && members.iter().all(|it| it["voter"] == true)).then_some(())
     })
     .await;
-}
-
-/// Runs a server's own command line with `flags` in place of `--join`.
-pub fn run_offline(cluster: &Cluster, server: &str, flags: &[&str]) -> std::process::Output {
-    let mut argv = cluster.node(server).argv.clone();
-    let join = argv.iter().position(|word| word == "--join").unwrap();
-    argv.splice(join..join + 2, flags.iter().map(|flag| (*flag).to_owned()));
-    Command::new(&argv[0]).args(&argv[1..]).output().unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,7 +6,7 @@ use serde_json::json;
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_transport::{DataDir, Identity, Role, connect};
 
-use crate::{common, hollow_cluster, http::Api, membership::run_offline, ranked_servers};
+use crate::{common, common::run_offline, hollow_cluster, http::Api, ranked_servers};
 
 const JOB: &str = r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#;
 

@@ -1,0 +1,51 @@
+//! What a secret leaves on the servers' disks.
+
+use std::process::Command;
+
+use tailbound_devcluster::{Cluster, Config};
+use tailbound_model::Secret;
+
+use crate::common::{self, eventually};
+
+const SERVERS: [&str; 3] = ["server-1", "server-2", "server-3"];
+
+fn holds(cluster: &Cluster, server: &str, value: &str) -> bool {
+    let mut search = Command::new("grep");
+    // It also fails if a file was replaced under it, and is then asked again.
+    search.args(["-rqsF", value]).arg(&cluster.node(server).data_dir).status().unwrap().code()
+        != Some(1)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_or_replaced_secret_leaves_every_servers_files_even_if_it_was_down() {
+    let mut cluster =
+        common::start(Config { hosts: 0, hollow: 1, relays: 1, ..common::config() }).await;
+    let client = cluster.client().clone();
+    for (name, value) in [("a", "deleted-value"), ("b", "replaced-value"), ("c", "kept-value")] {
+        client.set_secret(name, Secret::new(value)).await.unwrap();
+    }
+    let all_hold = |value| SERVERS.iter().all(|server| holds(&cluster, server, value));
+    eventually("its replication", async || all_hold("kept-value").then_some(())).await;
+    client.delete_secret("a").await.unwrap();
+    let none_holds = |cluster: &Cluster, value| SERVERS.iter().all(|it| !holds(cluster, it, value));
+    eventually("the deletion", async || none_holds(&cluster, "deleted-value").then_some(())).await;
+
+    // By now the other values are in snapshots too.
+    let leader = cluster.leader().await.unwrap();
+    let absent = SERVERS.into_iter().find(|server| *server != leader).unwrap();
+    cluster.kill(absent).unwrap();
+    client.set_secret("b", Secret::new("new-value")).await.unwrap();
+    let others = || {
+        SERVERS.iter().filter(|it| **it != absent).all(|it| !holds(&cluster, it, "replaced-value"))
+    };
+    eventually("the replacement", async || others().then_some(())).await;
+    cluster.restart(absent).unwrap();
+    eventually("the third server", async || none_holds(&cluster, "replaced-value").then_some(()))
+        .await;
+
+    SERVERS.iter().for_each(|server| cluster.kill(server).unwrap());
+    SERVERS.iter().for_each(|server| cluster.restart(server).unwrap());
+    let names = eventually("a leader", async || client.secrets().await.ok()).await.secrets;
+    assert!(names.iter().map(|secret| secret.name.as_str()).eq(["b", "c"]));
+    assert!(SERVERS.iter().all(|server| holds(&cluster, server, "new-value")));
+}
