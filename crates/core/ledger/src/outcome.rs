@@ -95,6 +95,9 @@ pub enum Refusal {
     /// This job or replica has none.
     #[error("{0} has no volumes; `tailbound volume list` shows those there are")]
     NoVolumes(String),
+    /// A replica needs the volumes that the request is about.
+    #[error("{0}")]
+    InUse(String),
 }
 
 /// Why not every replica fits.

@@ -34,6 +34,7 @@ struct Host {
     life: Lifecycle,
     now: Mono,
     weather: Weather,
+    epoch: u64,
     version: u64,
     memos: BTreeMap<TaskId, Memo>,
 }
@@ -72,7 +73,14 @@ fn with_check(mut task: TaskAssignment, purpose: Purpose) -> TaskAssignment {
 impl Host {
     fn new() -> Self {
         let life = Lifecycle::new(MEMORY, DRAIN);
-        Self { life, now: Mono(1), weather: Weather::default(), version: 0, memos: BTreeMap::new() }
+        Self {
+            life,
+            now: Mono(1),
+            weather: Weather::default(),
+            epoch: 0,
+            version: 0,
+            memos: BTreeMap::new(),
+        }
     }
 
     /// A host on which `task` has just begun to run.
@@ -94,7 +102,7 @@ impl Host {
         self.version += 1;
         self.life.handle_assignment(Assignment {
             removals: Vec::new(),
-            version: Version { epoch: 0, index: self.version },
+            version: Version { epoch: self.epoch, index: self.version },
             incarnation: Incarnation(1),
             tasks: (1..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
         });
@@ -441,4 +449,16 @@ fn a_host_is_at_rest_only_while_time_alone_can_make_nothing_due() {
     assert!(!host.life.is_at_rest(), "a signal is to come");
     assert!(!Host::running(&with_check(plain, Purpose::Live)).life.is_at_rest());
     assert!(!Host::running(&task(Class::Guaranteed, false)).life.is_at_rest());
+}
+
+#[test]
+fn restored_servers_hear_again_of_an_end_that_only_the_old_ones_confirmed() {
+    let service = task(Class::Reserved, false);
+    let mut host = Host::running(&service);
+    host.assign(&[&stopped(&service)]);
+    host.wait(DRAIN.as_millis() as u64);
+    let ended = host.exited(1, Exit::Signal(15), false);
+    assert!(ended.contains("Ended") && host.assign(&[&stopped(&service)]).is_empty(), "{ended}");
+    host.epoch += 1;
+    assert_eq!(host.assign(&[&service]), ended);
 }

@@ -37,13 +37,15 @@ pub struct Volumes {
     deleted: (Vec<VolumeId>, Mono),
     /// Whether the servers may not know what is here.
     unreported: bool,
+    /// What they were last told is.
+    reported: Vec<VolumeId>,
 }
 
 impl Volumes {
     pub fn new(parent: PathBuf, cluster: &str) -> Self {
         let cluster = hex::encode(ring::digest::digest(&ring::digest::SHA256, cluster.as_bytes()));
-        let (epoch, removals, deleting, deleted, unreported) = Default::default();
-        Self { parent, cluster, epoch, removals, deleting, deleted, unreported }
+        let (epoch, removals, deleting, deleted, unreported, reported) = Default::default();
+        Self { parent, cluster, epoch, removals, deleting, deleted, unreported, reported }
     }
 
     /// Makes whichever of the task's volumes are new, and gives each one's name and path.
@@ -71,8 +73,8 @@ impl Volumes {
                 .and_then(|()| std::os::unix::fs::chown(path, user, user))
                 .with_context(|| format!("the host cannot make the volume {name}"))?;
         }
+        self.unreported |= !self.reported.contains(id);
         if !self.is_own(&folder) {
-            self.unreported = true;
             // Without it a folder is only not taken up again by itself after a restore.
             let _ = fs::write(folder.join(CLUSTER), &self.cluster);
         }
@@ -104,7 +106,7 @@ impl Volumes {
             self.deleted = (doomed, now);
         }
         let inventory = self.unreported.then(|| self.inventory().ok())??;
-        self.unreported = false;
+        (self.unreported, self.reported) = (false, inventory.volumes.clone());
         let kind = NoticeKind::Volumes(Box::new(inventory));
         Some(Notice { kind, job: None, evidence: String::new() })
     }

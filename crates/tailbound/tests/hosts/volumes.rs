@@ -127,6 +127,8 @@ async fn a_restore_runs_no_replica_twice_leaves_none_dead_and_finds_later_volume
     cluster.restart("server-1").unwrap();
     task_where(&cluster, "crashed", |task| task.pid == restarted.pid).await;
     until_starts(&cluster, "db", 3).await;
+    let measured = async || cluster.client().host("host-1").await.ok()?.measurement_age_ms;
+    eventually("the host's measurements", measured).await;
     scratch.submit(&cluster, "later", WRITER, FIELDS).await;
     assert_eq!(until_starts(&cluster, "later", 2).await, later);
     assert!(scratch.lines("twice").is_empty());

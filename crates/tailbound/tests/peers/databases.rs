@@ -110,7 +110,12 @@ fn image() -> Image {
     }
     let modules = ["dict_snowball.so", "plpgsql.so"].map(|it| postgres.join("lib").join(it));
     let data = ["/usr/share/postgresql", "/usr/share/zoneinfo"];
-    run(Command::new("cp").args(["-a", "--parents"]).args(data).args(modules).arg(&root));
+    run(Command::new("cp")
+        .current_dir("/")
+        .args(["-a", "--parents"])
+        .args(data)
+        .args(modules)
+        .arg(&root));
     Image::import(&root, &[])
 }
 

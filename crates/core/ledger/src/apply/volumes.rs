@@ -138,7 +138,7 @@ impl Ledger {
         if let Some(needed) = needed.first().filter(|_| !unused || doomed.is_empty()) {
             let others =
                 if doomed.is_empty() { "" } else { ", or give --unused to remove only the others" };
-            return Err(Refusal::Invalid(format!(
+            return Err(Refusal::InUse(format!(
                 "replica {} of {job} uses its volumes on {}; run `tailbound stop {job}` first{others}",
                 needed.id.replica,
                 self.host(needed.host).name(),
@@ -183,7 +183,7 @@ impl Ledger {
             let from = self.host(home.host);
             let runs = |task: &Task| matches!(task.phase, Some(Phase::Running { .. }));
             if from.standing == Standing::Present && self.users_of(&home).any(runs) {
-                return Err(Refusal::Invalid(format!(
+                return Err(Refusal::InUse(format!(
                     "replica {replica} of {job} still runs on {}, so a copy would lack its latest \
                      writes; run `tailbound stop {job} --wait`, then copy the folder",
                     from.name()

@@ -232,10 +232,10 @@ fn an_operator_can_abandon_a_silent_hosts_volumes_and_go_back_to_them() {
 fn only_what_no_replica_needs_is_removed_and_its_host_is_told_until_it_has_done_so() {
     let (mut world, _) = with_db(&format!("{DB}; replicas = 2"));
     let remove = |unused| VolumeOrder::Remove { replica: None, unused };
-    assert!(matches!(order(&mut world, remove(true)), Outcome::Refused(Refusal::Invalid(_))));
+    assert!(matches!(order(&mut world, remove(true)), Outcome::Refused(Refusal::InUse(_))));
     world.accept(DB);
     world.run(2);
-    assert!(matches!(order(&mut world, remove(false)), Outcome::Refused(Refusal::Invalid(_))));
+    assert!(matches!(order(&mut world, remove(false)), Outcome::Refused(Refusal::InUse(_))));
     order(&mut world, remove(true));
     let (_, host, role) = volumes(&world).remove(1);
     let removals = |world: &World| world.ledger.assignment(world.host(&host)).removals;

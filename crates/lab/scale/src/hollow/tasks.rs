@@ -78,6 +78,10 @@ impl Tasks {
 
     /// Starts and stops tasks, and gives the statuses to report.
     pub fn assign(&mut self, now: Mono, assignment: &Assignment) -> Vec<TaskStatus> {
+        // After a restore, every status must be reported again.
+        if self.versions.back().is_some_and(|(_, held)| held.epoch != assignment.version.epoch) {
+            self.tasks.clear();
+        }
         self.versions.push_back((now, assignment.version));
         self.tasks.retain(|id, _| assignment.tasks.contains_key(id));
         let mut changes = Vec::new();

@@ -85,6 +85,7 @@ impl From<Refusal> for ApiError {
         let (status, code, field) = match &refusal {
             Refusal::NoRoom(_) => (StatusCode::CONFLICT, "refused", None),
             Refusal::Impossible(_) => (StatusCode::CONFLICT, "impossible", Some("promise")),
+            Refusal::InUse(_) => (StatusCode::CONFLICT, "in_use", None),
             Refusal::Limit(_) => (StatusCode::CONFLICT, "limit_reached", None),
             Refusal::UnknownJob(_) | Refusal::UnknownHost(_) | Refusal::NoVolumes(_) => {
                 (StatusCode::NOT_FOUND, "not_found", None)

@@ -63,6 +63,14 @@ fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
     let rollout = views::rollout(job);
     let general = [
         survey.explain_queue(job),
+        job.run.failures().first().map(|first| {
+            let (indexes, host) = (job.run.failed_ranges(), survey.ledger.host(first.host).name());
+            let reason = first.reason.as_deref().map_or("", String::as_str);
+            format!(
+                "these indexes failed: {indexes:.200}; index {} on {host}: {reason}",
+                first.index
+            )
+        }),
         job.blocked
             .as_ref()
             .map(|reason| format!("it cannot have the room that it needs: {reason}")),
