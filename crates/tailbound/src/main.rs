@@ -63,8 +63,9 @@ enum Command {
 enum Lab {
     #[command(flatten)]
     Workloads(tailbound_workloads::Command),
-    #[command(flatten)]
-    Bench(tailbound_bench::Command),
+    /// Measure how much batch work Tailbound and its rivals harvest while promises hold.
+    #[command(subcommand)]
+    Bench(Bench),
     #[command(flatten)]
     Admission(tailbound_admission::Command),
     #[command(flatten)]
@@ -73,6 +74,14 @@ enum Lab {
     Chaos(tailbound_chaos::Command),
     #[command(flatten)]
     Sim(tailbound_sim::Command),
+}
+
+#[derive(Subcommand)]
+enum Bench {
+    #[command(flatten)]
+    Hosts(tailbound_bench::Bench),
+    #[command(flatten)]
+    Cell(tailbound_cell::Command),
 }
 
 fn main() -> ExitCode {
@@ -108,7 +117,8 @@ fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
         Command::Agent(command) => tailbound_agent::run(command),
         Command::Janitor(command) => tailbound_devcluster::run(command),
         Command::Lab(Lab::Workloads(command)) => tailbound_workloads::run(command),
-        Command::Lab(Lab::Bench(command)) => tailbound_bench::run(command),
+        Command::Lab(Lab::Bench(Bench::Hosts(command))) => tailbound_bench::run(command),
+        Command::Lab(Lab::Bench(Bench::Cell(command))) => tailbound_cell::run(command),
         Command::Lab(Lab::Admission(command)) => tailbound_admission::run(command),
         Command::Lab(Lab::Scale(command)) => tailbound_scale::run(command),
         Command::Lab(Lab::Chaos(command)) => tailbound_chaos::run(command),

@@ -19,15 +19,7 @@ use std::process::ExitCode;
 pub use rig::Clock;
 pub use scheduler::{Invitation, Meeting};
 
-/// The subcommands that this crate adds to the program.
-#[derive(Debug, clap::Subcommand)]
-pub enum Command {
-    /// Measure how much batch work Tailbound and its rivals harvest while promises hold.
-    #[command(subcommand)]
-    Bench(Bench),
-}
-
-/// The subcommands of `lab bench`.
+/// The subcommands that this crate adds to `lab bench`.
 #[derive(Debug, clap::Subcommand)]
 pub enum Bench {
     /// List the built-in scenarios, or print one.
@@ -42,7 +34,7 @@ pub enum Bench {
 }
 
 /// Runs one of this crate's subcommands.
-pub fn run(Command::Bench(command): Command) -> anyhow::Result<ExitCode> {
+pub fn run(command: Bench) -> anyhow::Result<ExitCode> {
     match command {
         Bench::Scenarios { name } => scenario::print(name.as_deref()),
         Bench::Run(options) => trial::run(&options),
