@@ -62,7 +62,8 @@ impl BatchLane {
         arrived: impl Iterator<Item = Request>,
     ) -> Turn<Asker, Reply> {
         let mut draft = begin_draft(self.tenure, outlook);
-        let (waiting, replies) = take_requests(&mut draft, arrived);
+        let (waiting, replies, changes) = take_requests(&mut draft, arrived);
+        self.dispatcher.set_congested(changes >= CHANGES_PER_ENTRY);
         let (fleet, now) = (outlook.fleet(), outlook.now());
         self.dispatcher.dispatch(&mut draft, &fleet, now);
         self.dispatching = draft.len() > waiting.len();
@@ -91,10 +92,11 @@ impl BatchLane {
     }
 }
 
+/// Also returns how much of the entry they fill.
 fn take_requests(
     draft: &mut Draft,
     mut arrived: impl Iterator<Item = Request>,
-) -> (Vec<Asker>, Vec<Reply>) {
+) -> (Vec<Asker>, Vec<Reply>, usize) {
     let (committed, mut askers, mut replies) = (draft.ledger().clone(), Vec::new(), Vec::new());
     let mut changes = 0;
     while changes < CHANGES_PER_ENTRY
@@ -120,7 +122,7 @@ fn take_requests(
         };
         askers.push(asker);
     }
-    (askers, replies)
+    (askers, replies, changes)
 }
 
 impl Asker {

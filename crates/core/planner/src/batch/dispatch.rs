@@ -25,6 +25,10 @@ use crate::{
 const MAX_PLACEMENTS: usize = 1000;
 /// In its place while services are being admitted, since their entries are applied after these.
 const MAX_PLACEMENTS_AMONG_ADMISSIONS: usize = 200;
+/// In its place while reports wait. Their starts and ends take well under an entry's worth of reports.
+const MAX_PLACEMENTS_IN_CONGESTION: usize = 100;
+/// That applies once this many starts are unconfirmed: under a second of the log's work.
+const MAX_UNCONFIRMED: u64 = 5000;
 /// More admissions are expected for this long after the last.
 const ADMISSIONS_EXPECTED: Duration = Duration::from_secs(1);
 /// The most hosts looked at in one call.
@@ -40,14 +44,15 @@ pub(super) const AS_SAFE: f32 = 0.25;
 impl Dispatcher {
     /// `reviewed` jobs may also share busy CPU.
     pub(super) fn place_waiting(&mut self, survey: &Survey, reviewed: Vec<JobId>) -> Vec<Change> {
-        let Self { rng, line, openings, mover, claims, learner, .. } = self;
+        let Self { rng, line, openings, mover, claims, learner, congested, .. } = self;
         let Survey { ledger, now, .. } = *survey;
         claims.retain(|claim| claim.stands(survey));
         if ledger.waiting().is_empty() {
             return Vec::new();
         }
         openings.follow(ledger, now);
-        let (mut round, most) = (Round::new(*survey, rng, claims), most_placements(survey));
+        let (mut round, most) =
+            (Round::new(*survey, rng, claims), most_placements(survey, *congested));
         for job in mover.moving().filter_map(|id| ledger.job(id)) {
             place_moved(&mut round, job);
         }
@@ -93,7 +98,10 @@ impl Dispatcher {
     }
 }
 
-fn most_placements(survey: &Survey) -> usize {
+fn most_placements(survey: &Survey, congested: bool) -> usize {
+    if congested && survey.ledger.counts().placed >= MAX_UNCONFIRMED {
+        return MAX_PLACEMENTS_IN_CONGESTION;
+    }
     let newest = survey.ledger.tended_from(JobId(0)).next_back();
     let admitting = newest.is_some_and(|job| {
         job.class().is_committed() && survey.since(job.declared) < ADMISSIONS_EXPECTED

@@ -10,7 +10,7 @@ use tailbound_model::Resource;
 use super::{dispatch::AS_SAFE, harm::chance};
 
 /// The length that is assumed of a task, if none like it has been seen to end.
-const USUAL_SECONDS: f32 = 20.0;
+pub(super) const USUAL_SECONDS: f32 = 20.0;
 /// The chance that a program of which nothing is known presses on a device. It is enough to wait for
 /// a tolerant host, where the counters tell within seconds.
 const UNKNOWN_ON_DEVICE: f32 = 0.35;

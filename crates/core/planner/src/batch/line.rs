@@ -12,10 +12,10 @@ use std::{
 };
 
 use imbl::{OrdSet, ordset::DiffItem};
-use tailbound_ledger::{Job, Ledger};
+use tailbound_ledger::{Forecast, Job, Ledger};
 use tailbound_model::{JobId, Mono};
 
-use super::forecast::{expected, length};
+use super::forecast::{USUAL_SECONDS, expected};
 
 /// Jobs that join in one call. A new leader may find a million waiting.
 const MAX_JOINING: usize = 500;
@@ -64,7 +64,8 @@ pub(super) struct Line {
 
 fn cost(job: &Job) -> u64 {
     let shares = job.queued().clamp(SHARES.0, SHARES.1);
-    (length(job).as_secs_f32().max(1.0) * expected(job).cores.max(0.25) * 1e3) as u64 / shares
+    let Forecast { cores, seconds, .. } = expected(job);
+    (seconds.unwrap_or(USUAL_SECONDS).max(1.0) * cores.max(0.25) * 1e3) as u64 / shares
 }
 
 impl Line {

@@ -45,6 +45,8 @@ pub struct Dispatcher {
     openings: Openings,
     mover: Mover,
     claims: Vec<Claim>,
+    /// Whether hosts' reports are waiting for their turn in the log.
+    congested: bool,
     /// The next review of waiting jobs starts with this one.
     next_job: JobId,
 }
@@ -71,8 +73,15 @@ impl Dispatcher {
             openings: Openings::default(),
             mover: Mover::new(now),
             claims: Vec::new(),
+            congested: false,
             next_job: JobId(0),
         }
+    }
+
+    /// Says whether hosts' reports come faster than they are logged. Each start adds to them, so few
+    /// tasks are placed meanwhile, or every job's reports would wait behind those of the largest.
+    pub fn set_congested(&mut self, congested: bool) {
+        self.congested = congested;
     }
 
     /// Adds a bounded amount of work to `draft`. Call it after each commit, and every 50 ms or so.
