@@ -35,12 +35,14 @@ impl Ledger {
             queued += job.queued();
             in_jobs += job.live.len();
         }
-        let listed =
-            self.resized.iter().flat_map(|(command, ids)| ids.iter().map(move |id| (command, *id)));
-        let resized = self.jobs.values().filter(|job| job.is_resized());
-        let resized: BTreeSet<_> =
-            resized.map(|job| (&job.spec().template.command, job.id)).collect();
-        ensure(listed.eq(resized), || "resized jobs are wrongly indexed".into())?;
+        let listed = self
+            .profiled
+            .iter()
+            .flat_map(|(command, ids)| ids.iter().map(move |id| (command, *id)));
+        let profiled = self.jobs.values().filter(|job| job.is_profiled());
+        let profiled: BTreeSet<_> =
+            profiled.map(|job| (&job.spec().template.command, job.id)).collect();
+        ensure(listed.eq(profiled), || "profiled jobs are wrongly indexed".into())?;
         let spec_bytes = self.count_spec_bytes();
         ensure(self.spec_bytes == spec_bytes, || {
             format!("specifications take {spec_bytes} bytes")

@@ -172,11 +172,6 @@ impl Job {
         Resources { cpu: self.current.cpu, memory: self.spec().template.memory }
     }
 
-    /// Whether it runs, and measurements have changed the `cpu` that it declared.
-    pub fn is_resized(&self) -> bool {
-        !self.stopped && self.current.cpu != self.spec().cpu
-    }
-
     /// Whether it runs, and has measurements of its own.
     pub fn is_profiled(&self) -> bool {
         let mut points = self.current.profile.iter().flat_map(|profile| &profile.points);

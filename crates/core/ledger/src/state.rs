@@ -30,8 +30,6 @@ pub struct Ledger {
     pub(crate) job_ids: OrdMap<JobName, JobId>,
     /// Jobs that the planner keeps an eye on: services and schedules.
     pub(crate) tended: OrdSet<JobId>,
-    /// Running jobs whose replicas were sized away from the declared `cpu`, under their command.
-    pub(crate) resized: OrdMap<Vec<String>, OrdSet<JobId>>,
     /// Running jobs that have measurements of their own, under their command.
     #[serde(default)]
     pub(crate) profiled: OrdMap<Vec<String>, OrdSet<JobId>>,
@@ -168,11 +166,6 @@ impl Ledger {
     /// The services and schedules that are not stopped, from `first` on, in order of id.
     pub fn tended_from(&self, first: JobId) -> impl DoubleEndedIterator<Item = &Job> {
         self.tended.range(first..).map(|id| &*self.jobs[id])
-    }
-
-    /// The running jobs of this command whose replicas do not reserve the declared `cpu`, oldest first.
-    pub fn resized<'a>(&'a self, command: &[String]) -> impl Iterator<Item = &'a Job> + use<'a> {
-        self.resized.get(command).into_iter().flatten().map(|id| &*self.jobs[id])
     }
 
     /// The running jobs with this command that have measurements of their own, oldest first.

@@ -6,16 +6,13 @@ use tailbound_ledger::{
     AccessChange, Cause, Change, Command, Declaration, HostId, Job, NoRoom, Refusal, RequestKey,
     Transaction, VolumeOrder,
 };
-use tailbound_model::{HostName, JobName, JobSpec, Millicores, Resources, Shape, Template};
+use tailbound_model::{HostName, JobName, JobSpec, Millicores, Resources, Shape};
 
 use crate::{
     Planner, Survey,
+    capacity::Start,
     placement::{Opening, Urgency, grant_openings, staff_version},
-    twins,
 };
-
-/// A tighter target is refused if every replica's measured tail is this many times over it.
-const HOPELESS_TAIL: f64 = 1.5;
 
 /// A client's write.
 #[derive(Clone, Debug, PartialEq)]
@@ -160,11 +157,8 @@ impl Planner {
         spec: Arc<JobSpec>,
         active: Option<&Job>,
     ) -> Result<Vec<Change>, Refusal> {
-        if let Some(job) = active {
-            if job.current.spec == spec {
-                return Ok(vec![Change::Confirm(job.id)]);
-            }
-            check_possible(survey, job, &spec)?;
+        if let Some(job) = active.filter(|job| job.current.spec == spec) {
+            return Ok(vec![Change::Confirm(job.id)]);
         }
         self.new_version(survey, spec, Cause::Submit)
     }
@@ -186,47 +180,46 @@ impl Planner {
         cause: Cause,
     ) -> Result<Vec<Change>, Refusal> {
         let before = survey.ledger.job_named(spec.name.as_str());
-        let (cpu, replicas) = starting_size(before, &spec);
+        let Start { profile, replicas, sizes, evidence, advice } =
+            survey.start(before, &spec, cause)?;
         let parent = before.map_or(0, |job| job.current.version);
-        let declare = Change::Declare(Declaration {
-            spec: spec.clone(),
-            parent,
-            cpu,
-            replicas,
-            profile: None,
-            cause,
+        let mut planned = sizes.into_iter().map(|cpu| {
+            let (spec, profile) = (spec.clone(), profile.clone());
+            self.staff(survey, before, Declaration { spec, parent, cpu, replicas, profile, cause })
         });
+        let first = planned.next().expect("a version has a size");
+        first.or_else(|no_room| planned.find_map(Result::ok).ok_or(no_room)).map_err(|no_room| {
+            // A smaller `cpu` would be overruled in the same way, so that advice is left out.
+            let advice = evidence.map_or(no_room.advice, |evidence| format!("{evidence} {advice}"));
+            Refusal::NoRoom(Box::new(NoRoom { advice, ..no_room }))
+        })
+    }
+
+    /// Declares a version, and grants its replicas their room.
+    fn staff(
+        &mut self,
+        survey: &Survey,
+        before: Option<&Job>,
+        declaration: Declaration,
+    ) -> Result<Vec<Change>, NoRoom> {
+        let Declaration { spec, parent, cause, .. } = declaration.clone();
+        let declare = Change::Declare(declaration);
         if !spec.template.class.is_committed() {
             return Ok(vec![declare]);
         }
         let mut transaction = Transaction::new(survey.ledger);
         let declared = transaction.push(declare.clone()).ok();
         let job = declared.and(transaction.ledger().job_named(spec.name.as_str()));
-        let Some(mut job) = job.filter(|job| job.current.version > parent).cloned() else {
+        let Some(job) = job.filter(|job| job.current.version > parent).cloned() else {
             // The ledger refuses the declaration itself, and will say why.
             return Ok(vec![declare]);
         };
         let urgency = if cause == Cause::Submit { Urgency::New } else { Urgency::Owed };
-        let is_new = before.is_none_or(|before| before.stopped);
-        let lesson = is_new.then(|| twins::lesson(survey, &spec)).flatten();
-        if let Some(lesson) = &lesson
-            && transaction.push(lesson.for_job(&job)).is_ok()
-        {
-            job.current.cpu = lesson.cpu;
-        }
-        let no_room = |no_room: NoRoom| {
-            // A smaller `cpu` would be overruled in the same way, so that advice is left out.
-            let advice = lesson.as_ref().map_or(no_room.advice, |lesson| {
-                format!("That size is not the declared one, since {lesson}. To fit it, add hosts, or stop other committed work.")
-            });
-            Refusal::NoRoom(Box::new(NoRoom { advice, ..no_room }))
-        };
         if before.is_some_and(|before| before.current.cpu != job.current.cpu) {
             let moves = resize_kept(survey, &mut transaction, &job);
-            grant_openings(survey, &mut self.rng, &mut transaction, (&job, urgency), &moves)
-                .map_err(no_room)?;
+            grant_openings(survey, &mut self.rng, &mut transaction, (&job, urgency), &moves)?;
         }
-        staff_version(survey, &mut self.rng, &mut transaction, &job, urgency).map_err(no_room)?;
+        staff_version(survey, &mut self.rng, &mut transaction, &job, urgency)?;
         Ok(transaction.finish(None).changes)
     }
 }
@@ -246,33 +239,6 @@ fn scaled(spec: &JobSpec, count: u32) -> Result<Arc<JobSpec>, Refusal> {
         shape: Shape::Service { replicas: count, max_replicas },
         ..spec.clone()
     }))
-}
-
-/// What was learned about a job's size carries over while the figures that it rests on stay the same.
-fn starting_size(before: Option<&Job>, spec: &JobSpec) -> (Millicores, u32) {
-    let rate = |spec: &JobSpec| spec.template.promise.as_ref().map(|promise| promise.rate);
-    let before = before.filter(|job| !job.stopped);
-    let mut releases =
-        before.into_iter().flat_map(|job| std::iter::once(&job.current).chain(&job.stable));
-    let learned = releases.find(|release| {
-        let old = &release.spec;
-        (old.cpu, &old.shape, rate(old)) == (spec.cpu, &spec.shape, rate(spec))
-    });
-    if let Some(release) = learned {
-        return (release.cpu, release.replicas);
-    }
-    // Another rate or number of replicas does not make a guess right that was found wrong.
-    let same_guess = before.filter(|job| job.spec().cpu == spec.cpu);
-    let shrunk =
-        same_guess.filter(|job| job.current.cpu < spec.cpu && rate(job.spec()) == rate(spec));
-    if let Some(Job { current, .. }) = shrunk {
-        // Part of a replica's use does not fall with its rate, so more replicas take nothing off.
-        let share = f64::from(current.replicas) / f64::from(spec.shape.count().max(1));
-        let cpu = Millicores::from_cores(current.cpu.cores() * share.max(1.0));
-        return (cpu.min(spec.cpu), spec.shape.count());
-    }
-    let needed = same_guess.and_then(|job| twins::need_going_by(job, spec));
-    (needed.unwrap_or(spec.cpu).max(spec.cpu), spec.shape.count())
 }
 
 /// Gives the tasks that a new version keeps its CPU, and returns those that must move to get it.
@@ -315,35 +281,4 @@ pub(crate) fn resize(
     transaction
         .push(Change::Resize { task: task.reference(), cpu, measurement_age_ms, reason })
         .map_err(|_| cannot("the task is being replaced".into()))
-}
-
-/// Refuses a tighter target for the same program, if no replica comes near it today.
-fn check_possible(survey: &Survey, job: &Job, spec: &JobSpec) -> Result<(), Refusal> {
-    let (old, new) = (&job.spec().template, &spec.template);
-    let (Some(held), Some(asked)) = (&old.promise, &new.promise) else { return Ok(()) };
-    let same_program = Template { promise: None, ..(**old).clone() }
-        == Template { promise: None, ..(**new).clone() };
-    let same_room = (job.spec().cpu, &job.spec().shape) == (spec.cpu, &spec.shape);
-    let ([held], true) = (held.targets.as_slice(), same_program && same_room) else {
-        return Ok(());
-    };
-    let replicas = survey.replicas(job);
-    let tails = replicas.iter().filter(|replica| job.is_current(replica.task));
-    let Some(best) = tails.filter_map(|replica| replica.tail()).reduce(f32::min) else {
-        return Ok(());
-    };
-    let best = held.latency.as_secs_f64() * f64::from(best);
-    let hopeless = asked.targets.iter().find(|target| {
-        target.quantile >= held.quantile
-            && target.latency < held.latency
-            && best > target.latency.as_secs_f64() * HOPELESS_TAIL
-    });
-    hopeless.map_or(Ok(()), |target| {
-        Err(Refusal::Impossible(format!(
-            "promise: {target} is out of reach: the best replica of this same program measures {} at {:.1} ms. \
-             Ask for more than that, or make the service faster.",
-            held.quantile,
-            best * 1e3
-        )))
-    })
 }

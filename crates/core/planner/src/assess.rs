@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tailbound_ledger::Job;
 use tailbound_model::{Promise, PromiseState};
-use tailbound_wire::{Doubt, Recurring, Resident, Tail};
+use tailbound_wire::{BudgetState, Doubt, ErrorBudget, Resident, Tail};
 
 use crate::{
     Survey,
-    measured::{Outcomes, Replica, bad_of_last},
+    capacity::{Model, even_rate},
+    measured::{Outcomes, Replica},
 };
 
 /// A promise is on probation until a replica has served this many windows after its warm-up.
@@ -19,8 +20,6 @@ const START_GRACE: Duration = Duration::from_secs(60);
 const RATE_TOLERANCE: f64 = 1.05;
 /// A tail above this share of its target is at risk.
 const RISKY_TAIL: f32 = 0.9;
-/// A replica that had this many separate breaches in the last minute will have another.
-const HABITUAL_BOUTS: u32 = 3;
 /// Below this share of replicas measured, the service as a whole is unmeasured.
 const MIN_COVERAGE: f64 = 0.9;
 /// A smaller share of failed requests is not worth a mention.
@@ -55,21 +54,6 @@ fn outcomes(replica: &Replica) -> Outcomes {
 
 fn is_blind(resident: &Resident) -> bool {
     resident.tail == Tail::Unmeasured || resident.doubt.is_some_and(Doubt::is_blind)
-}
-
-fn recurring(replica: &Replica) -> Option<Recurring> {
-    replica.measured?.0.recurring
-}
-
-/// How many runs of three or more bad windows it has had in the last minute, after its warm-up.
-fn bouts(replica: &Replica) -> u32 {
-    let Some((resident, usage)) = replica.measured else { return 0 };
-    let bad = resident.bad_windows & !u64::MAX.unbounded_shl(usage.windows);
-    (bad & bad >> 1 & bad >> 2 & !(bad >> 3)).count_ones()
-}
-
-fn stays_over(replica: &Replica) -> bool {
-    replica.is_breaching() || recurring(replica).is_some_and(|misses| misses.sure)
 }
 
 /// The least traffic to the whole service with which its breaching replicas have been over target.
@@ -131,12 +115,42 @@ impl<'a> Survey<'a> {
         let rate = replicas.iter().map(requests).sum();
         let verdict = self.judge(job, &replicas, rate);
         let over_target = verdict.0 == PromiseState::Broken && !replicas.is_empty();
+        let verdict = self.weigh_evidence(job, promise, &replicas, verdict);
         let (state, mut reason) = allow_for_rate(verdict, promise, &replicas, rate);
         if let Some((task, doubt)) = replicas.iter().find_map(|it| Some((it.task, it.doubt()?))) {
             reason += &format!("; task {} is in doubt, since {doubt}", task.id);
         }
         let ready = replicas.iter().filter(|replica| replica.is_ready()).count() as u32;
         Assessment { state: Some(state), reason, over_target, tail, rate, ready }
+    }
+
+    /// Meeting a target at today's rate is not yet holding it at the promised one.
+    fn weigh_evidence(
+        &self,
+        job: &'a Job,
+        promise: &Promise,
+        replicas: &[Replica],
+        (state, reason): (PromiseState, String),
+    ) -> (PromiseState, String) {
+        if state == PromiseState::Broken || replicas.is_empty() {
+            return (state, reason);
+        }
+        let (count, model) = (job.current.replicas, self.model(job));
+        let (rate, cores) = (even_rate(promise, count), Self::least_host(replicas.iter()));
+        let is_supported = model.is_some_and(|model| model.supports(rate, cores));
+        if is_supported && job.vouched == Some(job.current.version) {
+            return (state, reason);
+        }
+        let is_ruled_out =
+            |model: &Model| model.cpu_ceiling(cores).is_some_and(|(most, _)| rate > most);
+        if let Some(model) = model.filter(|model| !is_supported && is_ruled_out(model)) {
+            return (PromiseState::Broken, self.out_of_reach(job.spec(), model, count, cores));
+        }
+        let mut reason = format!("{reason}; {}", self.proven_so_far(job, cores));
+        if let Some(blocked) = job.blocked.as_ref().filter(|_| is_supported) {
+            reason += &format!("; it lacks the room for that: {blocked}");
+        }
+        (if state == PromiseState::Holding { PromiseState::Probation } else { state }, reason)
     }
 
     /// The state that its latency alone would give it.
@@ -152,7 +166,7 @@ impl<'a> Survey<'a> {
             let cause = self.hindrance(job).map(|cause| format!(": {cause}"));
             return (state, format!("no replica is ready{}", cause.unwrap_or_default()));
         }
-        let breaching: Vec<_> = replicas.iter().filter(|replica| stays_over(replica)).collect();
+        let breaching: Vec<_> = replicas.iter().filter(|replica| replica.is_breaching()).collect();
         if let Some(example) = breaching.first() {
             let traffic: f64 = breaching.iter().map(|replica| requests(replica)).sum();
             let share = (traffic / rate.max(1.0)).max(breaching.len() as f64 / count as f64);
@@ -209,13 +223,8 @@ impl<'a> Survey<'a> {
         let Some((worst, tail)) = tails.max_by(|a, b| a.1.total_cmp(&b.1)) else {
             return (PromiseState::Unmeasured, "no requests arrive".into());
         };
-        let shaky = replicas.iter().find(|replica| {
-            recurring(replica).is_some()
-                || replica.measured.is_some_and(|(resident, _)| {
-                    let bad = bad_of_last(resident, 5) >= 2 || bouts(replica) >= HABITUAL_BOUTS;
-                    !resident.warming && bad || resident.doubt.is_some()
-                })
-        });
+        let shaky =
+            replicas.iter().find(|it| it.budget() != BudgetState::Within || it.doubt().is_some());
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
         match (shaky, (ready < wanted).then(|| self.hindrance(job)).flatten()) {
             (Some(replica), _) => (PromiseState::AtRisk, describe(replica)),
@@ -227,10 +236,6 @@ impl<'a> Survey<'a> {
         }
     }
 }
-
-const STALLED: &str = "; its replies start on time, and the rest waits for the client's \
-    acknowledgement (Nagle's algorithm), which no throttle can cure: set TCP_NODELAY on its \
-    sockets, or send headers and body in one write";
 
 /// One replica's measurements, as a clause.
 pub(crate) fn describe(replica: &Replica) -> String {
@@ -248,22 +253,17 @@ pub(crate) fn describe(replica: &Replica) -> String {
         }
         _ => load,
     };
-    if let Some(Recurring { late_share, seconds, stalled, .. }) = resident.recurring {
-        let cause = if stalled { STALLED } else { "" };
-        return format!(
-            "{place} was late with {:.2}% of its requests in the last {seconds} s, {load}{cause}",
-            (late_share - failures).max(0.0) * 100.0,
-        );
-    }
+    let ErrorBudget { state, bad_share, late_share, seconds, .. } = resident.budget;
     let tail = replica.tail().map_or("no measured tail".into(), |tail| {
         format!("its latest tail at {:.0}% of its target", tail * 100.0)
     });
-    let habit = match bouts(replica) {
-        bouts @ HABITUAL_BOUTS.. => format!("; it was over {bouts} times in the last minute"),
-        _ => String::new(),
-    };
+    if state == BudgetState::Within {
+        return format!("{place} has {tail}, {load}");
+    }
     format!(
-        "{place} has {tail} and {} of its last 10 windows over, {load}{habit}",
-        bad_of_last(resident, 10),
+        "{place} has {tail}, was late with {:.2}% of its requests in the last {seconds} s and over \
+         target in {:.0}% of its last minute, {load}",
+        (late_share - failures).max(0.0) * 100.0,
+        bad_share * 100.0,
     )
 }

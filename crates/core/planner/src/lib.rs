@@ -11,17 +11,18 @@
 mod admit;
 mod assess;
 mod batch;
+mod capacity;
 mod census;
 mod measured;
 mod placement;
 mod prepared;
 mod reconcile;
 mod tenure;
-mod twins;
 
 pub use admit::Request;
 pub use assess::Assessment;
 pub use batch::Dispatcher;
+pub use capacity::{Capacity, Limit, Range};
 pub use census::Census;
 pub use measured::{Fleet, Survey};
 pub use prepared::{Effort, Prepared};

@@ -32,6 +32,8 @@ pub struct Digest {
     pub throttle: Throttle,
     /// The guaranteed tasks.
     pub residents: Vec<Resident>,
+    /// Those whose work is done by processes of one thread each, with how many they have.
+    pub workers: Vec<(TaskId, u16)>,
     /// The best-effort jobs that use the most, and any that are throttled.
     pub batch: Vec<BatchUse>,
     /// What to know about its jobs' figures. Each is repeated for as long as it is true.
@@ -56,6 +58,7 @@ impl Digest {
             link_rate: None,
             throttle: Throttle::None,
             residents: Vec::new(),
+            workers: Vec::new(),
             batch: Vec::new(),
             remarks: Vec::new(),
             calls: Vec::new(),

@@ -153,6 +153,7 @@ impl Reporter {
             link_rate: self.isolation.link_rate(),
             throttle: controller.throttle(),
             residents,
+            workers: sensors.workers(),
             batch: controller.batch(),
             remarks: self.remarks.iter().take(MAX_REMARKS).cloned().collect(),
             calls: std::mem::take(&mut sensors.calls),

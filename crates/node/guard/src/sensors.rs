@@ -8,7 +8,7 @@ use std::{
 
 use tailbound_controller::Reading;
 use tailbound_hierarchy::FleetTime;
-use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup};
+use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, WorkerCounter};
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
 use tailbound_requests::{Clocks, Records};
 use tailbound_wire::{Calls, Caveat, Doubt, Remark};
@@ -25,6 +25,8 @@ use crate::{
 
 /// How often the processes and threads of each task are listed again.
 const RELIST_EVERY: Duration = Duration::from_secs(1);
+/// How often a service's workers are counted. Its start-up, on one thread, is left out.
+const RECOUNT_EVERY: Duration = Duration::from_secs(4);
 /// A task this young is listed at every tick, so that a newcomer's first harm has a known source.
 const YOUNG: Duration = Duration::from_millis(1500);
 
@@ -46,6 +48,8 @@ struct Task {
     service: Option<Service>,
     /// The reviews at which it had served since the one before, and whether it has again.
     served: (u32, bool),
+    /// With when they were last counted.
+    workers: (WorkerCounter, Mono),
 }
 
 /// How far a committed task's records can be trusted, as a window closes.
@@ -112,7 +116,9 @@ impl Sensors {
             Some(service)
         });
         let (group, pids, served) = (self.isolation.task(key), Vec::new(), (0, false));
-        self.tasks.insert(key.task, Task { group, started, spans, pids, service: None, served });
+        let workers = (WorkerCounter::default(), started);
+        self.tasks
+            .insert(key.task, Task { group, started, spans, pids, service: None, served, workers });
         if key.committed && !on_trial {
             self.measure(clocks.now, watched, earlier);
         }
@@ -236,6 +242,10 @@ impl Sensors {
                 if let Some(service) = &mut task.service {
                     service.meter.disk.follow(&task.pids);
                     service.run_queue.follow(&task.pids);
+                    if now.since(task.workers.1) >= RECOUNT_EVERY {
+                        task.workers.0.sample(&task.pids);
+                        task.workers.1 = now;
+                    }
                 }
             }
         }
@@ -350,6 +360,10 @@ impl Sensors {
             });
         }
         (standings, remarks)
+    }
+
+    pub fn workers(&self) -> Vec<(TaskId, u16)> {
+        self.tasks.iter().filter_map(|(id, task)| Some((*id, task.workers.0.workers()?))).collect()
     }
 
     pub fn memory_used(&self) -> Memory {

@@ -31,6 +31,7 @@ mod qdisc;
 mod sockets;
 mod tap;
 mod topology;
+mod workers;
 
 pub use counters::{RunQueue, RunQueueCounter};
 pub use cpuset::CpuSet;
@@ -44,3 +45,4 @@ pub use qdisc::{Qdisc, Qdiscs};
 pub use rustix::process::Signal;
 pub use sockets::{Socket, SocketId, Sockets, socket_inodes};
 pub use tap::{Bell, Packet, Tap};
+pub use workers::WorkerCounter;

@@ -147,20 +147,6 @@ impl Ledger {
         task
     }
 
-    /// Lists a resized job under its command, or takes it off that list before it changes.
-    pub(super) fn list_resized(&mut self, id: JobId, listed: bool) {
-        let job = &self.jobs[&id];
-        if !job.is_resized() {
-            return;
-        }
-        let command = &job.spec().template.command;
-        let jobs = self.resized.remove(command).unwrap_or_default();
-        let jobs = if listed { jobs.update(id) } else { jobs.without(&id) };
-        if !jobs.is_empty() {
-            self.resized.insert(command.clone(), jobs);
-        }
-    }
-
     /// Lists a profiled job under its command, or takes it off that list before it changes.
     pub(super) fn list_profiled(&mut self, id: JobId, listed: bool) {
         let job = &self.jobs[&id];

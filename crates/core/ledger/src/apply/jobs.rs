@@ -84,7 +84,7 @@ impl Ledger {
         let reason = format!("version {}{note}", parent + 1);
         self.record(Event::new(EventKind::Submitted).job(&spec.name).because(&*reason));
         self.fill_queue(id);
-        self.list_resized(id, true);
+        self.list_profiled(id, true);
         self.index_job(id);
         Ok(id)
     }
@@ -136,7 +136,7 @@ impl Ledger {
     /// replaced them; outdated batch tasks, and heirs that never started, end now.
     fn supersede(&mut self, id: JobId, release: Release) -> JobId {
         let to_batch = release.spec.shape.is_batch();
-        self.list_resized(id, false);
+        self.list_profiled(id, false);
         self.clear_queue(id);
         self.stop_tasks(id, |task| {
             to_batch || task.batch || task.is_stopping() || matches!(task.intent, Intent::Wait(_))
@@ -178,7 +178,7 @@ impl Ledger {
             return Ok(false);
         }
         self.record(Event::new(EventKind::JobStopped).job(job.name()));
-        self.list_resized(id, false);
+        self.list_profiled(id, false);
         let job = self.job_mut(id);
         (job.stopped, job.blocked) = (true, None);
         self.clear_queue(id);
@@ -226,12 +226,10 @@ impl Ledger {
         if !self.active_job(id)?.class().is_committed() {
             return Err(Conflict::Job);
         }
-        self.list_resized(id, false);
         let job = self.job_mut(id);
         (job.current.cpu, job.current.replicas) = (cpu, replicas);
         let (event, live) = (Event::new(EventKind::Sized).job(job.name()), job.live.clone());
         live.values().for_each(|host| self.reassign(*host));
-        self.list_resized(id, true);
         self.record(event.because(reason));
         Ok(())
     }

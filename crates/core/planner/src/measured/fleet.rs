@@ -47,7 +47,9 @@ impl Fleet {
         }
         let usage = digest.residents.iter().map(|resident| {
             let known = before.and_then(|view| view.resident(resident.task));
-            known.map_or_else(Usage::default, |(_, usage)| *usage).after(resident)
+            let mut usage = known.map_or_else(Usage::default, |(_, usage)| *usage).after(resident);
+            usage.workers = digest.workers.iter().find(|it| it.0 == resident.task).map(|it| it.1);
+            usage
         });
         let reserved = digest.committed_cpu - digest.residents.iter().map(|task| task.cpu).sum();
         let foreign = digest.other_cpu.cores() as f32;

@@ -8,6 +8,6 @@ mod usage;
 pub(crate) use breach::Outcomes;
 pub use fleet::Fleet;
 pub(crate) use fleet::HostView;
+pub(crate) use survey::Replica;
 pub use survey::Survey;
-pub(crate) use survey::{Replica, bad_of_last, even_rate};
-pub(crate) use usage::WARMED_WINDOWS;
+pub(crate) use usage::Usage;

@@ -3,19 +3,20 @@
 use std::time::Duration;
 
 use tailbound_ledger::{Host, Job, Ledger, Steady, Task};
-use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Promise, Version};
-use tailbound_wire::{Digest, Doubt, Resident, Tail};
+use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Millicores, Mono, Version};
+use tailbound_wire::{BudgetState, Digest, Doubt, Resident, Tail};
 
-use super::{
-    Fleet, HostView,
-    breach::{BAD_WINDOWS, JUDGED_WINDOWS},
-    usage::Usage,
-};
+use super::{Fleet, HostView, usage::Usage};
 
 /// The age that a punctual host's measurements reach just before its next digest.
 const USUAL_AGE: Duration = Duration::from_millis(1700);
 /// A host whose committed tasks use this share of its CPU is crowded.
 const CROWDED: f64 = 0.7;
+
+/// Neighbours that use less than this are not to blame.
+const BUSY: Millicores = Millicores(100);
+/// So many good windows in a row end a spell of misses.
+const RECOVERED_WINDOWS: u8 = 4;
 
 /// What is known at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -34,16 +35,6 @@ pub(crate) struct Replica<'a> {
     pub(crate) task: &'a Task,
     pub(crate) host: &'a Host,
     pub(crate) measured: Option<(&'a Resident, &'a Usage)>,
-}
-
-/// One replica's even part of a promised rate.
-pub(crate) fn even_rate(promise: &Promise, replicas: u32) -> f32 {
-    promise.rate as f32 / replicas.max(1) as f32
-}
-
-/// How many of the resident's last `windows` windows were over a target.
-pub(crate) fn bad_of_last(resident: &Resident, windows: u32) -> u32 {
-    (resident.bad_windows << (u64::BITS - windows)).count_ones()
 }
 
 impl Replica<'_> {
@@ -70,18 +61,21 @@ impl Replica<'_> {
         digest.committed_cpu.cores() >= CROWDED * self.host.budget.cpu.cores()
     }
 
-    /// Whether it was over a target in five of its last eight windows after warm-up. By chance
-    /// alone, a service with one bad window in ten does that about once an hour.
+    /// Its host's judgement, once it is warm.
+    pub(crate) fn budget(&self) -> BudgetState {
+        let warm = self.measured.filter(|(resident, _)| !resident.warming);
+        warm.map_or(BudgetState::Within, |(resident, _)| resident.budget.state)
+    }
+
+    /// Whether it stays over a target.
     pub(crate) fn is_breaching(&self) -> bool {
-        self.measured.is_some_and(|(resident, usage)| {
-            // A task that answers nothing has no windows of its own to count.
-            let judged = if resident.requests == 0 {
-                JUDGED_WINDOWS
-            } else {
-                usage.windows.clamp(1, JUDGED_WINDOWS)
-            };
-            !resident.warming && bad_of_last(resident, judged) >= BAD_WINDOWS
-        })
+        self.budget() == BudgetState::Breached
+    }
+
+    /// Whether its misses keep coming, and have not just ended.
+    pub(crate) fn is_suffering(&self) -> bool {
+        let lately = |(resident, _): (&Resident, _)| resident.budget.good_for < RECOVERED_WINDOWS;
+        self.budget() != BudgetState::Within && self.measured.is_some_and(lately)
     }
 }
 
@@ -128,10 +122,13 @@ impl<'a> Survey<'a> {
         replicas.collect()
     }
 
-    /// The cores that `task` would use at an even part of its promised rate, if that is known.
-    pub(crate) fn use_at_promised_rate(&self, task: &Task, usage: &Usage) -> Option<f32> {
-        let job = self.ledger.job(task.job)?;
-        usage.at(even_rate(job.template_of(task).promise.as_ref()?, job.current.replicas))
+    /// Whether `replica` misses its target on a host that other jobs' committed work helps to crowd.
+    pub(crate) fn is_pressed(&self, replica: &Replica) -> bool {
+        let digest = replica.is_suffering().then(|| self.digest(replica.host)).flatten();
+        digest.is_some_and(|digest| {
+            let own = digest.residents.iter().filter(|it| it.job == replica.task.job);
+            replica.is_crowded(digest) && digest.committed_cpu - own.map(|it| it.cpu).sum() >= BUSY
+        })
     }
 
     /// The time since `moment` on the cluster's clock.

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tailbound_ledger::{Host, Job, Obstacle, Standing};
 use tailbound_model::{Class, JobId, Memory, Millicores, Resources};
-use tailbound_wire::Tail;
+use tailbound_wire::{BudgetState, Tail};
 
 use super::link::LINK_USE;
-use crate::measured::{HostView, Survey, bad_of_last};
+use crate::capacity::even_rate;
+use crate::measured::{HostView, Replica, Survey};
 
 /// A resident whose tail is above this share of its target has no slack for a newcomer.
 const MAX_RESIDENT_TAIL: f32 = 0.9;
@@ -117,7 +118,9 @@ impl Miss<'_> {
             Self::Cpu { free } => format!("{free} free, {} short", need.cpu - free),
             Self::Memory { free } => format!("{free} free, {} short", need.memory - free),
             Self::Port(port) => format!("another task holds port {port}"),
-            Self::Unmeasured(job) => format!("{} is busy but sends no spans", name(job)),
+            Self::Unmeasured(job) => {
+                format!("{} is busy, and its requests cannot be timed", name(job))
+            }
             Self::Tail(job, share) => format!(
                 "the tail of {} is at {:.0}% of its target, and the limit is {:.0}%",
                 name(job),
@@ -216,10 +219,12 @@ impl<'a> Survey<'a> {
         }
         let mut by_cpu = measured_free.0.checked_div(need.cpu.0).unwrap_or(u32::MAX);
         if urgency == Urgency::New && need.cpu.0 > 0 {
-            let residents = self.bursts(host, view);
-            let headroom = |count: u32| {
-                residents.with(job, &job.spec().template, need.cpu, None, count).headroom()
-            };
+            let (residents, template) = (self.bursts(host), &job.spec().template);
+            let rate = template.promise.as_ref().map(|it| even_rate(it, job.current.replicas));
+            let cores = self.model(job).zip(rate).and_then(|(model, rate)| model.cores(rate));
+            let measured = cores.map(|cores| cores.high / Self::worth(host));
+            let headroom =
+                |count| residents.with(job, template, need.cpu, measured, count).headroom();
             let fits =
                 |count: &u32| Millicores(need.cpu.0 * count) + headroom(*count) <= measured_free;
             let free = measured_free - headroom(1);
@@ -247,6 +252,15 @@ impl<'a> Survey<'a> {
         })
     }
 
+    /// Whether `replica` can use `cores` beyond its reservation without taking from another job.
+    pub(crate) fn can_spare(&self, replica: &Replica, cores: f32) -> bool {
+        let (host, job) = (replica.host, replica.task.job);
+        let mut committed = host.tasks.values().filter(|task| task.class.is_committed());
+        let free = |view| (host.free().cpu - self.overuse(host, view, job)).cores() as f32;
+        committed.all(|task| task.job == job)
+            || self.view(host).is_some_and(|view| free(view) >= cores)
+    }
+
     /// The CPU that other jobs' tasks use beyond their reservations, now or at their promised
     /// rates. A task that no digest covers yet counts at its whole reservation, which stops herding.
     fn overuse(&self, host: &Host, view: &HostView, except: JobId) -> Millicores {
@@ -255,10 +269,13 @@ impl<'a> Survey<'a> {
             if used > held * USE_TOLERANCE + USE_NOISE_CORES { used - held } else { 0.0 }
         };
         let reserved = host.tasks.values().filter(|task| task.class == Class::Reserved);
-        let mut cores = beyond(view.reserved_cores, reserved.map(|task| task.charge.cpu).sum());
+        let reserved: Millicores = reserved.map(|task| task.charge.cpu).sum();
+        // A replica in its load test is among those that the digest does not list, and keeps to free room.
+        let is_clear = reserved.0 > 0 && host.tasks.values().all(|task| task.trial.is_none());
+        let mut cores = if is_clear { beyond(view.reserved_cores, reserved) } else { 0.0 };
         for (resident, usage) in view.residents().filter(|(resident, _)| resident.job != except) {
             let Some(task) = host.tasks.get(&resident.task) else { continue };
-            let predicted = self.use_at_promised_rate(task, usage).unwrap_or(0.0);
+            let predicted = self.promised_use(task).unwrap_or(0.0);
             cores += beyond(usage.recent.cores.max(predicted), task.size.cpu);
         }
         Millicores::from_cores(cores.into())
@@ -284,7 +301,7 @@ fn residents_allow<'a>(
         }
         let too_early = usage.windows.saturating_mul(resident.requests) < FIRST_REQUESTS
             && usage.windows < FIRST_WINDOWS
-            && bad_of_last(resident, 5) < 2;
+            && resident.budget.state == BudgetState::Within;
         match resident.tail {
             Tail::Idle => {}
             Tail::Unmeasured if starting(&resident.task) => {}

@@ -6,24 +6,17 @@
 use tailbound_ledger::{Host, Job};
 use tailbound_model::{Millicores, Template};
 
-use crate::measured::{HostView, Survey, even_rate};
+use crate::{
+    Survey,
+    capacity::{Model, even_rate},
+};
 
-/// A reservation is sized to be this full at the promised rate.
-pub(crate) const TARGET_USE: f32 = 0.85;
 /// The idle CPU that even the cheapest requests need, as a share of the services' use.
 const BASE_SHARE: f32 = 0.08;
-/// The idle cores to add for requests that compute for their whole latency target. A shared queue
-/// drains at the speed of its idle cores, so this does not grow with the host.
-const QUEUE_CORES: f32 = 6.0;
-/// Requests that compute for more of their target than this can hardly queue at all.
-const HEAVIEST: f32 = 0.25;
 /// A declaration that has requests compute for more of their target than this is not the bare use.
 const PLAUSIBLE: f32 = 0.5;
-/// A host keeps no more than this share of its services' use. The largest is left out, so that one
-/// service may take a whole host.
-const MAX_SHARE: f32 = 0.6;
 /// A declaration can make requests look far heavier than they are. On its word alone, a host keeps
-/// no more than this times the square root of the declared cores, again without the largest.
+/// no more than this times the square root of the declared cores.
 const MAX_GUESS_FACTOR: f32 = 0.45;
 /// The `cpu` of a job that names none. Two unmeasured services no larger need no headroom, or a
 /// host of two cores would take only a single service with default settings.
@@ -36,17 +29,8 @@ struct Pool {
     sum: f32,
     count: u32,
     largest: f32,
-    /// The most CPU time that a request takes, as a share of its target.
-    heaviest: f32,
-}
-
-impl Pool {
-    fn add(&mut self, cores: f32, count: u32, heaviness: f32) {
-        self.sum += cores * count as f32;
-        self.count += count;
-        self.largest = self.largest.max(cores);
-        self.heaviest = self.heaviest.max(heaviness.min(HEAVIEST));
-    }
+    /// The most idle cores that the queue of any of them needs.
+    idle: f32,
 }
 
 /// What a host's services need for their bursts, and what they have reserved for them.
@@ -71,28 +55,27 @@ impl Bursts {
         count: u32,
     ) -> Self {
         let Some(promise) = &template.promise else { return self };
-        let held = cpu.cores() as f32;
-        let known =
-            measured.or(job.is_resized().then(|| job.current.cpu.cores() as f32 * TARGET_USE));
+        let (held, rate) = (cpu.cores() as f32, even_rate(promise, job.current.replicas));
         let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
-        // The cores that it would use if each request computed for its whole target.
-        let utmost = even_rate(promise, job.current.replicas) * target.as_secs_f32();
-        let cores = known.unwrap_or(PLAUSIBLE * utmost).min(held);
-        let pool = if known.is_some() { &mut self.known } else { &mut self.guessed };
-        pool.add(cores, count, cores / utmost);
+        let cores = measured.unwrap_or(PLAUSIBLE * rate * target.as_secs_f32()).min(held);
+        let pool = if measured.is_some() { &mut self.known } else { &mut self.guessed };
+        pool.sum += cores * count as f32;
+        pool.count += count;
+        pool.largest = pool.largest.max(cores);
+        pool.idle = pool.idle.max(Model::idle_cores(promise, cores / rate));
         self.slack += (held - cores) * count as f32;
         self
     }
 
-    /// What must stay free in the budget.
+    /// What must stay free in the budget. The largest service is left out of its limits, so that one
+    /// may take a whole host.
     pub(super) fn headroom(self) -> Millicores {
         let Self { known, guessed, slack } = self;
-        let used = known.sum + guessed.sum;
         if known.count == 0 && guessed.count <= 2 && guessed.largest <= DEFAULT_CPU {
             return Millicores(0);
         }
-        let wanted = |pool: Pool| BASE_SHARE * used + QUEUE_CORES * pool.heaviest;
-        let for_known = wanted(known).min(MAX_SHARE * (known.sum - known.largest));
+        let wanted = |pool: Pool| BASE_SHARE * (known.sum + guessed.sum) + pool.idle;
+        let for_known = wanted(known).min((known.sum - known.largest) / 2.0);
         let for_guessed =
             wanted(guessed).min(MAX_GUESS_FACTOR * (guessed.sum - guessed.largest).sqrt());
         Millicores::from_cores((for_known.max(for_guessed) - slack).max(0.0).into())
@@ -101,18 +84,16 @@ impl Bursts {
 
 impl Survey<'_> {
     /// What must stay free in the host's budget for the services that it has.
-    pub(crate) fn headroom(&self, host: &Host, view: &HostView) -> Millicores {
-        self.bursts(host, view).headroom()
+    pub(crate) fn headroom(&self, host: &Host) -> Millicores {
+        self.bursts(host).headroom()
     }
 
-    pub(super) fn bursts(&self, host: &Host, view: &HostView) -> Bursts {
+    pub(super) fn bursts(&self, host: &Host) -> Bursts {
         let staying =
             host.tasks.values().filter(|task| task.class.is_committed() && !task.is_stopping());
         staying.fold(Bursts::default(), |bursts, task| {
             let Some(job) = self.ledger.job(task.job) else { return bursts };
-            let usage = view.resident(task.id).map(|(_, usage)| usage);
-            let measured = usage.and_then(|usage| self.use_at_promised_rate(task, usage));
-            bursts.with(job, job.template_of(task), task.charge.cpu, measured, 1)
+            bursts.with(job, job.template_of(task), task.charge.cpu, self.promised_use(task), 1)
         })
     }
 }

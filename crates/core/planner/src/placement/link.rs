@@ -5,8 +5,8 @@ use tailbound_model::Template;
 
 use super::fit::Miss;
 use crate::{
-    measured::{HostView, Survey, even_rate},
-    twins,
+    capacity::{even_rate, is_same_program, twins},
+    measured::{HostView, Survey},
 };
 
 /// Replies may fill this share of a link. The rest is for packet headers, and to drain its queue.
@@ -41,7 +41,7 @@ impl<'a> Survey<'a> {
     }
 
     /// The bytes a second that a replica sends at its promised rate, going by `own` replies, else by
-    /// those of its job, of a twin on this host, or of a resized twin anywhere.
+    /// those of its job, of a twin on this host, or of a measured twin anywhere.
     fn sent(
         &self,
         view: &HostView,
@@ -59,10 +59,10 @@ impl<'a> Survey<'a> {
         let beside = || {
             view.residents().find_map(|(resident, usage)| {
                 let theirs = &self.ledger.job(resident.job)?.spec().template;
-                usage.reply_bytes().filter(|_| twins::is_same_program(template, theirs))
+                usage.reply_bytes().filter(|_| is_same_program(template, theirs))
             })
         };
-        let anywhere = || twins::resized(self, template).take(ASKED).find_map(of_job);
+        let anywhere = || twins(self, template).take(ASKED).find_map(of_job);
         Some(rate * own.or_else(|| of_job(job)).or_else(beside).or_else(anywhere)?)
     }
 }

@@ -4,6 +4,7 @@
 //! or a conflict is simply drafted again.
 
 mod precedence;
+mod prove;
 mod replace;
 mod respread;
 mod rollout;
@@ -86,7 +87,9 @@ impl Planner {
             return schedule::start_due_run(survey, transaction, job);
         }
         let roster = Roster::new(survey, job);
-        self.steer_rollout(survey, transaction, &roster);
+        if !self.prove(survey, transaction, &roster) {
+            self.steer_rollout(survey, transaction, &roster);
+        }
         if transaction.is_empty() {
             roster.trim(survey, transaction);
         }
@@ -102,6 +105,10 @@ impl Planner {
             if transaction.is_empty() {
                 self.respread(survey, transaction, &roster);
             }
+        }
+        if transaction.is_empty() {
+            let serving: Vec<_> = roster.filled().filter(|replica| replica.is_ready()).collect();
+            survey.learn(job, &serving).into_iter().for_each(|change| step(transaction, change));
         }
         let outdated = blocked != job.blocked && survey.since(job.blocked_at) >= REASON_INTERVAL;
         if outdated || blocked.is_some() != job.blocked.is_some() {

@@ -1,40 +1,35 @@
-//! Lets older promises hold on a host that took on more than it can serve.
+//! Lets some promises hold on a host that took on more than it can serve.
 //!
-//! Services that declared too little are admitted in too great a number while they are idle. With a
-//! fair share each, all of them break when their traffic comes. So the newest give their reservations
-//! to the older ones. They keep running, uncapped, on the CPU that those leave, and still come before
-//! best-effort work. A service that meets its target, or that declared enough, never gives anything up.
+//! Services that declared too little and have no load test are admitted in too great a number while
+//! they are idle. With a fair share each, all of them break when their traffic comes. So the newest
+//! of those that never held give their reservations up. They keep running, uncapped, on the CPU that
+//! the others leave, and still come before best-effort work. A service that was ever shown as
+//! holding, that meets its target, or that declared enough, never gives anything up.
 
 use std::time::Duration;
 
-use tailbound_ledger::{Change, Job, Rollout, Task, Transaction};
+use tailbound_ledger::{Change, Host, Job, Rollout, Task, Transaction};
 use tailbound_model::Millicores;
-use tailbound_wire::Resident;
 
-use super::{
-    separate::JUDGED_WINDOWS,
-    wish::{SHAKY_WINDOWS, Wish},
-};
+use super::wish::Wish;
 use crate::{
     Survey,
-    measured::{HostView, bad_of_last},
+    measured::{HostView, Replica},
     placement::USE_TOLERANCE,
 };
 
 /// What a task that was set aside reserves. No job can declare this, and its host then lets it come
 /// last among committed work.
 const ASIDE: Millicores = Millicores(0);
-/// A replica takes or gives room only if it was over target within this many windows.
-pub(super) const SUFFERING_WINDOWS: u32 = 4;
 /// A newer service may be measured first, and take free room. It can lose that for this long.
 const PROVING: Duration = Duration::from_secs(10);
 
-/// Whether the task has given its reservation to an older promise.
+/// Whether the task has given its reservation to another promise.
 pub(super) fn is_set_aside(task: &Task) -> bool {
     task.size.cpu == ASIDE
 }
 
-/// Grows a replica that is missing its target with the room of newer services, if they have enough.
+/// Grows a replica that is missing its target with the room of others, if they have enough.
 pub(super) fn take_precedence(
     survey: &Survey,
     transaction: &mut Transaction,
@@ -53,13 +48,8 @@ fn with_precedence(
 ) -> Option<Transaction> {
     let (replica, host) = (wish.replica, wish.replica.host);
     let (view, measurement_age_ms) = survey.fresh(host)?;
-    let resident = replica.measured?.0;
-    let bad = bad_of_last(resident, JUDGED_WINDOWS);
     // A version that is still rolling out may yet be undone.
-    if job.rollout != Rollout::Complete
-        || !is_suffering(resident)
-        || !replica.is_crowded(&view.digest)
-    {
+    if job.rollout != Rollout::Complete || !survey.is_pressed(replica) {
         return None;
     }
     let resize = |task: &Task, cpu, reason| Change::Resize {
@@ -68,24 +58,25 @@ fn with_precedence(
         measurement_age_ms,
         reason,
     };
-    let newer = host.tasks.values().filter(|task| task.job > job.id && host.can_bequeath(task));
+    let comes_after = |task: &Task| task.job > job.id || job.vouched.is_some();
+    let others = host.tasks.values().filter(|task| comes_after(task) && host.can_bequeath(task));
     let mut donors: Vec<_> =
-        newer.filter_map(|task| Some((task, forfeit(survey, view, task)?))).collect();
+        others.filter_map(|task| Some((task, forfeit(survey, (host, view), task)?))).collect();
     donors.sort_by_key(|(task, ..)| (task.job, task.id));
     loop {
         let mut grown = trial.clone();
         if grown.push(resize(replica.task, wish.cpu, wish.reason.clone())).is_ok() {
             let host = grown.ledger().host(host.id);
-            if survey.of(grown.ledger()).headroom(host, view) <= host.free().cpu {
+            if survey.of(grown.ledger()).headroom(host) <= host.free().cpu {
                 return Some(grown);
             }
         }
         let (task, (declared, cores)) = donors.pop()?;
         let reason = format!(
-            "set aside: task {} declared {declared} and takes {cores:.2} at its promised rate, and {} \
-             cannot serve all its promises. Its room goes to the older {}, which was over target in \
-             {bad} of its last {JUDGED_WINDOWS} windows. It runs on what is left until there is \
-             room for it: add a host, or stop other committed work",
+            "set aside: task {} declared {declared} and takes {cores:.2} at its promised rate, which \
+             it has never held, and {} cannot serve all its promises. Its room goes to {}, which came \
+             first and is over target. It runs on what is left until there is room for it: add a \
+             host, or stop other committed work",
             task.id,
             host.name(),
             job.name(),
@@ -95,22 +86,20 @@ fn with_precedence(
 }
 
 /// What `task` declared and what its promised rate takes, if its reservation is of no use to it: it
-/// declared too little, misses its target, and has no grown size that it has had time to prove.
-fn forfeit(survey: &Survey, view: &HostView, task: &Task) -> Option<(Millicores, f32)> {
+/// never held, declared too little, misses its target, and has no grown size that it has had time to prove.
+fn forfeit(
+    survey: &Survey,
+    (host, view): (&Host, &HostView),
+    task: &Task,
+) -> Option<(Millicores, f32)> {
     let (resident, usage) = view.resident(task.id).filter(|_| !is_set_aside(task))?;
-    let declared = survey.ledger.job(task.job)?.spec().cpu;
-    let cores = survey.use_at_promised_rate(task, usage)?;
+    let declared = survey.ledger.job(task.job).filter(|job| job.vouched.is_none())?.spec().cpu;
+    let cores = survey.promised_use(task)?;
     let exceeds = |size: Millicores| cores > USE_TOLERANCE * size.cores() as f32;
     // A trickle can overstate severalfold.
     let busy = usage.recent.cores >= declared.cores() as f32 / 2.0;
     let unproven =
         exceeds(task.size.cpu) || task.resized.is_some_and(|at| survey.since(at) < PROVING);
-    (exceeds(declared) && busy && unproven && is_suffering(resident)).then_some((declared, cores))
-}
-
-/// A host that is far too full shows it in nearly every window, and one a little too full in some.
-fn is_suffering(resident: &Resident) -> bool {
-    let lately = bad_of_last(resident, SUFFERING_WINDOWS);
-    lately + 1 >= SUFFERING_WINDOWS
-        || lately > 0 && bad_of_last(resident, JUDGED_WINDOWS) >= SHAKY_WINDOWS
+    let suffers = Replica { task, host, measured: Some((resident, usage)) }.is_suffering();
+    (exceeds(declared) && busy && unproven && suffers).then_some((declared, cores))
 }

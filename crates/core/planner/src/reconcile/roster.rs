@@ -7,10 +7,7 @@ use tailbound_model::Class;
 use tailbound_wire::{Phase, Tail};
 
 use super::step;
-use crate::{
-    Survey,
-    measured::{Replica, bad_of_last},
-};
+use crate::{Survey, measured::Replica};
 
 /// A host that declines a replica for this long is given up on.
 const DECLINE_PATIENCE: Duration = Duration::from_secs(5);
@@ -159,7 +156,7 @@ impl<'a> Roster<'a> {
                 Tail::Unmeasured => !self.had_traffic && ready_for >= TRAFFIC_PATIENCE,
                 Tail::Idle | Tail::Measured { .. } => usage.windows >= PROOF_WINDOWS || patient,
             };
-            !resident.warming && shown && bad_of_last(resident, PROOF_WINDOWS) == 0
+            !resident.warming && shown && u32::from(resident.budget.good_for) >= PROOF_WINDOWS
         })
     }
 

@@ -4,20 +4,21 @@ use std::time::Duration;
 
 use tailbound_ledger::Transaction;
 use tailbound_model::{Class, Millicores};
-use tailbound_wire::{Resident, Throttle};
+use tailbound_wire::{BudgetState, Resident, Throttle};
 
 use super::roster::Roster;
 use crate::{
     Planner, Survey,
     assess::describe,
-    measured::{Replica, bad_of_last},
+    measured::Replica,
     placement::{Opening, Urgency, grant_openings},
 };
 
-/// The windows judged, all of them with the host's present committed tasks.
-pub(super) const JUDGED_WINDOWS: u32 = 15;
-/// A breach that fills this many of them has outlasted the host's own controller.
-pub(super) const LASTING_WINDOWS: u32 = 12;
+/// A host's committed tasks must have been the same for this many windows.
+const JUDGED_WINDOWS: u32 = 15;
+/// A breach of this many windows in a row, or this share of a minute, has outlasted the host's own controller.
+const LASTING_WINDOWS: u8 = 12;
+const LASTING_SHARE: f32 = 0.5;
 /// One job moves at most this often, in case moving does not help.
 pub(super) const MOVE_INTERVAL: Duration = Duration::from_secs(300);
 /// A neighbour that uses less than this is not to blame.
@@ -59,7 +60,10 @@ fn victim_beside<'a>(survey: &Survey<'a>, replica: &Replica<'a>) -> Option<Repli
     let (view, _) = survey.fresh(host).filter(|_| settled)?;
     let digest = &view.digest;
     let lasting = |resident: &Resident| {
-        !resident.warming && bad_of_last(resident, JUDGED_WINDOWS) >= LASTING_WINDOWS
+        let budget = resident.budget;
+        !resident.warming
+            && budget.state == BudgetState::Breached
+            && (budget.bad_for >= LASTING_WINDOWS || budget.bad_share >= LASTING_SHARE)
     };
     let measured = view.residents().find(|(resident, _)| lasting(resident))?;
     let victim =

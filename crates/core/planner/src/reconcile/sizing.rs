@@ -14,14 +14,11 @@ use super::{
 use crate::{
     Planner, Survey,
     admit::resize,
-    assess::describe,
-    measured::{Replica, even_rate},
-    placement::{Opening, Urgency, grant_openings},
-    twins,
+    capacity::{Losses, Model, Range, even_rate},
+    measured::Replica,
+    placement::{Opening, USE_TOLERANCE, Urgency, grant_openings},
 };
 
-/// A breaching replica that uses this many cores may be limited by its own threads.
-const SATURATED_CORES: f32 = 0.7;
 /// The time for traffic to shift after a replica is added or moved.
 const CHANGE_INTERVAL: Duration = Duration::from_secs(20);
 
@@ -36,18 +33,26 @@ impl Planner {
     ) -> Result<(), String> {
         let job = roster.job;
         let Some(promise) = &job.spec().template.promise else { return Ok(()) };
-        follow_twins(survey, transaction, roster);
-        if !transaction.is_empty() {
-            return Ok(());
+        let (losses, replicas) = (Losses::of(job), job.current.replicas);
+        let duty = even_rate(promise, losses.survivors(replicas));
+        let model = survey.model(job);
+        let cores = model.and_then(|model| model.cores(duty));
+        if cores.is_none() {
+            follow_twin(survey, transaction, job, duty);
         }
-        let rate_of =
-            |replica: &Replica| replica.measured.map_or(0.0, |(_, usage)| usage.recent.rate);
-        let measured = roster.filled().filter(|replica| rate_of(replica) > 0.0).count();
-        let mean_rate = roster.filled().map(rate_of).sum::<f32>() / measured.max(1) as f32;
-        let even_share = even_rate(promise, job.current.replicas);
+        let Some(model) = model.filter(|_| transaction.is_empty()) else { return Ok(()) };
+        let used =
+            |replica: &Replica| replica.measured.map_or(0.0, |(_, usage)| usage.recent.cores);
+        let measured = roster.filled().filter(|replica| used(replica) > 0.0).count();
+        let mean_use = roster.filled().map(used).sum::<f32>() / measured.max(1) as f32;
         let wishes = roster.filled().filter_map(|replica| {
-            // A replica that gets more than its share today will do so at the promised rate too.
-            wish(survey, job, replica, even_share * (rate_of(replica) / mean_rate).max(1.0))
+            let rate = even_rate(promise, losses.survivors_beside(replicas, replica.host.id));
+            let Range { low, high } = if rate == duty { cores } else { model.cores(rate) }?;
+            // One that gets more than its share today, or is on a slower host, will at the promised rate too.
+            let is_warm = replica.measured.is_some_and(|(_, usage)| usage.cold() <= 1.0);
+            let excess = Some(used(replica) / mean_use).filter(|it| is_warm && *it > USE_TOLERANCE);
+            let [low, high] = [low, high].map(|cores| cores * excess.unwrap_or(1.0));
+            wish(survey, (job, model), replica, (rate, Range { low, high }))
         });
         let unmet: Vec<_> = wishes
             .filter_map(|wish| {
@@ -82,12 +87,18 @@ impl Planner {
             }
             return Err(reason);
         }
-        let saturated = roster.filled().find(|replica| {
-            replica.is_breaching()
-                && replica.measured.is_some_and(|(_, used)| used.recent.cores >= SATURATED_CORES)
-        });
-        if let Some(replica) = saturated.filter(|_| quiet) {
-            self.add_replica(survey, transaction, job, job.current.cpu, &describe(replica));
+        // More cores do not lift these limits, and more replicas do.
+        let Some((most, limit)) = model.ceiling(f32::INFINITY).filter(|_| quiet) else {
+            return Ok(());
+        };
+        let is_at_limit = |replica: &Replica| {
+            let rate = replica.measured.map_or(0.0, |(_, usage)| usage.recent.rate);
+            replica.is_breaching() && rate * USE_TOLERANCE >= most
+        };
+        if duty > most || roster.filled().any(is_at_limit) {
+            let reason =
+                format!("a replica may have to serve {duty:.0} requests a second, and {limit}");
+            self.add_replica(survey, transaction, job, job.current.cpu, &reason);
         }
         Ok(())
     }
@@ -145,19 +156,28 @@ impl Planner {
     }
 }
 
-/// Gives a service that has had too little traffic to be sized the size that its twins were found to need.
-fn follow_twins(survey: &Survey, transaction: &mut Transaction, roster: &Roster) {
-    let job = roster.job;
-    let untried = |replica: &Replica| {
-        let usage = replica.measured.map(|(_, usage)| usage);
-        usage.is_some_and(|usage| survey.use_at_promised_rate(replica.task, usage).is_none())
+/// Gives a service that has had too little traffic to be sized what another job of its program has shown.
+fn follow_twin(survey: &Survey, transaction: &mut Transaction, job: &Job, duty: f32) {
+    let (spec, version) = (job.spec(), job.current.version);
+    let Some(start) = survey.lesson(spec).and_then(|twin| survey.start_like(spec, twin).ok())
+    else {
+        return;
     };
-    if !job.is_resized()
-        && job.current.replicas == job.spec().shape.count()
-        && roster.filled().all(untried)
-        && let Some(lesson) = twins::lesson(survey, job.spec())
-    {
-        step(transaction, lesson.for_job(job));
+    let (Some(guess), Some(promise)) = (start.profile, &spec.template.promise) else { return };
+    let mut profile = job.current.profile.as_deref().cloned().unwrap_or_default();
+    let top = profile.points.last().map_or(0.0, |point| point.rate);
+    profile.points.extend(guess.points.iter().filter(|point| point.rate > top));
+    if Model::new(&profile, promise).cores(duty).is_none() {
+        return;
+    }
+    step(
+        transaction,
+        Change::Learn { job: job.id, version, profile: profile.into(), vouch: false },
+    );
+    if let Some(reason) = start.evidence {
+        let (cpu, replicas) = (start.sizes[0], job.current.replicas);
+        let reason = format!("replicas reserve {cpu} until they are measured. {reason}");
+        step(transaction, Change::Size { job: job.id, cpu, replicas, reason });
     }
 }
 

@@ -1,48 +1,30 @@
-//! The reservation that one replica should have, from the CPU that its requests take and from its tail.
+//! The reservation that one replica should have, by its program's model and its own tail.
 
 use std::time::Duration;
 
 use tailbound_ledger::Job;
-use tailbound_model::{Millicores, WINDOW};
+use tailbound_model::Millicores;
 use tailbound_wire::{Tail, Throttle};
 
-use super::{
-    precedence::{SUFFERING_WINDOWS, is_set_aside},
-    separate::{JUDGED_WINDOWS, LASTING_WINDOWS, MOVE_INTERVAL},
-};
+use super::{precedence::is_set_aside, separate::MOVE_INTERVAL};
 use crate::{
     Survey,
-    measured::{Replica, WARMED_WINDOWS, bad_of_last},
-    placement::TARGET_USE,
-    twins,
+    capacity::{FULLNESS, Model, Range, reservation},
+    measured::Replica,
 };
 
-/// A reservation grows when it would be fuller than this at the promised rate, and shrinks when
-/// emptier than the next. The gap keeps noise from resizing it.
-const GROW_ABOVE: f32 = 0.92;
-const SHRINK_BELOW: f32 = 0.7;
-/// A declared size is only a guess, and is corrected for less.
-const SHRINK_GUESS_BELOW: f32 = 0.82;
-/// A measured size does not follow the drift of CPU per request down by fewer cores than this.
-const SMALLEST_SHRINK: f32 = 0.15;
-/// A replica that misses its target at the usual fullness is sized to be this full instead. After a
-/// breach, a move or a resize, any replica shrinks only below the next.
-const ROOMY_USE: f32 = 0.62;
-const SHRINK_ROOMY_BELOW: f32 = 0.57;
-/// So many bad windows among those judged are more than chance.
-pub(super) const SHAKY_WINDOWS: u32 = 4;
+/// A reservation follows a need that is this many times larger, or the next smaller. The gap keeps
+/// noise from resizing it. A declared size is only a guess, and shrinks for as little as it grows.
+const GROWTH: f32 = 1.05;
+const SHRINKAGE: f32 = 1.25;
+/// A replica that misses its target on a crowded host gets this many times its need. After a breach
+/// or a move, any replica keeps that much.
+const ROOMY: f32 = 1.4;
 /// How long that lasts: as long as a host remembers a replica's worst window.
 const TROUBLE_MEMORY: Duration = Duration::from_secs(900);
-/// Too little room breaks a promise and too much only wastes it, so shrinking takes more evidence.
-const GROW_WINDOWS: u32 = 8;
-const SHRINK_WINDOWS: u32 = 45;
-/// A size that has stood for this many windows of its traffic is no longer a guess.
-const CONFIRMED_WINDOWS: u32 = 180;
-/// A resize stands for this long unless the reservation is overrun. CPU per request drifts with
-/// the neighbours' use of the caches, and the means take a while to follow.
-const RESIZE_INTERVAL: Duration = Duration::from_secs(60);
-/// Below this, a task's scheduling weight is too small to wake it promptly on a full host.
-const SMALLEST: Millicores = Millicores(250);
+/// Too little room breaks a promise and too much only wastes it, so a replica shrinks only after this
+/// many windows at its level of traffic, with none bad.
+const CALM_WINDOWS: u8 = 15;
 
 /// A size that differs enough from the one that the replica has.
 pub(super) struct Wish<'a> {
@@ -55,109 +37,71 @@ pub(super) struct Wish<'a> {
     pub(super) worth_a_move: bool,
 }
 
-/// What `replica` should reserve to serve `rate`.
+/// What `replica` should reserve to serve `rate`, which takes `cores` on an idle host.
 pub(super) fn wish<'a>(
     survey: &Survey,
-    job: &Job,
+    (job, model): (&Job, Model),
     replica: &'a Replica<'a>,
-    rate: f32,
+    (rate, cores): (f32, Range),
 ) -> Option<Wish<'a>> {
     let (resident, usage) = replica.measured.filter(|_| replica.is_ready())?;
-    let (task, digest) = (replica.task, survey.digest(replica.host)?);
-    let held = task.size.cpu;
-    let Some(cores) = usage.at(rate) else { return wish_untried(job, replica) };
-    let fullness = cores / held.cores() as f32;
-    let resized_within = |time| task.resized.is_some_and(|at| survey.since(at) < time);
-    let is_guess = match task.resized {
-        None => held == job.spec().cpu,
-        // A size is as rough if it was set before the task had warmed to its present traffic.
-        Some(_) => {
-            (WARMED_WINDOWS..CONFIRMED_WINDOWS).contains(&usage.level_windows)
-                && !resized_within(WINDOW * (usage.level_windows - WARMED_WINDOWS))
-        }
-    };
-    let may_shrink = usage.windows.min(usage.level_windows) >= SHRINK_WINDOWS;
-    // A size that was set during an overload is corrected at once if others wait for the room.
-    let hoarding = fullness < SHRINK_GUESS_BELOW
-        && (SUFFERING_WINDOWS..WARMED_WINDOWS).contains(&usage.samples)
-        && bad_of_last(resident, SUFFERING_WINDOWS) == 0
-        && held > job.spec().cpu
-        && replica.host.tasks.values().any(|task| is_set_aside(task));
-    if fullness <= 1.0 && resized_within(RESIZE_INTERVAL) && !(hoarding || is_guess && may_shrink) {
-        return None;
-    }
+    let (task, digest, basis) = (replica.task, survey.digest(replica.host)?, model.basis(rate)?);
+    let (held, worth) = (task.size.cpu.cores() as f32, Survey::worth(replica.host));
+    let (least, most) = (cores.low / worth, cores.high / worth);
+    // A cold start does not set its size: it gets only what it is sure to need once warm.
+    let (due, step) = if basis.cold > 1.0 { (least, SHRINKAGE) } else { (most, GROWTH) };
+    let outgrown = due > held * FULLNESS * step;
+    let cramped =
+        survey.is_pressed(replica) && usage.recent.cores.min(most) * SHRINKAGE > held * FULLNESS;
+
     let moved_within = |time| job.moved.is_some_and(|moved| survey.since(moved) < time);
     let unsettled = moved_within(TROUBLE_MEMORY)
-        || !is_guess && resized_within(TROUBLE_MEMORY)
         || matches!(resident.tail, Tail::Measured { worst, .. } if worst > 1.0);
-    let shrink_below = match (unsettled, is_guess) {
-        (true, _) => SHRINK_ROOMY_BELOW,
-        (false, true) => SHRINK_GUESS_BELOW,
-        (false, false) => SHRINK_BELOW,
+    let awaited = replica.host.tasks.values().any(|task| is_set_aside(task));
+    let gap = match task.resized {
+        _ if unsettled && !awaited => ROOMY * GROWTH,
+        None => GROWTH,
+        Some(_) => SHRINKAGE,
     };
+    let calm = resident.budget.good_for >= CALM_WINDOWS && digest.throttle != Throttle::Floor;
+    let settled = calm && usage.samples >= CALM_WINDOWS.into() && usage.cold() <= 1.0;
+    // A size that was set during an overload is corrected at once if others wait for the room.
+    let hoarding = awaited
+        && task.size.cpu > job.spec().cpu
+        && !survey.is_pressed(replica)
+        && usage.samples > 3;
     // Shrinking to less than it needed a while ago would only be undone.
-    let most = cores * usage.peak();
-    let spare = held.cores() as f32 - most / TARGET_USE;
-    let oversized =
-        most / (held.cores() as f32) < shrink_below && (is_guess || spare >= SMALLEST_SHRINK);
-    let calm = bad_of_last(resident, SHRINK_WINDOWS) <= 2 && digest.throttle != Throttle::Floor;
-    let bad = bad_of_last(resident, JUDGED_WINDOWS);
-    // More room helps only against committed neighbours, and only if it uses the room that it has.
-    let cramped = usage.windows >= JUDGED_WINDOWS
-        && bad >= SHAKY_WINDOWS
-        && replica.is_crowded(digest)
-        && fullness.min(usage.recent.cores / held.cores() as f32) > SHRINK_BELOW;
-    let patience = if bad >= SUFFERING_WINDOWS { SUFFERING_WINDOWS } else { GROW_WINDOWS };
-    // A task that was set aside may starve before it has given that many.
-    let outgrown = is_set_aside(task) || usage.samples >= patience && fullness > GROW_ABOVE;
-    let (need, finding) = if outgrown {
-        (cores / TARGET_USE, String::new())
-    } else if cramped {
-        (
-            cores / ROOMY_USE,
-            format!(", and {bad} of its last {JUDGED_WINDOWS} were over target on a crowded host"),
-        )
-    } else if hoarding || may_shrink && oversized && calm {
-        (most / TARGET_USE, String::new())
+    let peak = || {
+        let now = model.cores(usage.recent.rate).map_or(f32::INFINITY, |cores| cores.high);
+        most * (usage.peak_cores() * survey.present_worth(replica.host) / now).max(1.0)
+    };
+
+    let (need, finding) = if is_set_aside(task) {
+        (most, "")
+    } else if outgrown {
+        (due, "")
+    } else if cramped && usage.windows >= CALM_WINDOWS.into() {
+        (most * ROOMY, ", and misses its target on a crowded host")
+    } else if (settled || hoarding) && peak() * gap < held * FULLNESS {
+        (peak(), "")
+    } else if usage.windows == 0 && task.resized.is_none() && job.current.cpu < task.size.cpu {
+        (job.current.cpu.cores() as f32 * FULLNESS, "")
     } else {
         return None;
     };
-    let cpu = Millicores(((need * 100.0).round() as u32).saturating_mul(10));
-    let mut cpu = cpu.max(SMALLEST.min(job.spec().cpu));
-    // One that was set aside has only been seen overloaded, when its requests look dearer than they are.
-    let lesson = is_set_aside(task).then(|| twins::lesson(survey, job.spec())).flatten();
-    let mut or_less = String::new();
-    if let Some(lesson) = lesson.filter(|lesson| (job.spec().cpu..cpu).contains(&lesson.cpu)) {
-        (cpu, or_less) = (lesson.cpu, format!(", but {lesson}"));
-    }
-    let basis = usage.basis(rate);
-    (cpu != held).then(|| Wish {
+    let cpu = reservation(job.spec(), need);
+    (cpu != task.size.cpu).then(|| Wish {
         replica,
         cpu,
-        outgrown,
+        outgrown: outgrown || is_set_aside(task),
         reason: format!(
-            "task {} used {:.2} cores for {:.0} requests a second over {} windows{finding}; the \
-             {rate:.0} promised to it would take {cores:.2} cores{or_less}, so it needs {cpu} in place of {held}",
-            task.id, basis.cores, basis.rate, usage.samples
+            "a replica used {:.2} cores for {:.0} requests a second{finding}; the {rate:.0} that \
+             task {} may have to serve would take {due:.2} cores, so it needs {cpu} in place of {}",
+            basis.cores, basis.rate, task.id, task.size.cpu
         ),
         // In a lasting breach it is the host's newest task that moves.
-        worth_a_move: outgrown || bad < LASTING_WINDOWS && !moved_within(MOVE_INTERVAL),
-    })
-}
-
-/// A replica that has its declared size or was set aside, and has too little traffic to tell by, follows its job.
-fn wish_untried<'a>(job: &Job, replica: &'a Replica<'a>) -> Option<Wish<'a>> {
-    let (task, cpu) = (replica.task, job.current.cpu);
-    let follows = task.size.cpu == job.spec().cpu || is_set_aside(task);
-    (follows && task.size.cpu != cpu).then(|| Wish {
-        replica,
-        cpu,
-        outgrown: false,
-        reason: format!(
-            "task {} has had too little traffic to be sized, and measured replicas of its program \
-             need {cpu} in place of {}",
-            task.id, task.size.cpu
-        ),
-        worth_a_move: true,
+        worth_a_move: least > held * FULLNESS
+            || outgrown && job.vouched != Some(job.current.version)
+            || cramped && !replica.is_breaching() && !moved_within(MOVE_INTERVAL),
     })
 }

@@ -4,7 +4,7 @@ use tailbound_ledger::{Obstacle, Outcome, Refusal};
 use tailbound_model::{Millicores, PromiseState};
 use tailbound_wire::Doubt;
 
-use crate::world::{HEALTHY, Program, World, submit};
+use crate::world::{HEALTHY, Program, SHAKY, World, submit};
 
 #[test]
 fn replicas_spread_where_they_can_and_share_where_they_must() {
@@ -253,7 +253,7 @@ fn a_target_that_the_measured_program_cannot_meet_is_refused() {
     let mut world = World::new(2, 4.0);
     world.programs.insert("web", HEALTHY);
     world.accept("web web; promise");
-    world.run(3);
+    world.run(6);
     let outcome = world.request(submit("web web; promise = 'p99 under 1 ms at 100 rps'"));
     let Outcome::Refused(Refusal::Impossible(evidence)) = outcome else { panic!("{outcome:?}") };
     assert!(evidence.contains("p99 at 10.0 ms"), "{evidence}");
@@ -267,8 +267,8 @@ fn a_promise_shows_each_of_its_states() {
         (HEALTHY, 2, PromiseState::Probation),
         (HEALTHY, 8, PromiseState::Holding),
         (Program { doubt: Some(Doubt::Overdue), ..HEALTHY }, 1, PromiseState::AtRisk),
-        (Program { earlier_bad: 0xf_0000_f000, ..HEALTHY }, 60, PromiseState::Holding),
-        (Program { earlier_bad: 0xf_0000_f000_0f00, ..HEALTHY }, 1, PromiseState::AtRisk),
+        (HEALTHY, 1, PromiseState::Holding),
+        (Program { budget: SHAKY, ..HEALTHY }, 1, PromiseState::AtRisk),
         (Program { tail: 0.95, ..HEALTHY }, 1, PromiseState::AtRisk),
         (Program { tail: 3.0, ..HEALTHY }, 1, PromiseState::Broken),
         (Program { requests: 200, ..HEALTHY }, 1, PromiseState::OverRate),

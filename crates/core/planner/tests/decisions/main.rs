@@ -3,6 +3,7 @@
 mod admission;
 mod batch;
 mod books;
+mod capacity;
 mod deploys;
 mod harm;
 mod hosts;

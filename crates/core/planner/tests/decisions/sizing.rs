@@ -9,7 +9,7 @@ use crate::world::{HEALTHY, Program, World};
 fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
     for declared in [0.4, 6.0] {
         let mut world = World::new(1, 8.0);
-        world.programs.insert("web", Program { cores: 1.7, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 1.76, ..HEALTHY });
         let task = world.accept(&format!("web web; promise; cpu = {declared}")).placements[0].task;
         world.run(50);
         world.run_checking(30, |world| {
@@ -22,7 +22,7 @@ fn a_wrong_guess_is_corrected_in_place_and_then_left_alone() {
 
 #[test]
 fn a_size_does_not_swing_with_neighbours_that_come_and_go() {
-    for (alone, disturbed, sized) in [(0.23, 0.34, 400), (1.2, 1.7, 2000)] {
+    for (alone, disturbed, sized) in [(0.24, 0.352, 400), (1.2, 1.76, 2000)] {
         let mut world = World::new(1, 8.0);
         world.accept("web web; promise; cpu = 0.1");
         let mut sizes = Vec::new();
@@ -40,7 +40,7 @@ fn a_size_settles_however_long_the_spells_of_dearer_requests_are() {
     for spell in [100, 400, 1000] {
         let mut world = World::new(1, 8.0);
         world.accept("web web; promise; cpu = 0.1");
-        for cores in [1.7, 0.9].repeat(2) {
+        for cores in [1.76, 0.9].repeat(2) {
             world.programs.insert("web", Program { cores, ..HEALTHY });
             world.run(spell);
             assert_eq!(world.tasks("web")[0].size.cpu, Millicores(2000), "{spell} s");
@@ -49,49 +49,56 @@ fn a_size_settles_however_long_the_spells_of_dearer_requests_are() {
 }
 
 #[test]
-fn a_size_that_a_cold_start_inflated_is_corrected_within_a_minute() {
+fn a_cold_start_does_not_set_a_size_for_the_first_version_or_the_next() {
     let mut world = World::new(1, 8.0);
-    world.accept("web web; promise; cpu = 0.1");
-    for (cores, seconds, sizes) in [(1.275, 9, 1500..=1500), (0.85, 40, 1000..=1120)] {
-        world.programs.insert("web", Program { cores, ..HEALTHY });
-        world.run(seconds);
-        assert!(sizes.contains(&world.tasks("web")[0].size.cpu.0));
+    world.accept("web web; promise; cpu = 0.6");
+    for _version in 0..2 {
+        for second in 0..50 {
+            let cores = 0.528 * (1.0 + 2.0 * (-f64::from(second) / 6.0).exp());
+            world.programs.insert("web", Program { cores, ..HEALTHY });
+            world.run_checking(1, |world| {
+                assert!(world.tasks("web").iter().all(|it| it.size.cpu.0 < 700))
+            });
+        }
+        world.request(Request::Restart { job: "web".parse().unwrap() });
     }
 }
 
 #[test]
 fn an_added_replica_starts_at_what_its_part_of_the_traffic_takes() {
     let mut world = World::new(2, 2.0);
-    world.programs.insert("web", Program { cores: 0.85, requests: 34, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 0.88, requests: 34, ..HEALTHY });
     world.accept("web web; promise; cpu = 0.25; max_replicas = 2");
-    world.run(20);
-    let tasks = world.tasks("web");
-    assert_eq!(tasks[1].size.cpu, Millicores(1485));
+    world.run(35);
+    let sizes: Vec<_> = world.tasks("web").iter().map(|task| task.size.cpu.0).collect();
+    assert!(sizes.len() == 2 && (1150..=1500).contains(&sizes[1]), "{sizes:?}");
 }
 
 #[test]
 fn a_second_service_of_the_same_program_starts_at_the_size_that_the_first_needed() {
     let mut world = World::new(1, 3.0);
-    world.programs.insert("web", Program { cores: 1.7, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 1.76, ..HEALTHY });
     world.accept("first web; promise; cpu = 0.4");
-    world.run(12);
+    world.run(40);
     let refusal = world.refuse("second web; promise; cpu = 0.4");
     assert_eq!(refusal.size.cpu, Millicores(2000));
-    assert!(refusal.advice.contains("first runs the same program, and was sized at 2 cores"));
+    assert!(
+        refusal.advice.contains("first runs the same program. A replica was measured to use 1.76")
+    );
     world.accept("unlike other; promise; cpu = 0.4");
 }
 
 #[test]
-fn a_guess_that_was_too_large_is_cut_only_for_a_twin_that_makes_the_same_one() {
+fn a_guess_that_was_too_large_is_cut_only_for_a_twin_that_declares_the_same() {
     let mut world = World::new(1, 9.0);
-    world.programs.insert("web", Program { cores: 0.425, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 0.44, ..HEALTHY });
     world.accept("first web; promise; cpu = 2");
     world.run(50);
     world.programs.clear();
     for (name, fields, cpu) in [
         ("same", "promise; cpu = 2", 500),
         ("larger", "promise; cpu = 2.5", 2500),
-        ("busier", "promise = 'p99 under 25 ms at 200 rps'; cpu = 2", 2000),
+        ("busier", "promise = 'p99 under 25 ms at 200 rps'; cpu = 2", 1000),
         ("configured", "promise; cpu = 2; env = { MODE = 'slow' }", 2000),
     ] {
         world.accept(&format!("{name} web; {fields}"));
@@ -109,9 +116,9 @@ fn idle_twins_grow_or_move_before_their_traffic_comes() {
         world.accept(&format!("{name} web; promise; cpu = 0.3"));
     }
     world.request(Request::Stop { job: "away".parse().unwrap() });
-    world.programs.insert("first", Program { cores: 1.275, ..HEALTHY });
+    world.programs.insert("first", Program { cores: 1.32, ..HEALTHY });
     world.run(1);
-    world.run_checking(40, |world| assert!(names.iter().all(|name| !world.ready(name).is_empty())));
+    world.run_checking(70, |world| assert!(names.iter().all(|name| !world.ready(name).is_empty())));
     let sizes: Vec<_> =
         names.iter().flat_map(|name| world.tasks(name)).map(|t| t.size.cpu).collect();
     assert_eq!(sizes, [Millicores(1500); 4]);
@@ -119,17 +126,17 @@ fn idle_twins_grow_or_move_before_their_traffic_comes() {
 
 #[test]
 fn a_tail_over_target_on_a_crowded_host_earns_more_room_which_it_keeps_for_a_while() {
-    for (neighbour, sized) in [(2.0, 1370), (0.2, 1000)] {
+    for (neighbour, sized) in [(2.0, 1400), (0.2, 1000)] {
         let mut world = World::new(1, 4.0);
         world.programs.insert("cache", Program { cores: neighbour, ..HEALTHY });
-        world.programs.insert("web", Program { cores: 0.85, tail: 1.5, worst: 2.0, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 0.88, tail: 1.5, worst: 2.0, ..HEALTHY });
         world.accept("web web; promise");
         world.accept("cache cache; class = 'reserved'; cpu = 2");
         world.run(20);
         let size = |world: &World| world.tasks("web")[0].size.cpu.0;
-        world.programs.insert("web", Program { cores: 0.85, worst: 2.0, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 0.88, worst: 2.0, ..HEALTHY });
         world.run_checking(120, |world| assert_eq!(size(world), sized));
-        world.programs.insert("web", Program { cores: 0.85, ..HEALTHY });
+        world.programs.insert("web", Program { cores: 0.88, ..HEALTHY });
         world.run(800);
         assert_eq!(size(&world), 1000);
     }
@@ -149,9 +156,9 @@ fn a_replica_that_outgrows_its_host_moves_replacement_first() {
     let mut world = World::new(2, 4.0);
     world.accept("away a; class = 'reserved'; cpu = 4; require = { host = 'h2' }");
     world.accept("cache c; class = 'reserved'; cpu = 3");
-    world.programs.insert("web", Program { cores: 1.7, ..HEALTHY });
+    world.programs.insert("web", Program { cores: 1.76, ..HEALTHY });
     world.accept("web web; promise");
-    world.run(25);
+    world.run(45);
     assert!(
         world
             .job("web")
@@ -197,11 +204,11 @@ fn of_two_services_that_hurt_each_other_the_newer_moves_unless_it_is_reserved() 
 
 #[test]
 fn scaling_keeps_what_was_learned_about_a_replicas_size() {
-    for (replicas, cpu) in [(1, 2000), (4, 1000)] {
-        let mut world = World::new(4, 8.0);
-        world.programs.insert("web", Program { cores: 1.7, requests: 50, ..HEALTHY });
+    for (replicas, cpu) in [(1, 4000), (5, 1370)] {
+        let mut world = World::new(5, 8.0);
+        world.programs.insert("web", Program { cores: 1.76, requests: 50, ..HEALTHY });
         world.accept("web web; promise; cpu = 0.4; replicas = 2");
-        world.run(12);
+        world.run(40);
         world.request(Request::Scale { job: "web".parse().unwrap(), replicas });
         let (job, tasks) = (world.job("web"), world.tasks("web"));
         let current = tasks.iter().filter(|task| job.is_current(task));
@@ -211,20 +218,24 @@ fn scaling_keeps_what_was_learned_about_a_replicas_size() {
 }
 
 #[test]
-fn scaling_goes_by_the_size_that_was_learned_and_a_refusal_counts_every_replica() {
-    let mut world = World::new(1, 4.0);
-    world.programs.insert("web", Program { cores: 0.34, requests: 50, ..HEALTHY });
-    world.accept("web web; promise; replicas = 2");
-    world.run(60);
-    let learned = world.job("web").current.cpu;
-    assert!(learned < Millicores(500));
-    let refusal = world.refuse("web web; promise; replicas = 20");
-    assert_eq!((refusal.wanted, refusal.size.cpu), (20, learned));
-    assert!(refusal.advice.contains(&format!("replicas = {} ", refusal.fitting)), "{refusal}");
-
-    for (replicas, cpu) in [(6, learned), (3, Millicores(2 * learned.0)), (1, Millicores(1000))] {
-        world.request(Request::Scale { job: "web".parse().unwrap(), replicas });
-        let current = &world.job("web").current;
-        assert_eq!((current.replicas, current.cpu), (replicas, cpu));
+fn three_replicas_or_more_are_sized_to_hold_with_any_one_host_lost() {
+    for (hosts, replicas, mut sizes) in [
+        (2, 2, vec![1000; 2]),
+        (3, 3, vec![1000; 3]),
+        (5, 5, vec![500; 5]),
+        (2, 4, vec![1000; 4]),
+        (2, 3, vec![1000, 1000, 2000]),
+        (1, 4, vec![500; 4]),
+    ] {
+        let mut world = World::new(hosts, 8.0);
+        let (cores, requests) = (1.76 / f64::from(replicas), 1200 / replicas);
+        world.programs.insert("web", Program { cores, requests, ..HEALTHY });
+        let promise = "promise = 'p99 under 25 ms at 1200 rps'";
+        world.accept(&format!("web web; {promise}; replicas = {replicas}; cpu = 0.1"));
+        world.run(45);
+        let mut found: Vec<_> = world.tasks("web").iter().map(|task| task.size.cpu.0).collect();
+        found.sort_unstable();
+        sizes.retain(|size| !found.iter().any(|it| it.abs_diff(*size) <= size / 20));
+        assert!(sizes.is_empty(), "{found:?} for {replicas} replicas on {hosts} hosts");
     }
 }

@@ -2,9 +2,9 @@
 
 use tailbound_model::PromiseState;
 use tailbound_planner::Assessment;
-use tailbound_wire::Recurring;
+use tailbound_wire::ErrorBudget;
 
-use crate::world::{HEALTHY, Program, World};
+use crate::world::{BREACHED, HEALTHY, Program, World};
 
 const SLOW: Program = Program { tail: 3.0, ..HEALTHY };
 
@@ -49,20 +49,10 @@ fn a_breach_that_has_ended_is_not_held_against_the_next() {
 #[test]
 fn the_quiet_before_a_crowd_is_not_taken_for_the_rate_of_its_breach() {
     let crowd = Program { requests: 300, ..HEALTHY };
-    let recurring = Some(Recurring { late_share: 0.9, seconds: 5, sure: true, stalled: true });
+    let budget = ErrorBudget { bad_for: 0, good_for: 60, ..BREACHED };
     let idle = Program { requests: 0, ..HEALTHY };
-    let late = after(&[(idle, 10), (crowd, 2), (Program { recurring, ..crowd }, 10)]);
+    let late = after(&[(idle, 10), (crowd, 2), (Program { budget, ..crowd }, 10)]);
     assert!(late.state == Some(PromiseState::OverRate) && tells_both(&late), "{late:?}");
-}
-
-#[test]
-fn stalled_replies_are_broken_with_their_cure() {
-    for stalled in [false, true] {
-        let recurring = Some(Recurring { late_share: 0.9, seconds: 10, sure: true, stalled });
-        let late = after(&[(Program { recurring, ..HEALTHY }, 2)]);
-        assert_eq!(late.state, Some(PromiseState::Broken));
-        assert_eq!(late.reason.contains("TCP_NODELAY"), stalled);
-    }
 }
 
 #[test]
@@ -78,13 +68,10 @@ fn an_overload_that_leaves_less_than_the_promised_rate_served_in_time_is_broken(
 
 #[test]
 fn failures_are_called_failures() {
-    let recurring = Some(Recurring { late_share: 0.3, seconds: 10, sure: true, stalled: false });
-    for recurring in [None, recurring] {
-        let failing = after(&[(Program { failed: 30, recurring, ..HEALTHY }, 30)]);
-        assert_eq!(failing.state, Some(PromiseState::Broken));
-        let said = |word| failing.reason.contains(word);
-        assert!(said("failed 30.00%") && !said("late ") && !said("tail"), "{failing:?}");
-    }
+    let failing = after(&[(Program { failed: 30, ..HEALTHY }, 30)]);
+    assert_eq!(failing.state, Some(PromiseState::Broken));
+    let said = |word| failing.reason.contains(word);
+    assert!(said("failed 30.00%") && !said("late ") && !said("tail"), "{failing:?}");
 }
 
 #[test]

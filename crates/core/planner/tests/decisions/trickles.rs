@@ -22,47 +22,28 @@ fn size_after(world: &mut World, program: Program, seconds: u32) -> u32 {
 }
 
 #[test]
-fn only_cpu_outside_the_spans_is_expected_to_shrink_under_load_and_at_most_a_quarter() {
-    for (in_spans, sized) in [(0.96, 1200), (0.8, 1080), (0.1, 920), (5.0, 1140)] {
-        let size = size_after(&mut started(&[0.002; 3]), Program { in_spans, ..TRICKLE }, 50);
-        assert_eq!(size, sized, "{in_spans} of the CPU in spans");
-    }
+fn a_trickle_sizes_for_requests_that_get_no_cheaper() {
+    assert_eq!(size_after(&mut started(&[0.002; 3]), TRICKLE, 50), 1140);
 }
 
 #[test]
 fn the_cpu_of_a_start_up_is_not_taken_for_a_fixed_cost() {
-    assert_eq!(size_after(&mut started(&[1.0, 1.0, 0.04]), TRICKLE, 60), 4000);
+    assert_eq!(size_after(&mut started(&[1.0, 1.0, 0.04]), TRICKLE, 60), 1180);
 }
 
 #[test]
-fn a_service_that_was_never_idle_is_sized_only_if_its_cpu_follows_its_requests() {
-    for (fixed, sizes) in [(0.002, 1150..=1300), (0.1, 4000..=4000)] {
-        let (mut world, mut size) = (started(&[]), 0);
-        for requests in [43, 57, 50].repeat(20) {
-            let cores = fixed + f64::from(requests) / 1000.0;
-            size = size_after(&mut world, Program { cores, requests, ..TRICKLE }, 1);
-        }
-        assert!(sizes.contains(&size), "{size} beside {fixed} fixed cores");
-    }
-}
-
-#[test]
-fn cpu_that_does_not_follow_the_requests_is_not_multiplied_by_the_promised_rate() {
-    let (mut world, mut size) = (started(&[0.002; 3]), 0);
-    for requests in [43, 57, 50].repeat(20) {
-        let following = f64::from(requests) / 1000.0;
-        let cores = following + 0.04;
-        let program = Program { cores, requests, in_spans: following / cores, ..TRICKLE };
-        size = size_after(&mut world, program, 1);
-    }
-    assert!((1200..=1300).contains(&size), "{size}");
+fn a_fixed_cost_is_not_multiplied_by_the_promised_rate() {
+    let busy_anyway = Program { cores: 0.55, in_spans: 0.05 / 0.55, ..TRICKLE };
+    assert_eq!(size_after(&mut started(&[]), busy_anyway, 60), 4000);
+    let timers = Program { cores: 0.09, ..TRICKLE };
+    assert_eq!(size_after(&mut started(&[0.04; 3]), timers, 60), 1180);
 }
 
 #[test]
 fn real_load_corrects_what_a_trickle_suggested_and_a_later_trickle_does_not_undo_that() {
     let mut world = started(&[0.002; 3]);
     assert!(size_after(&mut world, TRICKLE, 60) > 1100);
-    let loaded = size_after(&mut world, Program { cores: 0.51, requests: 1000, ..HEALTHY }, 70);
+    let loaded = size_after(&mut world, Program { cores: 0.528, requests: 1000, ..HEALTHY }, 70);
     assert_eq!(loaded, 600);
     assert_eq!(size_after(&mut world, TRICKLE, 1200), loaded);
 }

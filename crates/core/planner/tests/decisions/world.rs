@@ -12,8 +12,8 @@ use tailbound_ledger::{
 use tailbound_model::{Class, Incarnation, Memory, Millicores, Mono, Resources, UnixMillis};
 use tailbound_planner::{Dispatcher, Fleet, Planner, Request, Survey, Tenure};
 use tailbound_wire::{
-    BatchUse, Desired, Digest, Doubt, Ending, Hello, Notice, Phase, Recurring, Report, Resident,
-    Tail, TaskAssignment, TaskStatus, Throttle, Work,
+    BatchUse, BudgetState, Desired, Digest, Doubt, Ending, ErrorBudget, Hello, Notice, Phase,
+    Report, Resident, Tail, TaskAssignment, TaskStatus, Throttle, Work,
 };
 
 const STEP: Duration = Duration::from_millis(250);
@@ -31,10 +31,10 @@ pub struct Program {
     pub reply_bytes: u64,
     pub tail: f32,
     pub worst: f32,
-    /// Its bad windows, if its tail is not over target now.
-    pub earlier_bad: u64,
+    /// Its error budget, if it is not over target or failing now.
+    pub budget: ErrorBudget,
     pub doubt: Option<Doubt>,
-    pub recurring: Option<Recurring>,
+    pub workers: Option<u16>,
     pub syncs: bool,
     pub starts: bool,
     /// Whether its host ever reports it running.
@@ -51,15 +51,27 @@ pub const IDLE: Program = Program {
     reply_bytes: 0,
     tail: 0.0,
     worst: 0.0,
-    earlier_bad: 0,
+    budget: ErrorBudget::UNSPENT,
     doubt: None,
-    recurring: None,
+    workers: None,
     syncs: false,
     starts: true,
     heard: true,
     exit: None,
 };
 pub const HEALTHY: Program = Program { cores: 0.75, requests: 100, tail: 0.4, worst: 0.5, ..IDLE };
+
+pub const BREACHED: ErrorBudget = ErrorBudget {
+    state: BudgetState::Breached,
+    bad_share: 1.0,
+    bad_for: 60,
+    good_for: 0,
+    late_share: 0.3,
+    seconds: 8,
+};
+/// Misses keep coming, though not in the latest window.
+pub const SHAKY: ErrorBudget =
+    ErrorBudget { state: BudgetState::AtRisk, bad_share: 0.3, bad_for: 0, good_for: 1, ..BREACHED };
 
 pub struct World {
     pub ledger: Ledger,
@@ -289,7 +301,8 @@ impl World {
         digest.awaited_report = if self.report_lost { u64::MAX } else { 0 };
         for (id, task) in assignment.tasks {
             let Program {
-                earlier_bad,
+                budget,
+                workers,
                 cores,
                 requests,
                 in_spans,
@@ -311,7 +324,9 @@ impl World {
                 continue;
             }
             digest.committed_cpu += cpu;
-            let bad_windows = if tail > 1.0 || failed > 0 { u64::MAX } else { earlier_bad };
+            let budget = if tail > 1.0 || failed > 0 { BREACHED } else { budget };
+            let mean_span_us = (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32;
+            digest.workers.extend(workers.map(|count| (id, count)));
             let tail = match requests {
                 0 if cores > 0.5 => Tail::Unmeasured,
                 0 => Tail::Idle,
@@ -327,15 +342,15 @@ impl World {
                     requests,
                     failed,
                     missed: failed + late,
-                    p90_us: 0,
+                    p90_us: mean_span_us,
                     cpu,
-                    mean_span_us: (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32,
+                    mean_span_us,
                     sent_bytes: reply_bytes * u64::from(requests),
                 }),
-                bad_windows,
-                budget: tailbound_wire::ErrorBudget::UNSPENT,
+                bad_windows: 0,
+                budget,
                 tail,
-                recurring: self.program(&task).recurring,
+                recurring: None,
                 doubt: self.program(&task).doubt,
                 waits_for_disk: syncs,
             };

@@ -17,7 +17,7 @@ use tailbound_wire::{
 
 use super::traffic::{Catalogue, TAIL, Traffic};
 
-/// The share of its reservation that a service uses: what sizing aims for, so it is left alone.
+/// The share of its reservation that a service uses.
 const BUSY: f64 = 0.85;
 /// A digest names this many best-effort jobs.
 const BATCH_JOBS_NAMED: usize = 8;
@@ -170,7 +170,12 @@ impl Tasks {
                 warming: start < task.warm,
                 cpu: task.cpu,
                 requests,
-                work: Some(Work { requests, cpu: task.cpu, ..Work::default() }),
+                work: Some(Work {
+                    requests,
+                    mean_span_us: (sketch.sum() / requests.max(1)).as_micros() as u32,
+                    // Its CPU follows its reservation and not its requests, so it must not size it.
+                    ..Work::default()
+                }),
                 bad_windows: 0,
                 budget: tailbound_wire::ErrorBudget::UNSPENT,
                 tail: Tail::Measured { recent: TAIL, worst: TAIL },

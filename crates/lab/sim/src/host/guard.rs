@@ -176,6 +176,7 @@ impl Guard {
             throttle: self.controller.throttle(),
             residents: self.controller.residents(),
             batch: self.controller.batch(),
+            workers: Vec::new(),
             remarks: Vec::new(),
             calls: Vec::new(),
         }

@@ -1,0 +1,114 @@
+//! What a job asks of each replica, and what that takes of a host.
+
+use std::collections::BTreeMap;
+
+use tailbound_ledger::{Host, HostId, Job, Task};
+use tailbound_model::{JobSpec, Millicores, Promise};
+
+use super::Model;
+use crate::Survey;
+
+/// A reservation is sized to be this full at the promised rate. The rest is for the drift of its cost.
+pub(crate) const FULLNESS: f32 = 0.88;
+/// What the second thread of a core adds to the first.
+const SIBLING_WORTH: f32 = 0.25;
+/// Below this, a task's scheduling weight is too small to wake it promptly on a full host.
+const SMALLEST: Millicores = Millicores(250);
+/// A service of this many replicas is sized to hold with any one host lost.
+const REDUNDANT: u32 = 3;
+
+/// One replica's even part of a promised rate.
+pub(crate) fn even_rate(promise: &Promise, replicas: u32) -> f32 {
+    promise.rate as f32 / replicas.max(1) as f32
+}
+
+/// What a replica of `spec` reserves to use `threads` of CPU time.
+pub(crate) fn reservation(spec: &JobSpec, threads: f32) -> Millicores {
+    let hundredths = (threads / FULLNESS * 100.0).round() as u32;
+    Millicores(hundredths.saturating_mul(10)).max(SMALLEST.min(spec.cpu))
+}
+
+/// The most replicas that the loss of one host takes from a service.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Losses {
+    most: u32,
+    /// The host that has that many, and the most that any other has.
+    fullest: Option<(HostId, u32)>,
+}
+
+impl Losses {
+    /// If `replicas` are spread evenly over `hosts`. With one host there is nothing to size for.
+    pub(super) fn spread(replicas: u32, hosts: u32) -> Self {
+        let most = if replicas >= REDUNDANT && hosts > 1 { replicas.div_ceil(hosts) } else { 0 };
+        Self { most, fullest: None }
+    }
+
+    pub(crate) fn of(job: &Job) -> Self {
+        let mut counts = BTreeMap::<HostId, u32>::new();
+        job.live.values().for_each(|host| *counts.entry(*host).or_default() += 1);
+        let replicas = job.current.replicas;
+        if replicas < REDUNDANT || counts.len() < 2 || job.live.len() != replicas as usize {
+            return Self::spread(replicas, counts.len() as u32);
+        }
+        let (host, most) = counts.iter().max_by_key(|(_, count)| **count).expect("two hosts");
+        let others = counts.iter().filter(|(other, _)| *other != host);
+        Self { most: *most, fullest: Some((*host, others.map(|(_, n)| *n).max().unwrap_or(0))) }
+    }
+
+    /// How many of `replicas` are left at the worst.
+    pub(crate) fn survivors(self, replicas: u32) -> u32 {
+        replicas.saturating_sub(self.most).max(1)
+    }
+
+    /// How many are left at the worst for one on `host` to share the traffic with.
+    pub(crate) fn survivors_beside(self, replicas: u32, host: HostId) -> u32 {
+        let own = self.fullest.filter(|(fullest, _)| *fullest == host);
+        replicas.saturating_sub(own.map_or(self.most, |(_, next)| next)).max(1)
+    }
+}
+
+impl<'a> Survey<'a> {
+    /// The model of the job's present version, if anything is known of it.
+    pub(crate) fn model(&self, job: &'a Job) -> Option<Model<'a>> {
+        Some(Model::new(job.current.profile.as_ref()?, job.spec().template.promise.as_ref()?))
+    }
+
+    /// The work that one of the host's threads does while `busy` of them run, as a share of a core's.
+    pub(crate) fn worth_at(host: &Host, busy: f32) -> f32 {
+        let cores = physical_cores(host);
+        if busy <= cores { 1.0 } else { (cores + SIBLING_WORTH * (busy - cores)) / busy }
+    }
+
+    /// The same on a full host, which is what a reservation can count on.
+    pub(crate) fn worth(host: &Host) -> f32 {
+        Self::worth_at(host, host.budget.cpu.cores() as f32)
+    }
+
+    /// The CPU time that `task` takes at its even part of the promised rate, at the most.
+    pub(crate) fn promised_use(&self, task: &Task) -> Option<f32> {
+        let job = self.ledger.job(task.job)?;
+        // An outgoing replica goes by its own version, if that is still known.
+        let mut releases = std::iter::once(&job.current).chain(&job.stable);
+        let release = releases.find(|release| release.revision == task.revision)?;
+        let promise = release.spec.template.promise.as_ref()?;
+        let model = Model::new(release.profile.as_ref()?, promise);
+        let cores = model.cores(even_rate(promise, release.replicas))?;
+        Some(cores.high / Self::worth(self.ledger.host(task.host)))
+    }
+
+    /// The hosts that replicas of `spec` could spread over, at the most.
+    pub(super) fn hosts_for(&self, spec: &JobSpec) -> u32 {
+        if spec.require.contains_key("host") { 1 } else { self.ledger.host_slots() }
+    }
+
+    /// The fewest replicas of `spec` that serve `rate` if each serves `each`, with a host lost.
+    pub(crate) fn replicas_for(&self, spec: &JobSpec, rate: f32, each: f32) -> Option<u32> {
+        let (needed, hosts) = ((rate / each).ceil().max(1.0), self.hosts_for(spec));
+        let needed = (needed < 1e6).then_some(needed as u32)?;
+        (needed..).find(|count| Losses::spread(*count, hosts).survivors(*count) >= needed)
+    }
+}
+
+fn physical_cores(host: &Host) -> f32 {
+    host.budget.cpu.cores() as f32
+}

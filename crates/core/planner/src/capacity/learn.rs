@@ -1,0 +1,231 @@
+//! Keeps a job's profile up to date with what its replicas' traffic shows.
+
+use std::{sync::Arc, time::Duration};
+
+use tailbound_ledger::{Change, Job};
+use tailbound_model::{Origin, Point, Profile, Promise};
+use tailbound_wire::BudgetState;
+
+use super::{Model, even_rate, model::PROOF_SECONDS};
+use crate::{Survey, measured::Replica};
+
+/// A replica's traffic is looked at once it has been at one level for this many windows.
+const LEAST_WINDOWS: u32 = 2;
+/// A profile has this many levels of traffic to each doubling, and this many points in all.
+const LEVELS_PER_OCTAVE: f32 = 3.0;
+const MAX_POINTS: usize = 24;
+/// A cost that changes by this factor at one rate is taken to have changed at higher ones. Beyond the
+/// next it is another program, or other requests, and what they proved no longer counts.
+const SHIFT: f32 = 1.3;
+const UPHEAVAL: f32 = 2.0;
+/// A breach tells of capacity if it comes with this many times the traffic that has held, or with
+/// the next share of a core for each worker. Any other may be a slow dependency's.
+const NEW_HEIGHT: f32 = 1.2;
+const SATURATED: f32 = 0.7;
+/// How long a breach is held against a rate that has not come again.
+const KNEE_MEMORY: Duration = Duration::from_secs(24 * 3600);
+/// A profile goes through the log, so it follows only changes of this share, and this far apart.
+const NOTABLE: f32 = 0.05;
+const INTERVAL: Duration = Duration::from_secs(5);
+
+fn is_warm(point: &Point) -> bool {
+    point.held && point.cores > 0.0 && point.cold <= 1.0
+}
+
+fn level(point: &Point) -> i32 {
+    (point.rate.log2() * LEVELS_PER_OCTAVE).round() as i32
+}
+
+impl<'a> Survey<'a> {
+    /// The change that records what the job's `replicas` show, if that is news.
+    pub(crate) fn learn(&self, job: &'a Job, replicas: &[&Replica]) -> Option<Change> {
+        let promise = job.spec().template.promise.as_ref()?;
+        let known = job.current.profile.clone().unwrap_or_default();
+        let seen = self.observe(&known, replicas);
+        let mut profile =
+            seen.map_or_else(|| (*known).clone(), |seen| merged(&known, seen, promise));
+        let stale = |point: &Point| {
+            let age = self.since(tailbound_ledger::Steady(point.at));
+            !point.held && point.origin == Origin::Traffic && age > KNEE_MEMORY
+        };
+        profile.points.retain(|point| !stale(point));
+        let vouch = job.vouched != Some(job.current.version)
+            && self.has_room_to_hold(job, Model::new(&profile, promise), replicas);
+        let is_due =
+            self.since(job.learned) >= INTERVAL || replicas.iter().any(|it| self.is_pressed(it));
+        let is_news = shape(&profile).ne(shape(&known))
+            || profile.workers != known.workers
+            || is_due && profile.points.iter().zip(&known.points).any(|(a, b)| differ(a, b));
+        let (version, profile) = (job.current.version, Arc::new(profile));
+        (vouch || is_news).then_some(Change::Learn { job: job.id, version, profile, vouch })
+    }
+
+    /// Whether the evidence supports the promised rate, on CPU that no other promise counts on.
+    fn has_room_to_hold(&self, job: &Job, model: Model, replicas: &[&Replica]) -> bool {
+        let Some(promise) = &job.spec().template.promise else { return false };
+        let rate = even_rate(promise, job.current.replicas);
+        let cores = model.cores(rate).map_or(0.0, |cores| cores.high);
+        let has_room = |replica: &&Replica| {
+            let short = cores / Self::worth(replica.host) - replica.task.size.cpu.cores() as f32;
+            short <= 0.0 || self.can_spare(replica, short)
+        };
+        !replicas.is_empty()
+            && model.supports(rate, Self::least_host(replicas.iter().copied()))
+            && replicas.iter().all(has_room)
+    }
+
+    /// The cores of the smallest of the replicas' hosts.
+    pub(crate) fn least_host<'r>(replicas: impl Iterator<Item = &'r Replica<'r>>) -> f32 {
+        let cores = replicas.map(|it| it.host.budget.cpu.cores() as f32 * Self::worth(it.host));
+        cores.fold(f32::INFINITY, f32::min)
+    }
+
+    /// The mean of the replicas that have traffic, as a profile of one point.
+    fn observe(&self, known: &Profile, replicas: &[&Replica]) -> Option<Profile> {
+        let busy = replicas.iter().filter_map(|replica| Some((replica, replica.measured?)));
+        let busy: Vec<_> = busy.filter(|(_, (_, usage))| usage.samples >= LEAST_WINDOWS).collect();
+        let (_, (_, first)) = busy.first()?;
+        let mean = |of: &dyn Fn(&Replica, &crate::measured::Usage) -> f32| {
+            busy.iter().map(|(replica, (_, usage))| of(replica, usage)).sum::<f32>()
+                / busy.len() as f32
+        };
+        let most = |of: &dyn Fn(&Replica) -> bool| mean(&|it, _| u8::from(of(it)).into()) > 0.5;
+        let cores = mean(&|it, usage| usage.recent.cores * self.present_worth(it.host));
+        let (rate, tail) = (mean(&|_, it| it.recent.rate), mean(&|_, it| it.recent.tail));
+        let held = tail <= 1.0 && most(&|it| it.budget() == BudgetState::Within);
+        let pressed = most(&|it| self.is_pressed(it));
+        let failing = mean(&|_, usage| usage.breach.outcomes.failed_share()) > NOTABLE;
+
+        let proven = known.points.iter().rfind(|point| point.held && point.origin != Origin::Guess);
+        let workers = first.workers.or(known.workers);
+        let at_limit = proven.is_some_and(|proven| rate > NEW_HEIGHT * proven.rate)
+            || cores >= SATURATED * workers.map_or(1.0, f32::from);
+        let seconds = mean(&|_, usage| usage.samples as f32);
+        let is_knee =
+            at_limit && !pressed && seconds >= PROOF_SECONDS && most(&|it| it.is_breaching());
+        let point = Point {
+            rate,
+            // A request that fails may cost anything.
+            cores: if failing { 0.0 } else { cores },
+            mean: mean(&|_, usage| usage.recent.mean),
+            p90: mean(&|_, usage| usage.recent.p90),
+            tail,
+            held,
+            seconds,
+            // On a host that cannot serve all its promises, there is no time to wait for a first figure.
+            cold: if pressed && !known.points.iter().any(is_warm) {
+                1.0
+            } else {
+                mean(&|_, usage| usage.cold())
+            },
+            origin: if held || is_knee { Origin::Traffic } else { Origin::Guess },
+            at: self.ledger.stamp().steady.0,
+        };
+        let random_arrivals = mean(&|_, usage| u8::from(usage.arrives_at_random()).into()) > 0.5;
+        Some(Profile { points: vec![point], idle: first.idle, workers, random_arrivals })
+    }
+
+    pub(crate) fn present_worth(&self, host: &tailbound_ledger::Host) -> f32 {
+        let busy = self.digest(host).map(|it| it.committed_cpu + it.best_effort_cpu + it.other_cpu);
+        Self::worth_at(host, busy.unwrap_or_default().cores() as f32)
+    }
+}
+
+/// What about a profile's points is news at once.
+fn shape(profile: &Profile) -> impl Iterator<Item = impl PartialEq> {
+    let shape = |it: &Point| {
+        (level(it), it.held, it.origin, it.seconds >= PROOF_SECONDS, it.cold > 1.0, it.cores > 0.0)
+    };
+    profile.points.iter().map(shape)
+}
+
+fn differ(ours: &Point, theirs: &Point) -> bool {
+    let apart = |a: f32, b: f32, share: f32| (a - b).abs() > share * a.max(b);
+    apart(ours.rate, theirs.rate, NOTABLE / 2.0)
+        || apart(ours.cores, theirs.cores, NOTABLE)
+        || apart(ours.cold, theirs.cold, NOTABLE)
+        || apart(ours.tail + 1.0, theirs.tail + 1.0, 2.0 * NOTABLE)
+        || apart(ours.seconds.min(60.0), theirs.seconds.min(60.0), 0.4)
+}
+
+/// What is `known`, with what has now been `seen`.
+pub(crate) fn merged(known: &Profile, seen: Profile, promise: &Promise) -> Profile {
+    let mut profile = Profile {
+        points: known.points.clone(),
+        idle: seen.idle.or(known.idle),
+        workers: seen.workers.or(known.workers),
+        ..seen
+    };
+    for point in seen.points {
+        let expected = Model::new(&profile, promise).cores(point.rate);
+        add(&mut profile.points, point, expected);
+    }
+    profile
+}
+
+fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) {
+    let is_warm = points.iter().any(is_warm);
+    if new.cold > 1.0 && is_warm && expected.is_some_and(|it| new.cores / new.cold <= it.high) {
+        // A cold start says nothing against what the program needs once warm.
+        (new.cores, new.cold) = (0.0, 1.0);
+    }
+    if new.cores > 0.0 {
+        for colder in points.iter_mut().filter(|point| point.cold > new.cold) {
+            (colder.cores, colder.cold) = (0.0, 1.0);
+        }
+        let is_within = points.iter().any(|point| point.cores > 0.0 && level(point) <= level(&new));
+        let change =
+            expected.filter(|_| is_within).map_or(1.0, |it| new.cores / it.high / new.cold);
+        for point in points.iter_mut().filter(|point| level(point) > level(&new)) {
+            if change.max(change.recip()) > SHIFT || point.origin == Origin::Guess {
+                point.cores *= change;
+            }
+            point.origin = if change > UPHEAVAL { Origin::Guess } else { point.origin };
+        }
+    }
+    if new.held {
+        let refuted = |knee: &Point| match knee.origin {
+            Origin::LoadTest => knee.rate <= new.rate,
+            Origin::Traffic => level(knee) <= level(&new),
+            Origin::Guess => false,
+        };
+        points.retain(|point| point.held || !refuted(point));
+    }
+    // A level has one point that held, and one that did not. Both take the latest cost.
+    let mut is_covered = false;
+    points.retain_mut(|old| {
+        if level(old) != level(&new) {
+            return true;
+        }
+        if new.cores > 0.0 {
+            (old.cores, old.cold) = (new.cores * old.rate / new.rate, new.cold);
+        }
+        if old.origin == Origin::Guess {
+            if new.cores == 0.0 {
+                (new.cores, new.cold) = (old.cores * new.rate / old.rate, old.cold);
+            }
+            return false;
+        }
+        if old.held == new.held && new.origin != Origin::Guess && old.origin == new.origin {
+            if new.seconds >= PROOF_SECONDS || old.seconds < PROOF_SECONDS {
+                // What was proven stays so while traffic ebbs within the level.
+                let rate = if new.held { old.rate.max(new.rate) } else { old.rate.min(new.rate) };
+                let cores = old.cores * rate / old.rate;
+                *old = Point {
+                    rate,
+                    cores,
+                    cold: old.cold,
+                    seconds: old.seconds.max(new.seconds),
+                    ..new
+                };
+            }
+            is_covered = true;
+        }
+        is_covered |= new.origin == Origin::Guess;
+        true
+    });
+    points.extend((!is_covered).then_some(new));
+    points.retain(|point| point.origin != Origin::Guess || point.cores > 0.0);
+    points.sort_by(|a, b| a.rate.total_cmp(&b.rate));
+    points.drain(..points.len().saturating_sub(MAX_POINTS));
+}

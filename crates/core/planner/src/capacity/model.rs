@@ -1,0 +1,258 @@
+//! What a profile says of one replica: the CPU that a rate takes, and the rate that can be promised.
+//!
+//! Every answer is a range. Its safe end is what the slowest program that fits the measurements
+//! would do, and is what gets promised. Its other end is the fastest, and is what gets refused.
+
+use tailbound_model::{Origin, Point, Profile, Promise};
+
+use super::queue::{EVEN_REQUESTS, Queue, largest};
+
+/// Measurements say nothing of a rate this many times their own.
+const REACH: f32 = 50.0;
+/// Nor of one this many times their own, until they rest on the next number of requests.
+const SHORT_REACH: f32 = 4.0;
+const ENOUGH_REQUESTS: f32 = 50.0;
+/// Traffic proves its rate once it has lasted this many seconds.
+pub(super) const PROOF_SECONDS: f32 = 5.0;
+/// A load test's step lasts seconds and a formula is not exact, so this share of either is promised.
+const MARGIN: f32 = 0.9;
+/// Requests get cheaper as a core gets busier: at most by its idleness to this power, or else by the
+/// next factor. Node.js's get three times as cheap from a twentieth of a core, and nginx's ten times.
+const SAVING_POWER: f32 = 0.45;
+const LEAST_SAVING: f32 = 1.15;
+/// The cores that a worker's one thread can keep busy, with its collector and compiler.
+const WORKER_CORES: f32 = 1.3;
+/// Stands for a rate with no known limit, in a search.
+const UTMOST: f32 = 1e8;
+
+/// The least and the most that something may be.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Range {
+    /// The least.
+    pub low: f32,
+    /// The most, which may be infinite.
+    pub high: f32,
+}
+
+/// What sets the upper end of a replica's rate.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Limit {
+    /// It missed its target at this rate.
+    Missed(f32),
+    /// It has this many worker processes, of one thread each.
+    Workers(u16),
+    /// The CPU that it can have.
+    Cpu,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Model<'a> {
+    profile: &'a Profile,
+    /// The tightest target in seconds, and the least share of requests that may miss one.
+    target: f32,
+    rarity: f32,
+}
+
+fn is_own(point: &&Point) -> bool {
+    point.origin != Origin::Guess
+}
+
+impl<'a> Model<'a> {
+    pub(crate) fn new(profile: &'a Profile, promise: &Promise) -> Self {
+        let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
+        let rarity = promise.targets.last().map_or(0.01, |target| 1.0 - target.quantile.share());
+        Self { profile, target: target.as_secs_f32(), rarity: rarity as f32 }
+    }
+
+    pub(crate) fn points(self) -> &'a [Point] {
+        &self.profile.points
+    }
+
+    /// The measurement that says the most about the CPU that `rate` takes.
+    pub(crate) fn basis(self, rate: f32) -> Option<&'a Point> {
+        let distance = |point: &&Point| (point.rate / rate).ln().abs();
+        self.costed().min_by(|a, b| distance(a).total_cmp(&distance(b)))
+    }
+
+    fn costed(self) -> impl DoubleEndedIterator<Item = &'a Point> {
+        self.points().iter().filter(|point| point.cores > 0.0)
+    }
+
+    /// The cores that `rate` takes, if the measurements reach that far.
+    pub(crate) fn cores(self, rate: f32) -> Option<Range> {
+        let top = self.costed().next_back()?;
+        let reach = if top.rate * top.seconds < ENOUGH_REQUESTS { SHORT_REACH } else { REACH };
+        // CPU that its workers cannot use is of no help.
+        let most = self.usable(f32::INFINITY).high.max(top.cores);
+        let Range { low, high } =
+            self.cores_however_far(rate).filter(|_| rate <= reach * top.rate)?;
+        Some(Range { low: low.min(most), high: high.min(most) })
+    }
+
+    pub(super) fn cores_however_far(self, rate: f32) -> Option<Range> {
+        let below = self.costed().rfind(|point| point.rate <= rate);
+        let (low, high, cold) = match (below, self.costed().find(|point| point.rate > rate)) {
+            (Some(below), Some(above)) => {
+                let along = (rate / below.rate).log(above.rate / below.rate);
+                let cores = below.cores * (above.cores / below.cores).powf(along);
+                (cores, cores, below.cold.max(above.cold))
+            }
+            (None, Some(above)) => {
+                let share = rate / above.rate;
+                (above.cores * share, above.cores * share.powf(1.0 - SAVING_POWER), above.cold)
+            }
+            (Some(below), None) => {
+                let stretch = rate / below.rate;
+                let mut cost =
+                    (below.cores - self.profile.idle.unwrap_or(0.0)).max(0.0) / below.rate;
+                if self.profile.idle.is_none() && stretch > SHORT_REACH {
+                    // CPU far beyond the time that its requests take is likely to be a fixed cost.
+                    cost = cost.min(3.0 * below.mean);
+                }
+                let high = below.cores + (rate - below.rate) * cost;
+                let saving = below.cores.powf(-SAVING_POWER).max(LEAST_SAVING).min(stretch.sqrt());
+                (high / saving, high, below.cold)
+            }
+            (None, None) => return None,
+        };
+        Some(Range { low: low / cold, high })
+    }
+
+    /// The lowest rate at which it missed a target for want of capacity.
+    pub(crate) fn knee(self) -> Option<&'a Point> {
+        self.points().iter().filter(is_own).find(|point| !point.held)
+    }
+
+    /// Of `cores`, the least and the most that it can use.
+    fn usable(self, cores: f32) -> Range {
+        let workers = self.profile.workers.map_or(f32::INFINITY, f32::from);
+        Range { low: cores.min(workers), high: cores.min(WORKER_CORES * workers) }
+    }
+
+    /// The measurement that proves the highest rate on `cores`, and that rate.
+    pub(crate) fn proof(self, cores: f32) -> Option<(&'a Point, f32)> {
+        let knee = self.knee().map_or(f32::INFINITY, |knee| knee.rate);
+        let usable = self.usable(cores).high;
+        let held = self.points().iter().filter(|point| point.held && point.rate < knee);
+        let proofs =
+            held.filter(|point| point.cores <= usable).filter_map(|point| match point.origin {
+                Origin::LoadTest => Some((point, MARGIN * point.rate)),
+                Origin::Traffic if point.seconds >= PROOF_SECONDS => Some((point, point.rate)),
+                Origin::Traffic | Origin::Guess => None,
+            });
+        proofs.max_by(|a, b| a.1.total_cmp(&b.1))
+    }
+
+    /// The rate at which it meets its targets on `cores`. The low end is 0 if nothing is proven.
+    pub(crate) fn rate(self, cores: f32) -> Range {
+        let low = self.proof(cores).map_or(0.0, |(point, proven)| {
+            let knee = self.knee().map_or(f32::INFINITY, |knee| MARGIN * MARGIN * knee.rate);
+            let reach = if point.rate * point.seconds < ENOUGH_REQUESTS { 1.0 } else { REACH };
+            let queues = self.slowest(point, cores);
+            let fits = |rate| self.tail_by(queues, point, rate / MARGIN) <= 1.0;
+            // A test that has found the knee knows better than the formula.
+            let searched = point.origin == Origin::LoadTest && knee < 2.0 * point.rate;
+            if searched { proven } else { largest(knee.min(reach * point.rate), fits).max(proven) }
+        });
+        Range { low, high: self.ceiling(cores).map_or(f32::INFINITY, |(rate, _)| rate.max(low)) }
+    }
+
+    /// Whether the evidence supports `rate` on `cores`. Traffic is never quite at its promised rate.
+    pub(crate) fn supports(self, rate: f32, cores: f32) -> bool {
+        let seen = self.proof(cores).filter(|(point, _)| point.origin == Origin::Traffic);
+        seen.is_some_and(|(_, proven)| proven >= MARGIN * rate) || self.rate(cores).low >= rate
+    }
+
+    /// The rate beyond which its own measurements rule its targets out, and why.
+    pub(crate) fn ceiling(self, cores: f32) -> Option<(f32, Limit)> {
+        let missed = self.knee().map(|knee| (knee.rate, Limit::Missed(knee.rate)));
+        let limits = [missed, self.cpu_ceiling(cores)].into_iter().flatten();
+        limits.min_by(|a, b| a.0.total_cmp(&b.0))
+    }
+
+    /// As [`Self::ceiling`], by the cost of its requests alone.
+    pub(crate) fn cpu_ceiling(self, cores: f32) -> Option<(f32, Limit)> {
+        let top = self.costed().rfind(is_own)?;
+        let usable = self.usable(cores).high;
+        if usable.is_infinite() || top.rate * top.seconds < ENOUGH_REQUESTS {
+            return None;
+        }
+        let rate = largest(UTMOST, |rate| self.least_tail(rate, usable) <= 1.0);
+        let proven = self.proof(cores).map_or(0.0, |(point, _)| point.rate);
+        let limit =
+            self.profile.workers.filter(|_| usable < cores).map_or(Limit::Cpu, Limit::Workers);
+        (rate < UTMOST).then_some((rate.max(proven), limit))
+    }
+
+    /// The wait for `usable` cores, if its requests were even and as cheap as they may be.
+    fn least_tail(self, rate: f32, usable: f32) -> f32 {
+        let service = self.cores_however_far(rate).map_or(0.0, |cores| cores.low / rate);
+        let queue = Queue { servers: usable, service, variety: EVEN_REQUESTS };
+        queue.wait(rate, self.rarity) / self.target
+    }
+
+    /// Its tail at `rate` on `cores`, as a share of its target.
+    pub(crate) fn tail(self, rate: f32, cores: f32) -> Option<Range> {
+        let (top, _) = self.proof(cores)?;
+        let held = self.points().iter().filter(is_own).filter(|point| point.held);
+        let below = held.clone().rfind(|point| point.rate <= rate).map(|point| point.tail);
+        let mut above = held.clone().filter(|point| (rate..=top.rate).contains(&point.rate));
+        let (low, high) = match above.next() {
+            Some(above) => (below.unwrap_or(above.tail), above.tail),
+            None => (top.tail, self.tail_by(self.slowest(top, cores), top, rate)),
+        };
+        let (low, high) = (low.min(high), low.max(high));
+        let missed = self.knee().filter(|knee| knee.rate <= rate).map_or(0.0, |knee| knee.tail);
+        let low = low.max(missed).max(self.least_tail(rate, self.usable(cores).high));
+        Some(Range { low, high: high.max(low) })
+    }
+
+    /// The tail that was measured at `point`, and what the longer of two queues adds to it at `rate`.
+    fn tail_by(self, queues: [Queue; 2], point: &Point, rate: f32) -> f32 {
+        let wait = |rate| queues[0].wait(rate, self.rarity).max(queues[1].wait(rate, self.rarity));
+        match wait(rate) {
+            f32::INFINITY => f32::INFINITY,
+            at_rate => point.tail + (at_rate - wait(point.rate)).max(0.0) / self.target,
+        }
+    }
+
+    /// The queues for its workers and for its CPU, if it is as slow as `point` allows.
+    ///
+    /// Nothing says how many requests it can serve at once, but too few workers would have shown as
+    /// a longer tail. So it is taken to have the fewest that explain the tail that it has.
+    fn slowest(self, point: &Point, cores: f32) -> [Queue; 2] {
+        let Point { rate, mean, p90, .. } = *point;
+        let (tail, cost) = (point.tail * self.target, point.cores / rate);
+        let usable = self.usable(cores).low;
+        let too_few = |servers: f32| {
+            let queue = Queue::fitted(servers, rate, mean);
+            queue.service + queue.wait(rate, 0.1) > p90
+                || queue.service + queue.wait(rate, self.rarity) > tail
+        };
+        let busy = (rate * mean).max(1.0);
+        let pool = if self.profile.random_arrivals {
+            // Beyond this many, hardly a request waits, so the tail cannot tell.
+            Queue::fitted(largest(busy + 3.0 * busy.sqrt(), too_few).max(1.0), rate, mean)
+        } else {
+            Queue { servers: busy, service: mean, variety: EVEN_REQUESTS }
+        };
+        let computes = self.profile.workers.is_some() && mean <= 1.5 * cost;
+        let pool = if computes && usable > pool.servers {
+            Queue::fitted(usable, rate, mean)
+        } else {
+            pool
+        };
+        // Exponential times have a tail of this many means.
+        let variety = (tail / mean / -self.rarity.ln()).clamp(EVEN_REQUESTS, 2.0);
+        [Queue { variety, ..pool }, Queue { servers: usable, service: cost, variety }]
+    }
+
+    /// The idle cores that requests of this cost need in a pool that they share, to drain its queue
+    /// in time. It does not grow with the pool.
+    pub(crate) fn idle_cores(promise: &Promise, cost: f32) -> f32 {
+        let Model { target, rarity, .. } = Model::new(&Profile::default(), promise);
+        // A request that computes for more of its target than this can hardly queue at all.
+        let cost = cost.min(target / 4.0);
+        -rarity.ln() * cost / (target - cost)
+    }
+}

@@ -1,0 +1,204 @@
+//! What an owner is told of a service's capacity.
+
+use std::{collections::BTreeMap, fmt};
+
+use tailbound_ledger::{HostId, Job};
+use tailbound_model::{JobSpec, Point, counted, grouped};
+
+use super::{FULLNESS, Limit, Losses, Model, Range, even_rate};
+use crate::Survey;
+
+/// The points at which a curve is given.
+const CURVE_POINTS: u32 = 48;
+
+/// The rate that a service can be promised at its targets.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Capacity {
+    /// For one replica. The low end is 0 if nothing is proven.
+    pub each: Range,
+    /// The highest rate at which one replica was seen to hold.
+    pub proven: Option<f32>,
+    /// The replicas that serve at the worst: all, or with three or more, those left by a lost host.
+    pub serving: u32,
+    /// What sets the high end.
+    pub limit: Option<Limit>,
+    /// What was measured of one replica.
+    pub points: Vec<Point>,
+    /// One replica's rates, each with its tail as a share of the target.
+    pub curve: Vec<(f32, Range)>,
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Missed(rate) => {
+                write!(f, "a replica missed its target at {} requests a second", whole(rate))
+            }
+            Self::Workers(1) => {
+                write!(f, "it does its work on one thread, which more cores do not help")
+            }
+            Self::Workers(count) => {
+                write!(f, "it has {count} workers of one thread, which more cores do not help")
+            }
+            Self::Cpu => write!(f, "a replica would need more CPU than its host has"),
+        }
+    }
+}
+
+fn whole(rate: f32) -> String {
+    grouped(rate as u64)
+}
+
+impl<'a> Survey<'a> {
+    /// The cores that each of the job's replicas could have where it is: now, and with the host to itself.
+    pub(crate) fn room(&self, job: &Job) -> Range {
+        let mut hosts = BTreeMap::<HostId, (f32, f32)>::new();
+        for (task, host) in self.ledger.tasks_of(job).filter(|(task, _)| job.is_current(task)) {
+            let (count, cores) =
+                hosts.entry(host.id).or_insert((0.0, host.free().cpu.cores() as f32));
+            (*count, *cores) = (*count + 1.0, *cores + task.size.cpu.cores() as f32);
+        }
+        let unknown = Range { low: f32::INFINITY, high: f32::INFINITY };
+        hosts.into_iter().fold(unknown, |least, (host, (count, cores))| {
+            let host = self.ledger.host(host);
+            let share = Self::worth(host) / count;
+            let high = least.high.min(host.budget.cpu.cores() as f32 * share);
+            Range { low: least.low.min(cores * share), high }
+        })
+    }
+
+    /// What is known of the job's capacity, if it has a promise and anything is.
+    pub fn capacity(&self, job: &'a Job) -> Option<Capacity> {
+        let (model, room) = (self.model(job)?, self.room(job));
+        let each = Range { low: model.rate(room.low).low, high: model.rate(room.high).high };
+        let top = model.points().last()?.rate.max(each.low * 1.5);
+        let top = if each.high.is_finite() { (each.high * 1.05).min(2.0 * top) } else { top };
+        let rates = (1..=CURVE_POINTS).map(|at| top * at as f32 / CURVE_POINTS as f32);
+        Some(Capacity {
+            each,
+            proven: model.proof(room.low).map(|(_, rate)| rate),
+            serving: Losses::of(job).survivors(job.current.replicas),
+            limit: model.ceiling(room.high).map(|(_, limit)| limit),
+            points: model.points().to_vec(),
+            curve: rates.filter_map(|rate| Some((rate, model.tail(rate, room.low)?))).collect(),
+        })
+    }
+
+    /// How many replicas `rate` needs, at the least and to be safe. Either may be unknown.
+    pub fn replicas_needed(&self, job: &Job, capacity: &Capacity, rate: f32) -> [Option<u32>; 2] {
+        [capacity.each.high, capacity.each.low]
+            .map(|each| self.replicas_for(job.spec(), rate, each))
+    }
+
+    /// Says up to what rate the job's promise is proven, as a clause.
+    pub(crate) fn proven_so_far(&self, job: &'a Job, cores: f32) -> String {
+        let replicas = job.current.replicas as f32;
+        let promised = grouped(job.spec().template.promise.as_ref().map_or(0, |it| it.rate));
+        let model = self.model(job);
+        let Some((model, (_, proven))) = model.and_then(|it| Some((it, it.proof(cores)?))) else {
+            return format!(
+                "none of the {promised} requests a second that it promises is proven yet"
+            );
+        };
+        let (proven, likely) = (proven * replicas, model.rate(cores).low * replicas);
+        let beyond = match likely > 1.05 * proven {
+            true => format!(", and its measurements support {}", whole(likely)),
+            false => String::new(),
+        };
+        format!(
+            "it is proven up to {} requests a second{beyond}, and promises {promised}",
+            whole(proven)
+        )
+    }
+
+    /// Why `serving` replicas of `spec` cannot keep its promise on `cores` each, and what would hold.
+    pub(crate) fn out_of_reach(
+        &self,
+        spec: &JobSpec,
+        model: Model,
+        serving: u32,
+        cores: f32,
+    ) -> String {
+        let Some(promise) = &spec.template.promise else { return String::new() };
+        let (each, replicas) = (model.rate(cores), spec.shape.count());
+        let target = promise.targets.iter().min_by_key(|target| target.latency);
+        let tail = |share: f32| {
+            let target = target.map(|it| (it.quantile, it.latency.as_secs_f32() * 1e3 * share));
+            target.map(|(quantile, ms)| (quantile, format!("{ms:.*} ms", usize::from(ms < 100.0))))
+        };
+        let least = model.points().iter().min_by(|a, b| a.tail.total_cmp(&b.tail));
+        if let Some(best) = least.filter(|best| best.tail > 1.0)
+            && let Some(((quantile, measured), (_, enough))) =
+                tail(best.tail).zip(tail(1.25 * best.tail))
+        {
+            return format!(
+                "{promise} is out of reach: at best this program measures {quantile} at \
+                 {measured}, with {} requests a second on a replica. Try {quantile} under {enough} \
+                 at {} requests per second, or make the service faster.",
+                whole(best.rate),
+                whole(best.rate * serving as f32),
+            );
+        }
+        let mut options = Vec::new();
+        if each.low * serving as f32 >= 1.0 {
+            options.push(format!(
+                "a rate of {} requests per second",
+                whole(each.low * serving as f32)
+            ));
+        }
+        let enough = self.replicas_for(spec, promise.rate as f32, each.low);
+        options.extend(enough.map(|count| format!("replicas = {count}")));
+        let slower = model.tail(even_rate(promise, serving), cores).map(|it| 1.25 * it.high);
+        let slower = slower.filter(|share| (1.0..100.0).contains(share) && model.knee().is_none());
+        options
+            .extend(slower.and_then(tail).map(|(quantile, ms)| format!("{quantile} under {ms}")));
+        options.extend(options.is_empty().then(|| "a lower rate".into()));
+        let lost = if serving < replicas { ", with one host lost," } else { "" };
+        let cause = model.ceiling(cores).map(|(_, limit)| format!(", since {limit}"));
+        format!(
+            "{promise} is out of reach: {}{lost} can serve at most {} requests a second{}. Try {}.",
+            counted(replicas, "replica"),
+            whole(each.high * serving as f32),
+            cause.unwrap_or_default(),
+            options.join(", or "),
+        )
+    }
+
+    /// What to do if there is no room for a size that came from the model.
+    pub(crate) fn size_advice(
+        &self,
+        spec: &JobSpec,
+        model: Model,
+        duty: f32,
+        running: Option<&Job>,
+    ) -> String {
+        let fitting = running.and_then(|job| {
+            let (cores, rate) = (self.room(job).low, spec.template.promise.as_ref()?.rate as f32);
+            // The new version starts beside the old one, so only the free room counts.
+            let cores =
+                (cores - job.current.cpu.cores() as f32).max(job.current.cpu.cores() as f32);
+            let fits = |rate| model.cores(rate).is_some_and(|it| it.high <= FULLNESS * cores);
+            let each = super::queue::largest(model.rate(cores).low, fits);
+            let replicas = self.replicas_for(spec, rate, each)?;
+            let most = whole(each * rate / duty);
+            Some(format!(
+                "Try a rate of {most} requests per second, or replicas = {replicas} on more hosts."
+            ))
+        });
+        fitting.unwrap_or(
+            "To fit it, add hosts, stop other committed work, or promise a lower rate.".into(),
+        )
+    }
+}
+
+impl Model<'_> {
+    /// The measurement behind the size for `duty`, as a sentence.
+    pub(crate) fn evidence(self, duty: f32) -> String {
+        let (cores, rate) = self.basis(duty).map_or((0.0, 0.0), |point| (point.cores, point.rate));
+        format!(
+            "A replica was measured to use {cores:.2} cores for {} requests a second, and may have to serve {}.",
+            whole(rate),
+            whole(duty)
+        )
+    }
+}

@@ -1,0 +1,182 @@
+//! Holds a new version back until one of its replicas has passed its load test.
+
+use std::{sync::Arc, time::Duration};
+
+use tailbound_ledger::{Change, Job, Rollout, Standing, Transaction, Trial};
+use tailbound_model::{Shape, grouped};
+use tailbound_wire::{TestEnd, TestResult};
+
+use super::{roster::Roster, step};
+use crate::{
+    Planner, Survey,
+    admit::resize,
+    capacity::{Losses, Model, even_rate, merged, reservation},
+    placement::{Opening, Urgency, grant_openings},
+};
+
+/// How long a host has for a test, beyond the job's warm-up. It runs them one at a time.
+const DEADLINE: Duration = Duration::from_secs(600);
+
+impl Planner {
+    /// Orders the test, and acts on its result. Returns whether the rollout must wait for it.
+    pub(super) fn prove(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) -> bool {
+        let (job, version) = (roster.job, roster.job.current.version);
+        if !job.current.untested || job.rollout == Rollout::Failed {
+            return false;
+        }
+        let present = || roster.filled().filter(|it| it.host.standing == Standing::Present);
+        let under_test = present().find_map(|it| match it.task.trial.as_ref()? {
+            Trial::Waiting => None,
+            trial => Some((it, trial)),
+        });
+        let failure = match under_test {
+            Some((_, Trial::Done(result))) => {
+                self.conclude(survey, transaction, roster, result).err()
+            }
+            Some((replica, Trial::Driven(at))) => {
+                let cause = replica.task.trouble().unwrap_or("it gave no result");
+                (replica.task.restarts > 1
+                    || survey.since(*at) > DEADLINE + job.spec().template.warmup)
+                    .then(|| {
+                        format!(
+                            "task {} did not get through its load test: {cause}",
+                            replica.task.id
+                        )
+                    })
+            }
+            _ => {
+                // The host with the most room gives the most telling test.
+                let ready = present().filter(|it| it.task.passes_checks(it.host));
+                let Some(chosen) = ready.max_by_key(|it| it.host.free().cpu) else { return false };
+                step(transaction, Change::Drive(chosen.task.reference()));
+                None
+            }
+        };
+        if failure.is_some() {
+            step(transaction, Change::Settle { job: job.id, version, failure });
+            if job.stable.is_none() {
+                // It has nothing to go back to, and must not keep room for a promise that was not made.
+                step(transaction, Change::StopJob(job.id));
+            }
+        }
+        true
+    }
+
+    /// Sizes the version by its test and publishes it, or says why its promise cannot be kept.
+    fn conclude(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+        result: &TestResult,
+    ) -> Result<(), String> {
+        let (job, spec, version) = (roster.job, roster.job.spec(), roster.job.current.version);
+        let (Some(promise), Shape::Service { max_replicas, .. }) =
+            (&spec.template.promise, &spec.shape)
+        else {
+            return Ok(());
+        };
+        if let TestEnd::Failing(cause) = &result.end {
+            return Err(format!("its load test cannot run: {cause}"));
+        }
+        // A test that measured anything replaces what was guessed, or found by an earlier one.
+        let mut known = job.current.profile.as_deref().cloned().unwrap_or_default();
+        known.points.retain(|point| {
+            result.profile.points.is_empty()
+                || point.held && point.origin == tailbound_model::Origin::Traffic
+        });
+        let profile = Arc::new(merged(&known, result.profile.clone(), promise));
+        step(
+            transaction,
+            Change::Learn { job: job.id, version, profile: profile.clone(), vouch: false },
+        );
+
+        let model = Model::new(&profile, promise);
+        let cores = Survey::least_host(roster.filled());
+        let (each, mut replicas) = (model.rate(cores), job.current.replicas);
+        let mut serving = Losses::of(job).survivors(replicas);
+        if model.knee().is_some() && even_rate(promise, serving) > each.low {
+            let enough = survey.replicas_for(spec, promise.rate as f32, each.low);
+            let held = model.proof(cores).map_or(0.0, |(point, _)| point.rate);
+            match enough.filter(|count| count <= max_replicas) {
+                Some(count) => {
+                    (replicas, serving) =
+                        (count.max(replicas), serving + count.saturating_sub(replicas))
+                }
+                None if even_rate(promise, serving) <= held => {}
+                None => return Err(survey.out_of_reach(spec, model, serving, cores)),
+            }
+        }
+        let mut trial = transaction.clone();
+        let duty = even_rate(promise, serving);
+        if let Some(cores) = model.cores(duty) {
+            let worth = roster.filled().map(|it| Survey::worth(it.host)).fold(1.0, f32::min);
+            let cpu = reservation(spec, cores.high / worth);
+            let reason = format!(
+                "in its load test, {} requests a second would take {:.2} cores, so a replica needs {cpu}",
+                grouped(duty as u64),
+                cores.high
+            );
+            step(&mut trial, Change::Size { job: job.id, cpu, replicas, reason: reason.clone() });
+            self.make_room(survey, &mut trial, roster, &reason).map_err(|obstacle| {
+                let advice = survey.size_advice(spec, model, duty, None);
+
+                format!("there is no room for its promise: {obstacle} {advice}")
+            })?;
+        }
+        step(&mut trial, Change::Publish { job: job.id, version });
+        *transaction = trial;
+        Ok(())
+    }
+
+    /// Gives every replica the job's size, in place or elsewhere, and adds those that it now lacks.
+    fn make_room(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+        reason: &str,
+    ) -> Result<(), String> {
+        let Some(job): Option<Job> = transaction.ledger().job(roster.job.id).cloned() else {
+            return Ok(());
+        };
+        let mut openings = Vec::new();
+        // One that waits for its predecessor's room is resized once it runs.
+        for replica in roster.filled().filter(|it| it.host.can_bequeath(it.task)) {
+            let (task, cpu) = (replica.task, job.current.cpu);
+            let mut trial = transaction.clone();
+            let fits = resize(survey, &mut trial, &job, task, cpu, reason).is_ok() && {
+                let host = trial.ledger().host(task.host);
+                // Beside the version that it replaces, a host is fuller than it will stay.
+                !roster.surplus.is_empty()
+                    || survey.of(trial.ledger()).headroom(host) <= host.free().cpu
+            };
+            if fits {
+                *transaction = trial;
+            } else {
+                openings.push(Opening::moving(task, reason.into()));
+            }
+        }
+        let added = roster.job.current.replicas..job.current.replicas;
+        openings.extend(added.map(|index| Opening {
+            index,
+            replaces: None,
+            reason: Some(reason.into()),
+        }));
+        let leaving: Vec<_> = openings.iter().filter_map(|opening| opening.replaces).collect();
+        let size = job.current.cpu;
+        grant_openings(survey, &mut self.rng, transaction, (&job, Urgency::New), &openings)
+            .map_err(|_| format!("{reason}, and no host has that much to give."))?;
+        for task in leaving {
+            let (afterwards, reason) =
+                (tailbound_ledger::Afterwards::Nothing, format!("its host cannot give {size}"));
+            step(transaction, Change::StopTask { task, afterwards, reason });
+        }
+        Ok(())
+    }
+}

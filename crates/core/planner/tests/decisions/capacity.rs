@@ -1,0 +1,166 @@
+//! The rate that can be promised: what is refused, what is proven, and what passes to the next version.
+
+use tailbound_ledger::{Outcome, Refusal};
+use tailbound_model::PromiseState;
+use tailbound_planner::{Fleet, Limit};
+
+use crate::world::{HEALTHY, Program, World, submit};
+
+/// Two milliseconds a request on one thread, so about 400 a second at its target.
+const NODE: Program =
+    Program { cores: 0.55, requests: 280, in_spans: 1.6, workers: Some(1), ..HEALTHY };
+
+fn promising(rate: u32, more: &str) -> String {
+    format!("web web; promise = 'p99 under 25 ms at {rate} rps'; {more};").replace("; ;", ";")
+}
+
+fn measured(hosts: u32, cores: f64, program: Program) -> World {
+    let mut world = World::new(hosts, cores);
+    world.programs.insert("web", program);
+    world.accept(&promising(300, ""));
+    world.run(40);
+    world
+}
+
+fn state(world: &World) -> PromiseState {
+    world.survey().assess(world.job("web")).state.unwrap()
+}
+
+fn refusal(world: &mut World, job: &str) -> String {
+    match world.request(submit(job)) {
+        Outcome::Refused(Refusal::Impossible(reason)) => reason,
+        Outcome::Refused(Refusal::NoRoom(no_room)) => no_room.to_string(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn number_after(text: &str, words: &str) -> u32 {
+    let rest = text.split_once(words).unwrap_or_else(|| panic!("{text}")).1;
+    rest.split([' ', '.']).next().unwrap().replace(',', "").parse().unwrap()
+}
+
+#[test]
+fn a_rate_beyond_one_thread_is_refused_on_any_host_and_what_it_offers_is_accepted() {
+    for rate in [1000, 5000, 50_000] {
+        let mut world = measured(200, 32.0, NODE);
+        let reason = refusal(&mut world, &promising(rate, ""));
+        assert!(reason.contains("one thread"), "{reason}");
+        assert_eq!((world.job("web").current.version, state(&world)), (1, PromiseState::Holding));
+        let offered = number_after(&reason, "a rate of ");
+        assert!((280..450).contains(&offered), "{reason}");
+        world.accept(&promising(offered, ""));
+        let replicas = number_after(&reason, "replicas = ");
+        assert!((rate / 450..=rate / 280 + 2).contains(&replicas), "{reason}");
+        world.accept(&promising(rate, &format!("replicas = {replicas}")));
+    }
+}
+
+#[test]
+fn a_rate_beyond_the_hosts_cpu_is_refused_and_one_within_it_is_sized_for() {
+    let mut world = measured(1, 4.0, Program { workers: None, ..NODE });
+    let reason = refusal(&mut world, &promising(5000, ""));
+    assert!(reason.contains("0.55 cores for 280 requests"), "{reason}");
+    assert!(number_after(&reason, "a rate of ") >= 280);
+    world.accept(&promising(1000, ""));
+    assert_eq!(world.job("web").current.cpu.0, 2230);
+}
+
+#[test]
+fn max_replicas_lets_a_higher_rate_start_with_the_replicas_that_it_needs() {
+    let mut world = measured(8, 4.0, NODE);
+    let placed = world.accept(&promising(1200, "max_replicas = 8")).placements.len();
+    assert!((4..=6).contains(&placed), "{placed}");
+}
+
+#[test]
+fn a_promise_holds_only_once_the_evidence_supports_its_rate() {
+    let waits = Program { cores: 0.02, requests: 50, in_spans: 12.0, ..HEALTHY };
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("web", waits);
+    world.accept(&promising(1000, ""));
+    world.run(60);
+    let assessment = world.survey().assess(world.job("web"));
+    assert_eq!(assessment.state, Some(PromiseState::Probation));
+    assert!(assessment.reason.contains("proven up to 50 requests a second"), "{assessment:?}");
+    world.programs.insert("web", Program { cores: 0.4, requests: 950, ..waits });
+    world.run(12);
+    assert_eq!(state(&world), PromiseState::Holding);
+    world.programs.insert("web", waits);
+    world.run(600);
+    assert_eq!(state(&world), PromiseState::Holding);
+}
+
+#[test]
+fn light_traffic_supports_a_rate_that_even_one_worker_would_serve() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("web", Program { cores: 0.01, requests: 50, ..HEALTHY });
+    world.accept(&promising(1000, ""));
+    world.run(8);
+    assert_eq!(state(&world), PromiseState::Holding);
+}
+
+#[test]
+fn an_accepted_rate_that_turns_out_to_be_beyond_it_is_broken_and_can_still_be_deployed() {
+    let mut world = World::new(1, 32.0);
+    world.programs.insert("web", NODE);
+    world.accept(&promising(5000, ""));
+    world.run(40);
+    let assessment = world.survey().assess(world.job("web"));
+    assert_eq!((assessment.state, assessment.over_target), (Some(PromiseState::Broken), false));
+    assert!(assessment.reason.contains("out of reach"), "{assessment:?}");
+    assert!(world.tasks("web")[0].size.cpu.0 <= 1500, "it cannot use more");
+    world.accept(&promising(5000, "memory = '1GiB'"));
+}
+
+#[test]
+fn a_pool_that_broke_at_a_new_height_limits_the_rate_and_a_slow_spell_does_not() {
+    let pool = Program { cores: 0.1, requests: 280, in_spans: 20.0, ..HEALTHY };
+    for (requests, limit) in [(500, Limit::Missed(500.0)), (280, Limit::Cpu)] {
+        let mut world = measured(1, 8.0, pool);
+        world.programs.insert("web", Program { requests, tail: 4.0, ..pool });
+        world.run(15);
+        world.programs.insert("web", Program { requests: 150, cores: 0.06, ..pool });
+        world.run(15);
+        assert_eq!(world.survey().capacity(world.job("web")).unwrap().limit, Some(limit));
+        assert_eq!(state(&world), PromiseState::Holding);
+        let outcome = world.request(submit(&promising(600, "")));
+        assert_eq!(matches!(outcome, Outcome::Accepted(_)), limit == Limit::Cpu);
+    }
+}
+
+#[test]
+fn the_model_outlives_every_servers_memory() {
+    let mut world = measured(1, 32.0, NODE);
+    let before = world.survey().capacity(world.job("web"));
+    world.fleet = Fleet::default();
+    world.programs.clear();
+    world.run(5);
+    assert_eq!(world.survey().capacity(world.job("web")), before);
+    refusal(&mut world, &promising(5000, ""));
+}
+
+#[test]
+fn a_changed_program_is_sized_by_the_old_one_but_neither_refused_nor_proven_by_it() {
+    let mut world = measured(1, 32.0, NODE);
+    world.programs.clear();
+    world.accept(&promising(1000, "env = { WORKERS = '4' }"));
+    world.run(20);
+    assert_eq!(world.tasks("web")[0].size.cpu.0, 2230);
+    let capacity = world.survey().capacity(world.job("web")).unwrap();
+    assert_eq!((capacity.proven, capacity.each.low, capacity.limit), (None, 0.0, None));
+}
+
+#[test]
+fn the_range_narrows_as_traffic_nears_the_limit() {
+    let mut world = World::new(1, 4.0);
+    world.accept(&promising(300, ""));
+    let widths = [20, 100, 350].map(|requests| {
+        let cores = f64::from(requests) * 0.002;
+        world.programs.insert("web", Program { cores, requests, in_spans: 1.0 + cores, ..NODE });
+        world.run(45);
+        let each = world.survey().capacity(world.job("web")).unwrap().each;
+        assert!(each.low < 450.0 && each.high > 420.0, "{each:?}");
+        each.high / each.low
+    });
+    assert!(widths[0] > widths[1] && widths[1] > widths[2] && widths[2] < 2.0, "{widths:?}");
+}
