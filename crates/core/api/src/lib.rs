@@ -22,6 +22,7 @@ macro_rules! inputs {
 }
 
 mod access;
+mod capacity;
 mod cluster;
 mod error;
 mod events;
@@ -31,6 +32,7 @@ mod observe;
 mod volumes;
 
 pub use access::*;
+pub use capacity::*;
 pub use cluster::*;
 pub use error::*;
 pub use events::*;

@@ -20,6 +20,7 @@ use tailbound_model::{JobName, JobSpec};
 
 pub use error::{Error, Location};
 pub use fields::schema;
+pub use promise::parse_rate;
 pub use quantity::{parse_duration, parse_memory};
 pub use render::{Change, diff, to_json};
 pub use template::{port_variable, volume_variable};

@@ -84,6 +84,15 @@ fn quantile(scanner: &mut Scanner) -> Result<Quantile, String> {
     }
 }
 
+/// Reads a rate as a promise has it, such as "8k rps". A bare number is requests a second.
+pub fn parse_rate(text: &str) -> Result<u64, String> {
+    let whole = |text: &str| {
+        let mut scanner = Scanner::new(text);
+        rate(&mut scanner).and_then(|rate| scanner.end("the end").map(|()| rate))
+    };
+    whole(&format!("{text} rps")).or_else(|_| whole(text))
+}
+
 fn rate(scanner: &mut Scanner) -> Result<u64, String> {
     const PERIODS: [(&[&str], u64); 3] =
         [(&["s", "sec", "second"], 1), (&["min", "minute"], 60), (&["h", "hr", "hour"], 3_600)];

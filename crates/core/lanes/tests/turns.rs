@@ -94,6 +94,7 @@ fn a_report_is_confirmed_once_it_is_committed_and_again_without_an_entry() {
         address: "127.0.0.1".into(),
         capacity: Resources { cpu: Millicores(1000), memory: Memory::mib(1024) },
         labels: Default::default(),
+        threads_per_core: None,
         missing_controls: vec![],
     });
     let report = Report { host: host(), incarnation, sequence: 1, tasks: vec![], notices: vec![] };

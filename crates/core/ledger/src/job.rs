@@ -59,9 +59,6 @@ pub struct Job {
     /// The latest version whose measurements have supported its promise. A job that has one never
     /// gives its room to another.
     pub vouched: Option<u32>,
-    /// When its profile last changed.
-    #[serde(default)]
-    pub learned: Steady,
     /// How it has fared beside best-effort work, if it has a promise.
     pub exposure: Option<Box<PerResource<Exposure>>>,
     /// What its tasks are expected to do, if it is best-effort and its program is known.

@@ -30,6 +30,7 @@ impl Cluster {
             address: "127.0.0.1".into(),
             capacity: Resources { cpu: Millicores(32_000), memory: Memory::mib(65_536) },
             labels: Default::default(),
+            threads_per_core: None,
             missing_controls: Vec::new(),
         }));
         cluster

@@ -16,6 +16,8 @@ pub struct Hello {
     pub address: String,
     /// What tasks may use in all.
     pub capacity: Resources,
+    /// How many of its CPUs share a core, on average, if more than one.
+    pub threads_per_core: Option<f32>,
     /// For `require` and `spread`.
     pub labels: BTreeMap<String, String>,
     /// Controls that the host lacks, each as a phrase for users.

@@ -200,7 +200,9 @@ fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation, folder: 
     }
     let labels = options.labels.iter().cloned().collect();
     let incarnation = Incarnation(rand::random());
-    Hello { host, incarnation, address, capacity, labels, missing_controls }
+    let threads = isolation.cpus().count() as f32 / isolation.cores() as f32;
+    let threads_per_core = (threads > 1.0).then_some(threads);
+    Hello { host, incarnation, address, capacity, threads_per_core, labels, missing_controls }
 }
 
 /// This machine's address on the route to a relay. No packet is sent.

@@ -29,6 +29,7 @@ async fn is_obeyed(
         address: String::new(),
         capacity: Resources::default(),
         labels: BTreeMap::new(),
+        threads_per_core: None,
         missing_controls: Vec::new(),
     };
     let relays = vec![port.local_addr().to_string()];

@@ -100,6 +100,7 @@ fn hello(name: &str) -> Hello {
         address: String::new(),
         capacity: Resources::default(),
         labels: BTreeMap::new(),
+        threads_per_core: None,
         missing_controls: Vec::new(),
     }
 }

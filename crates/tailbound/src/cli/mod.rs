@@ -1,6 +1,7 @@
 //! The commands that talk to a cluster.
 
 mod access;
+mod capacity;
 mod changes;
 mod events;
 mod follow;
@@ -62,6 +63,8 @@ pub enum Command {
         #[command(flatten)]
         reading: Reading,
     },
+    /// Show the rate that a service can be promised, and the replicas for any other
+    Capacity(capacity::Options),
     /// Print the output of a job's tasks
     Logs(logs::Logs),
     /// Print the cluster's history
@@ -178,6 +181,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Plan { file, reading } => changes::plan(&file, reading).await,
         Command::Status(command) => command.run().await,
         Command::Why { job, host, reading } => why::run(&reading.connect()?, &job, host).await,
+        Command::Capacity(command) => command.run().await,
         Command::Logs(command) => command.run().await,
         Command::Events(command) => command.run().await,
         Command::Top(reading) => top::run(&reading.connect()?).await,

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, header::IF_MATCH};
 use serde::de::DeserializeOwned;
 use tailbound_api::{
-    Applied, Cluster, Committed, Endpoints, EventList, EventQuery, Fleet, Health, Host, HostList,
-    IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery, Logs, NewJoinToken,
-    NewRevocation, NewSecret, NewToken, PageQuery, Plan, Scale, SecretList, TokenList,
-    VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval, WatchQuery, Why,
-    WhyQuery, Window,
+    Applied, Capacity, CapacityQuery, Cluster, Committed, Endpoints, EventList, EventQuery, Fleet,
+    Health, Host, HostList, IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery,
+    Logs, NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery, Plan, Scale, SecretList,
+    TokenList, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval, WatchQuery,
+    Why, WhyQuery, Window,
 };
 use tailbound_model::{JobName, JobSpec, Secret};
 
@@ -98,6 +98,11 @@ impl Client {
     /// The reasons for a job's state.
     pub async fn why(&self, job: &str, query: WhyQuery) -> Result<Why, Error> {
         self.get(&["jobs", job, "why"], &query).await
+    }
+
+    /// The rate that a service can be promised.
+    pub async fn capacity(&self, job: &str, query: CapacityQuery) -> Result<Capacity, Error> {
+        self.get(&["jobs", job, "capacity"], &query).await
     }
 
     /// A service's merged latency, oldest window first.

@@ -154,6 +154,7 @@ impl Fleet {
             address: String::new(),
             capacity: Resources::default(),
             labels: BTreeMap::new(),
+            threads_per_core: None,
             missing_controls: Vec::new(),
         };
         let feed = HostFeed::new(hello.clone(), FleetTime::at(self.now, wall(self.now, 0)));

@@ -19,9 +19,8 @@ impl Ledger {
             return Err(Conflict::Job);
         }
         self.list_profiled(id, false);
-        let now = self.stamp.steady;
         let job = self.job_mut(id);
-        (job.current.profile, job.learned) = (Some(profile.clone()), now);
+        job.current.profile = Some(profile.clone());
         job.vouched = vouch.then_some(version).or(job.vouched);
         self.list_profiled(id, true);
         Ok(())

@@ -119,7 +119,6 @@ impl Ledger {
             harms: BTreeMap::new(),
             sensitive_to: Vec::new(),
             vouched: None,
-            learned: self.stamp.steady,
             exposure: None,
             forecast: None,
             lengths: Lengths::default(),

@@ -75,7 +75,8 @@ impl<'a> Survey<'a> {
 
     /// The work that one of the host's threads does while `busy` of them run, as a share of a core's.
     pub(crate) fn worth_at(host: &Host, busy: f32) -> f32 {
-        let cores = physical_cores(host);
+        let cores =
+            host.budget.cpu.cores() as f32 / host.hello.threads_per_core.unwrap_or(1.0).max(1.0);
         if busy <= cores { 1.0 } else { (cores + SIBLING_WORTH * (busy - cores)) / busy }
     }
 
@@ -107,8 +108,4 @@ impl<'a> Survey<'a> {
         let needed = (needed < 1e6).then_some(needed as u32)?;
         (needed..).find(|count| Losses::spread(*count, hosts).survivors(*count) >= needed)
     }
-}
-
-fn physical_cores(host: &Host) -> f32 {
-    host.budget.cpu.cores() as f32
 }

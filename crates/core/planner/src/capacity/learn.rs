@@ -2,12 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_ledger::{Change, Job};
+use tailbound_ledger::{Change, Host, Job, Steady};
 use tailbound_model::{Origin, Point, Profile, Promise};
 use tailbound_wire::BudgetState;
 
 use super::{Model, even_rate, model::PROOF_SECONDS};
-use crate::{Survey, measured::Replica};
+use crate::{
+    Survey,
+    measured::{Replica, Usage},
+};
 
 /// A replica's traffic is looked at once it has been at one level for this many windows.
 const LEAST_WINDOWS: u32 = 2;
@@ -45,14 +48,15 @@ impl<'a> Survey<'a> {
         let mut profile =
             seen.map_or_else(|| (*known).clone(), |seen| merged(&known, seen, promise));
         let stale = |point: &Point| {
-            let age = self.since(tailbound_ledger::Steady(point.at));
+            let age = self.since(Steady(point.at));
             !point.held && point.origin == Origin::Traffic && age > KNEE_MEMORY
         };
         profile.points.retain(|point| !stale(point));
         let vouch = job.vouched != Some(job.current.version)
             && self.has_room_to_hold(job, Model::new(&profile, promise), replicas);
-        let is_due =
-            self.since(job.learned) >= INTERVAL || replicas.iter().any(|it| self.is_pressed(it));
+        let learned = known.points.iter().map(|point| point.at).max().unwrap_or(0);
+        let is_due = self.since(Steady(learned)) >= INTERVAL
+            || replicas.iter().any(|it| self.is_pressed(it));
         let is_news = shape(&profile).ne(shape(&known))
             || profile.workers != known.workers
             || is_due && profile.points.iter().zip(&known.points).any(|(a, b)| differ(a, b));
@@ -85,7 +89,7 @@ impl<'a> Survey<'a> {
         let busy = replicas.iter().filter_map(|replica| Some((replica, replica.measured?)));
         let busy: Vec<_> = busy.filter(|(_, (_, usage))| usage.samples >= LEAST_WINDOWS).collect();
         let (_, (_, first)) = busy.first()?;
-        let mean = |of: &dyn Fn(&Replica, &crate::measured::Usage) -> f32| {
+        let mean = |of: &dyn Fn(&Replica, &Usage) -> f32| {
             busy.iter().map(|(replica, (_, usage))| of(replica, usage)).sum::<f32>()
                 / busy.len() as f32
         };
@@ -125,7 +129,7 @@ impl<'a> Survey<'a> {
         Some(Profile { points: vec![point], idle: first.idle, workers, random_arrivals })
     }
 
-    pub(crate) fn present_worth(&self, host: &tailbound_ledger::Host) -> f32 {
+    pub(crate) fn present_worth(&self, host: &Host) -> f32 {
         let busy = self.digest(host).map(|it| it.committed_cpu + it.best_effort_cpu + it.other_cpu);
         Self::worth_at(host, busy.unwrap_or_default().cores() as f32)
     }

@@ -164,3 +164,22 @@ fn the_range_narrows_as_traffic_nears_the_limit() {
     });
     assert!(widths[0] > widths[1] && widths[1] > widths[2] && widths[2] < 2.0, "{widths:?}");
 }
+
+#[test]
+fn two_sibling_threads_are_not_two_cores_and_are_not_charged_for_twice() {
+    let (quiet, beside_batch) = ((1.76, 0.0), (1.76 / 0.625, 8.0));
+    for (cores, batch) in [quiet, beside_batch] {
+        let mut world = World::new(0, 8.0);
+        world.threads_per_core = Some(2.0);
+        world.register(1, 8.0, 1);
+        world.run(1);
+        world.programs.insert("web", Program { cores, requests: 3000, ..HEALTHY });
+        world.programs.insert("crunch", Program { cores: batch, ..HEALTHY });
+        world.accept("crunch crunch; tasks = 1");
+        world.accept(&promising(3000, ""));
+        world.run(45);
+        assert!(world.tasks("web")[0].size.cpu.0.abs_diff(3200) < 160, "{:?}", world.tasks("web"));
+        let low = world.survey().capacity(world.job("web")).unwrap().each.low;
+        assert!(low < 3000.0 * 5.0 / 1.76, "{low}");
+    }
+}

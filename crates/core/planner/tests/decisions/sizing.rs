@@ -69,7 +69,7 @@ fn an_added_replica_starts_at_what_its_part_of_the_traffic_takes() {
     let mut world = World::new(2, 2.0);
     world.programs.insert("web", Program { cores: 0.88, requests: 34, ..HEALTHY });
     world.accept("web web; promise; cpu = 0.25; max_replicas = 2");
-    world.run(35);
+    world.run(50);
     let sizes: Vec<_> = world.tasks("web").iter().map(|task| task.size.cpu.0).collect();
     assert!(sizes.len() == 2 && (1150..=1500).contains(&sizes[1]), "{sizes:?}");
 }

@@ -89,6 +89,8 @@ pub struct World {
     pub link_rate: Option<u64>,
     /// Whether digests tell of a report that has not come.
     pub report_lost: bool,
+    /// Of the hosts that register from now on.
+    pub threads_per_core: Option<f32>,
     planner: Planner,
     dispatcher: Dispatcher,
     tenure: Tenure,
@@ -110,6 +112,7 @@ impl World {
             allowed: BTreeMap::new(),
             link_rate: None,
             report_lost: false,
+            threads_per_core: None,
             ledger,
             now,
         };
@@ -127,6 +130,7 @@ impl World {
             address: "127.0.0.1".into(),
             capacity: Resources { cpu: Millicores::from_cores(cores), memory: Memory::mib(8192) },
             labels: [("zone".into(), ["b", "a"][number as usize % 2].into())].into(),
+            threads_per_core: self.threads_per_core,
             missing_controls: Vec::new(),
         }))
     }

@@ -96,6 +96,7 @@ async fn host(identity: Identity, zone: &str, relays: Vec<String>, catalogue: Ar
         address: "127.0.0.1".into(),
         capacity: CAPACITY,
         labels: BTreeMap::from([("zone".into(), zone.into())]),
+        threads_per_core: None,
         missing_controls: Vec::new(),
     };
     let (uplink, mut log_requests) = Uplink::start(identity, relays, hello);

@@ -42,6 +42,7 @@ impl Agent {
             address: String::new(),
             capacity: machine.capacity,
             labels: [("zone".into(), (machine.index % 2).to_string())].into(),
+            threads_per_core: None,
             missing_controls: Vec::new(),
         };
         let feed = HostFeed::new(hello.clone(), machine.clock.own_time(io.now));

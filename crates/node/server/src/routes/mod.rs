@@ -1,6 +1,7 @@
 //! Every route of the API, with the role that it needs.
 
 mod access;
+mod capacity;
 mod changes;
 mod cluster;
 mod discovery;
@@ -94,6 +95,10 @@ fn job_reads() -> Vec<Route> {
             .summary("Read a service's latency, merged over its replicas")
             .query::<api::LatencyQuery>()
             .answer::<api::Latency>(),
+        Route::new("GET /v1/jobs/{name}/capacity", Read(Reader), capacity::read)
+            .summary("Read the rate that a service can be promised, and its curve")
+            .query::<api::CapacityQuery>()
+            .answer::<api::Capacity>(),
         Route::new("GET /v1/jobs/{name}/logs", Read(Reader), logs::read)
             .summary("Read tasks' output")
             .query::<api::LogQuery>()
