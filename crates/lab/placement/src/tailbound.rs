@@ -76,6 +76,7 @@ impl Tailbound {
                 address: "127.0.0.1".into(),
                 capacity: Resources { cpu: Millicores::from_cores(host.cores), memory },
                 labels: BTreeMap::new(),
+                threads_per_core: None,
                 missing_controls: Vec::new(),
             }));
         }
