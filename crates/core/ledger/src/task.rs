@@ -127,7 +127,11 @@ impl Task {
     pub fn trouble(&self) -> Option<&str> {
         match &self.phase {
             Some(Phase::Backoff { reason } | Phase::Declined { reason }) => Some(reason),
-            Some(Phase::Running { trouble, .. }) => trouble.as_deref(),
+            Some(Phase::Running { trouble, .. }) => trouble.as_deref().or(match self.trial {
+                Some(Trial::Driven(_) | Trial::Done(_)) => Some("it is in its load test"),
+                Some(Trial::Waiting) => Some("it waits for its version's load test"),
+                None => None,
+            }),
             _ => None,
         }
     }

@@ -5,6 +5,7 @@
 
 mod health;
 mod limits;
+mod load_search;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use tailbound_wire::{Assignment, Desired, Ending, TaskAssignment, TaskStatus};
 
 pub use health::{Answer, Purpose, Reply};
 pub use limits::Reached;
+pub use load_search::{LoadSearch, Step, StepOutcome};
 use task::Task;
 pub use weight::Overrun;
 

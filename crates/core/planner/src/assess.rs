@@ -157,7 +157,8 @@ impl<'a> Survey<'a> {
     fn judge(&self, job: &'a Job, replicas: &[Replica], rate: f64) -> (PromiseState, String) {
         let count = replicas.len();
         if count == 0 {
-            let young = self.since(job.declared) < START_GRACE + job.spec().template.warmup;
+            let young = self.since(job.declared) < START_GRACE + job.spec().template.warmup
+                || job.current.untested;
             let state = if young && job.failed_version.is_none() {
                 PromiseState::Probation
             } else {

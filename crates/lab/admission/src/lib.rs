@@ -1,8 +1,10 @@
-//! Trials of admission on real processes: packing, sizing and herding.
+//! Trials of admission on real processes: capacity, packing, sizing and herding.
 //!
 //! Each starts local clusters of its own, prints its findings as JSON lines, and fails if the
 //! requirement is not met. Hosts take the machine's first CPUs, so give it twice as many.
 
+mod capacity;
+mod fitted;
 mod herding;
 mod judge;
 mod lag;
@@ -16,6 +18,8 @@ use std::process::ExitCode;
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Compare the rate that is offered for a program with what a client and a sweep find
+    Capacity(capacity::Options),
     /// Admit quiet services until one is refused, drive them all, and compare with the best packing
     Packing(packing::Options),
     /// Declare a service with the wrong CPU, and see where its reservation ends up on a full host
@@ -28,6 +32,7 @@ pub enum Command {
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     let met = tokio::runtime::Runtime::new()?.block_on(async {
         match command {
+            Command::Capacity(options) => capacity::run(&options).await,
             Command::Packing(options) => packing::run(&options).await,
             Command::Sizing(options) => sizing::run(&options).await,
             Command::Herding(options) => herding::run(&options).await,

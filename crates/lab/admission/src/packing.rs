@@ -23,6 +23,9 @@ const QUIET_START: Duration = Duration::from_secs(3);
 const MIX: [(u32, bool, u32); 4] =
     [(500, false, 800), (100, true, 1500), (1000, false, 300), (100, false, 3000)];
 
+/// What `--declare varied` declares, as multiples of the use.
+const VARIED: [f64; 5] = [0.25, 4.0, 0.5, 1.0, 2.0];
+
 /// The flags of `lab packing`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -32,11 +35,14 @@ pub struct Options {
     /// every second one is divided by it instead.
     #[arg(long, conflicts_with_all = ["fsync", "work_us", "command", "rate"])]
     mixed: bool,
+    /// Make every service a different program to the scheduler, so that none learns from another.
+    #[arg(long)]
+    distinct: bool,
     /// The host's CPUs.
     #[arg(long, default_value_t = 4)]
     cpus: u32,
     /// The `cpu` that each service declares: cores, or with `x` a multiple of what it uses alone at
-    /// its promised rate. Each of several, comma-separated, gets its own run.
+    /// its promised rate, or `varied` for a quarter to four times that in turn. Each of several, comma-separated, gets its own run.
     #[arg(long, required = true, value_delimiter = ',')]
     declare: Vec<Declared>,
     /// The traffic before the services are driven. Each of several gets its own runs.
@@ -57,15 +63,19 @@ pub struct Options {
 enum Declared {
     Cores(f64),
     TimesUse(f64),
+    Varied,
 }
 
 impl FromStr for Declared {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text == "varied" {
+            return Ok(Self::Varied);
+        }
         let number = text.strip_suffix('x').unwrap_or(text).parse().ok().filter(|it| *it > 0.0);
         let kind = if text.ends_with('x') { Self::TimesUse } else { Self::Cores };
-        number.map(kind).ok_or("must be cores, such as 0.5, or a multiple, such as 1x")
+        number.map(kind).ok_or("must be cores, such as 0.5, a multiple, such as 1x, or varied")
     }
 }
 
@@ -107,7 +117,7 @@ struct Fate {
 
 pub async fn run(options: &Options) -> Result<bool> {
     let mut uses = Vec::new();
-    if options.declare.iter().any(|declared| matches!(declared, Declared::TimesUse(_))) {
+    if options.declare.iter().any(|declared| !matches!(declared, Declared::Cores(_))) {
         for number in 0..if options.mixed { MIX.len() } else { 1 } {
             uses.push(options.service(number).meter(options.cpus).await?);
         }
@@ -139,7 +149,7 @@ impl Options {
         if self.mixed {
             Service { work_us, fsync, rate, variant: number, ..service }
         } else {
-            service
+            Service { variant: if self.distinct { number } else { 0 }, ..service }
         }
     }
 
@@ -151,6 +161,7 @@ impl Options {
     ) -> Result<Run> {
         let cpu = |number: usize| match declared {
             Declared::Cores(cores) => cores,
+            Declared::Varied => uses[number % uses.len()] * VARIED[number % VARIED.len()],
             Declared::TimesUse(times) if self.mixed && number % 2 == 1 => {
                 uses[number % uses.len()] / times
             }

@@ -57,9 +57,9 @@ pub async fn submit(client: &Client, job: &str) -> Result<bool> {
     }
 }
 
-/// Repeats `check` until it gives something, for at most a minute.
+/// Repeats `check` until it gives something, for at most two minutes.
 pub async fn until<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> Result<T> {
-    let found = timeout(Duration::from_secs(60), async {
+    let found = timeout(Duration::from_secs(120), async {
         loop {
             match check().await {
                 Some(found) => return found,

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::json;
-use tailbound_client::Client;
+use tailbound_client::{Client, api::RolloutState};
 use tailbound_model::{Quantile, Target};
 use tailbound_workloads::load;
 use tokio::{process, time::sleep};
@@ -41,6 +41,9 @@ pub struct Service {
     /// How long each judged run at the promised rate lasts.
     #[arg(long, default_value_t = 30)]
     pub seconds: u64,
+    /// Give it a `load_test`.
+    #[arg(long)]
+    pub load_test: bool,
     /// Services that differ in this are different programs to the scheduler.
     #[arg(skip)]
     pub variant: usize,
@@ -67,7 +70,7 @@ impl Service {
         words(&format!("{line} --work {}us", self.work_us))
     }
 
-    /// Submits it, and waits until it is ready. Returns nothing if it is refused.
+    /// Submits it, and waits until it is ready. Returns nothing if it is refused, or fails its load test.
     pub async fn start(&self, client: &Client, name: &str, cpu: f64) -> Result<Option<Running>> {
         let Self { rate, target_ms, variant, .. } = self;
         let job = format!(
@@ -76,14 +79,19 @@ impl Service {
              promise = 'p99 under {target_ms} ms at {rate} rps'",
             json!(self.command())
         );
+        let job = job + if self.load_test { "\nload_test = { http = '/key/1' }" } else { "" };
         if !submit(client, &job).await? {
             return Ok(None);
         }
         let address = until(name, async || {
-            let task = client.job(name).await.ok()?.tasks.into_iter().find(|task| task.ready)?;
-            task.address?.parse().ok()
+            let job = client.job(name).await.ok()?;
+            if let Some(failed) = job.rollout.filter(|it| it.state == RolloutState::Failed) {
+                eprintln!("{name} failed: {}", failed.reason.unwrap_or_default());
+                return Some(None);
+            }
+            Some(job.tasks.into_iter().find(|task| task.ready)?.address?.parse().ok())
         });
-        Ok(Some(Running { service: self.clone(), address: address.await? }))
+        Ok(address.await?.map(|address| Running { service: self.clone(), address }))
     }
 
     /// Starts it in `folder` as a plain process on the first `cpus` CPUs, with no scheduler.
@@ -123,10 +131,15 @@ impl Service {
 impl Running {
     /// Sends `share` of the promised rate, until the result is dropped.
     pub fn drive(&self, share: f64) -> load::Client {
+        self.drive_as(share, self.address.port().into())
+    }
+
+    /// The same at the times that `seed` chooses.
+    pub fn drive_as(&self, share: f64, seed: u64) -> load::Client {
         let Service { rate, target_ms, .. } = self.service;
         let target = Target { quantile: Quantile::P99, latency: Duration::from_millis(target_ms) };
         let plan = load::Plan::steady(f64::from(rate) * share, vec![target]);
-        let plan = load::Plan { seed: self.address.port().into(), ..plan };
+        let plan = load::Plan { seed, ..plan };
         // Clients get the half of the machine that no host has.
         let cpus = own_cpus();
         on_cpus(&cpus[cpus.len() / 2..], || load::Client::start(plan, vec![self.address]))

@@ -18,6 +18,7 @@ mod disk_watch;
 mod folder;
 mod keeper;
 mod launch;
+mod load_test;
 mod logs;
 mod metrics;
 mod options;

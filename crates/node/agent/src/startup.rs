@@ -17,6 +17,7 @@ use crate::{
     folder::{self, Folder, Setup},
     keeper,
     launch::{self, Launcher},
+    load_test::LoadTester,
     logs,
     metrics::Metrics,
     ports::Claim,
@@ -115,8 +116,10 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
         metrics.serve(address, guard.clone(), uplink.clone()).await?;
     }
     let prober = Prober::new(&launcher.address);
+    let address = launcher.address.clone();
+    let tester = LoadTester::new(address, isolation.clone(), guard.clone(), uplink.clone());
     let residents = Residents::recover(folder.clone(), isolation, guard.clone(), launcher, volumes);
-    let parts = Parts { folder, lifecycle, residents, guard, uplink, prober, metrics };
+    let parts = Parts { folder, lifecycle, residents, guard, uplink, prober, tester, metrics };
     supervisor::run(parts, evictions).await
 }
 

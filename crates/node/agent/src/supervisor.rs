@@ -25,6 +25,7 @@ use crate::{
     folder::Folder,
     keeper::{Client, Launch, Request, Run, RunState, Update},
     launch,
+    load_test::LoadTester,
     metrics::Metrics,
     probe::Prober,
     residents::Residents,
@@ -44,6 +45,7 @@ pub struct Parts {
     pub guard: Guard,
     pub uplink: Uplink,
     pub prober: Prober,
+    pub tester: LoadTester,
     pub metrics: Metrics,
 }
 
@@ -143,6 +145,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
 impl Supervisor {
     fn do_chores(&mut self) {
         self.parts.residents.weigh(clock::now());
+        self.parts.tester.tend(&self.parts.residents);
         self.chores += 1;
         if self.chores.is_multiple_of(2) {
             self.keeper.send(Request::Heartbeat);

@@ -101,6 +101,8 @@ pub struct Stats {
     pub unforwarded_exports: u64,
     /// Packets at committed tasks' ports that the agent had no room for.
     pub lost_packets: u64,
+    /// Whether a service is near its target, or was over it in the latest window.
+    pub strained: bool,
     /// The time that the control thread has spent working.
     pub busy: Duration,
 }

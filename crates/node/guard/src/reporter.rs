@@ -35,6 +35,9 @@ struct Finding {
     if_silent: Doubt,
 }
 
+/// A service whose tail is over this share of its target has none to spare for a load test.
+const STRAINED_TAIL: f32 = 0.8;
+
 pub(crate) struct Reporter {
     host: HostName,
     incarnation: Incarnation,
@@ -140,6 +143,11 @@ impl Reporter {
         let all = Millicores::from_cores(self.isolation.cpus().count() as f64);
         let mut residents = controller.residents();
         residents.iter_mut().for_each(|resident| self.add_doubt(resident));
+        self.totals.strained = residents.iter().any(|resident| {
+            let is_near =
+                matches!(resident.tail, Tail::Measured { recent, .. } if recent > STRAINED_TAIL);
+            !resident.warming && (is_near || resident.budget.bad_for > 0)
+        });
         let digest = Digest {
             host: self.host.clone(),
             incarnation: self.incarnation,

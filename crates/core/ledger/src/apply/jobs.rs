@@ -19,6 +19,9 @@ impl Job {
         let runs_the_same = |release: &&Release| {
             release.spec.template == declaration.spec.template
                 && release.spec.shape.is_batch() == declaration.spec.shape.is_batch()
+                // A load test needs a replica that has no traffic.
+                && (release.spec.load_test == declaration.spec.load_test
+                    || declaration.spec.load_test.is_none() && !release.untested)
         };
         let kept = match declaration.cause {
             Cause::Restart => None,
@@ -53,14 +56,19 @@ impl Ledger {
         }
         let bytes_before = before.map_or(0, Job::spec_bytes);
 
+        let revision = before.map_or(1, |job| job.revision_for(declaration));
+        let is_tested = before.filter(|job| !job.stopped).is_some_and(|job| {
+            let mut releases = std::iter::once(&job.current).chain(&job.stable);
+            releases.any(|release| release.revision == revision && !release.untested)
+        });
         let release = Release {
             version: parent + 1,
-            revision: before.map_or(1, |job| job.revision_for(declaration)),
+            revision,
             spec: spec.clone(),
             cpu: *cpu,
             replicas: *replicas,
             profile: profile.clone(),
-            untested: false,
+            untested: spec.load_test.is_some() && spec.template.promise.is_some() && !is_tested,
         };
         let id = match before {
             Some(job) => self.supersede(job.id, release),

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_ledger::{Change, Job, Rollout, Standing, Transaction, Trial};
-use tailbound_model::{Shape, grouped};
+use tailbound_ledger::{Afterwards, Change, Job, Rollout, Standing, Transaction, Trial};
+use tailbound_model::{Origin, Profile, Shape, grouped};
 use tailbound_wire::{TestEnd, TestResult};
 
 use super::{roster::Roster, step};
@@ -84,13 +84,12 @@ impl Planner {
         if let TestEnd::Failing(cause) = &result.end {
             return Err(format!("its load test cannot run: {cause}"));
         }
-        // A test that measured anything replaces what was guessed, or found by an earlier one.
-        let mut known = job.current.profile.as_deref().cloned().unwrap_or_default();
-        known.points.retain(|point| {
-            result.profile.points.is_empty()
-                || point.held && point.origin == tailbound_model::Origin::Traffic
-        });
-        let profile = Arc::new(merged(&known, result.profile.clone(), promise));
+        // The test replaces guesses and earlier tests, but real requests know their cost best.
+        let known = job.current.profile.as_deref().cloned().unwrap_or_default();
+        let mut traffic = Profile { workers: None, ..known.clone() };
+        traffic.points.retain(|point| point.held && point.origin == Origin::Traffic);
+        let tested = Profile { random_arrivals: true, ..merged(&result.profile, traffic, promise) };
+        let profile = Arc::new(if result.profile.points.is_empty() { known } else { tested });
         step(
             transaction,
             Change::Learn { job: job.id, version, profile: profile.clone(), vouch: false },
@@ -174,7 +173,7 @@ impl Planner {
             .map_err(|_| format!("{reason}, and no host has that much to give."))?;
         for task in leaving {
             let (afterwards, reason) =
-                (tailbound_ledger::Afterwards::Nothing, format!("its host cannot give {size}"));
+                (Afterwards::Nothing, format!("its host cannot give {size}"));
             step(transaction, Change::StopTask { task, afterwards, reason });
         }
         Ok(())

@@ -7,6 +7,7 @@ mod capacity;
 mod deploys;
 mod harm;
 mod hosts;
+mod load_tests;
 mod overpacked;
 mod prepared;
 mod random;

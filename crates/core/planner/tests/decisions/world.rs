@@ -9,11 +9,14 @@ use std::{
 use tailbound_ledger::{
     Change, Command, Draft, Host, Job, Ledger, NoRoom, Outcome, Receipt, Refusal, Task,
 };
-use tailbound_model::{Class, Incarnation, Memory, Millicores, Mono, Resources, UnixMillis};
+use tailbound_model::{
+    Class, Incarnation, Memory, Millicores, Mono, Origin, Point, Profile, Resources, TaskId,
+    UnixMillis,
+};
 use tailbound_planner::{Dispatcher, Fleet, Planner, Request, Survey, Tenure};
 use tailbound_wire::{
-    BatchUse, BudgetState, Desired, Digest, Doubt, Ending, ErrorBudget, Hello, Notice, Phase,
-    Report, Resident, Tail, TaskAssignment, TaskStatus, Throttle, Work,
+    BatchUse, BudgetState, Desired, Digest, Doubt, Ending, ErrorBudget, Hello, Notice, NoticeKind,
+    Phase, Report, Resident, Tail, TaskAssignment, TaskStatus, TestEnd, TestResult, Throttle, Work,
 };
 
 const STEP: Duration = Duration::from_millis(250);
@@ -35,6 +38,8 @@ pub struct Program {
     pub budget: ErrorBudget,
     pub doubt: Option<Doubt>,
     pub workers: Option<u16>,
+    /// What its load test finds, if that ends: the CPU time of a request, and the most that hold.
+    pub tested: Option<(f32, f32)>,
     pub syncs: bool,
     pub starts: bool,
     /// Whether its host ever reports it running.
@@ -54,6 +59,7 @@ pub const IDLE: Program = Program {
     budget: ErrorBudget::UNSPENT,
     doubt: None,
     workers: None,
+    tested: None,
     syncs: false,
     starts: true,
     heard: true,
@@ -293,7 +299,11 @@ impl World {
             let task = &tasks[&status.task];
             task.desired == Desired::Stop || self.program(task).heard
         };
-        Report { tasks: statuses.filter(heard).collect(), ..blank_report(host) }
+        let results = tasks.iter().filter(|(_, task)| task.load_test.is_some());
+        let results =
+            results.filter_map(|(id, task)| Some(test_result(*id, self.program(task).tested?)));
+        let notices = results.map(|notice| (host.report_sequence + 1, notice)).collect();
+        Report { tasks: statuses.filter(heard).collect(), notices, ..blank_report(host) }
     }
 
     fn digest(&self, host: &Host) -> Digest {
@@ -371,6 +381,28 @@ impl World {
         }
         digest
     }
+}
+
+fn test_result(task: TaskId, (cost, most): (f32, f32)) -> Notice {
+    let point = |(share, tail): (f32, f32)| Point {
+        rate: most * share,
+        cores: most * share * cost,
+        mean: cost,
+        p90: 2.0 * cost,
+        tail,
+        held: tail <= 1.0,
+        seconds: 3.0,
+        cold: 1.0,
+        origin: Origin::LoadTest,
+        at: 0,
+    };
+    let points = [(0.2, 0.1), (1.0, 0.8), (1.06, 2.0)].map(point).into();
+    let result = TestResult {
+        task,
+        profile: Profile { points, ..Profile::default() },
+        end: TestEnd::Target,
+    };
+    Notice { kind: NoticeKind::LoadTested(Box::new(result)), job: None, evidence: String::new() }
 }
 
 fn blank_report(host: &Host) -> Report {

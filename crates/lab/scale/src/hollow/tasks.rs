@@ -8,11 +8,12 @@ use std::{
 
 use tailbound_hierarchy::JobWindow;
 use tailbound_model::{
-    Class, HostName, Incarnation, JobId, Memory, Millicores, Mono, Resources, TaskId, Version,
+    Class, HostName, Incarnation, JobId, Memory, Millicores, Mono, Origin, Point, Profile,
+    Resources, TaskId, Version,
 };
 use tailbound_wire::{
-    Assignment, BatchUse, Desired, Digest, Ending, Phase, Resident, Tail, TaskAssignment,
-    TaskStatus, Work,
+    Assignment, BatchUse, Desired, Digest, Ending, Notice, NoticeKind, Phase, Resident, Tail,
+    TaskAssignment, TaskStatus, TestEnd, TestResult, Work,
 };
 
 use super::traffic::{Catalogue, TAIL, Traffic};
@@ -109,6 +110,35 @@ impl Tasks {
             }
         }
         changes
+    }
+
+    /// The results of the load tests that `assignment` orders. Each holds at twice its promised rate.
+    pub fn test(assignment: &Assignment) -> impl Iterator<Item = Notice> {
+        assignment.tasks.iter().filter_map(|(&task, wanted)| {
+            let (rate, origin) = (2.0 * wanted.load_test.as_ref()?.rate, Origin::LoadTest);
+            let mean = wanted.template.promise.as_ref()?.loosest().as_secs_f32() * TAIL / 4.0;
+            let (p90, held, seconds, cold) = (2.0 * mean, true, 5.0, 1.0);
+            let point = Point {
+                rate,
+                cores: 0.0,
+                mean,
+                p90,
+                tail: TAIL,
+                held,
+                seconds,
+                cold,
+                origin,
+                at: 0,
+            };
+            let profile = Profile { points: vec![point], ..Profile::default() };
+            let kind =
+                NoticeKind::LoadTested(Box::new(TestResult { task, profile, end: TestEnd::Bound }));
+            Some(Notice {
+                kind,
+                job: Some(wanted.job),
+                evidence: "a hollow host passes every test".into(),
+            })
+        })
     }
 
     fn start(&self, now: Mono, wanted: &TaskAssignment) -> Task {
