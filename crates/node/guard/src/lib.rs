@@ -32,4 +32,3 @@ mod timing;
 
 pub use handle::{Config, Eviction, Guard, Stats, Ticked, Watched};
 pub use standby::Standby;
-pub use timing::Timing;

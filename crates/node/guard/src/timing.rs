@@ -153,7 +153,7 @@ struct Shared {
 }
 
 /// The ports that are watched. Dropping it ends its thread.
-pub struct Timing(Arc<Shared>);
+pub(crate) struct Timing(Arc<Shared>);
 
 impl Timing {
     /// Starts the thread, which has nothing to do yet.

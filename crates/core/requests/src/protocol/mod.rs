@@ -132,7 +132,7 @@ impl Protocol {
                 return false;
             }
             Err(Lost::Encrypted) => {
-                *self = Self::default();
+                *self = Self::Tls(Box::new(tls::Tls::with_login()));
                 return false;
             }
             Err(Lost::Uncopied) => {

@@ -22,7 +22,7 @@ pub(super) enum Lost {
     Nonsense,
     /// No more requests will come.
     Mute,
-    /// TLS follows.
+    /// TLS follows, and PostgreSQL's login inside it.
     Encrypted,
 }
 

@@ -37,6 +37,11 @@ const MAX_TICKETS: u8 = 2;
 const TICKET_BYTES: std::ops::Range<usize> = 60..8000;
 const REMEMBERED_LENGTHS: usize = 16;
 
+/// PostgreSQL's first reply to a login is an error if it has this many bytes. A request for a
+/// password is shorter, and the welcome is longer.
+const LOGIN_ERROR: std::ops::Range<usize> = 80..300;
+const MAX_LOGIN_STEPS: u8 = 2;
+
 /// The lengths of records that come first on a port's connections, and are followed by more.
 ///
 /// A TLS 1.3 server may send session tickets after the first request has come, and they look like its
@@ -108,9 +113,25 @@ pub(crate) struct Tls {
     may_be_http2: bool,
     offered_http2: bool,
     is_http2: bool,
+    /// While PostgreSQL's login goes on, how many of its steps have been answered.
+    login: Option<u8>,
 }
 
 impl Tls {
+    pub(super) fn with_login() -> Self {
+        Self { login: Some(0), ..Self::default() }
+    }
+
+    fn answer_login(&mut self, step: u8, bytes: usize, talk: &mut Talk<'_>) {
+        if step == 0 && LOGIN_ERROR.contains(&bytes) {
+            talk.mark_failed(0);
+        }
+        talk.finish_prelude();
+        self.login = (bytes < LOGIN_ERROR.end && step < MAX_LOGIN_STEPS).then_some(step + 1);
+        // It sends no tickets.
+        self.phase = Phase::Open;
+    }
+
     fn plain_length(&self, length: usize) -> usize {
         length.saturating_sub(if self.is_12 { ADDED_12 } else { ADDED_13 })
     }
@@ -134,7 +155,9 @@ impl Tls {
             }
         }
         self.owed[0] = owed;
-        if bytes > 0 {
+        if bytes > 0 && self.login.is_some() {
+            talk.open_prelude();
+        } else if bytes > 0 {
             self.turns.client_wrote(bytes, talk);
             if let Some(ask) = talk.queue().back_mut() {
                 ask.may_be_goodbye |= last == PADDED_ALERT && bytes < last;
@@ -190,8 +213,10 @@ impl Tls {
             }
         }
         self.owed[1] = owed;
-        if bytes > 0 {
-            self.turns.service_wrote(bytes, talk);
+        match self.login {
+            _ if bytes == 0 => {}
+            Some(step) => self.answer_login(step, bytes, talk),
+            None => self.turns.service_wrote(bytes, talk),
         }
     }
 
@@ -205,7 +230,7 @@ impl Tls {
         if kind != APPLICATION || alert || matches!(self.phase, Phase::Hello(_)) {
             return false;
         }
-        if let Phase::Tickets(sent, previous) = self.phase {
+        if let (Phase::Tickets(sent, previous), None) = (self.phase, self.login) {
             let (asked, used) = (!talk.queue().is_empty(), talk.has_been_used());
             let sure = [(!used).then_some(previous), (!asked && !used).then_some(length)];
             let tickets = &mut talk.port.tickets;

@@ -75,6 +75,21 @@ fn session_tickets_are_not_taken_for_the_reply() {
 }
 
 #[test]
+fn a_postgres_login_is_no_request_unless_it_is_refused() {
+    let logging_in = || {
+        let mut wire = Wire::open();
+        play(wire.ask(0, b"\0\0\0\x08\x04\xd2\x16\x2f").reply(0, "S"), &handshake(b""));
+        wire.ask(10, data(60));
+        wire
+    };
+    assert_eq!(
+        logging_in().reply(15, data(420)).ask(20, data(40)).reply(22, data(99)).requests(999),
+        "8"
+    );
+    assert_eq!(logging_in().reply(15, data(120)).flag(15, true, FIN).requests(999), "6!");
+}
+
+#[test]
 fn an_upload_is_one_request_and_a_pipeline_is_known_to_be_rough() {
     let mut wire = Wire::old();
     (0..20).for_each(|n| _ = wire.ask(10 * n, data(5000)));

@@ -161,6 +161,8 @@ impl<'a> Trial<'a> {
         let client = Client::new(server.protocol(), address, server.tls.then(|| files.tls()));
         let answers = async || client.ask(Ask::Quick).await.ok();
         common::eventually(&format!("{name} to answer"), answers).await;
+        // A cold start is late for reasons that the client has a part in.
+        client.clone().send(50.0, SECOND, |_| Ask::Quick).await;
         Self { cluster, server, task, client, target }
     }
 

@@ -1,0 +1,71 @@
+//! A host whose address is three devices deep, in network namespaces that end with this process.
+//!
+//! A bridge and a macvlan stand in for a bond and a VLAN, which not every kernel has. They share the
+//! link's hardware address as those do, so a packet socket sees each packet three times.
+
+use std::{
+    fs::File,
+    net::{Ipv4Addr, TcpListener, TcpStream},
+    os::fd::{AsFd, AsRawFd},
+    process::Command,
+    thread,
+};
+
+use anyhow::{Result, ensure};
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
+
+use crate::Helper;
+
+pub const HOST: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 1);
+/// The sockets of one process, which is under the usual hard limit on open files.
+const HELD: u64 = 16_000;
+
+/// Moves this process into the host's namespace, and gives the clients'.
+pub fn build() -> Result<File> {
+    let unshare = || -> Result<File> {
+        // SAFETY: only this thread's network is unshared, not its table of file descriptors.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
+        Ok(File::open("/proc/thread-self/ns/net")?)
+    };
+    let (outside, host) = (unshare()?, unshare()?);
+    let path = format!("/proc/{}/fd/{}", std::process::id(), outside.as_raw_fd());
+    ip(&[
+        "link set lo up",
+        &format!("link add eth0 up type veth peer name eth0 netns {path}"),
+        "link add bond0 up type bridge",
+        "link set eth0 master bond0",
+        "link add vlan0 link bond0 up type macvlan mode passthru",
+        &format!("address add {HOST}/24 dev vlan0"),
+    ])?;
+    enter(&outside)?;
+    ip(&["link set eth0 up", "address add 10.77.0.2/24 dev eth0"])?;
+    enter(&host).map(|()| outside)
+}
+
+pub fn enter(namespace: &File) -> Result<()> {
+    Ok(move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network))?)
+}
+
+fn ip(commands: &[&str]) -> Result<()> {
+    for command in commands {
+        ensure!(Command::new("ip").args(command.split(' ')).status()?.success(), "ip {command}");
+    }
+    Ok(())
+}
+
+/// Processes that hold this many idle sockets between them.
+pub fn crowd(sockets: u64) -> Result<Vec<Helper>> {
+    (0..sockets.div_ceil(HELD)).map(|n| Helper::start(&["hold", &n.to_string()])).collect()
+}
+
+/// The work of the `nth` of those.
+pub fn hold(nth: u8) -> Result<()> {
+    tailbound_transport::daemon::raise_file_limit()?;
+    let listener = TcpListener::bind((Ipv4Addr::new(127, 1, 0, nth + 1), 6000))?;
+    let pair = |_| Ok((TcpStream::connect(listener.local_addr()?)?, listener.accept()?));
+    let _held = (0..HELD / 2).map(pair).collect::<Result<Vec<_>>>()?;
+    println!();
+    loop {
+        thread::park();
+    }
+}
