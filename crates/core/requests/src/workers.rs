@@ -63,3 +63,43 @@ impl Workers {
         (full >= FULL).then(|| span.mul_f64(1.0 + waits))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const START: Duration = Duration::from_secs(1_800_000_000);
+
+    /// In how many of 20 s a pool of `size` workers that take 20 ms seems to be over a target of 70 ms.
+    fn saturated_seconds(size: usize, rate: u32) -> usize {
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut arrivals: Vec<_> =
+            (0..30 * rate).map(|_| START + (30_000 * MS).mul_f64(random.random())).collect();
+        arrivals.sort();
+        let mut spans: Vec<(Duration, Duration)> = Vec::new();
+        for (n, &arrival) in arrivals.iter().enumerate() {
+            let start = arrival.max(n.checked_sub(size).map_or(START, |before| spans[before].1));
+            spans.push((start, start + 20 * MS));
+        }
+        let mut workers = Workers::default();
+        let over = (1..=25).map(|second| {
+            let now = START + 1000 * MS * second;
+            workers.add(spans.drain(..spans.partition_point(|&(_, end)| end + 100 * MS <= now)));
+            workers.likely_tail(now).is_some_and(|tail| tail > 70 * MS)
+        });
+        over.skip(5).filter(|&over| over).count()
+    }
+
+    #[test]
+    fn a_full_pool_of_workers_shows_in_its_spans_and_a_busy_one_does_not() {
+        for (size, rate) in [(1, 40), (2, 85), (32, 1700), (200, 11_000)] {
+            assert_eq!(saturated_seconds(size, rate), 20, "{size}, {rate}");
+        }
+        for (size, rate) in [(1, 10), (2, 35), (32, 1400), (999, 30), (999, 11_000)] {
+            assert_eq!(saturated_seconds(size, rate), 0, "{size}, {rate}");
+        }
+    }
+}

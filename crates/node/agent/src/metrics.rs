@@ -124,6 +124,11 @@ impl Metrics {
         }
         for (name, help, value) in [
             ("spans", "Spans counted towards promises", stats.spans),
+            (
+                "lost_packets",
+                "Packets at timed ports that the ring had no room for",
+                stats.lost_packets,
+            ),
             ("relay_connections", "Connections made to relays", link.attachments),
             ("dropped_deltas", "Sketch deltas given up on", link.dropped),
         ] {

@@ -65,7 +65,6 @@ pub(crate) struct Ask {
     /// The client's clock when it was sent.
     clock: Option<u32>,
     stage: Stage,
-    alerted: Mono,
 }
 
 impl Ask {
@@ -274,7 +273,7 @@ impl Talk<'_> {
     }
 
     /// Ends the requests that have waited long enough, and tells of those that are overdue.
-    pub(super) fn review(&mut self, repeat_alerts: Option<Duration>) {
+    pub(super) fn review(&mut self) {
         let (now, limit) = (self.at, self.port.limit);
         for place in (0..self.asks.queue.len()).rev() {
             let ask = &mut self.asks.queue[place];
@@ -295,11 +294,8 @@ impl Talk<'_> {
             if !ask.is_due() || ending.took <= limit {
                 continue;
             }
-            let again = repeat_alerts.is_some_and(|every| now.since(ask.alerted) >= every);
-            if !ask.record.alerted || again {
-                (ask.record.alerted, ask.alerted) = (true, now);
-                self.port.alert(ending);
-            }
+            ask.record.alerted = true;
+            self.port.alert(ending);
             if ask.stage == Stage::Waiting && waited >= GIVE_UP.max(2 * limit) {
                 if ask.replied.is_some() {
                     self.count(place, now);

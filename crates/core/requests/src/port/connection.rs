@@ -106,8 +106,8 @@ impl Connection {
         !self.asks.is_empty()
     }
 
-    pub fn review(&mut self, now: Mono, repeat_alerts: Option<Duration>, port: &mut Shared) {
-        Talk { asks: &mut self.asks, port, at: now, clock: None }.review(repeat_alerts);
+    pub fn review(&mut self, now: Mono, port: &mut Shared) {
+        Talk { asks: &mut self.asks, port, at: now, clock: None }.review();
     }
 
     /// Whether it can be forgotten. In a `crowded` table, an idle one soon makes way.

@@ -24,9 +24,10 @@ const MAX_CONNECTIONS: usize = 1 << 17;
 /// The most exchanges that wait to be taken, which is seconds of a busy task's.
 const MAX_EXCHANGES: usize = 1 << 19;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
-/// While a task answers nothing, its overdue requests are told of this often. Its clients may be
-/// waiting for their connections, and so send nothing new that could make a window bad.
+/// While a task answers nothing and gets nothing new, so many of its overdue requests are told of
+/// again, this often. Its clients may be waiting for their connections, and windows must still be bad.
 const STUCK: Duration = Duration::from_millis(400);
+const REMINDERS: usize = 4;
 const _: () = assert!(2 * STUCK.as_nanos() < WINDOW.as_nanos());
 
 /// How a request ended.
@@ -111,6 +112,9 @@ pub(crate) struct Shared {
     patterns: Arc<Patterns>,
     traffic: Traffic,
     last_answer: Mono,
+    last_alert: Mono,
+    /// Overdue requests that could be told of again.
+    reminders: Vec<Exchange>,
     has_listened: bool,
     /// Whether the start of each packet has proved too little to follow its protocol by.
     pub wants_whole_packets: bool,
@@ -127,8 +131,12 @@ impl Shared {
     }
 
     fn alert(&mut self, overdue: Exchange) {
-        if overdue.verdict != Verdict::Excluded && self.traffic.overdue.len() < MAX_EXCHANGES {
-            self.traffic.overdue.push(overdue);
+        let (list, most) = match overdue.alerted {
+            false => (&mut self.traffic.overdue, MAX_EXCHANGES),
+            true => (&mut self.reminders, REMINDERS),
+        };
+        if overdue.verdict != Verdict::Excluded && list.len() < most {
+            list.push(overdue);
         }
     }
 }
@@ -154,6 +162,8 @@ impl Ports {
             patterns,
             traffic: Traffic::default(),
             last_answer: Mono(0),
+            last_alert: Mono(0),
+            reminders: Vec::new(),
             has_listened: false,
             wants_whole_packets: false,
             tickets: Tickets::default(),
@@ -206,11 +216,18 @@ impl Ports {
         let silent = now.since(shared.last_answer) >= STUCK.max(shared.limit);
         self.busy.retain(|key| {
             self.connections.get_mut(key).is_some_and(|connection| {
-                connection.review(now, silent.then_some(STUCK), shared);
+                connection.review(now, shared);
                 connection.listed = connection.has_requests();
                 connection.listed
             })
         });
+        let reminders = std::mem::take(&mut shared.reminders);
+        if silent && shared.traffic.overdue.is_empty() && now.since(shared.last_alert) >= STUCK {
+            shared.traffic.overdue = reminders;
+        }
+        if !shared.traffic.overdue.is_empty() {
+            shared.last_alert = now;
+        }
         if now.since(self.swept) >= SWEEP_EVERY {
             let crowded = self.connections.len() > MAX_CONNECTIONS / 4 * 3;
             self.connections.retain(|_, connection| !connection.is_over(now, crowded));

@@ -13,6 +13,7 @@ const BPF_A: u32 = 0x10;
 
 const ETHER_TYPE: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_PROTOCOL) as u32;
 const DIRECTION: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
+const DEVICE: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_IFINDEX) as u32;
 const TCP: u32 = libc::IPPROTO_TCP as u32;
 const FRAGMENT_OFFSET: u32 = 0x1fff;
 const FIN_SYN_RST: u32 = 0b111;
@@ -56,16 +57,19 @@ const IPV6: [sock_filter; 6] = [
 ];
 
 /// Leaves this machine's end of the connection in A. Loopback shows each packet in both directions.
-const LOCAL_PORT: [sock_filter; 8] = [
-    step(BPF_ST, TCP_LENGTH),
-    step(BPF_LD | BPF_ABS, DIRECTION),
-    branch(BPF_JEQ, libc::PACKET_OUTGOING as u32, 0, 2),
-    step(BPF_LD | BPF_H | BPF_IND, 0),
-    step(BPF_JMP | BPF_JA, 3),
-    branch(BPF_JEQ, libc::PACKET_HOST as u32, 1, 0),
-    DROP,
-    step(BPF_LD | BPF_H | BPF_IND, 2),
-];
+fn local_port(stacked: &[u32]) -> Vec<sock_filter> {
+    let mut outgoing = vec![step(BPF_LD | BPF_ABS, DEVICE)];
+    outgoing.extend(stacked.iter().flat_map(|&device| [branch(BPF_JEQ, device, 0, 1), DROP]));
+    outgoing.extend([step(BPF_LD | BPF_H | BPF_IND, 0), step(BPF_JMP | BPF_JA, 3)]);
+    let direction = [
+        step(BPF_ST, TCP_LENGTH),
+        step(BPF_LD | BPF_ABS, DIRECTION),
+        branch(BPF_JEQ, libc::PACKET_OUTGOING as u32, 0, outgoing.len() as u8),
+    ];
+    let incoming =
+        [branch(BPF_JEQ, libc::PACKET_HOST as u32, 1, 0), DROP, step(BPF_LD | BPF_H | BPF_IND, 2)];
+    [&direction[..], &outgoing, &incoming].concat()
+}
 
 /// Passes as many bytes as A says, unless the packet is a bare acknowledgement.
 const PASS: [sock_filter; 13] = [
@@ -84,12 +88,12 @@ const PASS: [sock_filter; 13] = [
     step(BPF_RET | BPF_A, 0),
 ];
 
-pub(super) fn program(ports: &[(u16, u32)]) -> Vec<sock_filter> {
+pub(super) fn program(ports: &[(u16, u32)], stacked: &[u32]) -> Vec<sock_filter> {
     let family = [
         step(BPF_LD | BPF_ABS, ETHER_TYPE),
         branch(BPF_JEQ, libc::ETH_P_IP as u32, 0, IPV4.len() as u8),
     ];
-    let mut program = [&family[..], &IPV4, &IPV6, &LOCAL_PORT].concat();
+    let mut program = [&family[..], &IPV4, &IPV6, &local_port(stacked)].concat();
     for (later, &(port, copied)) in (0..ports.len() as u32).rev().zip(ports) {
         // A branch reaches only 255 steps, so a jump does the rest.
         program.extend([

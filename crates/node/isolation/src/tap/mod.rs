@@ -5,6 +5,7 @@
 //! Nothing at all of other ports' traffic is copied.
 
 mod filter;
+mod stacked;
 
 use std::{
     ffi::c_void,
@@ -55,6 +56,8 @@ pub struct Tap {
     ring: NonNull<c_void>,
     blocks: usize,
     next: usize,
+    /// Outgoing packets are not copied on these, which lie above the link's queue.
+    stacked: Vec<u32>,
 }
 
 // SAFETY: the mapping belongs to this value alone, and is tied to no thread.
@@ -85,7 +88,7 @@ impl Tap {
     /// A tap that watches no port yet, with a ring of this size. Needs `CAP_NET_RAW`. Opening and
     /// closing one wait for every CPU.
     pub fn open(ring_bytes: usize) -> Result<Self> {
-        Self::map_ring(ring_bytes.div_ceil(BLOCK_BYTES))
+        Self::map_ring(ring_bytes.div_ceil(BLOCK_BYTES), stacked::devices()?)
             .and_then(|tap| {
                 // Nothing is received until it is bound, so the filter is in place first.
                 tap.set_filter(&[])?;
@@ -181,7 +184,7 @@ impl Tap {
         counts[1].into()
     }
 
-    fn map_ring(blocks: usize) -> io::Result<Self> {
+    fn map_ring(blocks: usize, stacked: Vec<u32>) -> io::Result<Self> {
         let socket =
             net::socket_with(AddressFamily::PACKET, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
         let version = libc::tpacket_versions::TPACKET_V3 as i32;
@@ -201,11 +204,11 @@ impl Tap {
         let ring =
             unsafe { mm::mmap(ptr::null_mut(), bytes, access, MapFlags::SHARED, &socket, 0) }?;
         let ring = NonNull::new(ring).ok_or(io::ErrorKind::Other)?;
-        Ok(Self { socket: Arc::new(socket), ring, blocks, next: 0 })
+        Ok(Self { socket: Arc::new(socket), ring, blocks, next: 0, stacked })
     }
 
     fn set_filter(&self, ports: &[(u16, u32)]) -> io::Result<()> {
-        let mut program = filter::program(ports);
+        let mut program = filter::program(ports, &self.stacked);
         let len = program.len().try_into().map_err(io::Error::other)?;
         let program = libc::sock_fprog { len, filter: program.as_mut_ptr() };
         set_option(&self.socket, libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, &program)
