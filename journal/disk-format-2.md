@@ -29,7 +29,8 @@ fields, so a retry across the upgrade was refused as "a different request". A jo
 
 ## How it is checked
 
-The archive from 0.1.0 has one server, a snapshot of the empty state and about 70 entries. So the planner of 0.1.0 was also
+The first archive from 0.1.0 has a snapshot of the empty state and about 70 entries. A second has a full snapshot, from a recovery,
+and more entries after it. Each is opened, recovered and restored. The planner of 0.1.0 was also
 run on random requests and faults, and its 6,326 entries were kept with its final states (`crates/core/ledger/tests/format_1.rs`).
 They hold all 20 kinds of change. The frozen machine reaches those states byte for byte, also with a snapshot every 100
 entries, and every field that still exists is equal after the conversion.

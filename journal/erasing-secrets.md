@@ -22,3 +22,5 @@ The cost is a snapshot on each server, and a follower that is behind at that mom
 rests 20 times as long as the work took, 30 s at most, so that a rotation of many secrets shares a few snapshots.
 
 The file system's freed blocks are not overwritten: on flash or a copy-on-write file system, that would promise more than it does.
+
+With three servers on a busy machine and one of them paused, a deleted value left the leader's files in 2.2 s.

@@ -54,7 +54,21 @@ Jobs that 0.1.0 knew keep the id that they had, in a table that never grows.
 It was seen once, and a script did not repeat it. A host reports each status once, until the servers confirm it. If they confirm a
 task's end and die before the next assignment reaches the host, the restored servers list that task as running and the host, which has
 told them, says nothing. The window is a few milliseconds, but the cause is wide open: any status confirmed after the backup was lost,
-such as a restarted replica's new process id. A host now reports everything again in a new epoch.
+such as a restarted replica's new process id. That repeats every time on 0.1.0: back up, kill a replica, restore, and it is
+shown running with a process that does not exist. A host now reports everything again in a new epoch.
+
+## Checks on a shared machine
+
+These show that it works, and are no benchmarks.
+
+| Trial | Result |
+|---|---|
+| The Redis case that lost writes, with its file unchanged | 307 acknowledged, 307 distinct, never two endpoints |
+| Three writers through a restart, another with the agent paused for 25 s, another with the leader killed, and a drain | 20,418 acknowledged, all distinct, on one host throughout |
+| 2,000 replicas with volumes on 200 hollow hosts | `apply` 48 ms, `restart` 64 ms and rolled out in 25 s, `volume list` 34 ms |
+
+A sole replica was out of the endpoints for the whole drain delay of 6 s before it was even asked to stop. With volumes it now skips
+the delay, since routers have nowhere else to go.
 
 ## What the tests found
 

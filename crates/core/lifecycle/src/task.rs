@@ -83,7 +83,9 @@ impl Exiting {
 
     /// A graceful end that first gives routers `drain_delay`, unless none can be sending to it.
     fn stop(now: Mono, process: Process, task: &TaskAssignment, drain_delay: Duration) -> Self {
-        let routed = !task.batch && !drain_delay.is_zero();
+        // Its successor waits for it, and routers have no other to turn to.
+        let is_sole = task.volume.is_some() && (task.index, task.count) == (0, 1);
+        let routed = !task.batch && !is_sole && !drain_delay.is_zero();
         let terminate_at = if routed { now + drain_delay } else { now };
         Self {
             ask_port: routed && task.template.ports.is_empty(),

@@ -13,12 +13,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tailbound_model::Mono;
 use tailbound_wire::{Assignment, Inventory, Notice, NoticeKind, TaskAssignment, VolumeId};
 use tokio::task::JoinHandle;
 
-use crate::tree;
+use crate::{folder::Folder, tree};
 
 const CLUSTER: &str = ".cluster";
 /// An order that still stands after this is carried out, and reported, once more.
@@ -72,6 +72,13 @@ impl Volumes {
             make(path, 0o700)
                 .and_then(|()| std::os::unix::fs::chown(path, user, user))
                 .with_context(|| format!("the host cannot make the volume {name}"))?;
+        }
+        let by_path = user.is_some() && task.template.image.is_none();
+        if let Some(closed) = Folder::at(folder.clone()).closed_parent().filter(|_| by_path) {
+            bail!(
+                "its user cannot reach its volumes, since {} is closed: chmod o+x it",
+                closed.display()
+            );
         }
         self.unreported |= !self.reported.contains(id);
         if !self.is_own(&folder) {

@@ -21,7 +21,8 @@ fn assert_kept(then: &Value, now: &Value, place: &str) {
     }
 }
 
-async fn assert_opens_whole(stored: &Path, from_backup: bool) {
+/// `first` holds the flags of a run that prepares the data folder, if one is needed.
+async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
     let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let [api, peer, feed] = listeners.map(|port| port.local_addr().unwrap().to_string());
     let server = || {
@@ -29,11 +30,11 @@ async fn assert_opens_whole(stored: &Path, from_backup: bool) {
         server.args([
             "server", "--name", "server-1", "--api", &api, "--peer", &peer, "--feed", &feed,
         ]);
-        server.arg("--data-dir").arg(stored.join(if from_backup { "restored" } else { "data" }));
+        server.arg("--data-dir").arg(stored.join(folder));
         server
     };
-    if from_backup {
-        assert!(server().arg("--restore").arg(stored.join("backup")).status().unwrap().success());
+    if !first.is_empty() {
+        assert!(server().args(first).current_dir(stored).status().unwrap().success());
     }
     let _server = tokio::process::Command::from(server()).kill_on_drop(true).spawn().unwrap();
 
@@ -61,7 +62,11 @@ async fn every_stored_folder_and_backup_opens_whole() {
         let stored = tempfile::tempdir().unwrap();
         let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&stored).status();
         assert!(unpacked.unwrap().success());
-        assert_opens_whole(stored.path(), false).await;
-        assert_opens_whole(stored.path(), true).await;
+        let copy =
+            Command::new("cp").args(["-a", "data", "recovered"]).current_dir(&stored).status();
+        assert!(copy.unwrap().success());
+        assert_opens_whole(stored.path(), "data", &[]).await;
+        assert_opens_whole(stored.path(), "recovered", &["--recover"]).await;
+        assert_opens_whole(stored.path(), "restored", &["--restore", "backup"]).await;
     }
 }

@@ -115,8 +115,11 @@ impl Ledger {
         for task in self.tasks_on(id).iter().filter(|task| !task.class.is_committed()) {
             self.abandon(task, "its host went silent");
         }
-        for task in self.tasks_on(id) {
-            self.release_successor(&task);
+        // A successor on the same host is given up on with it.
+        for task in
+            self.tasks_on(id).iter().filter(|task| task.successor.is_some_and(|it| it.host != id))
+        {
+            self.release_successor(task);
         }
         Ok(())
     }
