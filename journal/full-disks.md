@@ -41,5 +41,6 @@ and checks that it has arrived where it came from.
 ## Log floods
 
 The limit of 16 MiB a second was for each task, so 30 floods cost the keeper 0.93 cores at normal priority. All best-effort
-tasks now take turns within one such limit. That would have let an exit be reported before the task's last lines were
+tasks now take turns within one such limit, and the same floods cost 0.12 cores (one run of a debug build on a shared
+machine, so only a functional check). That would have let an exit be reported before the task's last lines were
 copied, so the keeper empties the pipe first.

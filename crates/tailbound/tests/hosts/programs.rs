@@ -81,7 +81,7 @@ async fn what_a_limit_or_a_check_does_to_a_task_is_told() {
         let forks = "(for n in $(seq 40); do sleep 600 & done); exec sleep 600";
         scratch.submit(&cluster, "forks", forks, "max_processes = 20").await;
         reason_with(&cluster, "pipeline", TaskState::Failed, "out of memory").await;
-        reason_with(&cluster, "pool", TaskState::Running, "out of memory: 1 worker").await;
+        reason_with(&cluster, "pool", TaskState::Running, "or more killed at its limit").await;
         reason_with(&cluster, "forks", TaskState::Running, "limit of 20 processes").await;
         assert!(output(&cluster, &["why", "pool"]).1.contains("runs, but out of memory"));
     }
@@ -93,14 +93,14 @@ async fn what_a_limit_or_a_check_does_to_a_task_is_told() {
 #[tokio::test(flavor = "multi_thread")]
 async fn logs_has_every_task_or_fails_and_a_small_port_range_costs_no_retry() {
     let mut config = small_config(1);
-    config.agent_args.extend(["--ports", "15900-15929"].map(Into::into));
+    config.agent_args.extend(["--ports", "9900-9929"].map(Into::into));
     let (mut cluster, scratch) = (common::start(config).await, Scratch::new());
     let fields = "tasks = 70\nmemory = '16MiB'\nports = { second = 0 }";
     scratch.submit(&cluster, "many", "echo port $PORT; sleep 0.3", fields).await;
     assert!(output(&cluster, &["wait", "many"]).0);
     for flags in [&[][..], &["--all"], &["--json"]] {
         let (done, text) = output(&cluster, &[&["logs", "many"], flags].concat());
-        assert!(done && text.matches("port 159").count() == 70, "{flags:?}: {text}");
+        assert!(done && text.matches("port 99").count() == 70, "{flags:?}: {text}");
     }
 
     scratch.submit(&cluster, "one", "echo hello", "tasks = 1").await;

@@ -53,7 +53,7 @@ async fn on_a_full_disk_exits_are_seen_replicas_restart_and_new_work_waits_at_no
     let gate = "until [ -e $S/go ]; do sleep 0.1; done";
     let service = "while :; do echo alive; sleep 0.1; done";
     scratch.submit(&cluster, "service", service, "class = 'reserved'").await;
-    scratch.submit(&cluster, "ending", gate, "tasks = 1").await;
+    scratch.submit(&cluster, "ending", &gate.replace("go", "end"), "tasks = 1").await;
     scratch.submit(&cluster, "writer", &format!("{gate}; echo result > out"), "tasks = 1").await;
     let service = ready_task(&cluster, "service").await;
     for job in ["ending", "writer"] {
@@ -63,9 +63,11 @@ async fn on_a_full_disk_exits_are_seen_replicas_restart_and_new_work_waits_at_no
     disk.fill();
     scratch.touch("go");
     scratch.submit(&cluster, "later", "echo result > out", "tasks = 3").await;
-    task_in(&cluster, "ending", TaskState::Succeeded).await;
     let excused = task_in(&cluster, "writer", TaskState::Stopped).await.reason.unwrap();
     assert!(excused.contains("while the host's disk was full"), "{excused}");
+    disk.fill();
+    scratch.touch("end");
+    task_in(&cluster, "ending", TaskState::Succeeded).await;
     disk.fill();
     kill(service.pid.unwrap()).await;
     let service = task_where(&cluster, "service", |task| task.ready && task.restarts == 1).await;
