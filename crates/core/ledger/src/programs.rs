@@ -36,6 +36,8 @@ pub struct Relative<'a> {
     pub footprint: &'a Footprint,
     /// Whether only numbers differ.
     pub same_words: bool,
+    /// The same for relatives that differ from each other only in numbers.
+    pub outline: u32,
     /// How many numbers one of the two has and the other lacks.
     pub other_numbers: usize,
 }
@@ -69,6 +71,7 @@ impl Programs {
         let relatives = nearest.map(|(likeness, known)| Relative {
             footprint: &known.footprint,
             same_words: likeness.same_words,
+            outline: known.words.outline(),
             other_numbers: words.other_numbers(&known.words),
         });
         relatives.collect()

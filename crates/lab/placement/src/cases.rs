@@ -56,6 +56,13 @@ pub fn cases() -> Vec<Case> {
             ],
             ..like_mixed("delicate")
         },
+        Case {
+            hosts: 12,
+            cores: 2.0,
+            widest: 24.0,
+            programs: IN_ONE_FOLDER.into(),
+            ..like_mixed("two-cores")
+        },
         Case { hosts: 12, cores: 16.0, programs: varied, ..kept_back("large-hosts") },
         Case { services: vec![WEB, API, IMAGES, SEARCH, ORDERS], ..kept_back("hidden-victim") },
         Case {

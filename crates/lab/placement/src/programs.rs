@@ -48,6 +48,14 @@ pub const SORT: Program = Program {
     later: Some(Use { cores: 0.4, streaming: 0.0, disk: 200e6 }),
     ..program("sh|-c|sort -S 200M /data/@ > /out/#", 8.0, [1.0, 0.3, 0.0])
 };
+/// Commands that differ in one word of many.
+pub const IN_ONE_FOLDER: [Program; 5] = [
+    Program { command: "/opt/site/nightly/bin/compile.sh|#", ..COMPILE },
+    Program { command: "/opt/site/nightly/bin/compress.sh|#", ..COMPRESS },
+    Program { command: "/opt/site/nightly/bin/primes.sh|#", ..PRIMES },
+    Program { command: "/opt/site/nightly/bin/matrix.sh|#", ..MATRIX },
+    Program { command: "/opt/site/nightly/bin/load.sh|#", ..LOAD },
+];
 /// Nothing in these three commands says which is which, or that it has run before.
 pub const OPAQUE: [Program; 3] = [
     program("/jobs/@", 6.0, [1.0, 0.0, 0.0]),

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tailbound_ledger::{
-    Footprint, Forecast, Job, Ledger, Lesson, PerResource, Programs, RESOURCES, Tally, Words,
+    Footprint, Forecast, Job, Ledger, Lesson, PerResource, Programs, RESOURCES, Relative, Tally,
+    Words,
 };
 use tailbound_model::Resource;
 
@@ -23,7 +24,7 @@ const PRESSING_RATES: (f32, f32) = (4e6, 20e6);
 const BUSY_RATE: f32 = 40e6;
 /// What one relative weighs, if only numbers differ and if words do. The assumption weighs 1.
 const SAME_WORDS: f32 = 4.0;
-const OTHER_WORDS: f32 = 1.0;
+const OTHER_WORDS: f32 = 0.3;
 /// Relatives that agree outweigh up to this many seconds of the job's own measurements, since they
 /// have seen its later phases.
 const KIN_SECONDS: f32 = 30.0;
@@ -120,38 +121,50 @@ fn agreement<'a>(forecasts: impl Iterator<Item = &'a Forecast> + Clone) -> f32 {
 
 /// The commands that are most like a job's, each with its weight.
 struct Kin<'a> {
-    relatives: Vec<(f32, &'a Footprint)>,
+    relatives: Vec<Weighed<'a>>,
     /// What the counters say of those that were measured.
     forecasts: Vec<(f32, Forecast)>,
     /// Relatives that disagree are several programs, and say little about this one.
     agreement: f32,
 }
 
+struct Weighed<'a> {
+    footprint: &'a Footprint,
+    /// What its use weighs, and the part of its harm that counts.
+    weight: f32,
+    part: f32,
+}
+
 impl<'a> Kin<'a> {
     fn of(ledger: &'a Ledger, words: &Words) -> Self {
         let relatives = ledger.programs().relatives(words);
         let fewest = relatives.iter().map(|it| it.other_numbers).min().unwrap_or(0);
-        let weighed = relatives.into_iter().map(|it| {
+        let runs = |of: &Relative| relatives.iter().filter(|it| it.outline == of.outline).count();
+        let weighed = relatives.iter().map(|it| {
+            // Many runs of one other program say no more about this one than a single run does.
+            let part = if it.same_words { 1.0 } else { 1.0 / runs(it) as f32 };
             let by_words = if it.same_words { SAME_WORDS } else { OTHER_WORDS };
-            (by_words / (1 + it.other_numbers - fewest).pow(2) as f32, it.footprint)
+            let weight = part * by_words / (1 + it.other_numbers - fewest).pow(2) as f32;
+            Weighed { weight, part, footprint: it.footprint }
         });
         let relatives: Vec<_> = weighed.collect();
-        let watched = relatives.iter().filter(|(_, footprint)| footprint.watched > 0.0);
-        let forecasts: Vec<_> = watched.map(|(weight, it)| (*weight, measured(it))).collect();
+        let watched = relatives.iter().filter(|it| it.footprint.watched > 0.0);
+        let forecasts: Vec<_> = watched.map(|it| (it.weight, measured(it.footprint))).collect();
         Self { agreement: agreement(forecasts.iter().map(|it| &it.1)), relatives, forecasts }
     }
 
     /// `own` harm through `resource`, with `share` of what each relative has shown.
     fn harm(&self, resource: Resource, own: Tally, share: f32) -> Tally {
-        self.relatives.iter().fold(own, |sum, (_, footprint)| {
+        self.relatives.iter().fold(own, |sum, Weighed { footprint, part, .. }| {
             let Tally { met, harmed } = footprint.harm[resource];
-            let share = share * self.agreement * (TALLY_SECONDS / met).min(1.0);
+            let share = share * part * self.agreement * (TALLY_SECONDS / met).min(1.0);
             Tally { met: sum.met + share * met, harmed: sum.harmed + share * harmed }
         })
     }
 
     fn seconds(&self) -> Option<f32> {
-        let lengths = self.relatives.iter().filter_map(|(weight, it)| Some((weight, it.seconds?)));
+        let lengths =
+            self.relatives.iter().filter_map(|it| Some((it.weight, it.footprint.seconds?)));
         let (total, sum) =
             lengths.fold((0.0, 0.0), |(total, sum), (w, it)| (total + w, sum + w * it));
         (total > 0.0).then(|| sum / total)
@@ -176,14 +189,15 @@ fn foresee(ledger: &Ledger, job: &Job) -> Forecast {
     let words = Words::of(&job.spec().template);
     let own = ledger.programs().get(&words).copied().unwrap_or_default();
     let kin = Kin::of(ledger, &words);
-    let weight: f32 = kin.forecasts.iter().map(|it| it.0).sum();
-    let kin_seconds = 0.5 + KIN_SECONDS * kin.agreement * weight / (weight + SAME_WORDS);
+    let weight: f32 = kin.relatives.iter().map(|it| it.weight).sum();
+    let trust = weight / (weight + 1.0);
+    let kin_seconds = 0.5 + KIN_SECONDS * kin.agreement * trust * trust;
     let by_kin = mean(&[&kin.forecasts[..], &[(1.0, declared(job))]].concat());
     let own_use = measured(&own);
     let counted = mean(&[(kin_seconds, by_kin), (own.watched, own_use)]);
     let presses = PerResource::new(|resource| {
         let (harm, counted) =
-            (kin.harm(resource, own.harm[resource], 1.0), counted.presses[resource]);
+            (kin.harm(resource, own.harm[resource], trust), counted.presses[resource]);
         match resource {
             Resource::Cpu => counted,
             Resource::Cache => chance(harm, counted),

@@ -26,7 +26,11 @@ pub(super) fn chance(tally: Tally, assumed: f32) -> f32 {
 /// The chance that `service` is hurt by a job that presses on each resource. `resident` is one of
 /// its replicas, if any is measured.
 pub(super) fn exposure(service: &Job, resident: Option<&Resident>) -> PerResource<f32> {
-    let Some(promise) = &service.spec().template.promise else { return PerResource::default() };
+    let keeps_data = !service.spec().template.volumes.is_empty();
+    // No host can show harm to a task that has no promise, yet promises may wait for its writes.
+    let Some(promise) = &service.spec().template.promise else {
+        return PerResource::new(|it| if it == Resource::Disk && keeps_data { SYNCS } else { 0.0 });
+    };
     let tail = match resident.map(|resident| resident.tail) {
         Some(Tail::Measured { recent, .. }) => recent,
         _ if promise.targets.iter().any(|it| it.latency.as_secs_f32() <= TIGHT_TARGET) => 1.0,
@@ -36,9 +40,7 @@ pub(super) fn exposure(service: &Job, resident: Option<&Resident>) -> PerResourc
     PerResource::new(|resource| {
         let assumed = match resource {
             Resource::Disk if resident.is_some_and(|it| it.waits_for_disk) => SYNCS,
-            Resource::Disk if resident.is_none() && !service.spec().template.volumes.is_empty() => {
-                0.5
-            }
+            Resource::Disk if resident.is_none() && keeps_data => 0.5,
             Resource::Cache => (0.5 * (tail - roomy) / (tight - roomy)).clamp(NO_SIGN, 0.5),
             Resource::Disk | Resource::Network => NO_SIGN,
             // Every job presses on it, and idle priority answers that.
@@ -48,9 +50,21 @@ pub(super) fn exposure(service: &Job, resident: Option<&Resident>) -> PerResourc
     })
 }
 
-/// What the host holds against the job, if it is more likely true than not.
+/// What the host holds against the job, if it is more likely true than not. A cap on all batch work
+/// together blames a job only for a device, which few of them use.
 pub(super) fn restraint(used: &BatchUse) -> Option<Restraint> {
-    used.restraint.filter(|it| it.ground != Ground::Experiment && it.confidence >= 0.5)
+    let blames = |it: &Restraint| match it.ground {
+        Ground::OwnUse | Ground::SharedLock => true,
+        Ground::TotalUse => !caps_all_cpu(it),
+        Ground::Experiment => false,
+    };
+    used.restraint.filter(|it| blames(it) && it.confidence >= 0.5)
+}
+
+/// Whether it is a job's part of a cap on the CPU of all batch work together.
+pub(super) fn caps_all_cpu(restraint: &Restraint) -> bool {
+    restraint.ground == Ground::TotalUse
+        && matches!(restraint.resource, Resource::Cpu | Resource::Cache)
 }
 
 /// The chance that a task hurts one of the services that have this `exposure`.

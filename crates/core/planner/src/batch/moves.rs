@@ -174,7 +174,10 @@ fn blame(host: &Host, job: &Job, used: &BatchUse) -> Option<(JobId, Resource)> {
     let shown = || {
         host.tasks.values().find_map(|task| Some((task.job, job.harms.get(&task.job)?.resource)))
     };
-    restraint(used).map(|it| (it.victim, it.resource)).or_else(shown)
+    match used.restraint {
+        Some(_) => restraint(used).map(|it| (it.victim, it.resource)),
+        None => shown(),
+    }
 }
 
 impl<'a> Slow<'a> {

@@ -11,7 +11,7 @@ use tailbound_wire::{BatchUse, Throttle};
 
 use super::{
     forecast::{expected, occupied},
-    harm::risk,
+    harm::{caps_all_cpu, risk},
 };
 use crate::{Survey, measured::HostView};
 
@@ -127,6 +127,12 @@ impl<'a> Room<'a> {
         let covered = |task: &Task| {
             task.assigned_index <= digest.reflects.index && survey.since(task.assigned) >= RAMP_UP
         };
+        let capped = digest.batch.iter().any(|it| it.restraint.as_ref().is_some_and(caps_all_cpu));
+        if capped {
+            // What the host keeps idle for its services' sake is as good as taken.
+            self.foreign =
+                self.foreign.max(self.capacity - self.committed - cores(digest.best_effort_cpu));
+        }
         let (mut last, mut any_unlisted) = (None::<(JobId, Need)>, false);
         for task in self.host.tasks.values() {
             if task.class.is_committed() {
@@ -148,7 +154,9 @@ impl<'a> Room<'a> {
                     .filter(|(job, _)| *job == task.job)
                     .or_else(|| survey.ledger.job(task.job).map(|job| (job.id, Need::of(job))));
                 // A cut may be lifted at any moment, so it frees no more than half.
-                last.inspect(|(_, need)| self.add(need, allowed.max(0.5)));
+                last.inspect(|(_, need)| {
+                    self.add(need, if capped { 1.0 } else { allowed.max(0.5) })
+                });
             }
         }
         if any_unlisted {
