@@ -24,6 +24,9 @@ const OVERDUE: f32 = 10.0;
 /// has tasks running, and for one that has none, or is more urgent than those that run.
 const EVEN: f32 = 1.0;
 const STARVED: f32 = 2.0;
+/// The same for tasks this brief, which lose more by waiting for longer ones than those do by sharing.
+const BRIEF: f32 = 1.25;
+const BRIEF_SECONDS: f32 = 3.0;
 /// A job that is short of memory this long keeps others of its priority from one host.
 const CLAIM_AFTER: Duration = Duration::from_secs(30);
 /// A claim is made anew at each review of its job, and lapses after this long without one.
@@ -96,6 +99,9 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
         if job.live.is_empty() && round.given(job) == 0 {
             placed += round.place(job, &need, (&safe, 1), |room| room.shares(&need, STARVED));
         }
+    }
+    if need.forecast.seconds.is_some_and(|seconds| seconds < BRIEF_SECONDS) {
+        placed += round.place(job, &need, (&safe, count - placed), |room| room.shares(&need, BRIEF));
     }
     // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.
     placed += round.place(job, &need, (&safe, count - placed), |room: &Room| room.takes(&need));
