@@ -54,8 +54,6 @@ pub struct Job {
     pub scheduled: UnixMillis,
     /// The services that it was shown to hurt.
     pub harms: BTreeMap<JobId, KnownHarm>,
-    /// The resources through which it was shown to be hurt.
-    pub sensitive_to: Vec<Resource>,
     /// The latest version whose measurements have supported its promise. A job that has one never
     /// gives its room to another.
     pub vouched: Option<u32>,

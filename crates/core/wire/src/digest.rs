@@ -26,6 +26,8 @@ pub struct Digest {
     pub other_cpu: Millicores,
     /// Memory used by all tasks.
     pub memory_used: Memory,
+    /// The bytes a second that reserved tasks have steadily read from and written to the disk.
+    pub reserved_disk: u64,
     /// The bytes a second that its link can send, if the agent shapes it.
     pub link_rate: Option<u64>,
     /// How far best-effort work is held back.
@@ -55,6 +57,7 @@ impl Digest {
             best_effort_cpu: Millicores(0),
             other_cpu: Millicores(0),
             memory_used: Memory(0),
+            reserved_disk: 0,
             link_rate: None,
             throttle: Throttle::None,
             residents: Vec::new(),

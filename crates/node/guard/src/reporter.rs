@@ -158,6 +158,7 @@ impl Reporter {
             best_effort_cpu,
             other_cpu: all - idle - committed_cpu - best_effort_cpu,
             memory_used: sensors.memory_used(),
+            reserved_disk: sensors.reserved_disk as u64,
             link_rate: self.isolation.link_rate(),
             throttle: controller.throttle(),
             residents,

@@ -36,6 +36,10 @@ const COMPUTING: f64 = 0.05;
 /// Behind a queue this long, it is worth finding every reply that waits in it.
 const NOTABLE_LINK_WAIT: Duration = Duration::from_micros(500);
 
+/// Reserved tasks' disk use is a mean over about this long, of at most this rate, so that one burst fades soon.
+const RESERVED_DISK_MEAN: Duration = Duration::from_secs(15);
+const RESERVED_DISK_MOST: f64 = 1e6;
+
 /// A pattern is reported as matching nothing once its task has served requests for this many seconds.
 const UNMATCHED_AFTER: u32 = 10;
 
@@ -90,6 +94,8 @@ pub(crate) struct Sensors {
     relisted: Mono,
     /// Whom the committed tasks call, if that has been found anew since it was last taken.
     pub calls: Vec<Calls>,
+    /// The bytes a second that committed tasks with no promise move to and from the disk.
+    pub reserved_disk: f64,
 }
 
 impl Sensors {
@@ -104,6 +110,7 @@ impl Sensors {
             retired: Vec::new(),
             relisted: Mono(0),
             calls: Vec::new(),
+            reserved_disk: 0.0,
         })
     }
 
@@ -187,6 +194,7 @@ impl Sensors {
             seen(key, &records, false);
             reading.services.entry(key.0).or_default().pieces.extend(records.verdicts);
         }
+        let mut reserved_disk = 0.0;
         for (&id, task) in &mut self.tasks {
             let Some(service) = &mut task.service else {
                 task.spans.take(|_| Records::default());
@@ -198,6 +206,7 @@ impl Sensors {
                 traffic.as_ref().map(|it| it.sent),
             );
             let mut read = service.read(&task.group, queues, sent, elapsed);
+            reserved_disk += if service.targets.is_empty() { read.used.disk } else { 0.0 };
             let records = service.settle(clocks, traffic, &task.spans);
             seen((id, task.group.key().job), &records, service.is_busy());
             task.served.1 |= !records.verdicts.is_empty();
@@ -205,6 +214,8 @@ impl Sensors {
             read.pieces.extend(records.verdicts);
             reading.services.insert(id, read);
         }
+        let weight = elapsed.div_duration_f64(RESERVED_DISK_MEAN).min(1.0);
+        self.reserved_disk += weight * (reserved_disk.min(RESERVED_DISK_MOST) - self.reserved_disk);
         for (&id, job) in &mut self.jobs {
             let sent = job.meter.sent(&job.group).unwrap_or_else(|| {
                 let own = census.as_mut().and_then(|census| census.jobs.as_mut()?.remove(&id));

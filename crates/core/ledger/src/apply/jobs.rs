@@ -125,7 +125,6 @@ impl Ledger {
             run: Arc::default(),
             scheduled: self.stamp.wall,
             harms: BTreeMap::new(),
-            sensitive_to: Vec::new(),
             vouched: None,
             exposure: None,
             forecast: None,

@@ -147,9 +147,5 @@ impl Ledger {
         {
             harms.remove(&oldest);
         }
-        let sensitive_to = &mut self.job_mut(harm.victim).sensitive_to;
-        if !sensitive_to.contains(&harm.resource) {
-            sensitive_to.push(harm.resource);
-        }
     }
 }

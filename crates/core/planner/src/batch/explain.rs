@@ -1,10 +1,13 @@
-//! Says why a best-effort job's tasks are still queued.
+//! Says why a best-effort job's tasks are still queued, and what they are expected to do.
 
 use rand::{SeedableRng, rngs::SmallRng};
 use tailbound_ledger::{Host, Job};
-use tailbound_model::counted;
+use tailbound_model::{Resource, counted};
 
-use super::room::{Need, Room};
+use super::{
+    dispatch::AS_SAFE,
+    room::{Need, Room},
+};
 use crate::{Survey, placement::eligible_hosts};
 
 impl<'a> Survey<'a> {
@@ -40,6 +43,22 @@ impl<'a> Survey<'a> {
         ))
     }
 
+    /// What a best-effort job is placed by, if anything is known of its program.
+    pub fn explain_forecast(&self, job: &Job) -> Option<String> {
+        let forecast = job.forecast.as_deref().filter(|_| !job.class().is_committed())?;
+        let length = forecast.seconds.map(|seconds| format!(" for about {seconds:.0} s"));
+        let pressed = [Resource::Cache, Resource::Disk, Resource::Network].into_iter();
+        let pressed = pressed.filter(|it| forecast.presses[*it] >= 0.5).map(|it| {
+            format!("; it presses on the {it} ({:.0}% likely), and is kept from services that need that", forecast.presses[it] * 100.0)
+        });
+        Some(format!(
+            "going by its program's runs, a task wants {:.1} cores{}{}",
+            forecast.cores,
+            length.unwrap_or_default(),
+            pressed.collect::<String>()
+        ))
+    }
+
     /// What the hosts that could otherwise run the job are short of, if there are any.
     fn want_of_room(&self, job: &Job, hosts: &[&'a Host]) -> Option<String> {
         let (size, need) = (job.size(), Need::of(job));
@@ -53,12 +72,16 @@ impl<'a> Survey<'a> {
         }
         let rooms: Vec<_> = hosts.iter().map(|host| Room::measure(self, host)).collect();
         let short = rooms.iter().filter(|room| size.memory > room.memory).count();
-        let open = rooms.iter().filter(|room| room.takes(&need)).count();
+        let safest = rooms.iter().map(|room| room.safety(&need)).fold(0.0, f32::max);
+        let open = rooms.iter().filter(|room| room.takes(&need));
+        let exposed = open.clone().filter(|room| room.safety(&need) < safest - AS_SAFE).count();
+        let open = open.count();
         let turns = counted(self.ledger.waiting().len(), "waiting job");
         let groups = [
             (short, "short of memory".to_owned()),
-            (rooms.len() - short - open, "short of idle CPU".to_owned()),
-            (open, format!("with room, shared in turn by {turns}")),
+            (rooms.len() - short - open, "short of idle CPU, disk or link".to_owned()),
+            (exposed, "with room, but with a service that it may hurt".to_owned()),
+            (open - exposed, format!("with room, shared in turn by {turns}")),
         ];
         let groups = groups.into_iter().filter(|(hosts, _)| *hosts > 0);
         let groups: Vec<_> =

@@ -12,6 +12,8 @@ const ASSUMED_SECONDS: f32 = 4.0;
 const NO_SIGN: f32 = 0.05;
 /// The same for the disk, if most of its requests wait for it.
 const SYNCS: f32 = 0.95;
+/// Reserved tasks that move this many bytes a second are taken to be a database: a page ten times a second.
+const STEADY_DISK: u64 = 50_000;
 /// A job that streams through memory about doubles a handler's time. So the cache starts to matter
 /// with the tail at the first share of its target, and matters as often as not at the second.
 const TAIL_SHARES: (f32, f32) = (0.25, 0.75);
@@ -77,6 +79,9 @@ impl Survey<'_> {
     pub(crate) fn exposure_of(&self, host: &Host) -> PerResource<f32> {
         let residents = self.digest(host).map_or(&[][..], |digest| &digest.residents);
         let mut most = PerResource::<f32>::default();
+        if self.digest(host).is_some_and(|digest| digest.reserved_disk >= STEADY_DISK) {
+            most[Resource::Disk] = SYNCS;
+        }
         for task in host.tasks.values().filter(|task| task.class.is_committed()) {
             let Some(service) = self.ledger.job(task.job) else { continue };
             let own = exposure(service, residents.iter().find(|it| it.task == task.id));

@@ -101,7 +101,8 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
         }
     }
     if need.forecast.seconds.is_some_and(|seconds| seconds < BRIEF_SECONDS) {
-        placed += round.place(job, &need, (&safe, count - placed), |room| room.shares(&need, BRIEF));
+        placed +=
+            round.place(job, &need, (&safe, count - placed), |room| room.shares(&need, BRIEF));
     }
     // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.
     placed += round.place(job, &need, (&safe, count - placed), |room: &Room| room.takes(&need));

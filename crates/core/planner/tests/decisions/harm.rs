@@ -50,6 +50,18 @@ fn an_unknown_program_meets_a_tolerant_host_first() {
 }
 
 #[test]
+fn an_unknown_program_stays_away_from_a_database_that_has_no_promise() {
+    let mut world = World::new(2, 4.0);
+    world.programs.extend([("web", Program { cores: 1.5, ..HEALTHY }), ("hog", HOG)]);
+    world.accept("db x; class = 'reserved'; volumes = ['data']; require.host = 'h1'");
+    world.accept("web web; promise; cpu = 2; require.host = 'h2'");
+    world.run(5);
+    world.accept("new hog; tasks = 1");
+    world.run(1);
+    assert_eq!(world.ready("new"), ["h2"]);
+}
+
+#[test]
 fn a_young_culprit_moves_and_no_bystander_is_killed() {
     let mut world = store_and_web();
     start_beside_store(&mut world, "writer hog; tasks = 1");
@@ -107,6 +119,9 @@ fn a_lesson_passes_to_the_same_program_under_a_new_name_and_not_to_another() {
     world.accept(&job("sunday", "primes", 2));
     world.run(1);
     assert_eq!((world.ready("friday"), world.ready("sunday")), (vec![], vec!["h1".into()]));
+    let (survey, job) = (world.survey(), world.job("friday"));
+    let why = format!("{:?}", (survey.explain_queue(job), survey.explain_forecast(job)));
+    assert!(why.contains("a service that it may hurt") && why.contains("on the cache"), "{why}");
     world.run(5);
     assert_eq!(world.ready("friday"), ["h2"]);
 }
