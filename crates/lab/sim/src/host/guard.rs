@@ -172,6 +172,7 @@ impl Guard {
             best_effort_cpu,
             other_cpu: Millicores(0),
             memory_used: Memory(0),
+            reserved_disk: 0,
             link_rate: None,
             throttle: self.controller.throttle(),
             residents: self.controller.residents(),
