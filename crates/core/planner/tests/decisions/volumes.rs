@@ -75,6 +75,25 @@ fn a_bad_version_takes_down_one_replica_and_is_undone_on_the_same_volumes() {
 }
 
 #[test]
+fn a_load_test_takes_down_only_the_replica_that_it_drives() {
+    let mut world = World::new(4, 4.0);
+    world.programs.insert("db", Program { tested: Some((0.000_5, 2000.0)), ..IDLE });
+    let db = |program| {
+        format!(
+            "db {program}; volumes = ['data']; replicas = 3; promise; load_test = {{ http = '/' }}"
+        )
+    };
+    world.accept(&db("v1"));
+    world.run(10);
+    world.accept(&db("v2"));
+    world.run_checking(30, |world| {
+        assert_single(world, "db");
+        assert!(world.ready("db").len() >= 2);
+    });
+    assert!(world.tasks("db").iter().all(|task| task.revision == 2));
+}
+
+#[test]
 fn a_rollback_does_not_wait_for_a_silent_home() {
     let (mut world, _) = with_db(&format!("{DB}; replicas = 3"));
     world.accept("db v2; volumes = ['data']; replicas = 3");
