@@ -37,9 +37,10 @@ impl Database {
         let mut spec = tailbound_jobfile::parse(fs::read(path).unwrap()).unwrap();
         spec.name = format!("{example}{}", image.map_or("", |_| "-image")).parse().unwrap();
         spec.cpu.0 = 100;
-        // Below the ports of outgoing connections, and of tasks.
+        // Above the ports of local clusters, and below those of tasks.
         let is_free = |port: &u16| std::net::TcpListener::bind(("0.0.0.0", *port)).is_ok();
-        let first = 10_000 + 1000 * (example.len() as u16 + u16::from(image.is_some()));
+        let first =
+            16_000 + 2000 * u16::from(example == "redis") + 1000 * u16::from(image.is_some());
         let port = (first + (std::process::id() % 900) as u16..).find(is_free).unwrap();
         let template = Arc::make_mut(&mut spec.template);
         template.image = image.map(|image| image.0.clone());
