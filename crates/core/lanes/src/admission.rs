@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -25,6 +26,8 @@ pub struct Write<Client> {
     pub if_version: Option<u32>,
     /// Makes a repeat get the first outcome.
     pub key: Option<RequestKey>,
+    /// The name of the token that it came with.
+    pub by: Option<Arc<str>>,
     /// Who gets the answer.
     pub client: Client,
     prepared: Option<Box<Prepared>>,
@@ -38,7 +41,7 @@ impl<Client> Write<Client> {
         key: Option<RequestKey>,
         client: Client,
     ) -> Self {
-        Self { request, if_version, key, client, prepared: None }
+        Self { request, if_version, key, by: None, client, prepared: None }
     }
 
     /// Chooses its hosts now, on any thread, which leaves its turn in the lane little to do.
@@ -118,9 +121,10 @@ impl<Client> AdmissionLane<Client> {
     ) -> Command {
         let survey = Survey { ledger, fleet: &outlook.fleet(), now: outlook.now() };
         let adopted = write.prepared.take().and_then(|prepared| prepared.adopt(survey));
-        adopted.unwrap_or_else(|| {
+        let command = adopted.unwrap_or_else(|| {
             self.planner.admit(survey, &write.request, write.if_version, write.key)
-        })
+        });
+        Command { by: write.by.clone(), ..command }
     }
 
     fn tend(

@@ -86,6 +86,21 @@ pub enum AccessChange {
     RemoveSecret(String),
 }
 
+impl AccessChange {
+    /// What it does, without anything secret.
+    pub(crate) fn told(&self) -> String {
+        match self {
+            Self::SetAuthority(_) => "the certificate authority was set".into(),
+            Self::AddToken(_, token) => format!("the token {} was made", token.name),
+            Self::RevokeToken(name) => format!("the token {name} was revoked"),
+            Self::Enrol { node, .. } => format!("{node} enrolled"),
+            Self::RevokeNode(node) => format!("{node} was revoked"),
+            Self::SetSecret(name, _) => format!("the secret {name} was set"),
+            Self::RemoveSecret(name) => format!("the secret {name} was removed"),
+        }
+    }
+}
+
 impl Access {
     /// What is held against a host's name.
     pub fn revocation(&self, host: &HostName) -> Option<Revocation> {

@@ -26,13 +26,15 @@ pub struct Entry {
 pub struct Command {
     /// Makes a repeat return the first outcome.
     pub key: Option<RequestKey>,
+    /// The name of the API token that asked for it.
+    pub by: Option<Arc<str>>,
     /// Applied in order.
     pub changes: Vec<Change>,
 }
 
 impl From<Change> for Command {
     fn from(change: Change) -> Self {
-        Self { key: None, changes: vec![change] }
+        Self { key: None, by: None, changes: vec![change] }
     }
 }
 

@@ -103,6 +103,6 @@ impl Transaction {
 
     /// The finished command.
     pub fn finish(self, key: Option<RequestKey>) -> Command {
-        Command { key, changes: self.changes }
+        Command { key, by: None, changes: self.changes }
     }
 }

@@ -67,7 +67,8 @@ impl Cluster {
         let template = Arc::new(Template::new(vec!["sleep".into(), "1.25".into()]));
         let declaration = self.declaration(&format!("batch-{number}"), &template, batch(tasks));
         let key = Some(RequestKey { id: number.into(), fingerprint: number });
-        let receipt = self.accept(Command { key, changes: vec![Change::Declare(declaration)] });
+        let receipt =
+            self.accept(Command { key, by: None, changes: vec![Change::Declare(declaration)] });
         let hosts = vec![HOST; tasks as usize];
         self.accept(Change::Dispatch { job: receipt.job.unwrap(), hosts });
 
@@ -139,11 +140,11 @@ fn past_the_most_records_the_oldest_make_way() {
     for name in &names {
         let declare = Change::Declare(cluster.declaration(name, &template, batch(1)));
         let changes = vec![declare, Change::StopJob(cluster.ledger.next_job_id())];
-        cluster.accept(Command { key: None, changes });
+        cluster.accept(Command { key: None, by: None, changes });
         cluster.second += 1;
     }
     cluster.second += RETAINED_SECONDS;
-    cluster.accept(Command { key: None, changes: Vec::new() });
+    cluster.accept(Command { key: None, by: None, changes: Vec::new() });
     let kept = names.iter().map(|name| cluster.ledger.has_only_record(name));
     assert!(kept.eq((0..names.len()).map(|number| number >= 1000)));
 }

@@ -91,7 +91,7 @@ impl Planner {
             }
             (job, refusal) => vec![Change::Refuse { job, refusal }],
         };
-        Command { key, changes: planned.unwrap_or_else(refuse) }
+        Command { key, by: None, changes: planned.unwrap_or_else(refuse) }
     }
 
     fn plan(

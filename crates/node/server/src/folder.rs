@@ -101,7 +101,7 @@ impl Folder {
             AccessChange::SetAuthority(Secret::new(authority.to_pem())),
             AccessChange::AddToken(credentials::hash(text.trim()), token),
         ];
-        let command = Command { key: None, changes: changes.map(Change::Access).into() };
+        let command = Command { key: None, by: None, changes: changes.map(Change::Access).into() };
         let stamp = Stamp { wall: clock::wall(), ..Stamp::default() };
         let entry = Entry { stamp, commands: vec![command] };
         // A repeat is refused by the ledger, so an unknown outcome is simply tried again.

@@ -25,7 +25,8 @@ impl TaskCounts {
 
 impl Ledger {
     pub(super) fn record(&mut self, event: Event) {
-        self.events.push(Event { index: self.version.index, time: self.stamp.wall, ..event });
+        let by = self.events.by.clone();
+        self.events.push(Event { index: self.version.index, time: self.stamp.wall, by, ..event });
     }
 
     pub(super) fn task_event(&self, kind: EventKind, task: &Task) -> Event {

@@ -63,6 +63,7 @@ impl Ledger {
         if let Some(outcome) = command.key.and_then(|key| self.recall(key)) {
             return outcome;
         }
+        self.events.by.clone_from(&command.by);
         let result = match command.changes.as_slice() {
             [Change::Register(_) | Change::Report(_) | Change::Dispatch { .. }] => {
                 self.apply_changes(&command.changes)
@@ -77,6 +78,7 @@ impl Ledger {
                 copy.apply_changes(changes).inspect(|_| *self = copy)
             }
         };
+        self.events.by = None;
         let outcome = result.map_or_else(Outcome::from, Outcome::Accepted);
         if let Some(key) = command.key
             && !matches!(outcome, Outcome::Conflict(_))
@@ -166,7 +168,10 @@ impl Ledger {
             Change::Forget(host) => self.forget(*host)?,
             Change::Revive(job) => self.revive(job.as_str())?,
             Change::Volumes(job, order) => self.order_volumes(job, order)?,
-            Change::Access(change) => self.change_access(change)?,
+            Change::Access(change) => {
+                self.change_access(change)?;
+                self.record(crate::Event::new(crate::EventKind::Access).because(&*change.told()));
+            }
             Change::RefuseRoom { no_room, unseen, .. } if self.has_freed(no_room.size, *unseen) => {
                 return Err(Conflict::Premise.into());
             }

@@ -98,6 +98,9 @@ pub(crate) struct EventLog {
     blocks: Vector<Block>,
     /// Those that do not fill a block yet.
     newest: Vector<Arc<Event>>,
+    /// The token behind the command that is being applied.
+    #[serde(skip)]
+    pub(crate) by: Option<Arc<str>>,
 }
 
 impl EventLog {

@@ -35,6 +35,8 @@ pub struct Event<Job = JobName, Host = HostName, Text = Arc<str>> {
     pub amount: Option<Resources>,
     /// Why, with the measurements behind it.
     pub reason: Option<Text>,
+    /// The name of the API token whose request caused it.
+    pub by: Option<Text>,
 }
 
 /// An [`Event`] that borrows its text, so that many can be looked through cheaply.
@@ -124,6 +126,8 @@ kinds! {
     Shaping = "shaping",
     /// A host has load-tested a replica.
     LoadTested = "load_tested",
+    /// A token, a secret or a node's admission changed.
+    Access = "access",
 }
 
 impl Event {
@@ -138,6 +142,7 @@ impl Event {
             host: None,
             amount: None,
             reason: None,
+            by: None,
         }
     }
 
@@ -155,6 +160,7 @@ impl Event {
             host,
             amount,
             reason: self.reason.as_deref(),
+            by: self.by.as_deref(),
         }
     }
 

@@ -59,10 +59,12 @@ impl Replica {
         request: Request,
         if_version: Option<u32>,
         key: Option<RequestKey>,
+        by: Option<&str>,
         deadline: Instant,
     ) -> ApiResult<Receipt> {
         let (reply, outcome) = oneshot::channel();
         let mut write = Write::new(request, if_version, key, Client(reply));
+        write.by = by.map(Arc::from);
         let turn = timeout_at(deadline, self.prepare(&mut write)).await;
         let _turn =
             turn.map_err(|_| ApiError::no_quorum("the leader is planning other deploys"))?;

@@ -116,7 +116,7 @@ pub async fn join(
         for name in names_to_enrol(&ledger, &claim)? {
             let node = unused_name(&replica, &Peer { role: claim.role, name: name.clone() })?;
             let enrol = AccessChange::Enrol { node, key: claim.key_id.clone() };
-            replica.submit(Request::Access(enrol), None, None, deadline).await?;
+            replica.submit(Request::Access(enrol), None, None, None, deadline).await?;
         }
     }
     let issue = move || {

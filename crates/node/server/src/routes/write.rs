@@ -56,8 +56,16 @@ impl Write {
             RequestKey { id, fingerprint: u64::from_be_bytes(prefix(hash)) }
         });
         drop(self.cleared.ledger);
-        let receipt =
-            self.replica.submit(request, self.if_version, key, self.cleared.deadline).await?;
+        let receipt = self
+            .replica
+            .submit(
+                request,
+                self.if_version,
+                key,
+                Some(&self.cleared.caller),
+                self.cleared.deadline,
+            )
+            .await?;
         tracing::info!(target: "audit", token = self.cleared.caller, index = receipt.index, "{}", self.line);
         Ok(receipt)
     }
