@@ -4,7 +4,16 @@ use std::{collections::BTreeMap, env::consts::ARCH, fs::File, os::unix::fs::File
 
 use anyhow::{Result, ensure};
 
-use super::scratch;
+use super::execute;
+
+/// Tasks read their host's clock too, and each has a `/dev/shm` of its own.
+const FOLDER: &str = "/run/tailbound-clocks";
+
+/// Gives the run a private folder for the clocks.
+pub fn mount() -> Result<()> {
+    std::fs::create_dir_all(FOLDER)?;
+    execute("mount", ["-t", "tmpfs", "-o", "mode=755", "clocks", FOLDER])
+}
 
 /// The variables that make a process follow `node`'s clock.
 pub fn environment(node: &str) -> BTreeMap<String, String> {
@@ -31,5 +40,5 @@ fn library() -> String {
 }
 
 fn file(node: &str) -> String {
-    scratch(&format!("{node}.clock"))
+    format!("{FOLDER}/{node}")
 }

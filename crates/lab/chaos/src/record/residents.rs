@@ -111,7 +111,7 @@ impl Residents {
         residents.start(api, lossy).await?;
         residents.shared = json!({
             "name": residents.stage.shared_job, "command": ["sleep", "100000"], "replicas": 2,
-            "class": "reserved", "cpu": 0.001, "memory": "16MiB",
+            "class": "reserved", "replace": "start-first", "cpu": 0.001, "memory": "16MiB",
             "require": { "host": residents.contested.last() },
         });
         residents.start(api, residents.shared.clone()).await?;
