@@ -19,6 +19,10 @@ Only the last was built. The copies of `passwd` and `group` lie in the task's ow
 keeper's helper mounts, not the task's process: mounting takes a machine-wide lock, and a best-effort process would hold it
 at idle priority. The known gap is that replacing `/etc/passwd` on the host detaches the mount in running tasks.
 
+We missed that a task's namespace keeps every file system in use. The fault run showed it: after a power cut it mounted the
+servers' disks again, and got the old, shut-down ones back. Unmounts reach a task only from shared mounts, so the keeper
+shares those of a namespace that is not the machine's own.
+
 Together with the process limit's cgroup and the [spare records](full-disks.md), this makes a launch dearer. 3,000 tasks of
 `true` on one four-core host with cgroup v1 took 3.2, 3.5 and 3.5 ms each before, and 3.7, 4.1 and 4.3 ms after (release
 builds, run alternately on a quiet machine). The three were not timed apart.

@@ -73,7 +73,19 @@ pub fn mount_own_processes() -> io::Result<()> {
     Ok(mount::mount("proc", "/proc", "proc", HARMLESS | MountFlags::NOEXEC, None)?)
 }
 
+/// Has a later unmount reach the tasks' copies of a mount, which would else keep its disk in use.
+///
+/// systemd sees to that for a whole machine, whose own setting is left alone. `unshare` undoes it.
+fn share_own_mounts() {
+    let [own, machine] = ["self", "1"].map(|pid| fs::read_link(format!("/proc/{pid}/ns/mnt")).ok());
+    if machine.is_some() && own != machine {
+        let shared = MountPropagationFlags::SHARED | MountPropagationFlags::REC;
+        let _not_permitted = mount::mount_change("/", shared);
+    }
+}
+
 fn leave_host(also: UnshareFlags) -> io::Result<()> {
+    share_own_mounts();
     // SAFETY: no caller unshares the table of descriptors.
     unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS | also) }?;
     Ok(mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
