@@ -117,7 +117,9 @@ impl LoadSearch {
         }
         let elapsed = elapsed.saturating_sub(self.warmup);
         let is_over = match outcome {
-            StepOutcome { spoiled: Some(cause), .. } => self.handle_spoiled(cause),
+            StepOutcome { spoiled: Some(cause), fullness, .. } => {
+                self.handle_spoiled(cause, fullness)
+            }
             StepOutcome { point, fullness, .. } if point.held => self.handle_held(point, fullness),
             StepOutcome { point, served, .. } => {
                 self.handle_miss(point, served) && elapsed >= LEAST_TIME
@@ -128,15 +130,15 @@ impl LoadSearch {
         }
     }
 
-    fn handle_spoiled(&mut self, cause: TestEnd) -> bool {
+    fn handle_spoiled(&mut self, cause: TestEnd, fullness: f32) -> bool {
         self.misses += 1;
         let is_failing = matches!(cause, TestEnd::Failing(_));
         if !is_failing {
-            (self.cap, self.rise) = (self.rate * 0.8, RISE);
+            (self.cap, self.rise) = (self.rate * 0.7 / fullness.max(0.8), RISE);
             self.rate = self.cap;
         }
         self.end = cause;
-        self.misses >= 3 || self.good.is_some_and(|good| good.rate >= self.cap)
+        self.misses >= 4 || self.good.is_some_and(|good| good.rate >= self.cap)
     }
 
     fn handle_held(&mut self, point: Point, fullness: f32) -> bool {
@@ -287,6 +289,25 @@ mod tests {
     fn no_step_needs_more_than_its_room() {
         let (held, end, highest, seconds) = search(800.0, 0.5, |_| 5000.0);
         assert!(end == TestEnd::Room && held >= 400.0 && highest <= 500.0 && seconds < 15.0);
+    }
+
+    #[test]
+    fn a_newcomer_that_takes_most_of_the_room_lowers_the_steps_at_once() {
+        let mut search = LoadSearch::new(100.0, Duration::ZERO);
+        for number in 0.. {
+            let Some(Step { rate, seconds }) = search.next_step() else { break };
+            let fullness = rate / if number < 7 { 4000.0 } else { 200.0 };
+            let ([cores, mean, p90, tail, cold], origin) = ([1.0; 5], Origin::LoadTest);
+            let point =
+                Point { rate, cores, mean, p90, tail, held: true, seconds, cold, origin, at: 0 };
+            let spoiled = (fullness >= 1.0).then_some(TestEnd::Room);
+            assert!(spoiled.is_none() || number == 7);
+            search.handle_step(
+                Duration::ZERO,
+                StepOutcome { point, served: rate, fullness, spoiled },
+            );
+        }
+        assert!((130.0..200.0).contains(&search.finish().0.last().unwrap().rate));
     }
 
     #[test]

@@ -13,8 +13,18 @@ named! {
         Traffic = "traffic",
         /// Its load test.
         LoadTest = "load_test",
-        /// Another version or job, or a host that was short of CPU. It sizes, and proves nothing.
+        /// Its clients or its test, at a time when the tail was not the program's doing, or says nothing
+        /// of the present targets. Only its CPU counts.
+        CpuOnly = "cpu_only",
+        /// Another version or job. It sizes, and neither proves nor rules out anything.
         Guess = "guess",
+    }
+}
+
+impl Origin {
+    /// Whether a point's tail tells what the program can do.
+    pub fn tells_tail(self) -> bool {
+        matches!(self, Self::Traffic | Self::LoadTest)
     }
 }
 

@@ -1,12 +1,11 @@
 //! The rival to the queueing formula: a curve fitted to the measured tails, with no theory of the program.
 
 use tailbound_client::api::Capacity;
-use tailbound_model::Origin;
 
 /// Nine tenths of the rate at which `base + slope * rate / (limit - rate)` reaches the target, for the
 /// curve that is nearest to the measured points by least squares.
 pub fn rate(capacity: &Capacity) -> Option<f64> {
-    let own = capacity.points.iter().filter(|point| point.origin != Origin::Guess);
+    let own = capacity.points.iter().filter(|point| point.origin.tells_tail());
     let points: Vec<_> = own.map(|point| (point.rate, point.tail_ms)).collect();
     let (top, count) = (points.last()?.0, points.len() as f64);
     let fits = (1..400).filter_map(|step| {

@@ -5,7 +5,7 @@ use std::fs;
 /// A judgement needs this much CPU time, in ticks of a hundredth of a second.
 const ENOUGH_TICKS: u64 = 20;
 /// Main threads must use this share of it. A runtime's collector and compiler take the rest.
-const MAIN_SHARE: f64 = 0.7;
+const MAIN_SHARE: f64 = 0.65;
 /// A program with more processes than this is not limited by their number.
 const MAX_PROCESSES: usize = 64;
 

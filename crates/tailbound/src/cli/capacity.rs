@@ -1,7 +1,7 @@
 //! `capacity`.
 
 use tailbound_client::api::{Capacity, CapacityQuery, ReplicasNeeded};
-use tailbound_model::{JobName, Origin};
+use tailbound_model::JobName;
 
 use super::Reading;
 use crate::{
@@ -90,7 +90,7 @@ fn chart(Capacity { curve, points, target_ms, .. }: &Capacity) -> Vec<Text> {
         let label = (row % 4 == 0).then(|| millis(target * row as f64 / TARGET_ROW as f64));
         let mut line = Text::styled(DIM, format!("{:>9} |", label.unwrap_or_default()));
         for (column, model) in (1..).zip(curve) {
-            let own = points.iter().filter(|point| point.origin != Origin::Guess);
+            let own = points.iter().filter(|point| point.origin.tells_tail());
             let mut here = own
                 .filter(|it| (column_of(it.rate), row_of(it.tail_ms).min(ROWS)) == (column, row));
             let [low, high] = [model.low_ms, model.high_ms].map(|it| it.map_or(usize::MAX, row_of));

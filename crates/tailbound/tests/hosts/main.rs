@@ -1,5 +1,6 @@
 //! Real agents running real tasks: their life, their hosts' failures and deploys.
 
+mod capacity;
 #[path = "../common/mod.rs"]
 mod common;
 mod deploys;

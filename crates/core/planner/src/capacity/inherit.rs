@@ -49,17 +49,25 @@ fn retargeted(release: &Release, asked: &Promise) -> Option<Profile> {
     let ([held], [asked]) = (held.as_slice(), asked.targets.as_slice()) else {
         return Some(if *held == asked.targets { profile } else { as_guess(profile) });
     };
-    for point in profile.points.iter_mut().filter(|_| held != asked) {
+    for point in
+        profile.points.iter_mut().filter(|point| held != asked && point.origin.tells_tail())
+    {
         point.tail *= held.latency.div_duration_f32(asked.latency);
         let proves = point.held && point.tail <= 1.0 && asked.quantile <= held.quantile;
         let refutes = point.tail > HOPELESS_TAIL && asked.quantile >= held.quantile;
         point.held = proves;
-        point.origin = if proves || refutes { point.origin } else { Origin::Guess };
+        point.origin = if proves || refutes { point.origin } else { Origin::CpuOnly };
     }
     // Light traffic wakes cold cores, and may have a longer tail than heavy traffic.
-    let proven = profile.points.iter().rposition(|point| point.held).unwrap_or(0);
-    for point in profile.points[..proven].iter_mut().filter(|point| !point.held) {
-        point.origin = Origin::Guess;
+    let proven = profile
+        .points
+        .iter()
+        .rposition(|point| point.held && point.origin.tells_tail())
+        .unwrap_or(0);
+    for point in
+        profile.points[..proven].iter_mut().filter(|point| !point.held && point.origin.tells_tail())
+    {
+        point.origin = Origin::CpuOnly;
     }
     Some(profile)
 }
@@ -97,7 +105,7 @@ impl<'a> Survey<'a> {
             }
             (Some(mut profile), _) if cause == Cause::Restart => {
                 // Its files may have changed, so what it could not do is tried again.
-                profile.points.retain(|point| point.held);
+                profile.points.retain(|point| point.held || !point.origin.tells_tail());
                 Start { profile: Some(Arc::new(profile)), ..declared }
             }
             (Some(profile), _) => self.start_from(spec, profile, running)?,

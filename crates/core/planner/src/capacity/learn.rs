@@ -100,7 +100,7 @@ impl<'a> Survey<'a> {
         let pressed = most(&|it| self.is_pressed(it));
         let failing = mean(&|_, usage| usage.breach.outcomes.failed_share()) > NOTABLE;
 
-        let proven = known.points.iter().rfind(|point| point.held && point.origin != Origin::Guess);
+        let proven = known.points.iter().rfind(|point| point.held && point.origin.tells_tail());
         let workers = first.workers.or(known.workers);
         let at_limit = proven.is_some_and(|proven| rate > NEW_HEIGHT * proven.rate)
             || cores >= SATURATED * workers.map_or(1.0, f32::from);
@@ -122,7 +122,7 @@ impl<'a> Survey<'a> {
             } else {
                 mean(&|_, usage| usage.cold())
             },
-            origin: if held || is_knee { Origin::Traffic } else { Origin::Guess },
+            origin: if held || is_knee { Origin::Traffic } else { Origin::CpuOnly },
             at: self.ledger.stamp().steady.0,
         };
         let random_arrivals = mean(&|_, usage| u8::from(usage.arrives_at_random()).into()) > 0.5;
@@ -191,7 +191,7 @@ fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) 
         let refuted = |knee: &Point| match knee.origin {
             Origin::LoadTest => knee.rate <= new.rate,
             Origin::Traffic => level(knee) <= level(&new),
-            Origin::Guess => false,
+            Origin::CpuOnly | Origin::Guess => false,
         };
         points.retain(|point| point.held || !refuted(point));
     }
@@ -204,13 +204,13 @@ fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) 
         if new.cores > 0.0 {
             (old.cores, old.cold) = (new.cores * old.rate / new.rate, new.cold);
         }
-        if old.origin == Origin::Guess {
+        if !old.origin.tells_tail() {
             if new.cores == 0.0 {
                 (new.cores, new.cold) = (old.cores * new.rate / old.rate, old.cold);
             }
             return false;
         }
-        if old.held == new.held && new.origin != Origin::Guess && old.origin == new.origin {
+        if old.held == new.held && old.origin == new.origin {
             if new.seconds >= PROOF_SECONDS || old.seconds < PROOF_SECONDS {
                 // What was proven stays so while traffic ebbs within the level.
                 let rate = if new.held { old.rate.max(new.rate) } else { old.rate.min(new.rate) };
@@ -225,11 +225,11 @@ fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) 
             }
             is_covered = true;
         }
-        is_covered |= new.origin == Origin::Guess;
+        is_covered |= !new.origin.tells_tail();
         true
     });
     points.extend((!is_covered).then_some(new));
-    points.retain(|point| point.origin != Origin::Guess || point.cores > 0.0);
+    points.retain(|point| point.origin.tells_tail() || point.cores > 0.0);
     points.sort_by(|a, b| a.rate.total_cmp(&b.rate));
     points.drain(..points.len().saturating_sub(MAX_POINTS));
 }

@@ -53,8 +53,8 @@ pub(crate) struct Model<'a> {
     rarity: f32,
 }
 
-fn is_own(point: &&Point) -> bool {
-    point.origin != Origin::Guess
+fn tells_tail(point: &&Point) -> bool {
+    point.origin.tells_tail()
 }
 
 impl<'a> Model<'a> {
@@ -120,7 +120,7 @@ impl<'a> Model<'a> {
 
     /// The lowest rate at which it missed a target for want of capacity.
     pub(crate) fn knee(self) -> Option<&'a Point> {
-        self.points().iter().filter(is_own).find(|point| !point.held)
+        self.points().iter().filter(tells_tail).find(|point| !point.held)
     }
 
     /// Of `cores`, the least and the most that it can use.
@@ -138,7 +138,7 @@ impl<'a> Model<'a> {
             held.filter(|point| point.cores <= usable).filter_map(|point| match point.origin {
                 Origin::LoadTest => Some((point, MARGIN * point.rate)),
                 Origin::Traffic if point.seconds >= PROOF_SECONDS => Some((point, point.rate)),
-                Origin::Traffic | Origin::Guess => None,
+                _ => None,
             });
         proofs.max_by(|a, b| a.1.total_cmp(&b.1))
     }
@@ -159,8 +159,13 @@ impl<'a> Model<'a> {
 
     /// Whether the evidence supports `rate` on `cores`. Traffic is never quite at its promised rate.
     pub(crate) fn supports(self, rate: f32, cores: f32) -> bool {
+        self.nearly_seen(cores) >= rate || self.rate(cores).low >= rate
+    }
+
+    /// The highest promised rate that its traffic has come near enough to.
+    pub(super) fn nearly_seen(self, cores: f32) -> f32 {
         let seen = self.proof(cores).filter(|(point, _)| point.origin == Origin::Traffic);
-        seen.is_some_and(|(_, proven)| proven >= MARGIN * rate) || self.rate(cores).low >= rate
+        seen.map_or(0.0, |(_, proven)| proven / MARGIN)
     }
 
     /// The rate beyond which its own measurements rule its targets out, and why.
@@ -172,7 +177,7 @@ impl<'a> Model<'a> {
 
     /// As [`Self::ceiling`], by the cost of its requests alone.
     pub(crate) fn cpu_ceiling(self, cores: f32) -> Option<(f32, Limit)> {
-        let top = self.costed().rfind(is_own)?;
+        let top = self.costed().rfind(|point| point.origin != Origin::Guess)?;
         let usable = self.usable(cores).high;
         if usable.is_infinite() || top.rate * top.seconds < ENOUGH_REQUESTS {
             return None;
@@ -194,7 +199,7 @@ impl<'a> Model<'a> {
     /// Its tail at `rate` on `cores`, as a share of its target.
     pub(crate) fn tail(self, rate: f32, cores: f32) -> Option<Range> {
         let (top, _) = self.proof(cores)?;
-        let held = self.points().iter().filter(is_own).filter(|point| point.held);
+        let held = self.points().iter().filter(tells_tail).filter(|point| point.held);
         let below = held.clone().rfind(|point| point.rate <= rate).map(|point| point.tail);
         let mut above = held.clone().filter(|point| (rate..=top.rate).contains(&point.rate));
         let (low, high) = match above.next() {
@@ -242,8 +247,10 @@ impl<'a> Model<'a> {
         } else {
             pool
         };
-        // Exponential times have a tail of this many means.
-        let variety = (tail / mean / -self.rarity.ln()).clamp(EVEN_REQUESTS, 2.0);
+        // Exponential times have a tail of this many means. And no wait is longer than the tail.
+        let waited = Queue { variety: 1.0, ..pool }.wait(rate, self.rarity);
+        let variety = (tail / mean / -self.rarity.ln()).min((tail - pool.service) / waited);
+        let variety = if variety.is_nan() { 1.0 } else { variety.clamp(EVEN_REQUESTS, 2.0) };
         [Queue { variety, ..pool }, Queue { servers: usable, service: cost, variety }]
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use tailbound_ledger::{HostId, Job};
 use tailbound_model::{JobSpec, Point, counted, grouped};
 
-use super::{FULLNESS, Limit, Losses, Model, Range, even_rate};
+use super::{FULLNESS, Limit, Losses, Model, Range, even_rate, queue::largest};
 use crate::Survey;
 
 /// The points at which a curve is given.
@@ -86,8 +86,13 @@ impl<'a> Survey<'a> {
 
     /// How many replicas `rate` needs, at the least and to be safe. Either may be unknown.
     pub fn replicas_needed(&self, job: &Job, capacity: &Capacity, rate: f32) -> [Option<u32>; 2] {
-        [capacity.each.high, capacity.each.low]
-            .map(|each| self.replicas_for(job.spec(), rate, each))
+        let (model, room) = (self.model(job), self.room(job));
+        // The promise that it has needs no more replicas than it is holding with.
+        let is_promised =
+            job.spec().template.promise.as_ref().is_some_and(|it| it.rate as f32 == rate);
+        let seen = model.filter(|_| is_promised).map_or(0.0, |model| model.nearly_seen(room.low));
+        let Range { low, high } = capacity.each;
+        [high, low.max(seen).min(high)].map(|each| self.replicas_for(job.spec(), rate, each))
     }
 
     /// Says up to what rate the job's promise is proven, as a clause.
@@ -126,7 +131,8 @@ impl<'a> Survey<'a> {
             let target = target.map(|it| (it.quantile, it.latency.as_secs_f32() * 1e3 * share));
             target.map(|(quantile, ms)| (quantile, format!("{ms:.*} ms", usize::from(ms < 100.0))))
         };
-        let least = model.points().iter().min_by(|a, b| a.tail.total_cmp(&b.tail));
+        let own = model.points().iter().filter(|point| point.origin.tells_tail());
+        let least = own.min_by(|a, b| a.tail.total_cmp(&b.tail));
         if let Some(best) = least.filter(|best| best.tail > 1.0)
             && let Some(((quantile, measured), (_, enough))) =
                 tail(best.tail).zip(tail(1.25 * best.tail))
@@ -139,6 +145,8 @@ impl<'a> Survey<'a> {
                 whole(best.rate * serving as f32),
             );
         }
+        // With nothing proven, half of the most that it might serve is the best advice.
+        let each = Range { low: if each.low > 0.0 { each.low } else { each.high / 2.0 }, ..each };
         let mut options = Vec::new();
         if each.low * serving as f32 >= 1.0 {
             options.push(format!(
@@ -178,7 +186,10 @@ impl<'a> Survey<'a> {
             let cores =
                 (cores - job.current.cpu.cores() as f32).max(job.current.cpu.cores() as f32);
             let fits = |rate| model.cores(rate).is_some_and(|it| it.high <= FULLNESS * cores);
-            let each = super::queue::largest(model.rate(cores).low, fits);
+            let each = {
+                let Range { low, high } = model.rate(cores);
+                largest(if low > 0.0 { low } else { high.min(duty) }, fits)
+            };
             let replicas = self.replicas_for(spec, rate, each)?;
             let most = whole(each * rate / duty);
             Some(format!(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailbound_ledger::{Host, Job, Ledger, Steady, Task};
-use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Millicores, Mono, Version};
+use tailbound_model::{Class, JobId, MAX_MEASUREMENT_AGE, Millicores, Mono, Version};
 use tailbound_wire::{BudgetState, Digest, Doubt, Resident, Tail};
 
 use super::{Fleet, HostView, usage::Usage};
@@ -126,8 +126,12 @@ impl<'a> Survey<'a> {
     pub(crate) fn is_pressed(&self, replica: &Replica) -> bool {
         let digest = replica.is_suffering().then(|| self.digest(replica.host)).flatten();
         digest.is_some_and(|digest| {
-            let own = digest.residents.iter().filter(|it| it.job == replica.task.job);
-            replica.is_crowded(digest) && digest.committed_cpu - own.map(|it| it.cpu).sum() >= BUSY
+            let others = digest.residents.iter().filter(|it| it.job != replica.task.job);
+            let mut others: Millicores = others.map(|it| it.cpu).sum();
+            if replica.host.tasks.values().any(|task| task.class == Class::Reserved) {
+                others += digest.committed_cpu - digest.residents.iter().map(|it| it.cpu).sum();
+            }
+            replica.is_crowded(digest) && others >= BUSY
         })
     }
 

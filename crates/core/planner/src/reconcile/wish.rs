@@ -51,8 +51,10 @@ pub(super) fn wish<'a>(
     // A cold start does not set its size: it gets only what it is sure to need once warm.
     let (due, step) = if basis.cold > 1.0 { (least, SHRINKAGE) } else { (most, GROWTH) };
     let outgrown = due > held * FULLNESS * step;
-    let cramped =
-        survey.is_pressed(replica) && usage.recent.cores.min(most) * SHRINKAGE > held * FULLNESS;
+    let is_within_rate = usage.recent.rate < rate * SHRINKAGE;
+    let cramped = is_within_rate
+        && survey.is_pressed(replica)
+        && usage.recent.cores.min(most) * SHRINKAGE > held * FULLNESS;
 
     let moved_within = |time| job.moved.is_some_and(|moved| survey.since(moved) < time);
     let unsettled = moved_within(TROUBLE_MEMORY)

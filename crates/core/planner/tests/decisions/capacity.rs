@@ -4,7 +4,7 @@ use tailbound_ledger::{Outcome, Refusal};
 use tailbound_model::PromiseState;
 use tailbound_planner::{Fleet, Limit};
 
-use crate::world::{HEALTHY, Program, World, submit};
+use crate::world::{HEALTHY, Program, SHAKY, World, submit};
 
 /// Two milliseconds a request on one thread, so about 400 a second at its target.
 const NODE: Program =
@@ -182,4 +182,11 @@ fn two_sibling_threads_are_not_two_cores_and_are_not_charged_for_twice() {
         let low = world.survey().capacity(world.job("web")).unwrap().each.low;
         assert!(low < 3000.0 * 5.0 / 1.76, "{low}");
     }
+}
+
+#[test]
+fn a_service_that_has_never_held_is_still_refused_a_rate_that_its_cpu_rules_out() {
+    let mut world = measured(1, 32.0, Program { budget: SHAKY, ..NODE });
+    let reason = refusal(&mut world, &promising(5000, ""));
+    assert!(reason.contains("one thread") && number_after(&reason, "a rate of ") < 450, "{reason}");
 }
