@@ -24,6 +24,8 @@ pub enum Purpose {
     Live,
     /// A task that is being stopped needs no drain if it does not listen.
     Listening,
+    /// To decide which port is its address.
+    Address,
 }
 
 /// The result of one probe.

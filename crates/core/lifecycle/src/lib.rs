@@ -3,6 +3,7 @@
 //!
 //! Feed it with the `handle_*` methods, then call [`Lifecycle::advance`].
 
+mod address;
 mod health;
 mod limits;
 mod load_search;
@@ -201,6 +202,12 @@ impl Lifecycle {
         if let Some(task) = self.tasks.get_mut(&id) {
             task.handle_emptied(now, out_of_memory);
         }
+    }
+
+    /// Whether a batch task has succeeded, once its end is decided.
+    pub fn batch_result(&self, id: TaskId) -> Option<bool> {
+        let memo = &self.tasks.get(&id).filter(|task| task.memo.assignment.batch)?.memo;
+        Some(*memo.verdict.as_ref()? == Ending::Succeeded)
     }
 
     /// The kernel's counts for the task's present launch. Give them before its exit too, so that a

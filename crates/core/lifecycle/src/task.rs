@@ -7,6 +7,7 @@ use tailbound_wire::{Ending, Phase, TaskAssignment, TaskStatus};
 
 use super::{
     Action, Answer, Conditions, Exit, Memo, Process, Purpose, Reached, Reply,
+    address::Search,
     health::{Health, port_check},
     limits::out_of_memory,
 };
@@ -34,6 +35,8 @@ pub struct Task {
     stage: Stage,
     /// Short runs in a row.
     crashes: u32,
+    /// For its present launch, if it may serve on a named port.
+    search: Option<Search>,
     reached: Reached,
     remembered: Option<Memo>,
     reported: Option<TaskStatus>,
@@ -111,7 +114,17 @@ impl Task {
     pub fn adopted(id: TaskId, memo: Memo) -> Self {
         let (remembered, stage) = (Some(memo.clone()), Stage::Launching { since: Mono(0) });
         let reached = Reached::default();
-        Self { id, memo, listed: false, stage, crashes: 0, reached, remembered, reported: None }
+        Self {
+            id,
+            memo,
+            listed: false,
+            stage,
+            crashes: 0,
+            search: None,
+            reached,
+            remembered,
+            reported: None,
+        }
     }
 
     pub fn class(&self) -> Class {
@@ -142,7 +155,9 @@ impl Task {
     pub fn is_at_rest(&self) -> bool {
         match &self.stage {
             Stage::Running { health, .. } => {
-                !health.has_checks() && self.memo.assignment.timeout.is_none()
+                !health.has_checks()
+                    && self.search.as_ref().is_none_or(Search::is_over)
+                    && self.memo.assignment.timeout.is_none()
             }
             Stage::Ended => true,
             _ => false,
@@ -262,6 +277,8 @@ impl Task {
             return;
         }
         let assignment = &self.memo.assignment;
+        self.search =
+            Search::new(assignment, process.started).filter(|_| self.memo.verdict.is_none());
         self.stage = if self.memo.verdict.is_some() {
             // The last agent was stopping it, and may not have got as far as SIGTERM.
             Stage::Exiting(Exiting::stop(now, process, assignment, drain_delay))
@@ -291,6 +308,9 @@ impl Task {
 
     pub fn handle_answer(&mut self, now: Mono, answer: Answer) {
         let deaf = answer.purpose == Purpose::Listening && answer.reply == Reply::Refused;
+        if let Some(search) = self.search.as_mut().filter(|_| answer.purpose == Purpose::Address) {
+            return search.handle_reply(now, &answer.reply);
+        }
         match &mut self.stage {
             Stage::Running { health, .. } => health.handle_answer(now, answer),
             _ if deaf => self.skip_drain(now),
@@ -353,7 +373,10 @@ impl Task {
             let excused = !template.class.is_committed() && host.is_throttling();
             let probes = health.advance(now, || host.has_spans(self.id), excused);
             let probe = |(purpose, check)| Action::Probe { attempt, purpose, check };
-            actions.extend(probes.into_iter().map(probe));
+            let address = self.search.as_mut().and_then(|search| search.take_due(now));
+            actions.extend(
+                address.map(|check| (Purpose::Address, check)).into_iter().chain(probes).map(probe),
+            );
             self.memo.ready = health.is_ready();
             if let Some(cause) = health.death() {
                 self.memo.ready = false;
@@ -399,19 +422,21 @@ impl Task {
 
     /// The task's status, if the servers have not been told it yet.
     pub fn report(&mut self) -> Option<Action> {
-        let running = |process: &Process| Phase::Running {
-            pid: Some(process.pid),
-            port: process.ports.main,
-            ports: process.ports.named.clone(),
-            ready: self.memo.ready,
-            trouble: self.trouble(),
+        let running = |Process { pid, ports, .. }: &Process| {
+            Some(Phase::Running {
+                pid: Some(*pid),
+                port: self.search.as_ref().map_or(Some(ports.main), |search| search.port(ports))?,
+                ports: ports.named.clone(),
+                ready: self.memo.ready,
+                trouble: self.trouble(),
+            })
         };
         let phase = match &self.stage {
             _ if !self.listed => None,
             Stage::Waiting { shown, .. } => shown.clone(),
-            Stage::Running { process, .. } => Some(running(process)),
+            Stage::Running { process, .. } => running(process),
             Stage::Exiting(exiting) if !self.memo.assignment.batch => {
-                exiting.process.as_ref().map(running)
+                exiting.process.as_ref().and_then(running)
             }
             Stage::Launching { .. } | Stage::Exiting(_) | Stage::Returning { .. } => None,
             Stage::Ended => self.memo.verdict.clone().map(Phase::Ended),

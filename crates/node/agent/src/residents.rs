@@ -5,6 +5,7 @@ use std::{
     fs::{self, DirBuilder},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -44,6 +45,8 @@ struct Resident {
     written: Option<u64>,
     /// Whether it is being ended for what it holds on the disk.
     overflowing: bool,
+    /// The most CPU time that was seen of it, where that goes with its processes.
+    cpu_seen: Duration,
 }
 
 /// Every task that has been launched on this host and not yet forgotten.
@@ -189,6 +192,19 @@ impl Residents {
         }
     }
 
+    /// Without cgroups nothing remembers an ended task's CPU time, so batch tasks' is read while they run.
+    pub fn note_cpu_times(&mut self) {
+        if self.isolation.backend().starts_with("cgroup") {
+            return;
+        }
+        for resident in
+            self.residents.values_mut().filter(|it| it.watched && it.record.memo.assignment.batch)
+        {
+            resident.cpu_seen =
+                resident.cpu_seen.max(resident.group.cpu_time().unwrap_or_default());
+        }
+    }
+
     /// Readies everything that the task's next process needs, but for the image that is returned.
     pub fn prepare(&mut self, task: TaskId) -> anyhow::Result<(Launch, Option<container::Image>)> {
         let resident = self.residents.get_mut(&task).context("the task has no record")?;
@@ -274,19 +290,21 @@ impl Residents {
         Ok(self.group(task)?.kill()?)
     }
 
-    /// Removes the task's group if it is empty, and then tells whether it ran out of memory.
-    pub fn reap(&mut self, task: TaskId) -> Option<bool> {
-        let Some(resident) = self.residents.get_mut(&task) else { return Some(false) };
+    /// Removes the task's group if it is empty, and then tells whether it ran out of memory, and the CPU
+    /// time that it took, unless an earlier agent removed the group.
+    pub fn reap(&mut self, task: TaskId) -> Option<(bool, Option<Duration>)> {
+        let Some(resident) = self.residents.get_mut(&task) else { return Some((false, None)) };
         if !resident.group.is_empty().ok()? {
             return None;
         }
         let out_of_memory = resident.group.oom_kills() > 0;
+        let cpu = resident.group.cpu_time().ok().map(|cpu| cpu.max(resident.cpu_seen));
         if std::mem::take(&mut resident.watched) {
             self.guard.forget(task);
         }
         // This fails for a moment while the kernel lets go of a process, and is then tried again.
         resident.group.remove().ok()?;
-        Some(out_of_memory)
+        Some((out_of_memory, cpu))
     }
 
     pub fn forget(&mut self, task: TaskId) {
@@ -336,6 +354,7 @@ impl Resident {
             weight_failing,
             written,
             overflowing,
+            cpu_seen: Duration::ZERO,
         }
     }
 

@@ -146,6 +146,7 @@ impl Supervisor {
     fn do_chores(&mut self) {
         self.parts.residents.weigh(clock::now());
         self.parts.tester.tend(&self.parts.residents);
+        self.parts.residents.note_cpu_times();
         self.chores += 1;
         if self.chores.is_multiple_of(2) {
             self.keeper.send(Request::Heartbeat);
@@ -303,9 +304,12 @@ impl Supervisor {
                 residents.kill(task)?;
             }
             Action::Reap => {
-                if let Some(out_of_memory) = residents.reap(task) {
+                if let Some((out_of_memory, cpu)) = residents.reap(task) {
                     metrics.out_of_memory.inc_by(out_of_memory.into());
                     lifecycle.handle_emptied(clock::now(), task, out_of_memory);
+                    if let Some((succeeded, cpu)) = lifecycle.batch_result(task).zip(cpu) {
+                        uplink.attempt(succeeded, cpu);
+                    }
                     return Ok(true);
                 }
             }

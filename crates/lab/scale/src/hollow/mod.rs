@@ -112,6 +112,7 @@ async fn host(identity: Identity, zone: &str, relays: Vec<String>, catalogue: Ar
         second = if second.abs_diff(present) > 60 { present } else { second };
         let window = time.start_of(second)..time.start_of(second + 1);
         tasks.finish_due(now).into_iter().for_each(|status| uplink.status(status));
+        tasks.attempts.drain(..).for_each(|(succeeded, cpu)| uplink.attempt(succeeded, cpu));
         if now >= window.end + close_after {
             let (digest, sketches) = tasks.measure(second, window.start);
             uplink.digest(digest, window.end);

@@ -33,9 +33,16 @@ struct Task {
     memory: Memory,
     started: Mono,
     warm: Mono,
+    batch: bool,
     ends: Option<Mono>,
     count: u32,
     traffic: Option<Arc<Traffic>>,
+}
+
+impl Task {
+    fn cpu_time(&self, now: Mono) -> Duration {
+        self.ends.unwrap_or(now).min(now).since(self.started).mul_f64(self.cpu.cores())
+    }
 }
 
 pub(super) struct Tasks {
@@ -47,6 +54,8 @@ pub(super) struct Tasks {
     tasks: BTreeMap<TaskId, Option<Task>>,
     /// When each recent assignment arrived.
     versions: VecDeque<(Mono, Version)>,
+    /// For each batch task that has ended and is not counted yet: whether it succeeded, and its CPU time.
+    pub attempts: Vec<(bool, Duration)>,
 }
 
 /// How long `["sleep", "S"]` takes. Any other command runs until it is stopped.
@@ -74,7 +83,7 @@ impl Tasks {
         catalogue: Arc<Catalogue>,
     ) -> Self {
         let (tasks, versions) = (BTreeMap::new(), VecDeque::new());
-        Self { host, incarnation, capacity, catalogue, tasks, versions }
+        Self { host, incarnation, capacity, catalogue, tasks, versions, attempts: Vec::new() }
     }
 
     /// Starts and stops tasks, and gives the statuses to report.
@@ -90,7 +99,8 @@ impl Tasks {
             match (self.tasks.get_mut(&id), wanted.desired) {
                 (Some(None), _) => {}
                 (_, Desired::Stop) => {
-                    self.tasks.insert(id, None);
+                    let stopped = self.tasks.insert(id, None).flatten().filter(|task| task.batch);
+                    self.attempts.extend(stopped.map(|task| (false, task.cpu_time(now))));
                     changes.push(status(id, Phase::Ended(Ending::Stopped)));
                 }
                 (Some(Some(task)), Desired::Run) => {
@@ -151,6 +161,7 @@ impl Tasks {
             memory: Memory(template.memory.0 / 2),
             started: now,
             warm: now + template.warmup,
+            batch: wanted.batch,
             ends: run_time(&template.command).filter(|_| wanted.batch).map(|time| now + time),
             count: wanted.count,
             traffic: self.catalogue.traffic(wanted),
@@ -164,7 +175,8 @@ impl Tasks {
     /// Ends the batch tasks whose time is up, and gives the statuses to report.
     pub fn finish_due(&mut self, now: Mono) -> Vec<TaskStatus> {
         let finish = |(id, task): (&TaskId, &mut Option<Task>)| {
-            task.take_if(|task| task.ends.is_some_and(|end| end <= now))?;
+            let task = task.take_if(|task| task.ends.is_some_and(|end| end <= now))?;
+            self.attempts.push((true, task.cpu_time(now)));
             Some(status(*id, Phase::Ended(Ending::Succeeded)))
         };
         self.tasks.iter_mut().filter_map(finish).collect()
@@ -191,7 +203,10 @@ impl Tasks {
                 continue;
             }
             digest.committed_cpu += task.cpu;
-            let Some(traffic) = &task.traffic else { continue };
+            let Some(traffic) = &task.traffic else {
+                sketches.push(JobWindow::of_spans(task.job, second, Default::default()));
+                continue;
+            };
             let sketch = traffic.window(task.index, second).clone();
             let requests = sketch.count() as u32;
             digest.residents.push(Resident {
