@@ -23,6 +23,9 @@ tests:
       - { series: 'tailbound_promise_objective_ratio{service="quiet",target="p99"}', values: 0.99+0x90 }
       - { series: 'tailbound_promise_requests_total{service="quiet",target="p99"}', values: 0+1x90 }
       - { series: 'tailbound_promise_good_requests_total{service="quiet",target="p99"}', values: 0+1x59 59+1x30 }
+      - { series: 'tailbound_service_requests_total{service="quiet",source="port"}', values: 0+1x90 }
+      - { series: 'tailbound_service_errors_total{service="quiet"}', values: 0+0x59 1+0x30 }
+      - { series: 'tailbound_promise_note{service="quiet",kind="caveat",cause="a",cure="b"}', values: 1+0x90 }
       # Half of what may be late, across a restart of the server.
       - { series: 'tailbound_promise_objective_ratio{service="busy",target="p99"}', values: 0.99+0x90 }
       - { series: 'tailbound_promise_requests_total{service="busy",target="p99"}', values: 0+1000x40 0+1000x49 }
@@ -41,6 +44,10 @@ tests:
       - { series: 'tailbound_promise_good_requests_total{service="slow",target="p99.9"}', values: 0+998x90 }
       - { series: 'tailbound_promise_state{service="down",state="broken"}', values: 1+0x90 }
       - { series: 'tailbound_promise_state{service="mute",state="unmeasured"}', values: 1+0x90 }
+      - { series: 'tailbound_service_requests_total{service="cache",source="port"}', values: 0+1000x90 }
+      - { series: 'tailbound_service_requests_total{service="cache",source="spans"}', values: 0+0x90 }
+      - { series: 'tailbound_service_errors_total{service="cache"}', values: 0+300x90 }
+      - { series: 'tailbound_promise_note{service="dark",kind="doubt",cause="a",cure="b"}', values: 1+0x90 }
     promql_expr_test:
       - expr: 'count by (alertname, service) (ALERTS{alertstate="firing",service!=""})'
         eval_time: 90m
@@ -49,6 +56,8 @@ tests:
           - { labels: '{alertname="TailboundPromiseMissed",service="slow"}', value: 1 }
           - { labels: '{alertname="TailboundPromiseBroken",service="down"}', value: 1 }
           - { labels: '{alertname="TailboundPromiseUnmeasured",service="mute"}', value: 1 }
+          - { labels: '{alertname="TailboundRequestsFailing",service="cache"}', value: 1 }
+          - { labels: '{alertname="TailboundPromiseInDoubt",service="dark"}', value: 1 }
 
   - name: a fleet and its servers in trouble, under a leader that commits nothing
     interval: 1m
@@ -64,6 +73,7 @@ tests:
       - { series: 'tailbound_host_conditions{instance="a",condition="stale"}', values: 3+0x90 }
       - { series: 'tailbound_host_conditions{instance="a",condition="throttle_overdue"}', values: 1+0x90 }
       - { series: 'tailbound_batch_starved_seconds{instance="a"}', values: 0+60x90 }
+      - { series: 'tailbound_server_history_unwritten{instance="a"}', values: 1+0x90 }
     promql_expr_test:
       - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
         eval_time: 90m
@@ -75,6 +85,7 @@ tests:
           - { labels: '{alertname="TailboundNoQuorum"}', value: 1 }
           - { labels: '{alertname="TailboundServerMissing"}', value: 1 }
           - { labels: '{alertname="TailboundServerDiskLow"}', value: 1 }
+          - { labels: '{alertname="TailboundHistoryUnwritten"}', value: 1 }
           - { labels: '{alertname="TailboundCertificateExpiring"}', value: 1 }
 
   - name: no server can be scraped

@@ -6,7 +6,7 @@ groups:
   - name: tailbound-promises
     rules:
       # A burn rate of 1 is exactly the promised quantile. A window counts once it holds five times
-      # the requests of which one may be late, so a single slow request pages nobody.
+      # the requests of which one may be late or fail, so a single slow request pages nobody.
       - record: tailbound:promise_burn:5m
         expr: |
           max by (service, target) (
@@ -30,7 +30,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.service }} has over five times the late requests that its {{ $labels.target }} allows."
+          summary: "{{ $labels.service }} has over five times the late or failed requests that its {{ $labels.target }} allows."
           runbook: docs/monitoring.md#promises
       - alert: TailboundPromiseMissed
         expr: tailbound:promise_burn:1h > 1
@@ -51,7 +51,26 @@ groups:
         for: 30m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.service }} sends too few spans for its promise to be judged."
+          summary: "Too few requests of {{ $labels.service }} are measured for its promise to be judged."
+          runbook: docs/monitoring.md#promises
+      - alert: TailboundRequestsFailing
+        expr: |
+          max by (service) (
+            increase(tailbound_service_errors_total[5m])
+              / sum without (source) (increase(tailbound_service_requests_total[5m]))
+            and increase(tailbound_service_errors_total[5m]) >= 25
+          ) > 0.05
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests to {{ $labels.service }} fail."
+          runbook: docs/monitoring.md#promises
+      - alert: TailboundPromiseInDoubt
+        expr: max by (service, cause, cure) (tailbound_promise_note{kind="doubt"}) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.service }} may be worse than measured, since {{ $labels.cause }}: {{ $labels.cure }}."
           runbook: docs/monitoring.md#promises
 
   - name: tailbound-fleet
@@ -107,6 +126,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is short of disk for its log and snapshots."
+          runbook: docs/monitoring.md#servers
+      - alert: TailboundHistoryUnwritten
+        expr: tailbound_server_history_unwritten == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its latency history."
           runbook: docs/monitoring.md#servers
       - alert: TailboundCertificateExpiring
         expr: '{__name__=~"tailbound_.+_certificate_expiry_seconds"} - time() < 14 * 86400'

@@ -2,7 +2,7 @@
 
 use tailbound_model::{JobName, PromiseState};
 
-use crate::{Amount, Event, TaskCounts};
+use crate::{Amount, Event, Measured, Note, TaskCounts, Throttled};
 
 bodies! {
     /// The answer to `GET /v1/cluster`.
@@ -65,6 +65,9 @@ bodies! {
         pub harvest: Harvest,
         /// Every promise, worst first.
         pub promises: Vec<PromiseStatus>,
+        /// The best-effort jobs that any host holds back.
+        #[serde(default)]
+        pub throttled: Vec<Throttled>,
         /// The latest refusals, newest first.
         pub refusals: Vec<Event>,
     }
@@ -109,10 +112,15 @@ bodies! {
         pub quantile: f64,
         /// That quantile's target.
         pub target_ms: f64,
-        /// That quantile over the last ten seconds' spans; absent if there were none.
+        /// That quantile over the last ten seconds' requests; absent if there were none.
         pub tail_ms: Option<f64>,
         /// Requests per second over the last ten seconds.
         pub rate: f64,
+        /// Those requests in full, if there were any.
+        pub measured: Option<Measured>,
+        /// What its hosts cannot know of them, and the like.
+        #[serde(default)]
+        pub notes: Vec<Note>,
         /// The promised rate.
         pub promised_rate: u64,
         /// The replicas that may get traffic.

@@ -10,6 +10,8 @@ inputs! {
         pub after: Option<u64>,
         /// Return only this many of the newest events.
         pub last: Option<usize>,
+        /// Only events from this time on.
+        pub since: Option<f64>,
         /// Only this job's events.
         pub job: Option<JobName>,
         /// Only this host's events.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_model::HostName;
+use tailbound_model::{Class, HostName, JobName, TaskId, TaskState};
 
 use crate::Amount;
 
@@ -49,6 +49,53 @@ bodies! {
         /// Only `GET /v1/hosts/NAME` fills it.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub drain_blockers: Vec<String>,
+    }
+
+    /// The answer to `GET /v1/hosts/NAME/usage`.
+    pub struct HostUsage {
+        /// When it was taken.
+        pub time: f64,
+        /// Its tasks, in order of id.
+        pub tasks: Vec<HostTask>,
+        /// The last quarter of an hour, oldest first, as far as the answering server has seen it.
+        pub windows: Vec<UsageWindow>,
+    }
+
+    /// One task on a host. Measurements are absent unless they are fresh.
+    pub struct HostTask {
+        /// The task.
+        pub id: TaskId,
+        /// Its job.
+        pub job: JobName,
+        /// How it is treated when the host is short of something.
+        pub class: Class,
+        /// Where it is in its life.
+        pub state: TaskState,
+        /// The cores that it has reserved or declared.
+        pub cpu: f64,
+        /// The cores that it uses. A best-effort task has its share of what its job uses here.
+        pub cpu_used: Option<f64>,
+        /// A guaranteed task's tail as a share of its target.
+        pub tail: Option<f32>,
+        /// The share of its unthrottled use that it is allowed, while it is held back.
+        pub allowed: Option<f32>,
+    }
+
+    /// A host's highest readings in a few seconds.
+    #[derive(Copy)]
+    pub struct UsageWindow {
+        /// Its first second.
+        pub start: u64,
+        /// Its length.
+        pub seconds: u64,
+        /// Cores used by guaranteed and reserved tasks.
+        pub committed_cpu: f32,
+        /// Cores used by best-effort tasks.
+        pub best_effort_cpu: f32,
+        /// The worst guaranteed task's tail as a share of its target.
+        pub worst_tail: Option<f32>,
+        /// Whether best-effort work was held back.
+        pub throttled: bool,
     }
 
     /// Whether a host takes work.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tailbound_model::{Class, HostName, JobName, PromiseState, TaskId, TaskState};
 
-use crate::{Error, Event};
+use crate::{Error, Event, Measured, Note, Throttled};
 
 inputs! {
     /// The query of `GET /v1/jobs`.
@@ -123,6 +123,10 @@ bodies! {
         pub ready: u32,
         /// Its tasks by state.
         pub counts: TaskCounts,
+        /// Present while any host holds it back.
+        pub throttled: Option<Throttled>,
+        /// When its schedule next starts a run, or would but for the run that is under way.
+        pub next_run: Option<f64>,
     }
 
     /// What a job is doing.
@@ -167,6 +171,13 @@ bodies! {
         /// The job as lists show it.
         #[serde(flatten)]
         pub summary: JobSummary,
+        /// The evidence for `promise_state`.
+        pub promise_reason: Option<String>,
+        /// Its latest requests, if it had any.
+        pub measured: Option<Measured>,
+        /// What its hosts cannot know of its requests, and the like.
+        #[serde(default)]
+        pub notes: Vec<Note>,
         /// The job file's fields, in a form that `PUT` accepts.
         pub spec: serde_json::Value,
         /// The latest change of version, if there was one.

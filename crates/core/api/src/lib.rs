@@ -28,7 +28,9 @@ mod error;
 mod events;
 mod hosts;
 mod jobs;
+mod measured;
 mod observe;
+mod report;
 mod volumes;
 
 pub use access::*;
@@ -38,7 +40,9 @@ pub use error::*;
 pub use events::*;
 pub use hosts::*;
 pub use jobs::*;
+pub use measured::*;
 pub use observe::*;
+pub use report::*;
 pub use volumes::*;
 
 /// The header that makes a write safe to repeat.

@@ -65,6 +65,15 @@ impl Source {
             _ => Self::Mixed,
         })
     }
+
+    /// As a phrase about the requests.
+    pub fn phrase(self) -> &'static str {
+        match self {
+            Self::Port => "timed at the port",
+            Self::Spans => "timed by spans",
+            Self::Mixed => "timed partly at the port and partly by spans",
+        }
+    }
 }
 
 bodies! {
@@ -104,7 +113,7 @@ bodies! {
     pub struct Window {
         /// Its first second.
         pub start: u64,
-        /// Its length: `step`, unless the range ends sooner or old seconds were merged into minutes.
+        /// Its length: `step`, unless the range ends sooner or old seconds were merged into minutes or hours.
         pub seconds: u64,
         /// All requests.
         pub count: u64,

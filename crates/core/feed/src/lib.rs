@@ -25,8 +25,8 @@ pub use diff::AssignmentDiff;
 pub use host::{HostEvent, HostFeed, Lease};
 pub use hub::{
     Account, Checkpoint, Desk, DeskEvent, Excerpt, Header, History, HistoryCounts, HistoryPiece,
-    Measured, Named, Reading, Request, Service, Shelf, Slice, Snapshot, Spell, Stored, Tier,
-    Verdicts, Window, Worst,
+    Measured, Named, Reading, Recent, Request, Service, Shelf, Slice, Snapshot, Spell, Stored,
+    Tier, Verdicts, Window, Worst,
 };
 pub use message::{
     BEACON_INTERVAL, Beacon, Down, Echo, FloorOrder, FromHost, Lane, LinkId, LogChunk, LogQuery,

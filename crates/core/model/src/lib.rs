@@ -21,4 +21,4 @@ pub use promise::{Promise, Quantile, Target};
 pub use state::{PromiseState, Resource, TaskState};
 pub use time::{MAX_MEASUREMENT_AGE, Mono, UnixMillis, WINDOW};
 pub use units::{Memory, Millicores, Resources};
-pub use words::{counted, grouped};
+pub use words::{counted, duration_text, grouped};

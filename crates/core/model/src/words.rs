@@ -1,4 +1,4 @@
-//! Counts as people read them.
+//! Counts and durations as people read them.
 
 /// "1 host", "4,000 hosts".
 pub fn counted(count: impl TryInto<u64>, noun: &str) -> String {
@@ -15,4 +15,14 @@ pub fn grouped(number: u64) -> String {
         digits.insert(comma, ',');
     }
     digits
+}
+
+/// Milliseconds to about three digits, which is all that a sketch has.
+pub fn duration_text(millis: f64) -> String {
+    match millis {
+        ..1.0 => format!("{millis:.2} ms"),
+        ..100.0 => format!("{millis:.1} ms"),
+        ..10_000.0 => format!("{millis:.0} ms"),
+        _ => format!("{:.0} s", millis / 1e3),
+    }
 }

@@ -114,7 +114,7 @@ fn close(hosts: &[Uplink], second: u64) {
 }
 
 fn counted(server: &Server) -> u64 {
-    server.hub.excerpt(0, u64::MAX).series(JOB).requests().count()
+    server.hub.excerpt(0, u64::MAX).of(JOB).series.requests().count()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,7 @@
 // Calls the HTTP API with the token of this tab.
 
+export const LARGEST_PAGE = 10_000;
+
 export class Unauthorized extends Error {}
 export class NotFound extends Error {}
 
@@ -21,32 +23,38 @@ export async function get(segments, query = {}) {
   const response = await fetch(`/v1/${segments.map(encodeURIComponent).join("/")}?${search}`, {
     headers: { Authorization: `Bearer ${encodeURI(token)}` },
     signal: AbortSignal.timeout(10_000),
-  });
-  const body = await response.json();
-  if (response.ok) return body;
-  if (response.status === 401) throw new Unauthorized(body.error.message);
-  throw response.status === 404 ? new NotFound(body.error.message) : new Error(body.error.message);
-}
-
-/** @returns {Promise<Host[]>} */
-export async function allHosts() {
-  /** @type {{hosts: Host[], next?: string}} */
-  let answer = await get(["hosts"]);
-  const hosts = answer.hosts;
-  while (answer.next) {
-    answer = await get(["hosts"], { page: answer.next });
-    hosts.push(...answer.hosts);
-  }
-  return hosts;
+  }).catch(() => Promise.reject(new Error(`The server at ${location.host} does not answer.`)));
+  // A proxy in front of a server that is down answers with a page of its own.
+  const body = await response.json().catch(() => null);
+  if (response.ok && body) return body;
+  const message = body?.error?.message ?? `status ${response.status}`;
+  if (response.status === 401) throw new Unauthorized(message);
+  throw response.status === 404 ? new NotFound(message) : new Error(`The server cannot answer: ${message}.`);
 }
 
 /**
- * The newest events of one job or host, oldest first.
- * @param {{job: string} | {host: string}} subject
+ * Every page of a list.
+ * @template {"hosts" | "jobs"} K
+ * @param {K} kind
+ * @returns {Promise<Lists[K]>}
+ */
+export async function all(kind) {
+  /** @type {(Lists & {next?: string})[]} */
+  const pages = [await get([kind], { limit: LARGEST_PAGE })];
+  for (let page = pages[0]?.next; page; page = pages.at(-1)?.next) {
+    pages.push(await get([kind], { limit: LARGEST_PAGE, page }));
+  }
+  return /** @type {Lists[K]} */ (pages.flatMap((page) => /** @type {unknown[]} */ (page[kind])));
+}
+
+/**
+ * The newest events, newest first.
+ * @param {Record<string, string>} subject a job, a host or neither
+ * @param {number} last
  * @returns {Promise<ClusterEvent[]>}
  */
-export async function eventsOf(subject) {
+export async function eventsOf(subject, last) {
   /** @type {{events: ClusterEvent[]}} */
-  const answer = await get(["events"], { ...subject, last: 500 });
-  return answer.events;
+  const answer = await get(["events"], { ...subject, last });
+  return answer.events.reverse();
 }

@@ -1,6 +1,7 @@
 // Builds elements. Strings only ever become text nodes, so users' text stays text.
 
-import { clock } from "./format.js";
+import { changed, here } from "./address.js";
+import { number } from "./format.js";
 
 /** @typedef {Node | string} Child */
 /** @typedef {Record<string, string | number>} Attributes */
@@ -34,7 +35,8 @@ export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
 /** @type {(title: string, ...children: Child[]) => HTMLElement} */
-export const section = (title, ...children) => html("section", {}, html("h2", {}, title), ...children);
+export const section = (title, ...children) =>
+  html("section", { "data-key": title }, html("h2", {}, title), ...children);
 
 /** @type {(text: string) => HTMLElement} */
 export const note = (text) => html("p", { class: "faint" }, text);
@@ -57,39 +59,46 @@ export const tile = (label, figure, detail) =>
  * @returns {HTMLElement}
  */
 export function choices(name, labels, chosen) {
-  const page = location.hash.split("?")[0] || "#/";
   const links = Object.entries(labels).map(([value, label]) =>
-    html("a", { href: `${page}?${name}=${value}`, ...(value === chosen && { "aria-current": "true" }) }, label),
+    html("a", { href: changed({ [name]: value }), ...(value === chosen && { "aria-current": "true" }) }, label),
   );
   return html("nav", { class: "row" }, ...links);
 }
 
-/** @type {(entries: [label: string, colour: string][]) => HTMLElement} */
-export function legend(entries) {
-  const keys = entries.map(([label, colour]) => {
-    const key = html("span", { class: "key" }, label);
-    key.style.setProperty("--key", colour);
-    return key;
+/** Each entry is a label, and the class that colours its key.
+ * @type {(entries: [label: string, kind: string][]) => HTMLElement} */
+export const legend = (entries) =>
+  html(
+    "div",
+    { class: "row faint" },
+    ...entries.map(([label, kind]) => html("span", { class: `key key-${kind}` }, label)),
+  );
+
+/** @type {(notes: Note[]) => HTMLElement[]} */
+export const cautions = (notes) => notes.map(({ cause, cure }) => html("p", { class: "caution" }, `${cause}: ${cure}`));
+
+/**
+ * A table of the first few items, which says so if there are more and offers them all.
+ * @template T
+ * @param {string} name for the address, while all are shown
+ * @param {T[]} items
+ * @param {{key: (item: T) => string | number, empty: string, first?: number}} options
+ * @param {Record<string, (item: T) => Child>} columns by heading
+ * @returns {HTMLElement}
+ */
+export function table(name, items, { key, empty, first = 15 }, columns) {
+  if (items.length === 0) return note(empty);
+  const isWhole = here().searchParams.get(name) === "all";
+  const head = html("tr", {}, ...Object.keys(columns).map((heading) => html("th", {}, heading)));
+  const rows = (isWhole ? items : items.slice(0, first)).map((item) => {
+    const cells = Object.entries(columns).map(([heading, of]) => {
+      const content = of(item);
+      return html("td", { "data-label": heading }, ...(content ? [content] : []));
+    });
+    return html("tr", { "data-key": key(item) }, ...cells);
   });
-  return html("div", { class: "row faint" }, ...keys);
-}
-
-/** @type {(headings: string[], rows: Child[][], empty: string) => HTMLElement} */
-export function table(headings, rows, empty) {
-  if (rows.length === 0) return note(empty);
-  const head = html("tr", {}, ...headings.map((heading) => html("th", {}, heading)));
-  const body = rows.map((row) => html("tr", {}, ...row.map((cell) => html("td", {}, cell))));
-  return html("table", {}, html("thead", {}, head), html("tbody", {}, ...body));
-}
-
-/** @type {(events: ClusterEvent[], empty: string) => HTMLElement} */
-export function eventTable(events, empty) {
-  const rows = events.map((event) => [
-    clock(event.time),
-    event.kind.replace("_", " "),
-    link("job", event.job),
-    link("host", event.host),
-    event.reason ?? "",
-  ]);
-  return table(["Time", "Event", "Job", "Host", "Reason"], rows, empty);
+  const toggle = html("a", { href: changed({ [name]: isWhole ? null : "all" }) }, isWhole ? "Show fewer" : "Show all");
+  const more = html("p", { class: "faint" }, `Showing ${number(rows.length)} of ${number(items.length)}. `, toggle);
+  const whole = html("table", {}, html("thead", {}, head), html("tbody", {}, ...rows));
+  return html("div", { class: "list" }, whole, ...(items.length > first ? [more] : []));
 }

@@ -16,8 +16,42 @@ export const milliseconds = (value) => (value === null ? "–" : `${number(value
 /** @type {(share: number) => string} */
 export const quantile = (share) => `p${Number((share * 100).toFixed(4))}`;
 
+/** Two digits, so that a small share does not read as none.
+ * @type {(part: number, whole: number) => string} */
+export const share = (part, whole) =>
+  whole > 0
+    ? `${((100 * part) / whole).toLocaleString("en", { maximumSignificantDigits: part < whole / 10 ? 2 : 4 })}%`
+    : "–";
+
+/** @type {(seconds: number) => string} */
+export function length(seconds) {
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${number(seconds / 3600)} h`;
+}
+
+const [DAY, CLOCK] = /** @type {const} */ ([
+  { day: "numeric", month: "short" },
+  { hour: "2-digit", minute: "2-digit", second: "2-digit" },
+]);
+const MOMENT = new Intl.DateTimeFormat("en-GB", { ...DAY, ...CLOCK, timeZoneName: "short" });
+const TICKS = [
+  new Intl.DateTimeFormat("en-GB", CLOCK),
+  new Intl.DateTimeFormat("en-GB", { ...DAY, ...CLOCK, second: undefined }),
+];
+
 /** @type {(unixSeconds: number) => string} */
-export const clock = (unixSeconds) => new Date(unixSeconds * 1000).toLocaleTimeString("en-GB");
+export const moment = (unixSeconds) => MOMENT.format(unixSeconds * 1000);
+
+/** A time on the axis of a chart that is `seconds` long.
+ * @type {(unixSeconds: number, seconds: number) => string} */
+export const tick = (unixSeconds, seconds) => TICKS[Number(seconds >= 86_400)]?.format(unixSeconds * 1000) ?? "";
+
+/** @type {Record<Source, string>} */
+export const SOURCES = { port: "timed at the port", spans: "timed by spans", mixed: "timed at the port and by spans" };
+
+/** Its measurements, unless they are too old to pass for the present.
+ * @type {(host: Host) => Host["usage"]} */
+export const usageOf = (host) => ((host.measurement_age_ms ?? Infinity) <= 3000 ? host.usage : null);
 
 /** @type {(host: Host) => string} */
 export const age = (host) =>

@@ -1,22 +1,38 @@
-// One host: its books, its measurements and its events.
+// One host: its books, its use and its services' tails over time, its tasks and its events.
 
 import { eventsOf, get } from "./api.js";
-import { badge, eventTable, html, note, section, tile } from "./dom.js";
-import { age, number, percent } from "./format.js";
+import { Frame, plainAxis, timeAxis } from "./chart.js";
+import { badge, html, legend, link, note, section, table, tile } from "./dom.js";
+import { allEvents, eventTable } from "./events.js";
+import { age, counted, moment, number, percent, share, usageOf } from "./format.js";
+
+const EVENTS_SHOWN = 15;
+const CHART_SECONDS = 900;
+
+/** @type {(host: Host) => string} */
+export function hostState(host) {
+  if (host.state !== "ready") return host.state;
+  if (!usageOf(host)) return "silent";
+  return host.blocked ? "blocked" : host.throttled ? "throttled" : host.state;
+}
 
 /** @type {(name: string) => Promise<HTMLElement[]>} */
 export async function hostPage(name) {
-  /** @type {[Host, ClusterEvent[]]} */
-  const [host, events] = await Promise.all([get(["hosts", name]), eventsOf({ host: name })]);
-  const { budget, committed, usage } = host;
+  /** @type {[Host, {time: number, tasks: HostTask[], windows: UsageWindow[]}, ClusterEvent[]]} */
+  const [host, { time, tasks, windows }, events] = await Promise.all([
+    get(["hosts", name]),
+    get(["hosts", name, "usage"]),
+    eventsOf({ host: name }, EVENTS_SHOWN),
+  ]);
+  const [{ budget, committed }, usage] = [host, usageOf(host)];
   const labels = Object.entries(host.labels).map(([key, value]) => `${key}=${value}`);
   const gib = (/** @type {number} */ bytes) => number(bytes / 2 ** 30);
   return [
     html(
       "div",
       {},
-      html("h1", {}, host.name, " ", badge(host.state)),
-      note([`${host.tasks} tasks`, ...labels].join(" · ")),
+      html("h1", {}, host.name, " ", badge(hostState(host))),
+      note([counted(host.tasks, "task"), ...labels].join(" · ")),
       ...host.missing_controls.map((control) => note(`Lacks ${control}`)),
     ),
     html(
@@ -36,9 +52,76 @@ export async function hostPage(name) {
       tile(
         "Cores used by best-effort work",
         usage ? number(usage.best_effort_cpu) : "–",
-        host.throttled ? "throttled" : "not throttled",
+        usage ? (host.throttled ? "throttled" : "not throttled") : age(host),
       ),
     ),
-    section("Events", eventTable(events.slice(-50).reverse(), "None are kept.")),
+    section("The last quarter of an hour", ...charts(windows, budget.cpu, time)),
+    section("Tasks", taskTable(tasks)),
+    section(
+      "Events",
+      eventTable("events", events, "None are kept."),
+      allEvents("These are the newest.", { host: name }),
+    ),
   ];
+}
+
+/** @type {(windows: UsageWindow[], cores: number, now: number) => Element[]} */
+function charts(windows, cores, now) {
+  const across = timeAxis(now - CHART_SECONDS, now);
+  const tails = windows.map((window) => window.worst_tail ?? 0);
+  const use = new Frame(across, plainAxis(Math.max(0.1, cores), number), 170);
+  const tail = new Frame(
+    across,
+    plainAxis(Math.min(5, Math.max(1.2, ...tails)), (value) => percent(value, 1)),
+    150,
+  );
+  const bands = windows.map((window) => {
+    const facts = `${number(window.committed_cpu)} cores committed, ${number(window.best_effort_cpu)} best-effort`;
+    return use.bar(window.throttled ? "partial" : "", window, `${moment(window.start)}: ${facts}`);
+  });
+  return [
+    note(`To ${moment(now)}, with the highest reading of each ten seconds.`),
+    use.draw(
+      "Cores used over time",
+      ...bands,
+      use.line("tail", windows, (window) => window.committed_cpu),
+      use.line("second", windows, (window) => window.best_effort_cpu),
+    ),
+    legend([
+      ["cores used by guaranteed and reserved tasks", "accent"],
+      ["by best-effort work", "warn"],
+      ["throttling", "rule"],
+    ]),
+    tail.draw(
+      "The worst tail over time",
+      tail.level("target", 1),
+      tail.line("tail", windows, (window) => window.worst_tail),
+    ),
+    legend([
+      ["the worst service's tail, as a share of its target", "accent"],
+      ["the target", "bad"],
+    ]),
+  ];
+}
+
+/** @type {(tasks: HostTask[]) => HTMLElement} */
+function taskTable(tasks) {
+  const urgency = (/** @type {HostTask} */ task) => task.tail ?? (task.allowed === null ? -1 : 0);
+  return table(
+    "tasks",
+    tasks.toSorted((a, b) => urgency(b) - urgency(a)),
+    { key: (task) => task.id, empty: "It has none.", first: 25 },
+    {
+      Job: (task) => link("job", task.job),
+      Task: (task) => `${task.id}`,
+      Class: (task) => task.class,
+      State: (task) => badge(task.allowed === null ? task.state : "throttled"),
+      Cores: (task) => number(task.cpu),
+      Uses: (task) => (task.cpu_used === null ? "" : number(task.cpu_used)),
+      Now: ({ tail, allowed }) => {
+        if (allowed !== null) return allowed === 0 ? "frozen" : `held to ${share(allowed, 1)} of its use`;
+        return tail === null ? "" : `tail at ${percent(tail, 1)} of its target`;
+      },
+    },
+  );
 }

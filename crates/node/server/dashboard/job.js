@@ -1,76 +1,139 @@
-// One job: its tail over time, why it is as it is, its tasks, events and output.
+// One job: its requests now and over time, why it is as it is, its capacity, tasks, events and output.
 
-import { eventsOf, get, NotFound } from "./api.js";
-import { tailChart } from "./chart.js";
-import { badge, choices, eventTable, html, link, note, section, table } from "./dom.js";
-import { number } from "./format.js";
+import { get, NotFound } from "./api.js";
+import { capacitySection } from "./capacity.js";
+import { badge, cautions, html, link, note, section, table, tile } from "./dom.js";
+import { allEvents, breachSection, eventTable } from "./events.js";
+import { counted, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
+import { latencySection } from "./latency.js";
 
-/** @type {Record<string, string>} */
-const RANGES = { 120: "2 minutes", 900: "15 minutes", 3600: "1 hour" };
-const POINTS = 300;
-const MAX_ROWS = 25;
 // Tasks come oldest first, so those that still run are picked from many more.
-const TASKS_READ = 1000;
+const TASKS_READ = 2000;
+const OUTPUT_SHOWN = 4000;
+
+/** @type {(job: JobSummary) => string} */
+export const jobState = (job) => (job.throttled ? "throttled" : job.state);
 
 /** @type {(name: string, query: URLSearchParams) => Promise<HTMLElement[]>} */
 export async function jobPage(name, query) {
-  /** @type {Why} */
-  const why = await get(["jobs", name, "why"]);
-  const findings = why.findings.map(({ host, message }) => note(host ? `${host}: ${message}` : message));
-  const explanation = [
-    section("Why", html("p", {}, why.summary), ...findings),
-    section("Events", eventTable(why.events.toReversed(), "None are kept.")),
-  ];
-  /** @type {[Job, Logs] | null} */
-  const found = await Promise.all([get(["jobs", name], { limit: TASKS_READ }), get(["jobs", name, "logs"])]).catch(
-    (error) => (error instanceof NotFound ? null : Promise.reject(error)),
+  /** @type {[Why, Job | null]} */
+  const [why, job] = await Promise.all([
+    get(["jobs", name, "why"]),
+    get(["jobs", name], { limit: TASKS_READ }).catch((error) =>
+      error instanceof NotFound ? null : Promise.reject(error),
+    ),
+  ]);
+  const general = why.findings.filter(({ message }) => !job?.notes.some(({ cause }) => message.startsWith(cause)));
+  const findings = general.map(({ host, message }) =>
+    html("p", { class: "faint" }, ...(host ? [link("host", host), ": "] : []), message),
+  );
+  const explanation = section("Why", html("p", {}, why.summary), ...findings);
+  const events = section(
+    "Events",
+    eventTable("events", why.events.toReversed(), "None are kept."),
+    allEvents("These are the latest that explain it.", { job: name }),
   );
   // Only `why` knows of a job that was never admitted.
-  if (!found) return [html("h1", {}, name, " ", badge("refused")), ...explanation];
+  if (!job) return [html("h1", {}, name, " ", badge("refused")), explanation, events];
 
-  const [job, { logs }] = found;
-  const facts = [job.promise ?? job.class, `version ${job.version}`, job.state].join(" · ");
-  const output = logs
-    .filter((log) => log.error ?? log.text)
-    .map((log) => html("pre", {}, `── task ${log.task}\n${log.error ?? log.text.slice(-4000)}`));
+  const [[latency, ...rest], output] = await Promise.all([measurements(job, query), get(["jobs", name, "logs"])]);
+  const schedule = job.next_run ? [`runs on ${job.spec.schedule} (UTC), next at ${moment(job.next_run)}`] : [];
+  const facts = [job.promise ?? job.class, `version ${job.version}`, job.state, ...schedule].join(" · ");
   return [
-    html("div", {}, html("h1", {}, job.name, " ", badge(job.promise_state ?? job.state)), note(facts)),
-    ...(job.promise ? [await tails(name, await eventsOf({ job: name }), query.get("range") ?? "")] : []),
-    ...explanation,
-    section("Tasks", taskTable(job)),
-    section("Output", ...(output.length > 0 ? output : [note("It has printed nothing.")])),
+    html(
+      "div",
+      {},
+      html("h1", {}, job.name, " ", badge(job.promise_state ?? jobState(job))),
+      note(facts),
+      ...cautions(job.notes),
+    ),
+    ...tiles(job),
+    ...(latency ? [latency] : []),
+    explanation,
+    ...rest,
+    section("Tasks", ...taskTable(job)),
+    events,
+    section("Output", ...printed(output)),
   ];
 }
 
-/** @type {(job: Job) => HTMLElement} */
-function taskTable({ tasks, batch }) {
-  const isOver = (/** @type {Task} */ task) => Number(task.state === "stopped" || task.state === "succeeded");
-  const shown = tasks.toSorted((first, second) => isOver(first) - isOver(second)).slice(0, MAX_ROWS);
-  const rows = shown.map((task) => [
-    `${task.id}`,
-    link("host", task.host),
-    badge(task.ready && !batch ? "ready" : task.state),
-    number(task.cpu),
-    `${task.restarts}`,
-    task.reason ?? "",
+/** The sections of a service whose requests are timed.
+ * @type {(job: Job, query: URLSearchParams) => Promise<HTMLElement[]>} */
+async function measurements(job, query) {
+  if (job.class === "best-effort") return [];
+  /** @type {[{time: number, incidents: Incident[]}, Capacity | null]} */
+  const [{ time, incidents }, capacity] = await Promise.all([
+    get(["incidents"]),
+    job.promise_state ? get(["jobs", job.name, "capacity"]) : null,
   ]);
-  return table(["Task", "Host", "State", "Cores", "Restarts", "Note"], rows, "It has none.");
+  const breaches = job.promise ? [breachSection(incidents.filter((incident) => incident.job === job.name))] : [];
+  return [await latencySection(job, time, query), ...breaches, ...(capacity ? [capacitySection(capacity)] : [])];
 }
 
-/** @type {(name: string, events: ClusterEvent[], chosen: string) => Promise<HTMLElement>} */
-async function tails(name, events, chosen) {
-  const range = Object.hasOwn(RANGES, chosen) ? Number(chosen) : 120;
-  const step = Math.ceil(range / POINTS);
-  // The cluster's time, since the browser's clock may differ from it.
-  /** @type {Fleet} */
-  const { time } = await get(["fleet"]);
-  const to = Math.ceil(time / step) * step;
-  /** @type {{windows: LatencyWindow[]}} */
-  const { windows } = await get(["jobs", name, "latency"], { from: to - range, to, step });
-  const newest = windows.findLast((window) => window.count > 0);
-  const charts = newest?.targets.flatMap((target) => tailChart(windows, target, events, [to - range, to])) ?? [];
-  const dataAge = newest
-    ? `The newest window with spans ended ${Math.max(0, time - newest.start - newest.seconds).toFixed(1)} s ago.`
-    : "No spans arrived in this time.";
-  return section("Tail against target", choices("range", RANGES, `${range}`), ...charts, note(dataAge));
+/** @type {(job: Job) => HTMLElement[]} */
+function tiles({ measured, throttled }) {
+  const all = [];
+  if (measured) {
+    const { tails, count, seconds, late, failed, source, coverage } = measured;
+    const partial = coverage < 1 ? `, ${share(coverage, 1)} coverage` : "";
+    all.push(
+      ...tails.map((tail) =>
+        tile(
+          quantile(tail.quantile),
+          milliseconds(tail.measured_ms),
+          tail.target_ms ? `the target is ${milliseconds(tail.target_ms)}` : "nothing is promised",
+        ),
+      ),
+      tile("Late", share(late, count), `${number(late)} in the last ${seconds} s`),
+      tile("Failed", share(failed, count), `${number(failed)} in the last ${seconds} s`),
+      tile("Requests a second", number(count / seconds), SOURCES[source] + partial),
+    );
+  }
+  if (throttled) {
+    const sake = throttled.protects.length > 0 ? `for the sake of ${throttled.protects.join(", ")}` : "";
+    all.push(
+      tile("Throttled on", counted(throttled.hosts, "host"), sake),
+      tile(
+        "Cores used there",
+        number(throttled.cpu),
+        throttled.allowed === 0 ? "frozen" : `held to ${share(throttled.allowed, 1)} of its use`,
+      ),
+    );
+  }
+  return all.length > 0 ? [html("div", { class: "tiles", "data-key": "tiles" }, ...all)] : [];
+}
+
+/** @type {(job: Job) => HTMLElement[]} */
+function taskTable({ name, tasks, batch, next }) {
+  const isOver = (/** @type {Task} */ task) => Number(task.state === "stopped" || task.state === "succeeded");
+  const sorted = tasks.toSorted((first, second) => isOver(first) - isOver(second));
+  const list = table(
+    "tasks",
+    sorted,
+    { key: (task) => task.id, empty: "It has none." },
+    {
+      Task: (task) => `${task.id}`,
+      Host: (task) => link("host", task.host),
+      State: (task) => badge(task.ready && !batch ? "ready" : task.state),
+      Cores: (task) => number(task.cpu),
+      Restarts: (task) => `${task.restarts}`,
+      Note: (task) => task.reason ?? "",
+    },
+  );
+  return next
+    ? [list, note(`Only its first ${number(TASKS_READ)} were read. \`tailbound status ${name} --all\` lists them all.`)]
+    : [list];
+}
+
+/** @type {(output: Logs) => HTMLElement[]} */
+function printed({ logs, more_tasks }) {
+  const shown = logs
+    .filter((log) => log.error ?? log.text)
+    .map((log) =>
+      html("pre", { "data-key": log.task }, `── task ${log.task}\n${log.error ?? log.text.slice(-OUTPUT_SHOWN)}`),
+    );
+  const whose = more_tasks ? "its newest tasks'" : "its tasks'";
+  return shown.length > 0
+    ? [...shown, note(`This is the end of ${whose} output. \`tailbound logs\` prints more.`)]
+    : [note("It has printed nothing.")];
 }

@@ -1,30 +1,30 @@
 // Picks the page from the address, and redraws it every few seconds.
 
-import { NotFound, setToken, Unauthorized } from "./api.js";
+import { changed, here } from "./address.js";
+import { get, NotFound, setToken, Unauthorized } from "./api.js";
 import { html, note, section } from "./dom.js";
-import { clock } from "./format.js";
+import { eventsPage } from "./events.js";
+import { drawn, failed, rememberServers } from "./freshness.js";
 import { hostPage } from "./host.js";
 import { jobPage } from "./job.js";
+import { morph } from "./morph.js";
 import { overviewPage } from "./overview.js";
 
 const REFRESH_MS = 3000;
+const TYPING_MS = 150;
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
-const status = /** @type {HTMLElement} */ (document.querySelector("#status"));
+const finder = /** @type {HTMLInputElement} */ (document.querySelector("#find"));
 let latest = 0;
+let shownPath = "";
+let typing = 0;
 
 /** @returns {Promise<HTMLElement[]>} */
-function page() {
-  const { pathname, searchParams } = new URL(location.hash.slice(1), location.origin);
-  const token = searchParams.get("token");
-  if (token) {
-    setToken(token);
-    searchParams.delete("token");
-    history.replaceState(null, "", `#${pathname}?${searchParams}`);
-  }
+async function page() {
+  const { pathname, searchParams } = here();
   const [, kind, name] = pathname.split("/").map(decodeURIComponent);
   if (kind === "job" && name) return jobPage(name, searchParams);
   if (kind === "host" && name) return hostPage(name);
-  return overviewPage(searchParams);
+  return kind === "events" ? eventsPage(searchParams) : overviewPage(searchParams);
 }
 
 /** @type {(error: unknown) => HTMLElement[]} */
@@ -37,11 +37,11 @@ function explainAbsence(error) {
 function signIn(problem) {
   const input = html("input", { type: "password", "aria-label": "API token", required: "", autocomplete: "off" });
   const form = html("form", { class: "row" }, input, html("button", {}, "Sign in"));
-  form.addEventListener("submit", (event) => {
+  form.onsubmit = (event) => {
     event.preventDefault();
     setToken(input.value);
-    void draw(true);
-  });
+    void draw();
+  };
   return section(
     "Sign in",
     note(problem || "Paste an API token. A reader's is enough, and it stays in this tab."),
@@ -49,25 +49,45 @@ function signIn(problem) {
   );
 }
 
-/** @type {(navigated: boolean) => Promise<void>} */
-async function draw(navigated) {
-  const turn = ++latest;
+async function draw() {
+  const [turn, asked, { pathname, searchParams }] = [++latest, Date.now(), here()];
+  const token = searchParams.get("token");
+  if (token) {
+    setToken(token);
+    history.replaceState(null, "", changed({ token: null }));
+  }
+  if (document.activeElement !== finder) finder.value = searchParams.get("find") ?? "";
+  if (pathname !== shownPath) {
+    shownPath = pathname;
+    main.replaceChildren();
+    drawn(null);
+  }
   try {
-    const parts = await page().catch(explainAbsence);
+    const [parts, cluster] = await Promise.all([page().catch(explainAbsence), get(["cluster"])]);
     if (turn !== latest) return;
-    // A redraw would drop what the user is selecting.
-    if (navigated || getSelection()?.type !== "Range") main.replaceChildren(...parts);
-    status.textContent = `Updated ${clock(Date.now() / 1000)}`;
-    status.className = "";
+    rememberServers(cluster);
+    morph(main, parts);
+    drawn(asked);
   } catch (error) {
     if (turn !== latest) return;
-    if (error instanceof Unauthorized) return main.replaceChildren(signIn(error.message));
-    if (navigated) main.replaceChildren();
-    status.textContent = `Not up to date: ${error instanceof Error ? error.message : error}`;
-    status.className = "failing";
+    if (error instanceof Unauthorized) {
+      drawn(null);
+      return main.replaceChildren(signIn(error.message));
+    }
+    failed(error instanceof Error ? error.message : `${error}`);
   }
-  setTimeout(() => turn === latest && draw(false), REFRESH_MS);
+  setTimeout(() => turn === latest && draw(), REFRESH_MS);
 }
 
-addEventListener("hashchange", () => draw(true));
-void draw(true);
+finder.addEventListener("input", () => {
+  clearTimeout(typing);
+  typing = setTimeout(() => {
+    const address = `#/?${new URLSearchParams({ find: finder.value })}`;
+    if (here().searchParams.has("find")) location.replace(address);
+    else location.assign(address);
+  }, TYPING_MS);
+});
+addEventListener("hashchange", draw);
+// A hidden tab's timers are slowed down.
+document.addEventListener("visibilitychange", () => document.hidden || !sessionStorage.getItem("token") || draw());
+void draw();

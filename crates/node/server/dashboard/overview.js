@@ -1,43 +1,104 @@
-// The first page: totals, promises worst first, the fleet, refusals and other jobs.
+// The first page: totals, promises worst first, breaches, throttles, the fleet, refusals and other jobs.
+// With `find`, it lists the jobs and hosts that match.
 
-import { allHosts, get } from "./api.js";
-import { badge, eventTable, html, link, note, section, table, tile } from "./dom.js";
-import { counted, milliseconds, number, percent, quantile } from "./format.js";
+import { all, get } from "./api.js";
+import { badge, cautions, html, link, section, table, tile } from "./dom.js";
+import { allEvents, breachSection, eventTable } from "./events.js";
+import { age, counted, milliseconds, moment, number, percent, quantile, share, usageOf } from "./format.js";
 import { heatMap } from "./heatmap.js";
-
-const MAX_ROWS = 25;
+import { hostState } from "./host.js";
+import { jobState } from "./job.js";
 
 /** @type {(query: URLSearchParams) => Promise<HTMLElement[]>} */
 export async function overviewPage(query) {
-  /** @type {[Fleet, Host[], {jobs: JobSummary[]}]} */
-  const [fleet, hosts, { jobs }] = await Promise.all([get(["fleet"]), allHosts(), get(["jobs"], { limit: 1000 })]);
-  const shown = query.has("all") ? fleet.promises : fleet.promises.slice(0, MAX_ROWS);
-  const more =
-    shown.length < fleet.promises.length ? [html("a", { href: "#/?all" }, `Show all ${fleet.promises.length}`)] : [];
+  /** @type {[Fleet, Host[], JobSummary[], {incidents: Incident[]}]} */
+  const [fleet, hosts, jobs, { incidents }] = await Promise.all([
+    get(["fleet"]),
+    all("hosts"),
+    all("jobs"),
+    get(["incidents"]),
+  ]);
   const others = jobs.filter((job) => job.class !== "guaranteed");
+  const wanted = query.get("find")?.trim().toLowerCase();
+  if (wanted) return found(wanted, fleet.promises, others, hosts);
+  const trouble = (/** @type {Host} */ host) => (usageOf(host) ? (host.usage?.worst_tail ?? 0) : 1e9);
+  const urgency = (/** @type {JobSummary} */ job) =>
+    Number(job.state === "failed") + 2 * Number(job.throttled !== null);
   return [
     totals(fleet),
-    section("Promises, worst first", promiseTable(shown), ...more),
-    section("Hosts", ...heatMap(hosts, query.get("colour") ?? "tail")),
-    section("Recent refusals", eventTable(fleet.refusals, "Nothing was refused lately.")),
+    section("Promises, worst first", promiseTable(fleet.promises, "No job has a promise yet.")),
+    breachSection(incidents),
+    section("Throttled now", throttleTable(fleet.throttled)),
+    section(
+      "Hosts, worst first",
+      ...heatMap(hosts, query.get("colour") ?? "tail"),
+      hostTable(
+        hosts.toSorted((a, b) => trouble(b) - trouble(a)),
+        "None has joined yet.",
+        5,
+      ),
+    ),
+    section(
+      "Recent refusals",
+      eventTable("refusals", fleet.refusals, "Nothing was refused lately."),
+      allEvents("At most the last ten are listed.", {}),
+    ),
     section(
       "Other jobs",
-      jobTable(others.slice(0, MAX_ROWS)),
-      ...(others.length > MAX_ROWS ? [note("`tailbound status` lists them all.")] : []),
+      jobTable(
+        others.toSorted((a, b) => urgency(b) - urgency(a)),
+        "There are none.",
+      ),
     ),
+  ];
+}
+
+/** @type {(wanted: string, promises: PromiseStatus[], others: JobSummary[], hosts: Host[]) => HTMLElement[]} */
+function found(wanted, promises, others, hosts) {
+  /** An exact name comes first.
+   * @type {<T>(items: T[], names: (item: T) => string[]) => T[]} */
+  const matching = (items, names) =>
+    items
+      .filter((item) => names(item).some((name) => name.toLowerCase().includes(wanted)))
+      .sort((a, b) => Number(names(b).includes(wanted)) - Number(names(a).includes(wanted)));
+  const labelled = (/** @type {Host} */ host) => [
+    host.name,
+    ...Object.entries(host.labels)
+      .filter(([key]) => key !== "host")
+      .map((label) => label.join("=")),
+  ];
+  return [
+    section(
+      "Promises found",
+      promiseTable(
+        matching(promises, (promise) => [promise.job]),
+        "None matches.",
+      ),
+    ),
+    section(
+      "Other jobs found",
+      jobTable(
+        matching(others, (job) => [job.name]),
+        "None matches.",
+      ),
+    ),
+    section("Hosts found", hostTable(matching(hosts, labelled), "None matches, by name or label.", 15)),
   ];
 }
 
 /** @type {(fleet: Fleet) => HTMLElement} */
 function totals({ promises, harvest, hosts, tasks, committed, budget, leader }) {
   const count = (/** @type {string} */ state) => promises.filter((promise) => promise.state === state).length;
+  const rest = ["over_rate", "unmeasured", "probation"]
+    .filter(count)
+    .map((state) => `${count(state)} ${state.replace("_", " ")}`);
   return html(
     "div",
     { class: "tiles" },
     tile(
       "Promises holding",
       `${count("holding")} of ${promises.length}`,
-      `${count("broken")} broken, ${count("at_risk")} at risk`,
+      [`${count("broken")} broken`, `${count("at_risk")} at risk`, ...rest].join(", "),
     ),
     tile(
       "Leftover CPU harvested",
@@ -53,35 +114,76 @@ function totals({ promises, harvest, hosts, tasks, committed, budget, leader }) 
   );
 }
 
-/** @type {(promises: PromiseStatus[]) => HTMLElement} */
-function promiseTable(promises) {
-  const rows = promises.map((promise) => [
-    link("job", promise.job),
-    badge(promise.state),
-    html(
-      "span",
-      {},
-      html("meter", { value: (promise.tail_ms ?? 0) / promise.target_ms, low: 0.75, high: 0.99, optimum: 0 }),
-      `${quantile(promise.quantile)} ${milliseconds(promise.tail_ms)} of ${milliseconds(promise.target_ms)}`,
-    ),
-    `${number(promise.rate)} of ${number(promise.promised_rate)}`,
-    `${promise.ready} of ${promise.wanted}`,
-    promise.reason,
-  ]);
-  return table(
-    ["Service", "State", "Tail", "Requests a second", "Ready", "Evidence"],
-    rows,
-    "No job has a promise yet.",
+/** @type {(promises: PromiseStatus[], empty: string) => HTMLElement} */
+const promiseTable = (promises, empty) =>
+  table(
+    "promises",
+    promises,
+    { key: (promise) => promise.job, empty, first: 10 },
+    {
+      Service: (promise) => link("job", promise.job),
+      State: (promise) => badge(promise.state),
+      Tail: ({ tail_ms, target_ms, quantile: which }) =>
+        html(
+          "span",
+          {},
+          html("meter", { value: (tail_ms ?? 0) / target_ms, low: 0.75, high: 0.99, optimum: 0 }),
+          `${quantile(which)} ${milliseconds(tail_ms)} of ${milliseconds(target_ms)}`,
+        ),
+      Late: ({ measured }) => (measured?.late ? share(measured.late, measured.count) : ""),
+      Failed: ({ measured }) => (measured?.failed ? share(measured.failed, measured.count) : ""),
+      Source: ({ measured }) => measured?.source ?? "",
+      Rate: (promise) => `${number(promise.rate)} of ${number(promise.promised_rate)}/s`,
+      Ready: (promise) => `${promise.ready} of ${promise.wanted}`,
+      Evidence: ({ reason, notes }) =>
+        html("span", {}, reason, ...cautions(notes.filter((note) => !reason.includes(note.cause)))),
+    },
   );
-}
 
-/** @type {(jobs: JobSummary[]) => HTMLElement} */
-function jobTable(jobs) {
-  const rows = jobs.map(({ name, state, counts, class: kind }) => [
-    link("job", name),
-    badge(state),
-    kind,
-    `${counts.running} running, ${counts.queued} queued, ${counts.succeeded} succeeded, ${counts.failed} failed`,
-  ]);
-  return table(["Job", "State", "Class", "Tasks"], rows, "There are none.");
-}
+/** @type {(throttled: Throttled[]) => HTMLElement} */
+const throttleTable = (throttled) =>
+  table(
+    "throttled",
+    throttled,
+    { key: (held) => held.job, empty: "No job is held back.", first: 5 },
+    {
+      Job: (held) => link("job", held.job),
+      Hosts: (held) => number(held.hosts),
+      "Cores used there": (held) => number(held.cpu),
+      "Least allowed": (held) => (held.allowed === 0 ? "frozen" : `${share(held.allowed, 1)} of its use`),
+      "For the sake of": (held) => html("span", {}, ...held.protects.flatMap((job) => [link("job", job), " "])),
+    },
+  );
+
+/** @type {(hosts: Host[], empty: string, first: number) => HTMLElement} */
+const hostTable = (hosts, empty, first) =>
+  table(
+    "hosts",
+    hosts,
+    { key: (host) => host.name, empty, first },
+    {
+      Host: (host) => link("host", host.name),
+      State: (host) => badge(hostState(host)),
+      Tasks: (host) => number(host.tasks),
+      Committed: (host) => `${number(host.committed.cpu)} of ${number(host.budget.cpu)} cores`,
+      "Worst tail": (host) =>
+        usageOf(host)?.worst_tail ? `${percent(host.usage?.worst_tail ?? 0, 1)} of its target` : "",
+      Data: age,
+    },
+  );
+
+/** @type {(jobs: JobSummary[], empty: string) => HTMLElement} */
+const jobTable = (jobs, empty) =>
+  table(
+    "jobs",
+    jobs,
+    { key: (job) => job.name, empty },
+    {
+      Job: (job) => link("job", job.name),
+      State: (job) => badge(jobState(job)),
+      Class: (job) => job.class,
+      "Next run": (job) => (job.next_run ? moment(job.next_run) : ""),
+      Tasks: ({ counts }) =>
+        `${number(counts.running)} running, ${number(counts.queued)} queued, ${number(counts.succeeded)} succeeded, ${number(counts.failed)} failed`,
+    },
+  );

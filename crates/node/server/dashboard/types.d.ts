@@ -1,7 +1,38 @@
 // The parts of the API's answers that the dashboard reads.
 
 type Amount = { cpu: number; memory: number };
-type ClusterEvent = { time: number; kind: string; job: string | null; host: string | null; reason: string | null };
+type Source = "port" | "spans" | "mixed";
+type Cluster = { server: string; members: { name: string; address: string }[] };
+type Lists = { hosts: Host[]; jobs: JobSummary[] };
+type Note = { doubt: boolean; cause: string; cure: string };
+type Throttled = { job: string; hosts: number; cpu: number; allowed: number; protects: string[] };
+type Incident = {
+  job: string;
+  start: number;
+  end: number;
+  bad_windows: number;
+  requests: number;
+  late: number;
+  failed: number;
+};
+type Measured = {
+  seconds: number;
+  count: number;
+  late: number;
+  failed: number;
+  source: Source;
+  coverage: number;
+  tails: { quantile: number; target_ms: number | null; measured_ms: number }[];
+};
+type ClusterEvent = {
+  sequence: number;
+  task: number | null;
+  time: number;
+  kind: string;
+  job: string | null;
+  host: string | null;
+  reason: string | null;
+};
 
 type PromiseStatus = {
   job: string;
@@ -12,6 +43,8 @@ type PromiseStatus = {
   target_ms: number;
   tail_ms: number | null;
   rate: number;
+  measured: Measured | null;
+  notes: Note[];
   promised_rate: number;
   ready: number;
   wanted: number;
@@ -26,6 +59,7 @@ type Fleet = {
   committed: Amount;
   harvest: { leftover_cpu: number; best_effort_cpu: number };
   promises: PromiseStatus[];
+  throttled: Throttled[];
   refusals: ClusterEvent[];
 };
 
@@ -38,14 +72,37 @@ type Host = {
   tasks: number;
   measurement_age_ms: number | null;
   throttled: boolean;
+  blocked: boolean;
   usage: { committed_cpu: number; best_effort_cpu: number; worst_tail: number | null } | null;
   missing_controls: string[];
+};
+type HostTask = {
+  id: number;
+  job: string;
+  class: string;
+  state: string;
+  cpu: number;
+  cpu_used: number | null;
+  tail: number | null;
+  allowed: number | null;
+};
+type UsageWindow = {
+  start: number;
+  seconds: number;
+  committed_cpu: number;
+  best_effort_cpu: number;
+  worst_tail: number | null;
+  throttled: boolean;
 };
 
 type JobSummary = {
   name: string;
   class: string;
   batch: boolean;
+  ready: number;
+  wanted: number;
+  throttled: Throttled | null;
+  next_run: number | null;
   state: string;
   counts: { queued: number; running: number; succeeded: number; failed: number };
 };
@@ -58,17 +115,39 @@ type Task = {
   restarts: number;
   reason: string | null;
 };
-type Job = JobSummary & { version: number; promise: string | null; promise_state: string | null; tasks: Task[] };
+type Job = JobSummary & {
+  version: number;
+  promise: string | null;
+  promise_state: string | null;
+  measured: Measured | null;
+  notes: Note[];
+  spec: { schedule?: string };
+  tasks: Task[];
+  next?: string;
+};
 type Why = { summary: string; findings: { host: string | null; message: string }[]; events: ClusterEvent[] };
-type Logs = { logs: { task: number; text: string; error?: string }[] };
+type Logs = { logs: { task: number; text: string; error?: string }[]; more_tasks: boolean };
 
-type TargetCount = { quantile: number; target_ms: number; measured_ms: number | null };
+type TargetCount = { quantile: number; target_ms: number; measured_ms: number | null; missed: number };
 type LatencyWindow = {
   start: number;
   seconds: number;
   count: number;
+  errors: number;
+  source: Source | null;
+  p99_ms: number | null;
   p50_ms: number | null;
   coverage: number;
   bad_seconds: number;
   targets: TargetCount[];
+};
+
+type Capacity = {
+  promised_rate: number | null;
+  rate: { low: number | null; high: number | null };
+  proven_rate: number | null;
+  limit: string | null;
+  target_ms: number | null;
+  points: { rate: number; tail_ms: number; held: boolean; origin: string }[];
+  curve: { rate: number; low_ms: number | null; high_ms: number | null }[];
 };

@@ -25,6 +25,12 @@ pub fn router() -> Router {
         "/ui/heatmap.js" "heatmap.js" "text/javascript",
         "/ui/job.js" "job.js" "text/javascript",
         "/ui/chart.js" "chart.js" "text/javascript",
+        "/ui/address.js" "address.js" "text/javascript",
+        "/ui/morph.js" "morph.js" "text/javascript",
+        "/ui/freshness.js" "freshness.js" "text/javascript",
+        "/ui/events.js" "events.js" "text/javascript",
+        "/ui/latency.js" "latency.js" "text/javascript",
+        "/ui/capacity.js" "capacity.js" "text/javascript",
         "/ui/host.js" "host.js" "text/javascript",
     ];
     files.into_iter().fold(Router::new(), |router, (path, kind, text)| {

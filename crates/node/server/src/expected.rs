@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tailbound_ledger::{Host, Job, Ledger, Task};
-use tailbound_model::{Class, JobId, WINDOW};
+use tailbound_model::{JobId, WINDOW};
 use tailbound_wire::Phase;
 
 use crate::{replica::Replica, views};
@@ -24,7 +24,10 @@ pub async fn follow(replica: Arc<Replica>) {
 }
 
 fn is_measured(task: &Task) -> bool {
-    task.class == Class::Guaranteed && matches!(task.phase, Some(Phase::Running { .. }))
+    task.class.is_committed()
+        && !task.batch
+        && task.trial.is_none()
+        && matches!(task.phase, Some(Phase::Running { .. }))
 }
 
 /// The tasks of a host that was given up are among them, since they may still be serving.

@@ -1,24 +1,18 @@
 //! The whole cluster in one summary, for `top`, the dashboard and the metrics.
 
 use rayon::prelude::*;
-use tailbound_api::{Fleet, Harvest, HostCounts, PromiseStatus};
+use tailbound_api::{Fleet, Harvest, HostCounts, Measured, Note, PromiseStatus};
 use tailbound_ledger::{EventKind, Job, Standing};
-use tailbound_model::{MAX_MEASUREMENT_AGE, PromiseState, Resources, Target};
+use tailbound_model::{PromiseState, Resources, Target};
 use tailbound_planner::{Assessment, Survey};
-use tailbound_sketch::Summary;
 use tailbound_wire::Throttle;
 
 use crate::{
+    figures::{self, Hearsay},
     http::one_by_one,
     replica::Replica,
     views::{self, millis},
 };
-
-/// Tails and rates are taken over this many seconds.
-const RECENT_SECONDS: u64 = 10;
-
-/// The newest seconds are left out, since their spans are still on their way.
-const ARRIVING_SECONDS: u64 = 2;
 
 const MAX_REFUSALS: usize = 10;
 
@@ -39,6 +33,7 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     let ledger = survey.ledger;
     let (mut hosts, mut harvest) = (HostCounts::default(), Harvest::default());
     let (mut budget, mut committed) = (Resources::default(), Resources::default());
+    let mut hearsay = Hearsay::default();
     let all_hosts: Vec<_> = ledger.hosts_after("").collect();
     for host in &all_hosts {
         budget += host.budget;
@@ -46,24 +41,27 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
         hosts.total += 1;
         hosts.lost += u32::from(host.standing == Standing::Lost);
         hosts.draining += u32::from(host.draining);
-        let fresh = survey.age(host).is_some_and(|age| age <= MAX_MEASUREMENT_AGE);
-        let Some(digest) = survey.digest(host).filter(|_| fresh) else {
+        let Some(digest) = views::fresh_digest(survey, host) else {
             hosts.stale += 1;
             continue;
         };
+        hearsay.add(digest, None);
         hosts.throttled += u32::from(digest.throttle != Throttle::None);
         harvest.committed_cpu += digest.committed_cpu.cores();
         harvest.best_effort_cpu += digest.best_effort_cpu.cores();
         harvest.leftover_cpu += (host.budget.cpu - digest.committed_cpu - digest.other_cpu).cores();
     }
-    let now = replica.hub.now();
-    let to = (now.0 / 1000).saturating_sub(ARRIVING_SECONDS);
-    let recent = replica.hub.excerpt(to.saturating_sub(RECENT_SECONDS), to);
+    let (now, recent) = (replica.hub.now(), figures::recent(replica));
     let services: Vec<_> = views::services(ledger).collect();
     let share = all_hosts.len().div_ceil(rayon::current_num_threads()).max(1);
     let censuses: Vec<_> = all_hosts.par_chunks(share).map(|hosts| survey.census(hosts)).collect();
     let promises = one_by_one(services).filter_map(|job| {
-        promise(job, survey.assess_from(&censuses, job), recent.series(job.id).requests())
+        promise(
+            job,
+            survey.assess_from(&censuses, job),
+            figures::measured(job, &recent),
+            hearsay.notes(job),
+        )
     });
     let mut promises: Vec<_> = promises.collect();
     let severity = |promise: &PromiseStatus| WORST_FIRST.iter().position(|it| *it == promise.state);
@@ -81,13 +79,22 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
         committed: committed.into(),
         harvest,
         promises,
+        throttled: hearsay.throttled(ledger),
         refusals: refusals.rev().take(MAX_REFUSALS).map(views::event).collect(),
     }
 }
 
-fn promise(job: &Job, assessment: Assessment, recent: &Summary) -> Option<PromiseStatus> {
+fn promise(
+    job: &Job,
+    assessment: Assessment,
+    measured: Option<Measured>,
+    notes: Vec<Note>,
+) -> Option<PromiseStatus> {
     let promise = job.spec().template.promise.as_ref()?;
-    let tail_ms = |target: &Target| recent.quantile(target.quantile).map(millis);
+    let tail_ms = |target: &Target| {
+        let mut tails = measured.as_ref()?.tails.iter();
+        tails.find(|tail| tail.quantile == target.quantile.share()).map(|tail| tail.measured_ms)
+    };
     let closeness = |target: &Target| tail_ms(target).unwrap_or(0.0) / millis(target.latency);
     let tightest = promise.targets.iter().max_by(|a, b| closeness(a).total_cmp(&closeness(b)))?;
     Some(PromiseStatus {
@@ -98,7 +105,9 @@ fn promise(job: &Job, assessment: Assessment, recent: &Summary) -> Option<Promis
         quantile: tightest.quantile.share(),
         target_ms: millis(tightest.latency),
         tail_ms: tail_ms(tightest),
-        rate: recent.count() as f64 / RECENT_SECONDS as f64,
+        rate: measured.as_ref().map_or(0.0, |it| it.count as f64 / it.seconds as f64),
+        measured,
+        notes,
         promised_rate: promise.rate,
         ready: assessment.ready,
         wanted: job.current.replicas,

@@ -14,8 +14,10 @@
 mod credentials;
 mod dashboard;
 mod expected;
+mod figures;
 mod fleet;
 mod folder;
+mod host_usage;
 mod http;
 mod lanes;
 mod measurements;

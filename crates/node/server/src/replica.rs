@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     folder::Folder,
+    host_usage::HostUsage,
     http::{ApiError, ApiResult, Forwarder},
     lanes::{Admission, Planners},
     measurements::Measurements,
@@ -56,6 +57,7 @@ pub struct Replica {
     pub admission: Admission,
     pub planners: Planners,
     pub measurements: Measurements,
+    pub host_usage: HostUsage,
     pub metrics: Metrics,
     pub forwarder: Forwarder,
     pub request_slots: Semaphore,

@@ -14,6 +14,7 @@ use crate::{
     credentials::AuthorityCopy,
     expected,
     folder::Folder,
+    host_usage,
     http::{self, Forwarder, MAX_REQUESTS},
     lanes, measurements,
     options::{Options, Port, Ports},
@@ -79,6 +80,7 @@ pub async fn run(options: Options, feed: &Handle) -> Result<()> {
         admission,
         planners: Default::default(),
         measurements: Default::default(),
+        host_usage: Default::default(),
         metrics: Default::default(),
         established_term: Default::default(),
         request_slots: tokio::sync::Semaphore::new(MAX_REQUESTS),
@@ -111,6 +113,7 @@ async fn serve(
     parts.spawn_on(measurements::follow(replica.clone(), events.digests), feed);
     parts.spawn_on(publisher::run(replica.clone()), feed);
     parts.spawn_on(expected::follow(replica.clone()), feed);
+    parts.spawn(host_usage::follow(replica.clone()));
     parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
     lanes::spawn(&mut parts, replica, submissions, events.requests, stopped);
     tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);

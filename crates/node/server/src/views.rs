@@ -6,9 +6,11 @@ use tailbound_api as api;
 use tailbound_ledger::{
     Event, Host, Job, JobState, Ledger, Listed, Placement, Rollout, Standing, Task, TaskCounts,
 };
-use tailbound_model::{JobId, Mono, TaskState};
-use tailbound_planner::Survey;
-use tailbound_wire::{Phase, Tail, Throttle};
+use tailbound_model::{Class, JobId, MAX_MEASUREMENT_AGE, Mono, TaskState};
+use tailbound_planner::{Assessment, Survey};
+use tailbound_wire::{Digest, Phase, Resident, Tail, Throttle};
+
+use crate::figures::Hearsay;
 
 pub fn millis(duration: Duration) -> f64 {
     duration.as_nanos() as f64 / 1e6
@@ -45,6 +47,10 @@ pub fn placement(placement: Placement) -> api::Placement {
 }
 
 pub fn job_summary<'a>(survey: &Survey<'a>, job: &'a Job) -> api::JobSummary {
+    assessed_summary(survey, job, &survey.assess(job))
+}
+
+pub fn assessed_summary(survey: &Survey, job: &Job, assessment: &Assessment) -> api::JobSummary {
     let mut counts = api::TaskCounts {
         queued: job.queued(),
         succeeded: job.succeeded,
@@ -57,7 +63,7 @@ pub fn job_summary<'a>(survey: &Survey<'a>, job: &'a Job) -> api::JobSummary {
         counts.placed += u64::from(task.state(host) == TaskState::Placed);
         counts.running += u64::from(task.state(host) == TaskState::Running);
     }
-    let assessment = survey.assess(job);
+    let hearsay = (job.class() == Class::BestEffort).then(|| Hearsay::about(survey, job));
     api::JobSummary {
         name: job.name().clone(),
         version: job.current.version.into(),
@@ -79,6 +85,8 @@ pub fn job_summary<'a>(survey: &Survey<'a>, job: &'a Job) -> api::JobSummary {
         wanted: job.current.replicas,
         ready,
         counts,
+        throttled: hearsay.and_then(|hearsay| hearsay.throttled(survey.ledger).pop()),
+        next_run: survey.next_run(job).filter(|_| !job.stopped).map(|at| at.seconds()),
     }
 }
 
@@ -160,21 +168,54 @@ pub fn endpoints<'a>(ledger: &'a Ledger, job: &'a Job) -> impl Iterator<Item = a
     ready.filter_map(|(task, host)| endpoint(task, host))
 }
 
+/// The host's digest, unless it is too old to be shown as the present.
+pub fn fresh_digest<'a>(survey: &Survey<'a>, host: &Host) -> Option<&'a Digest> {
+    survey.digest(host).filter(|_| survey.age(host).is_some_and(|age| age <= MAX_MEASUREMENT_AGE))
+}
+
+/// As a share of its target.
+pub fn tail(resident: &Resident) -> Option<f32> {
+    match resident.tail {
+        Tail::Measured { recent, .. } => Some(recent),
+        Tail::Idle | Tail::Unmeasured => None,
+    }
+}
+
+pub fn worst_tail(digest: &Digest) -> Option<f32> {
+    digest.residents.iter().filter_map(tail).reduce(f32::max)
+}
+
+pub fn host_tasks(survey: &Survey, host: &Host) -> Vec<api::HostTask> {
+    let digest = fresh_digest(survey, host);
+    let view = |task: &Task| {
+        let resident = digest.and_then(|it| it.residents.iter().find(|it| it.task == task.id));
+        let batch = digest.and_then(|it| it.batch.iter().find(|it| it.job == task.job));
+        let share = batch.map(|batch| batch.cpu.cores() / f64::from(batch.tasks.max(1.0)));
+        Some(api::HostTask {
+            id: task.id,
+            job: survey.ledger.job(task.job)?.name().clone(),
+            class: task.class,
+            state: task.state(host),
+            cpu: task.size.cpu.cores(),
+            cpu_used: resident.map(|resident| resident.cpu.cores()).or(share),
+            tail: resident.and_then(tail),
+            allowed: batch.map(|batch| batch.allowed).filter(|allowed| *allowed < 1.0),
+        })
+    };
+    let mut tasks: Vec<_> = host.tasks.values().filter_map(|task| view(task)).collect();
+    tasks.sort_by_key(|task| task.id);
+    tasks
+}
+
 pub fn host(survey: &Survey, host: &Host) -> api::Host {
     let digest = survey.digest(host);
     // A digest that echoes none of this server's beacons is dated at boot, which is no age at all.
     let age = survey.age(host).filter(|age| *age < survey.now.since(Mono(0)));
-    let usage = digest.map(|digest| {
-        let tails = digest.residents.iter().filter_map(|resident| match resident.tail {
-            Tail::Measured { recent, .. } => Some(recent),
-            Tail::Idle | Tail::Unmeasured => None,
-        });
-        api::Usage {
-            committed_cpu: digest.committed_cpu.cores(),
-            best_effort_cpu: digest.best_effort_cpu.cores(),
-            memory: digest.memory_used.0,
-            worst_tail: tails.reduce(f32::max),
-        }
+    let usage = digest.map(|digest| api::Usage {
+        committed_cpu: digest.committed_cpu.cores(),
+        best_effort_cpu: digest.best_effort_cpu.cores(),
+        memory: digest.memory_used.0,
+        worst_tail: worst_tail(digest),
     });
     api::Host {
         name: host.name().clone(),

@@ -3,7 +3,7 @@
 use tailbound_client::api::{Event, EventQuery};
 use tailbound_model::{HostName, JobName, Memory};
 
-use super::{Reading, follow::outlast_outages};
+use super::{Reading, follow::outlast_outages, moment};
 use crate::{
     failure::Outcome,
     terminal::{self, BOLD, DIM, Text, note, say, say_json, say_json_line, words},
@@ -23,6 +23,9 @@ pub struct Events {
     /// Every event after this sequence number
     #[arg(long, value_name = "SEQUENCE", conflicts_with = "last")]
     after: Option<u64>,
+    /// Every event since then: a length of time ago such as 2h, or a UTC date or time
+    #[arg(long, value_name = "WHEN", value_parser = moment::parse, allow_hyphen_values = true)]
+    since: Option<f64>,
     /// Only the newest N [default: 50, or with --json all that are kept]
     #[arg(long, short = 'n', value_name = "N")]
     last: Option<usize>,
@@ -36,11 +39,23 @@ pub struct Events {
 impl Events {
     pub async fn run(self) -> Outcome {
         let session = self.reading.connect()?;
-        let whole = self.after.is_some() || (session.json && !self.follow);
+        let whole = self.after.is_some() || self.since.is_some() || (session.json && !self.follow);
         let last = self.last.or((!whole).then_some(EVENTS_SHOWN));
-        let filter = EventQuery { job: self.job, host: self.host, ..EventQuery::default() };
+        let filter = EventQuery {
+            job: self.job,
+            host: self.host,
+            since: self.since,
+            ..EventQuery::default()
+        };
         let mut list =
             session.client.events(EventQuery { after: self.after, last, ..filter.clone() }).await?;
+        if let Some(since) = self.since {
+            let oldest = EventQuery { limit: Some(1), ..EventQuery::default() };
+            let oldest = session.client.events(oldest).await?.events.pop();
+            if let Some(oldest) = oldest.filter(|it| it.sequence > 1 && it.time > since) {
+                note(format!("Events before {} are no longer kept.", words::time(oldest.time)));
+            }
+        }
         if session.json && !self.follow {
             say_json(&list);
             return Ok(());

@@ -7,6 +7,8 @@ mod events;
 mod follow;
 mod hosts;
 mod logs;
+mod moment;
+mod report;
 mod secrets;
 mod servers;
 mod session;
@@ -71,6 +73,8 @@ pub enum Command {
     Events(events::Events),
     /// Watch the promises and the fleet, worst first
     Top(Reading),
+    /// Show whether each promise was kept, and what batch work was finished
+    Report(report::Report),
     /// Stop a job
     Stop {
         /// The job
@@ -185,6 +189,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Logs(command) => command.run().await,
         Command::Events(command) => command.run().await,
         Command::Top(reading) => top::run(&reading.connect()?).await,
+        Command::Report(command) => command.run().await,
         Command::Wait(command) => command.run().await,
         Command::Hosts(reading) => hosts::list(&reading.connect()?).await,
         Command::Host(command) => command.run().await,

@@ -1,15 +1,15 @@
 //! `status`.
 
-use tailbound_client::api::{Job, JobList, JobSummary, LatencyQuery, RolloutState, Task, Window};
+use tailbound_client::api::{Job, JobList, JobSummary, Measured, RolloutState, Task, Throttled};
 use tailbound_model::{JobName, Memory, PromiseState, TaskState};
 
-use super::{Reading, Session};
+use super::Reading;
 use crate::{
     failure::Outcome,
     row,
     terminal::{
         BAD, BOLD, DIM, GOOD, Table, Text, WARN, say,
-        words::{self, grouped, or_blank},
+        words::{self, counted, grouped, or_blank},
     },
 };
 
@@ -17,10 +17,6 @@ use crate::{
 const TASKS_SHOWN: usize = 30;
 /// Pages are in order of id, so the tasks worth showing are picked from many more.
 const TASKS_READ: usize = 10_000;
-/// The stretch of time that the measured line covers.
-const RECENT_SECONDS: u64 = 10;
-/// The newest windows are still on their way up the relays.
-const SETTLING_SECONDS: u64 = 2;
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -45,15 +41,11 @@ impl Status {
             true => client.job(name.as_str()).await?,
             false => client.job_head(name.as_str(), TASKS_READ).await?,
         };
-        let recent = match job.summary.promise.is_some() && !session.json {
-            true => recent_window(&session, name).await?,
-            false => None,
-        };
         if !session.json {
             job.tasks.sort_by_key(|task| interest(task, job.summary.batch));
         }
         let shown = if self.all { usize::MAX } else { tasks_worth_showing(&job) };
-        session.show(job, |job| print_job(&job, recent, shown));
+        session.show(job, |job| print_job(&job, shown));
         Ok(())
     }
 }
@@ -77,18 +69,6 @@ fn interest(task: &Task, batch: bool) -> (u8, u32) {
         TaskState::Stopped => 4,
     };
     (rank, task.index)
-}
-
-/// One window over the last seconds, less any from before the job started, which would lower its rate.
-async fn recent_window(session: &Session, job: &JobName) -> Outcome<Option<Window>> {
-    let to = tailbound_transport::clock::wall().0 / 1000 - SETTLING_SECONDS;
-    let first_window = async |from: u64, step| {
-        let (from, to) = (Some(from as f64), Some(to as f64));
-        let query = LatencyQuery { from, to, step: Some(step), ..Default::default() };
-        session.client.latency(job.as_str(), query).await.map(|list| list.into_iter().next())
-    };
-    let Some(first) = first_window(to - RECENT_SECONDS, 1).await? else { return Ok(None) };
-    Ok(first_window(first.start, to - first.start).await?)
 }
 
 /// "2 of 3 ready", or "10 of 12 succeeded, 2 running".
@@ -128,13 +108,14 @@ fn print_jobs(list: JobList) {
     }
     let rows = list.jobs.iter().map(|job| {
         let promise = standing(job);
-        let state = words::name(job.state);
+        let held = or_blank(job.throttled.as_ref().map(|_| ", throttled"));
+        let state = Text::from(words::name(job.state)).then(Text::styled(WARN, held));
         row![&job.name, job.class, job.version, state, progress(job), promise.unwrap_or_default()]
     });
     Table::new(&["JOB", "CLASS", "VERSION", "STATE", "TASKS", "PROMISE"], rows).print();
 }
 
-fn print_job(job: &Job, recent: Option<Window>, tasks_shown: usize) {
+fn print_job(job: &Job, tasks_shown: usize) {
     let summary = &job.summary;
     let fact = |label: &str, text: Text| say(Text::styled(DIM, label).padded(10).then(text));
     let kind = format!("  version {}, {}", summary.version, summary.class);
@@ -142,10 +123,14 @@ fn print_job(job: &Job, recent: Option<Window>, tasks_shown: usize) {
     fact("State", format!("{}: {}", words::name(summary.state), progress(summary)).into());
     if let Some(promise) = standing(summary) {
         fact("Promise", promise);
-        fact("Measured", measured(recent));
+    }
+    measurements(job).into_iter().for_each(|(label, text)| fact(label, text));
+    if let Some(held) = &summary.throttled {
+        fact("Throttled", Text::styled(WARN, throttling(held)));
     }
     if let Some(schedule) = job.spec["schedule"].as_str() {
-        fact("Schedule", format!("{schedule} (UTC)").into());
+        let next = summary.next_run.map(|at| format!(", next at {}", words::time(at)));
+        fact("Schedule", format!("{schedule} (UTC){}", or_blank(next)).into());
     }
     if !job.failed_indexes.is_empty() {
         fact("Failed", Text::styled(BAD, format!("indexes {}", job.failed_indexes)).one_line(400));
@@ -184,29 +169,43 @@ fn print_job(job: &Job, recent: Option<Window>, tasks_shown: usize) {
     }
 }
 
-fn measured(recent: Option<Window>) -> Text {
-    let Some(window) = recent.filter(|window| window.count > 0) else {
-        return format!("no spans in the last {RECENT_SECONDS} s").into();
+/// Its requests, and what to know about them.
+fn measurements(job: &Job) -> Vec<(&'static str, Text)> {
+    let has_missed = |it: &Measured| {
+        it.failed > 0
+            || it
+                .tails
+                .iter()
+                .any(|tail| tail.target_ms.is_some_and(|target| tail.measured_ms > target))
     };
-    let mut text = Text::default();
-    for target in &window.targets {
-        let Some(measured) = target.measured_ms else { continue };
-        let style = if measured > target.target_ms { BAD } else { GOOD };
-        let quantile = words::quantile(target.quantile);
-        text = text
-            .then(Text::styled(style, format!("{quantile} {}", words::millis(measured))))
-            .then(", ");
-    }
-    let (rate, seconds) = (grouped(window.count.div_ceil(window.seconds)), window.seconds);
-    text = text.then(format!("{rate} requests per second over the last {seconds} s"));
-    if window.errors > 0 {
-        text = text.then(Text::styled(BAD, format!(", {} failed", grouped(window.errors))));
-    }
-    if window.coverage < 1.0 {
-        let share = (window.coverage * 100.0).floor();
-        text = text.then(Text::styled(WARN, format!(" ({share}% coverage)")));
-    }
-    text
+    let measured = match &job.measured {
+        Some(measured) if has_missed(measured) => Some(Text::styled(BAD, &measured.summary)),
+        Some(measured) => Some(Text::from(&measured.summary)),
+        None => job.summary.promise_state.map(|_| "no requests in the last 10 s".into()),
+    };
+    let reason = job
+        .promise_reason
+        .as_ref()
+        .filter(|_| job.summary.promise_state != Some(PromiseState::Holding));
+    let notes =
+        job.notes.iter().filter(|note| reason.is_none_or(|reason| !reason.contains(&note.cause)));
+    let notes = notes
+        .map(|note| ("Note", Text::styled(WARN, &note.cause).then(format!(": {}", note.cure))));
+    let facts = [measured.map(|text| ("Measured", text)), reason.map(|text| ("Why", text.into()))];
+    facts.into_iter().flatten().chain(notes).collect()
+}
+
+/// "on 2 hosts, where it uses 1.5 cores, for the sake of checkout".
+pub fn throttling(held: &Throttled) -> String {
+    let services: Vec<_> = held.protects.iter().map(JobName::as_str).collect();
+    let sake = or_blank(
+        (!services.is_empty()).then(|| format!(", for the sake of {}", services.join(", "))),
+    );
+    format!(
+        "on {}, where it uses {} cores{sake}",
+        counted(held.hosts, "host"),
+        words::cores(held.cpu)
+    )
 }
 
 fn task_row(task: &Task, batch: bool) -> Vec<Text> {

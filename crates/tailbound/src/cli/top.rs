@@ -4,21 +4,22 @@ use std::time::Duration;
 
 use tailbound_client::{
     Error,
-    api::{Fleet, PromiseStatus},
+    api::{Fleet, Measured, PromiseStatus, Throttled},
 };
 use tailbound_model::Memory;
 
-use super::{Session, events::event_line};
+use super::{Session, events::event_line, status::throttling};
 use crate::{
     failure::Outcome,
     row,
     terminal::{
         self, BAD, BOLD, DIM, Live, Table, Text, WARN, say,
-        words::{self, cores, grouped},
+        words::{self, cores, grouped, or_blank},
     },
 };
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const THROTTLES_SHOWN: usize = 3;
 const REFUSALS_SHOWN: usize = 3;
 
 /// Prints once if the output is not a terminal.
@@ -45,6 +46,13 @@ pub async fn run(session: &Session) -> Outcome {
 
 fn screen(fleet: &Fleet, rows: usize) -> Vec<Text> {
     let mut lines = summary(fleet);
+    let held = |held: &Throttled| {
+        Text::styled(DIM, "Throttled").padded(11).then(format!("{} {}", held.job, throttling(held)))
+    };
+    lines.extend(fleet.throttled.iter().take(THROTTLES_SHOWN).map(held));
+    if let more @ 1.. = fleet.throttled.len().saturating_sub(THROTTLES_SHOWN) {
+        lines.push(Text::default().padded(11).then(format!("and {more} more")));
+    }
     let mut refusals: Vec<Text> = fleet
         .refusals
         .iter()
@@ -55,7 +63,9 @@ fn screen(fleet: &Fleet, rows: usize) -> Vec<Text> {
         refusals.insert(0, Text::default());
     }
     if !fleet.promises.is_empty() {
-        const HEADINGS: &[&str] = &["JOB", "PROMISE", "TAIL", "TARGET", "RATE", "READY", "WHY"];
+        const HEADINGS: &[&str] = &[
+            "JOB", "PROMISE", "TAIL", "TARGET", "LATE", "FAILED", "SOURCE", "RATE", "READY", "WHY",
+        ];
         let room = rows.saturating_sub(lines.len() + refusals.len() + 2);
         lines.push(Text::default());
         lines.extend(
@@ -105,13 +115,25 @@ fn summary(fleet: &Fleet) -> Vec<Text> {
 }
 
 fn promise_row(promise: &PromiseStatus) -> Vec<Text> {
+    let measured = promise.measured.as_ref();
+    let share = |part: fn(&Measured) -> u64| {
+        let measured = measured.filter(|measured| part(measured) > 0);
+        or_blank(measured.map(|it| format!("{:.2}%", 100.0 * part(it) as f64 / it.count as f64)))
+    };
+    let notes = promise.notes.iter().filter(|note| !promise.reason.contains(&note.cause));
     row![
         &promise.job,
         words::promise_state(promise.state),
-        promise.tail_ms.map_or("no spans".into(), words::millis),
+        promise.tail_ms.map_or("no requests".into(), words::millis),
         format!("{} < {} ms", words::quantile(promise.quantile), promise.target_ms),
+        share(|measured| measured.late),
+        Text::styled(BAD, share(|measured| measured.failed)),
+        or_blank(measured.map(|measured| words::name(measured.source))),
         format!("{} of {}/s", grouped(promise.rate.round() as u64), grouped(promise.promised_rate)),
         format!("{} of {}", promise.ready, promise.wanted),
-        &promise.reason,
+        notes.fold(promise.reason.clone(), |why, note| format!(
+            "{why}; {}: {}",
+            note.cause, note.cure
+        )),
     ]
 }

@@ -4,19 +4,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use tailbound_model::{PromiseState, Quantile};
-pub use tailbound_model::{counted, grouped};
+pub use tailbound_model::{counted, duration_text as millis, grouped};
 
 use super::{BAD, DIM, GOOD, Text, WARN};
-
-/// About three digits, which is all that a sketch has.
-pub fn millis(millis: f64) -> String {
-    match millis {
-        ..1.0 => format!("{millis:.2} ms"),
-        ..100.0 => format!("{millis:.1} ms"),
-        ..10_000.0 => format!("{millis:.0} ms"),
-        _ => format!("{:.0} s", millis / 1e3),
-    }
-}
 
 pub fn cores(cores: f64) -> String {
     match cores {

@@ -1,5 +1,6 @@
 //! Real agents running real tasks: their life, their hosts' failures and deploys.
 
+mod addresses;
 mod capacity;
 #[path = "../common/mod.rs"]
 mod common;
@@ -7,6 +8,7 @@ mod deploys;
 mod explanations;
 mod failures;
 mod programs;
+mod reports;
 mod spans;
 mod support;
 mod tasks;

@@ -209,7 +209,10 @@ async fn check_monitoring_files(prometheus: &Prometheus) {
     for name in
         words.filter(|word| word.strip_prefix("tailbound_").is_some_and(|rest| !rest.is_empty()))
     {
-        assert!(!prometheus.query(name).await.unwrap().is_empty(), "{name} is not exported");
+        // A sound service has no notes.
+        let is_exported =
+            name == "tailbound_promise_note" || !prometheus.query(name).await.unwrap().is_empty();
+        assert!(is_exported, "{name} is not exported");
     }
     let dashboard: Value = serde_json::from_str(&grafana).unwrap();
     for panel in dashboard["panels"].as_array().unwrap() {

@@ -8,9 +8,9 @@ use serde::de::DeserializeOwned;
 use tailbound_api::{
     Applied, Capacity, CapacityQuery, Cluster, Committed, Endpoints, EventList, EventQuery, Fleet,
     Health, Host, HostList, IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery,
-    Logs, NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery, Plan, Scale, SecretList,
-    TokenList, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval, WatchQuery,
-    Why, WhyQuery, Window,
+    Logs, NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery, Plan, Report, ReportQuery,
+    Scale, SecretList, TokenList, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery,
+    VolumeRemoval, WatchQuery, Why, WhyQuery, Window,
 };
 use tailbound_model::{JobName, JobSpec, Secret};
 
@@ -19,6 +19,8 @@ use crate::{Client, Error, send::ANSWER_TIMEOUT};
 const NO_QUERY: &[(); 0] = &[];
 /// The largest page that a server gives.
 const PAGE: Option<usize> = Some(10_000);
+/// Five weeks of the largest cell, from a slow disk.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(120);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Jobs.
@@ -185,6 +187,12 @@ impl Client {
     /// One screen's worth of the whole cluster.
     pub async fn fleet(&self) -> Result<Fleet, Error> {
         self.get(&["fleet"], NO_QUERY).await
+    }
+
+    /// Promises kept and batch work finished, over a period.
+    pub async fn report(&self, query: ReportQuery) -> Result<Report, Error> {
+        self.read(Method::GET, &["report"], |request| request.timeout(REPORT_TIMEOUT).query(&query))
+            .await
     }
 
     /// One server's own view, which needs no quorum.

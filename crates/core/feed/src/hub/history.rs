@@ -384,7 +384,7 @@ impl History {
 
     /// Every job's requests in some of the newest seconds.
     pub fn excerpt(&self, seconds: Range<u64>) -> Excerpt {
-        self.state.store.excerpt(seconds)
+        self.state.store.excerpt(seconds, self.state.books.settled)
     }
 
     /// Each job's requests since this replica started, up to a few seconds ago.

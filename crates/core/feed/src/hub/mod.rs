@@ -22,5 +22,5 @@ pub use names::{Named, Service};
 pub use reading::{Account, Reading, Shelf, Window};
 pub use refill::{HistoryPiece, Snapshot};
 pub use slice::{Slice, Tier};
-pub use store::Excerpt;
+pub use store::{Excerpt, Recent};
 pub use stored::{Spell, Stored, Verdicts, Worst};

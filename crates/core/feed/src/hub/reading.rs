@@ -15,7 +15,7 @@ use super::{
     slice::{Slice, Tier},
     stored::{Spell, Stored, Sum, Verdicts},
 };
-use crate::{ALL_BATCH, Attempts, WindowQuery};
+use crate::{Attempts, WindowQuery};
 
 /// A job's silent seconds are listed, as unmeasured windows, for this long.
 const SILENCE_LISTED_SECONDS: u64 = 3600;
@@ -225,12 +225,12 @@ impl Reading {
 
     fn finish(&self, mut building: Building, expected: &Expected, which: Which) -> Window {
         building.skip_to(building.seconds.end, (expected, self.settled));
-        let Stored { cell, doubted, verdicts, .. } = building.sum.finish();
-        let (sketch, at_port, measured) = match which {
-            Which::Requests => (cell.series.requests(), cell.series.at_port(), cell.measured),
-            Which::Spans => (cell.series.spans(), 0, cell.spans_measured),
+        let all = building.sum.finish();
+        let (measured, Stored { cell, verdicts, .. }) = (all.measured(which), all);
+        let (sketch, at_port) = match which {
+            Which::Requests => (cell.series.requests(), cell.series.at_port()),
+            Which::Spans => (cell.series.spans(), 0),
         };
-        let measured = measured.saturating_sub(doubted.saturating_mul(1000)) as f64 / 1000.0;
         let Range { start, end } = building.seconds;
         let seen = end.saturating_sub(self.blind_until.max(start)) as f64 / (end - start) as f64;
         Window {
@@ -288,15 +288,18 @@ impl Reading {
         shelf: &impl Shelf,
     ) -> Account {
         let end = range.end.min(self.settled + 1).max(range.start);
-        let walk = Walk { shelf, range: range.start..end, step: u64::MAX, job: None };
+        let walk = Walk { shelf, range, step: u64::MAX, job: None };
         let (mut jobs, mut attempts) = (BTreeMap::new(), Attempts::default());
         let (mut first, mut last) = (None, end);
         walk.all(self, &mut |job, tier, start, stored| {
+            // An attempt is whole as it arrives, so the newest count too.
+            attempts.merge(stored.cell.attempts);
             let from = *first.get_or_insert(start);
+            if start >= end {
+                return;
+            }
             last = last.max(tier.seconds(start).end);
-            if job == ALL_BATCH {
-                attempts.merge(stored.cell.attempts);
-            } else if self.names.0.get(&job).is_some_and(|named| start >= named.from) {
+            if self.names.0.get(&job).is_some_and(|named| start >= named.from) {
                 let (building, expected) = jobs.entry(job).or_insert_with(|| {
                     let started = started.get(&job).map_or(&[][..], Vec::as_slice);
                     (Building::new(from..end), self.expected(job, started))
@@ -308,7 +311,11 @@ impl Reading {
             (job, self.names.0[&job].clone(), self.finish(building, &expected, Which::Requests))
         };
         let services = jobs.into_iter().map(service).collect();
-        Account { seconds: first.unwrap_or(end)..last, services, attempts }
+        Account {
+            seconds: first.map_or(end..end, |first| first..last.max(first + 1)),
+            services,
+            attempts,
+        }
     }
 
     /// Each promise's spells of bad seconds, from memory alone. It reads only the cells that were bad.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use tailbound_model::JobId;
-use tailbound_sketch::{Series, SeriesSum};
+use tailbound_sketch::{Series, Which};
 
 use super::{
     checkpoint::{Checkpoint, Header},
@@ -45,14 +45,47 @@ fn minutes_share(max_bytes: usize) -> usize {
 
 /// A few recent seconds of every job, which can be merged without holding up the history.
 #[derive(Debug)]
-pub struct Excerpt(Vec<Arc<Slice>>);
+pub struct Excerpt {
+    slices: Vec<(u64, Arc<Slice>)>,
+    end: u64,
+    settled: u64,
+}
+
+/// One job's part of an [`Excerpt`].
+#[derive(Debug)]
+pub struct Recent {
+    /// Its requests and spans.
+    pub series: Series,
+    /// From the first second in which it had a task.
+    pub seconds: u64,
+    /// The share of its task-seconds whose requests were measured.
+    pub coverage: f64,
+}
 
 impl Excerpt {
-    /// The job's requests in all of them.
-    pub fn series(&self, job: JobId) -> Series {
-        let mut sum = SeriesSum::default();
-        self.0.iter().filter_map(|slice| slice.get(job)).for_each(|it| sum.add(&it.cell.series));
-        sum.series()
+    /// Merges the job's seconds.
+    pub fn of(&self, job: JobId) -> Recent {
+        let (mut sum, mut first) = (Sum::default(), None);
+        let (mut expected, mut tasks, mut reached) = (0u64, 0, self.end);
+        for (second, stored) in self.slices.iter().filter_map(|(at, it)| Some((*at, it.get(job)?)))
+        {
+            first.get_or_insert(second);
+            // Until a second is settled, its silent hosts are not noted in it.
+            let skipped = second.saturating_sub(reached.max(self.settled + 1));
+            expected = expected.saturating_add(skipped.saturating_mul(tasks));
+            tasks = stored.expected().max(if second > self.settled { tasks } else { 0 });
+            (expected, reached) = (expected.saturating_add(tasks), second + 1);
+            sum.add(None, &stored);
+        }
+        let skipped = self.end.saturating_sub(reached.max(self.settled + 1));
+        let expected = expected.saturating_add(skipped.saturating_mul(tasks)).max(1);
+        let all = sum.finish();
+        let coverage = (all.measured(Which::Requests) / expected as f64).min(1.0);
+        Recent {
+            series: all.cell.series,
+            seconds: first.map_or(0, |first| self.end - first),
+            coverage,
+        }
     }
 }
 
@@ -192,8 +225,9 @@ impl Store {
         if second < self.rolled_until { second - second % MINUTE } else { second }
     }
 
-    pub fn excerpt(&self, seconds: Range<u64>) -> Excerpt {
-        Excerpt(self.slices.range(seconds).map(|(_, slice)| slice.clone()).collect())
+    pub fn excerpt(&self, seconds: Range<u64>, settled: u64) -> Excerpt {
+        let (end, slices) = (seconds.end, self.slices.range(seconds));
+        Excerpt { slices: slices.map(|(at, slice)| (*at, slice.clone())).collect(), end, settled }
     }
 
     fn bytes_in(&self, range: Range<u64>) -> usize {
@@ -347,8 +381,8 @@ mod tests {
             assert!(loose.count() as u64 <= SECONDS_LOOSE + 1);
         }
         assert!(store.rolled_until > START);
-        let all = store.excerpt(0..u64::MAX);
-        assert_eq!([1, 2].map(|job| all.series(JobId(job)).requests().count()), [600, 600]);
+        let all = store.excerpt(0..u64::MAX, 0);
+        assert_eq!([1, 2].map(|job| all.of(JobId(job)).series.requests().count()), [600, 600]);
     }
 
     #[test]

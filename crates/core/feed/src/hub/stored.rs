@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::Quantile;
-use tailbound_sketch::SeriesSum;
+use tailbound_sketch::{SeriesSum, Which};
 
 use crate::Cell;
 
@@ -125,6 +125,15 @@ impl Stored {
     /// The task-seconds that should have reported.
     pub(super) fn expected(&self) -> u64 {
         self.cell.tasks.saturating_add(self.presumed.saturating_sub(self.excused))
+    }
+
+    /// The task-seconds for which their hosts vouch.
+    pub(super) fn measured(&self, which: Which) -> f64 {
+        let thousandths = match which {
+            Which::Requests => self.cell.measured,
+            Which::Spans => self.cell.spans_measured,
+        };
+        thousandths.saturating_sub(self.doubted.saturating_mul(1000)) as f64 / 1000.0
     }
 
     /// Grows with everything that is counted, and adds up over a stretch. No replica counts anything

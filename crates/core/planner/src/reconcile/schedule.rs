@@ -3,19 +3,25 @@
 use chrono::DateTime;
 use croner::Cron;
 use tailbound_ledger::{Change, Job, Transaction};
+use tailbound_model::UnixMillis;
 
 use super::step;
 use crate::Survey;
 
+impl Survey<'_> {
+    /// The first time in the job's schedule after its last scheduled run.
+    pub fn next_run(&self, job: &Job) -> Option<UnixMillis> {
+        let cron: Cron = job.schedule()?.parse().ok()?;
+        let last = DateTime::from_timestamp((job.scheduled.0 / 1000) as i64, 0)?;
+        let next = cron.find_next_occurrence(&last, false).ok()?;
+        Some(UnixMillis(next.timestamp_millis().try_into().ok()?))
+    }
+}
+
 /// Starts one run if the schedule has come due since the last, once that one is over. Times that
 /// were missed meanwhile, or while the cluster had no leader, add no further runs.
 pub(super) fn start_due_run(survey: &Survey, transaction: &mut Transaction, job: &Job) {
-    let due = || {
-        let cron: Cron = job.schedule()?.parse().ok()?;
-        let last = DateTime::from_timestamp((job.scheduled.0 / 1000) as i64, 0)?;
-        Some(cron.find_next_occurrence(&last, false).ok()?.timestamp_millis())
-    };
-    if job.is_idle() && due().is_some_and(|due| due <= survey.ledger.stamp().wall.0 as i64) {
+    if job.is_idle() && survey.next_run(job).is_some_and(|due| due <= survey.ledger.stamp().wall) {
         step(transaction, Change::Run { job: job.id, scheduled: true });
     }
 }

@@ -223,21 +223,18 @@ impl Hub {
         self.shared.fullest_windows(query).await
     }
 
-    /// Every promise and all batch work over `seconds`, as this server has them.
-    pub async fn account(
-        &self,
-        seconds: Range<u64>,
-        started: BTreeMap<JobId, Vec<u64>>,
-    ) -> Account {
-        let read = move |hub: &Shared| {
-            hub.read(seconds.clone(), None).account(seconds, &started, &hub.archive.view())
-        };
-        self.shared.aside(read).await
+    /// Every promise and all batch work over `seconds`, as this server has them. It waits for the disk.
+    pub fn account(&self, seconds: Range<u64>, started: &BTreeMap<JobId, Vec<u64>>) -> Account {
+        self.shared.read(seconds.clone(), None).account(
+            seconds,
+            started,
+            &self.shared.archive.view(),
+        )
     }
 
     /// Each promise's spells of bad seconds from `from` on, which is within the last hour.
-    pub async fn spells(&self, from: u64) -> Vec<(Named, Vec<Spell>)> {
-        self.shared.aside(move |hub| hub.read(from..u64::MAX, None).spells()).await
+    pub fn spells(&self, from: u64) -> Vec<(Named, Vec<Spell>)> {
+        self.shared.read(from..u64::MAX, None).spells()
     }
 
     /// Writes what the disk lacks of the history. Call it before the server stops.

@@ -16,7 +16,7 @@ use super::{
 use crate::{fleet, replica::Replica};
 
 /// Two windows over a target, and then the five seconds within which the floor is due.
-const FLOOR_OVERDUE: u64 = 0b111_1111;
+const FLOOR_OVERDUE: u8 = 7;
 
 /// Everything that one scrape reads.
 pub struct Scrape {
@@ -125,7 +125,7 @@ fn hosts(out: &mut Writer, fleet: &Fleet, survey: &Survey) -> fmt::Result {
 fn floor_is_overdue(digest: &Digest) -> bool {
     digest.throttle != Throttle::Floor
         && digest.best_effort_cpu > Millicores(0)
-        && digest.residents.iter().any(|task| task.bad_windows & FLOOR_OVERDUE == FLOOR_OVERDUE)
+        && digest.residents.iter().any(|task| task.budget.bad_for >= FLOOR_OVERDUE)
 }
 
 fn work(out: &mut Writer, fleet: &Fleet, ledger: &Ledger) -> fmt::Result {

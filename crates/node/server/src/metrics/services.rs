@@ -7,7 +7,7 @@ use prometheus_client::{
     metrics::MetricType,
 };
 use tailbound_api::{Fleet, PromiseStatus};
-use tailbound_hierarchy::Cell;
+use tailbound_hierarchy::{ALL_BATCH, Attempts, Cell};
 use tailbound_ledger::Ledger;
 use tailbound_model::{JobId, Target};
 use tailbound_sketch::{Bucket, SCALE, Summary, Tally};
@@ -19,11 +19,12 @@ use crate::{fleet::WORST_FIRST, views};
 /// of the sketch's own buckets, so these counts are exact too.
 const CLASSIC_EXPONENTS: std::ops::RangeInclusive<i32> = -10..=4;
 
-/// A guaranteed job, and its requests since this server started.
+/// A guaranteed or reserved job, and its requests since this server started.
 struct Service<'a> {
     labels: Labels,
     targets: &'a [Target],
     requests: Summary,
+    at_port: u64,
 }
 
 pub fn write(
@@ -34,16 +35,41 @@ pub fn write(
 ) -> fmt::Result {
     standings(out, &fleet.promises)?;
     let mut totals: BTreeMap<_, _> = totals.into_iter().collect();
+    batch(out, totals.remove(&ALL_BATCH).unwrap_or_default().attempts)?;
     let services = views::services(ledger).filter_map(|job| {
-        let targets = &job.spec().template.promise.as_ref()?.targets;
-        let requests = totals.remove(&job.id).unwrap_or_default().series.requests().clone();
-        Some(Service { labels: by("service", job.name()), targets, requests })
+        let promise = job.spec().template.promise.as_ref();
+        let series = totals.remove(&job.id).unwrap_or_default().series;
+        (promise.is_some() || !series.is_empty()).then(|| Service {
+            labels: by("service", job.name()),
+            targets: promise.map_or(&[], |promise| &promise.targets),
+            requests: series.requests().clone(),
+            at_port: series.at_port(),
+        })
     });
     let services: Vec<_> = services.collect();
     objectives(out, &services)?;
     let errors = services.iter().map(|service| (service.labels.clone(), service.requests.errors()));
-    out.counters("service_errors", "Requests that failed.", errors)?;
+    out.counters(
+        "service_errors",
+        "Requests that got an error, or were refused, reset or never answered.",
+        errors,
+    )?;
+    let sources = services.iter().flat_map(|Service { labels, requests, at_port, .. }| {
+        let counts = [("port", *at_port), ("spans", requests.count() - at_port)];
+        counts.map(|(source, count)| ([labels.clone(), by("source", source)].concat(), count))
+    });
+    out.counters("service_requests", "Requests, by what timed them.", sources)?;
     latencies(out, &services)
+}
+
+fn batch(out: &mut Writer, attempts: Attempts) -> fmt::Result {
+    let micros = [("finished", attempts.finished_cpu_us), ("lost", attempts.lost_cpu_us)];
+    let seconds = micros.map(|(outcome, micros)| (by("outcome", outcome), micros / 1_000_000));
+    out.counters(
+        "batch_cpu_seconds",
+        "CPU time of the attempts at batch tasks that have ended.",
+        seconds,
+    )
 }
 
 fn standings(out: &mut Writer, promises: &[PromiseStatus]) -> fmt::Result {
@@ -54,6 +80,27 @@ fn standings(out: &mut Writer, promises: &[PromiseStatus]) -> fmt::Result {
         })
     });
     out.gauges("promise_state", "1 for the state that the promise is in.", states)?;
+    let notes =
+        promises.iter().flat_map(|promise| promise.notes.iter().map(move |note| (promise, note)));
+    let notes = notes.map(|(promise, note)| {
+        let kind = if note.doubt { "doubt" } else { "caveat" };
+        let labels = [
+            by("service", &promise.job),
+            by("kind", kind),
+            by("cause", &note.cause),
+            by("cure", &note.cure),
+        ];
+        (labels.concat(), 1.0)
+    });
+    out.gauges("promise_note", "1 for each thing that cannot be known of its requests.", notes)?;
+    let coverage = promises
+        .iter()
+        .filter_map(|it| Some((by("service", &it.job), it.measured.as_ref()?.coverage)));
+    out.gauges(
+        "promise_coverage_ratio",
+        "The share of its last ten seconds that was measured.",
+        coverage,
+    )?;
     let each = |value: fn(&PromiseStatus) -> f64| {
         promises.iter().map(move |promise| (by("service", &promise.job), value(promise)))
     };
@@ -87,12 +134,21 @@ fn objectives(out: &mut Writer, services: &[Service]) -> fmt::Result {
     out.gauges("promise_target_seconds", help, gauge(|target| target.latency.as_secs_f64()))?;
     let total = tallies.clone().map(|(labels, tally)| (labels, tally.judged));
     out.counters("promise_requests", "Requests judged against the target.", total)?;
+    let late = tallies.clone().map(|(labels, tally)| (labels, tally.over));
+    out.counters(
+        "promise_late_requests",
+        "Requests that took longer than the target, failed or not.",
+        late,
+    )?;
     let good = tallies.map(|(labels, tally)| (labels, tally.judged - tally.missed));
     out.counters("promise_good_requests", "Requests that were on time and did not fail.", good)
 }
 
 fn latencies(out: &mut Writer, services: &[Service]) -> fmt::Result {
-    let (name, help) = ("tailbound_service_latency_seconds", "Span durations over all replicas.");
+    let (name, help) = (
+        "tailbound_service_latency_seconds",
+        "Requests from arrival to answer, over all replicas.",
+    );
     let mut family = out.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
     for Service { labels, requests, .. } in services {
         let sparse = Sparse::of(requests);

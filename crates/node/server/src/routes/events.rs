@@ -6,7 +6,10 @@ use axum::{Extension, Json, extract::State, http::StatusCode};
 use tailbound_api::{EventList, EventQuery};
 use tailbound_ledger::{EventRef, Ledger, Topic};
 
-use super::watch::{Watch, patience};
+use super::{
+    latency,
+    watch::{Watch, patience},
+};
 use crate::{
     http::{ApiError, ApiResult, Cleared, Query, aside, paging},
     replica::Replica,
@@ -18,6 +21,7 @@ pub async fn list(
     Extension(cleared): Extension<Cleared>,
     Query(query): Query<EventQuery>,
 ) -> ApiResult<Json<EventList>> {
+    latency::time("since", query.since)?;
     let after = paging::after(query.page.as_deref())?.or(query.after);
     let mut watch = Watch::new(&replica, patience(query.wait, Duration::ZERO)?);
     let first_query = query.clone();
@@ -36,7 +40,8 @@ pub async fn list(
 }
 
 fn is_wanted(query: &EventQuery, event: &EventRef) -> bool {
-    query.job.as_ref().is_none_or(|job| event.job == Some(job.as_str()))
+    query.since.is_none_or(|since| event.time.seconds() >= since)
+        && query.job.as_ref().is_none_or(|job| event.job == Some(job.as_str()))
         && query.host.as_ref().is_none_or(|host| event.host == Some(host.as_str()))
 }
 

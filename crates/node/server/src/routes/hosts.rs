@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State, response::Response};
-use tailbound_api::{Committed, Host, HostList, PageQuery};
+use tailbound_api::{Committed, Host, HostList, HostUsage, PageQuery};
 use tailbound_ledger::Refusal;
 use tailbound_model::HostName;
 use tailbound_planner::Request;
@@ -46,6 +46,23 @@ pub async fn read(
             let drain_blockers = blockers.map(|(job, reason)| format!("{job}: {reason}")).collect();
             Host { drain_blockers, ..views::host(&survey, host) }
         }))
+    })
+    .await
+}
+
+pub async fn usage(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Name(name): Name<HostName>,
+) -> ApiResult<Response> {
+    json_aside(move || {
+        let host = ledger.host_named(name.as_str()).ok_or(Refusal::UnknownHost(name))?;
+        let tasks = replica.measurements.survey(&ledger, |survey| views::host_tasks(&survey, host));
+        Ok(HostUsage {
+            time: replica.hub.now().seconds(),
+            tasks,
+            windows: replica.host_usage.of(host.id),
+        })
     })
     .await
 }

@@ -14,6 +14,7 @@ use tailbound_model::{JobName, TaskId};
 
 use super::{find_job, with_record};
 use crate::{
+    figures::{self, Hearsay},
     http::{ApiResult, Cleared, Name, Query, aside, json_aside, one_by_one, paging},
     replica::Replica,
     views,
@@ -57,10 +58,17 @@ pub async fn read(
         let tasks = tasks.map(|task| views::task(&ledger, job, task));
         let (tasks, next) = paging::cut(tasks, size, |task| task.id);
         let etag = [(header::ETAG, format!("\"{}\"", job.current.version))];
+        let (summary, promise_reason, notes) = replica.measurements.survey(&ledger, |survey| {
+            let assessment = survey.assess(job);
+            let notes = Hearsay::about(&survey, job).notes(job);
+            let summary = views::assessed_summary(&survey, job, &assessment);
+            (summary, assessment.state.map(|_| assessment.reason), notes)
+        });
         let body = Job {
-            summary: replica
-                .measurements
-                .survey(&ledger, |survey| views::job_summary(&survey, job)),
+            summary,
+            promise_reason,
+            measured: figures::measured(job, &figures::recent(&replica)),
+            notes,
             spec: tailbound_jobfile::to_json(job.spec()),
             rollout: (!job.spec().shape.is_batch()).then(|| views::rollout(job)),
             ended: job.run.ended.map(|at| at.seconds()),

@@ -37,14 +37,10 @@ pub async fn read(
         return Err(ApiError::invalid("step", "give a whole number of seconds, 1 or more"));
     }
     let now = replica.hub.now().0 / 1000;
-    let (from, to) = (time("from", query.from)?, time("to", query.to)?);
-    if from.zip(to).is_some_and(|(from, to)| from > to) {
-        return Err(ApiError::invalid("from", "give a time that is not after `to`"));
-    }
-    let to = to.map_or(now, |to| to.ceil() as u64);
-    let from = paging::after(query.page.as_deref())?
-        .or(from.map(|from| from as u64))
-        .unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
+    let (from, to) = period(query.from, query.to)?;
+    let to = to.unwrap_or(now);
+    let from = paging::after(query.page.as_deref())?.or(from);
+    let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
     replica.hub.caught_up().await;
     let started = expected::started(&ledger, job);
     let (job, template) = (job.id, job.spec().template.clone());
@@ -65,7 +61,16 @@ pub async fn read(
     .await
 }
 
-fn time(field: &str, given: Option<f64>) -> ApiResult<Option<f64>> {
+/// The whole seconds that cover what a query's `from` and `to` give.
+pub fn period(from: Option<f64>, to: Option<f64>) -> ApiResult<(Option<u64>, Option<u64>)> {
+    let (from, to) = (time("from", from)?, time("to", to)?);
+    if from.zip(to).is_some_and(|(from, to)| from > to) {
+        return Err(ApiError::invalid("from", "give a time that is not after `to`"));
+    }
+    Ok((from.map(|from| from as u64), to.map(|to| to.ceil() as u64)))
+}
+
+pub fn time(field: &str, given: Option<f64>) -> ApiResult<Option<f64>> {
     match given {
         Some(..0.0) => Err(ApiError::invalid(field, "give a Unix time, which is not negative")),
         Some(time) if !(0.0..LATEST_TIME).contains(&time) => {

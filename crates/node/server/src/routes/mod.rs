@@ -11,6 +11,7 @@ mod hosts;
 mod jobs;
 mod latency;
 mod logs;
+mod report;
 mod volumes;
 mod watch;
 mod why;
@@ -125,6 +126,9 @@ fn fleet() -> Vec<Route> {
         Route::new("GET /v1/hosts/{name}", Read(Reader), hosts::read)
             .summary("Read a host, and what would block its drain")
             .answer::<api::Host>(),
+        Route::new("GET /v1/hosts/{name}/usage", Read(Reader), hosts::usage)
+            .summary("Read a host's tasks with their use, and its last quarter of an hour")
+            .answer::<api::HostUsage>(),
         Route::new("POST /v1/hosts/{name}/drain", Write(Admin), hosts::drain)
             .summary("Empty a host, starting replacements first")
             .answer::<api::Committed>(),
@@ -141,6 +145,13 @@ fn fleet() -> Vec<Route> {
         Route::new("GET /v1/fleet", Read(Reader), cluster::fleet)
             .summary("Summarise promises, hosts, harvest and refusals")
             .answer::<api::Fleet>(),
+        Route::new("GET /v1/report", Read(Reader), report::read)
+            .summary("Add up promises kept and batch work finished over a period")
+            .query::<api::ReportQuery>()
+            .answer::<api::Report>(),
+        Route::new("GET /v1/incidents", Read(Reader), report::incidents)
+            .summary("List the last hour's breaches")
+            .answer::<api::IncidentList>(),
     ]
 }
 

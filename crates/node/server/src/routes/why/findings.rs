@@ -3,12 +3,18 @@
 use std::collections::BTreeSet;
 
 use tailbound_api::{Finding, RolloutState, TaskCounts};
+use tailbound_hierarchy::Excerpt;
 use tailbound_ledger::{Host, Job, Task};
-use tailbound_model::{Class, HostName, MAX_MEASUREMENT_AGE, TaskState, counted, grouped};
+use tailbound_model::{
+    Class, HostName, JobName, MAX_MEASUREMENT_AGE, Resource, TaskState, counted, grouped,
+};
 use tailbound_planner::Survey;
-use tailbound_wire::{Digest, Resident, Tail, Throttle};
+use tailbound_wire::{Digest, Ground, Resident, Restraint, Tail, Throttle, Work};
 
-use crate::views;
+use crate::{
+    figures::{self, Hearsay},
+    views,
+};
 
 /// About a screenful.
 const MAX_FINDINGS: usize = 20;
@@ -16,10 +22,14 @@ const MAX_FINDINGS: usize = 20;
 /// How the job stands, in a sentence.
 pub fn summary(survey: &Survey, job: &Job) -> String {
     let (name, assessment) = (job.name(), survey.assess(job));
-    let standing = views::job_summary(survey, job);
+    let standing = views::assessed_summary(survey, job, &assessment);
     let TaskCounts { queued, running, succeeded, failed, .. } = standing.counts;
     let progress = match assessment.state {
-        Some(state) => return format!("{name}'s promise is {state}: {}", assessment.reason),
+        Some(state) => {
+            let cause = Hearsay::about(survey, job).cause_of_lateness(job);
+            let cause = cause.map(|cause| format!("; {cause}")).unwrap_or_default();
+            return format!("{name}'s promise is {state}: {}{cause}", assessment.reason);
+        }
         None if job.stopped => return format!("{name} was stopped"),
         None if standing.batch => format!(
             "{name} has {} running, {} queued, {} succeeded and {} failed",
@@ -34,26 +44,30 @@ pub fn summary(survey: &Survey, job: &Job) -> String {
             counted(standing.wanted, "replica")
         ),
     };
-    let hosts: BTreeSet<_> = job.live.values().collect();
-    let digests = hosts.into_iter().filter_map(|host| survey.digest(survey.ledger.host(*host)));
-    match digests.filter(|digest| allowed_share(digest, job).is_some()).count() {
-        0 => progress,
-        hosts => format!("{progress}; it is throttled on {}", counted(hosts, "host")),
+    match standing.throttled {
+        None => progress,
+        Some(held) => format!("{progress}; it is throttled on {}", counted(held.hosts, "host")),
     }
 }
 
 /// What is true of the job as a whole, and then of its tasks on each host.
-pub fn of(survey: &Survey, job: &Job, only: Option<&HostName>) -> Vec<Finding> {
+pub fn of(survey: &Survey, recent: &Excerpt, job: &Job, only: Option<&HostName>) -> Vec<Finding> {
     let in_full = only.is_some() || job.live.len() <= MAX_FINDINGS / 2;
+    let measured = figures::measured(job, recent);
+    let failing = measured.as_ref().is_some_and(|measured| measured.failed > measured.late);
     let mut said = BTreeSet::new();
     let tasks = survey.ledger.tasks_of(job);
     let tasks = tasks.filter(|(_, host)| only.is_none_or(|only| only == host.name()));
     let by_task = tasks.filter_map(|(task, host)| {
-        let message = of_task(survey, job, task, host, in_full)?;
+        let message = of_task(survey, job, task, host, (in_full, failing))?;
         let is_new = said.insert((host.id, message.clone()));
         is_new.then(|| Finding { host: Some(host.name().clone()), message })
     });
-    let general = of_job(survey, job).map(|message| Finding { host: None, message });
+    let measured = measured.map(|measured| format!("its requests: {}", measured.summary));
+    let notes = Hearsay::about(survey, job).notes(job).into_iter();
+    let general =
+        measured.into_iter().chain(notes.map(|note| format!("{}: {}", note.cause, note.cure)));
+    let general = general.chain(of_job(survey, job)).map(|message| Finding { host: None, message });
     general.chain(by_task).take(MAX_FINDINGS).collect()
 }
 
@@ -63,6 +77,7 @@ fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
     let rollout = views::rollout(job);
     let general = [
         survey.explain_queue(job),
+        survey.explain_forecast(job),
         job.run.failures().first().map(|first| {
             let (indexes, host) = (job.run.failed_ranges(), survey.ledger.host(first.host).name());
             let reason = first.reason.as_deref().map_or("", String::as_str);
@@ -99,8 +114,15 @@ fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
     general.into_iter().flatten().chain(harms)
 }
 
-/// What is wrong with a task; with `in_full`, also how a healthy one measures.
-fn of_task(survey: &Survey, job: &Job, task: &Task, host: &Host, in_full: bool) -> Option<String> {
+/// What is wrong with a task; with `in_full`, also how a healthy one measures. The job is
+/// `failing` if more of its requests fail than are late.
+fn of_task(
+    survey: &Survey,
+    job: &Job,
+    task: &Task,
+    host: &Host,
+    (in_full, failing): (bool, bool),
+) -> Option<String> {
     let id = task.id;
     if let Some(trouble) = task.trouble() {
         let runs = task.state(host) == TaskState::Running;
@@ -115,27 +137,40 @@ fn of_task(survey: &Survey, job: &Job, task: &Task, host: &Host, in_full: bool) 
         return throttle(survey, job, digest);
     }
     let resident = digest.residents.iter().find(|resident| resident.task == id)?;
-    match resident.tail {
-        Tail::Unmeasured => Some(format!("task {id} is busy, yet its spans are missing or late")),
-        Tail::Idle => in_full.then(|| format!("task {id} gets no requests")),
-        Tail::Measured { recent, worst } => (in_full || recent > 1.0).then(|| {
-            let spike = (worst > recent)
-                .then(|| format!(" ({} in its worst recent window)", percent(worst)));
-            let response = (recent > 1.0).then(|| format!("; {}", response(host, digest)));
-            let stalled = resident.recurring.is_some_and(|misses| misses.stalled);
-            let until = if stalled { " before its replies stall" } else { "" };
-            format!(
-                "task {id} has its tail at {} of its target{}{until}, \
-                 at {} requests a second on {} of the {} reserved{}",
-                percent(recent),
-                spike.unwrap_or_default(),
-                grouped(resident.requests.into()),
-                resident.cpu.cores(),
-                task.size.cpu,
-                response.unwrap_or_default()
-            )
-        }),
+    let (recent, worst) = match resident.tail {
+        Tail::Unmeasured => {
+            return Some(format!("task {id} is busy, yet its requests are not measured"));
+        }
+        Tail::Idle => return in_full.then(|| format!("task {id} gets no requests")),
+        Tail::Measured { recent, worst } => (recent, worst),
+    };
+    let Work { requests, failed, missed, .. } = resident.work.unwrap_or_default();
+    let load = format!(
+        "at {} requests a second on {} of the {} reserved",
+        grouped(resident.requests.into()),
+        resident.cpu.cores(),
+        task.size.cpu
+    );
+    let response = (recent > 1.0).then(|| format!("; {}", response(host, digest)));
+    let response = response.unwrap_or_default();
+    // Failures put a host's figure for the tail over its target, however quick they are.
+    if recent > 1.0 && failing {
+        let share = (failed > 0)
+            .then(|| format!(" ({} of its latest)", percent(failed as f32 / requests as f32)));
+        let late = (missed > failed).then(|| {
+            format!(" and is late with {}", percent((missed - failed) as f32 / requests as f32))
+        });
+        return Some(format!(
+            "task {id} fails requests{}{}, {load}{response}",
+            share.unwrap_or_default(),
+            late.unwrap_or_default()
+        ));
     }
+    let spike =
+        (worst > recent).then(|| format!(" ({} in its worst recent window)", percent(worst)));
+    let (tail, spike) = (percent(recent), spike.unwrap_or_default());
+    (in_full || recent > 1.0)
+        .then(|| format!("task {id} has its tail at {tail} of its target{spike}, {load}{response}"))
 }
 
 /// What a host is doing about a service that is over its target.
@@ -150,36 +185,53 @@ fn response(host: &Host, digest: &Digest) -> &'static str {
     }
 }
 
-/// The share of its use that a host allows a job, if that is less than all.
-fn allowed_share(digest: &Digest, job: &Job) -> Option<f32> {
-    let held = digest.batch.iter().find(|batch| batch.job == job.id && batch.allowed < 1.0)?;
-    Some(held.allowed)
-}
-
-/// How far a best-effort job is held back on one host, and beside which service.
+/// How far a best-effort job is held back on one host, and on what evidence.
 fn throttle(survey: &Survey, job: &Job, digest: &Digest) -> Option<String> {
-    let cut = match allowed_share(digest, job)? {
+    let held = digest.batch.iter().find(|batch| batch.job == job.id && batch.allowed < 1.0)?;
+    let cut = match held.allowed {
         0.0 => "frozen".to_owned(),
-        share => format!("held to {} of its use", percent(share)),
+        share => format!("held to {} of its use, now {}", percent(share), held.cpu),
     };
-    let is_floor = digest.throttle == Throttle::Floor;
-    let cause = match is_floor {
-        true => "since a service on the host was over its target",
-        false => "to keep a service's slack",
+    let name = |service| Some(survey.ledger.job(service)?.name());
+    let cause = match held.restraint.and_then(|it| Some((it, name(it.victim)?))) {
+        Some((restraint, victim)) => ground(restraint, victim),
+        None if digest.throttle == Throttle::Floor => {
+            "since a service on the host was over its target".into()
+        }
+        None => "to keep a service's slack".into(),
     };
-    // The floor answers the worst tail, and a cap the service that the job was shown to hurt.
-    let rank = |(resident, tail): &(&Resident, f32)| {
-        (!is_floor && job.harms.contains_key(&resident.job), (tail * 1000.0) as u32)
-    };
-    let tails = digest.residents.iter().filter_map(|resident| match resident.tail {
-        Tail::Measured { recent, .. } => Some((resident, recent)),
-        Tail::Idle | Tail::Unmeasured => None,
-    });
-    let evidence = tails.max_by_key(rank).and_then(|(resident, tail)| {
-        let service = survey.ledger.job(resident.job)?.name();
-        Some(format!("; the tail of {service} is now at {} of its target", percent(tail)))
+    let protected =
+        |it: &&Resident| held.restraint.is_none_or(|restraint| restraint.victim == it.job);
+    let tails =
+        digest.residents.iter().filter(protected).filter_map(|it| Some((it, views::tail(it)?)));
+    let evidence = tails.max_by(|a, b| a.1.total_cmp(&b.1)).and_then(|(resident, tail)| {
+        let service = name(resident.job)?;
+        Some(match resident.work.is_some_and(|work| 2 * work.failed > work.missed) && tail > 1.0 {
+            true => format!("; {service} is failing requests"),
+            false => format!("; the tail of {service} is now at {} of its target", percent(tail)),
+        })
     });
     Some(format!("{cut}, {cause}{}", evidence.unwrap_or_default()))
+}
+
+fn ground(restraint: Restraint, victim: &JobName) -> String {
+    let Restraint { ground, resource, allowed, harmful_rate, confidence, .. } = restraint;
+    let amount = |rate: f32| match resource {
+        Resource::Cpu | Resource::Cache => format!("{rate:.2} cores"),
+        Resource::Disk | Resource::Network => format!("{:.1} MB/s", rate / 1e6),
+    };
+    let whose = match ground {
+        Ground::OwnUse => "its use",
+        Ground::TotalUse => "all best-effort work's use",
+        Ground::Experiment => return format!("for a moment, to see whether {victim} recovers"),
+        Ground::SharedLock => return format!("since it takes a lock that {victim} needs"),
+    };
+    format!(
+        "since {whose} of the {resource} is {} likely to hurt {victim}, which would reach its target at about {}; it may use {}",
+        percent(confidence),
+        amount(harmful_rate),
+        amount(allowed)
+    )
 }
 
 /// A share that is small but not nothing keeps a decimal.

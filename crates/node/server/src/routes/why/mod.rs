@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{Why, WhyQuery};
+use tailbound_hierarchy::Excerpt;
 use tailbound_ledger::{EventKind, Refusal};
 use tailbound_model::{HostName, JobName};
 use tailbound_planner::Survey;
 
 use crate::{
+    figures,
     http::{ApiResult, Cleared, Name, Query, json_aside},
     replica::Replica,
 };
@@ -24,12 +26,20 @@ pub async fn explain(
 ) -> ApiResult<Response> {
     json_aside(move || {
         let ledger = super::with_record(ledger, &name);
-        replica.measurements.survey(&ledger, |survey| why(&survey, name, query.host.as_ref()))
+        let recent = figures::recent(&replica);
+        replica
+            .measurements
+            .survey(&ledger, |survey| why(&survey, &recent, name, query.host.as_ref()))
     })
     .await
 }
 
-fn why(survey: &Survey, name: JobName, only: Option<&HostName>) -> ApiResult<Why> {
+fn why(
+    survey: &Survey,
+    recent: &Excerpt,
+    name: JobName,
+    only: Option<&HostName>,
+) -> ApiResult<Why> {
     if let Some(host) = only.filter(|host| survey.ledger.host_named(host.as_str()).is_none()) {
         return Err(Refusal::UnknownHost(host.clone()).into());
     }
@@ -42,6 +52,6 @@ fn why(survey: &Survey, name: JobName, only: Option<&HostName>) -> ApiResult<Why
         (None, Some(reason)) => format!("{name} was refused: {reason}"),
         (None, None) => return Err(Refusal::UnknownJob(name).into()),
     };
-    let findings = job.map(|job| findings::of(survey, job, only)).unwrap_or_default();
+    let findings = job.map(|job| findings::of(survey, recent, job, only)).unwrap_or_default();
     Ok(Why { job: name, summary, findings, events })
 }

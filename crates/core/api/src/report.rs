@@ -1,0 +1,122 @@
+//! Promises kept and batch work finished, over a period.
+
+use tailbound_model::JobName;
+
+use crate::Source;
+
+inputs! {
+    /// The query of `GET /v1/report`.
+    #[derive(Default)]
+    pub struct ReportQuery {
+        /// The period's start; by default 30 days before `to`.
+        pub from: Option<f64>,
+        /// Its end; by default now.
+        pub to: Option<f64>,
+        /// Only this job's promise.
+        pub job: Option<JobName>,
+    }
+}
+
+bodies! {
+    /// The answer to `GET /v1/report`.
+    pub struct Report {
+        /// The first second that it covers: later than asked if nothing older is kept, and earlier if
+        /// that second has been merged into a minute or an hour.
+        pub from: u64,
+        /// The second after the last.
+        pub to: u64,
+        /// Every promise that ran in the period, stopped ones too, with the least error budget first.
+        pub promises: Vec<PromiseReport>,
+        /// The whole cluster's batch work.
+        pub batch: BatchReport,
+    }
+
+    /// How one promise fared. Shares run from 0 to 1, and are absent if there were no requests.
+    pub struct PromiseReport {
+        /// The job.
+        pub job: JobName,
+        /// Its latest promise, as a sentence.
+        pub promise: String,
+        /// Whether the requests that were counted, taken together, met every target.
+        pub kept: Option<bool>,
+        /// All requests.
+        pub requests: u64,
+        /// The failed ones.
+        pub failed: u64,
+        /// The share that was neither late nor failed, by the target with the least error budget.
+        pub good_share: Option<f64>,
+        /// That target's error budget: 1 if no request missed, and below 0 if it was overspent.
+        pub error_budget_left: Option<f64>,
+        /// The one-second windows that had requests.
+        pub windows: u64,
+        /// Those that were over a target.
+        pub bad_windows: u64,
+        /// The share that was not.
+        pub good_window_share: Option<f64>,
+        /// What timed the requests.
+        pub source: Option<Source>,
+        /// The share of its replicas' time that was measured.
+        pub coverage: f64,
+        /// One for each target that was promised at any time in the period.
+        pub targets: Vec<TargetReport>,
+        /// How many incidents it had.
+        pub incident_count: usize,
+        /// The latest hundred, oldest first.
+        pub incidents: Vec<Incident>,
+    }
+
+    /// How one target fared while it was promised. The counts are exact.
+    pub struct TargetReport {
+        /// Such as 0.99.
+        pub quantile: f64,
+        /// The bound on it.
+        pub target_ms: f64,
+        /// The requests that were judged against it.
+        pub requests: u64,
+        /// Those that were late or failed.
+        pub missed: u64,
+        /// The share of the misses that it allows which is left.
+        pub error_budget_left: f64,
+        /// The quantile over all of the period's requests.
+        pub measured_ms: Option<f64>,
+    }
+
+    /// Two or more bad windows, with under 30 s between one and the next.
+    pub struct Incident {
+        /// The service.
+        pub job: JobName,
+        /// The first bad second.
+        pub start: u64,
+        /// The second after the last.
+        pub end: u64,
+        /// How many windows were bad.
+        pub bad_windows: u64,
+        /// Their requests.
+        pub requests: u64,
+        /// Those that were late, and did not fail.
+        pub late: u64,
+        /// Those that failed.
+        pub failed: u64,
+    }
+
+    /// The attempts at batch tasks that ended in a period, each with all the CPU time that it took.
+    #[derive(Copy)]
+    pub struct BatchReport {
+        /// Those that succeeded.
+        pub finished_tasks: u64,
+        /// Their CPU time.
+        pub finished_core_hours: f64,
+        /// Those that failed, or were evicted, moved or stopped.
+        pub lost_attempts: u64,
+        /// Their CPU time.
+        pub lost_core_hours: f64,
+    }
+
+    /// The answer to `GET /v1/incidents`.
+    pub struct IncidentList {
+        /// When it was taken.
+        pub time: f64,
+        /// Those of the last hour, the latest to end first; a thousand at most.
+        pub incidents: Vec<Incident>,
+    }
+}

@@ -1,0 +1,64 @@
+// Says how old the page is, by a clock of its own, so that nothing can make old figures pass for new.
+
+import { html } from "./dom.js";
+import { moment } from "./format.js";
+import { morph } from "./morph.js";
+
+/** Over two refreshes. */
+const FRESH_MS = 8000;
+const status = /** @type {HTMLElement} */ (document.querySelector("#status"));
+const warning = /** @type {HTMLElement} */ (document.querySelector("#warning"));
+
+/** @type {number | null} When the figures on the page were asked for. */
+let askedAt = null;
+let problem = "";
+
+/** @type {(asked: number | null) => void} */
+export function drawn(asked) {
+  [askedAt, problem] = [asked, ""];
+  show();
+}
+
+/** @type {(cause: string) => void} */
+export function failed(cause) {
+  problem = cause;
+  show();
+}
+
+/** @type {(cluster: Cluster) => void} */
+export function rememberServers({ server, members }) {
+  const others = members.filter(({ name, address }) => name !== server && /^https?:\/\//.test(address));
+  sessionStorage.setItem("servers", JSON.stringify(others));
+}
+
+/** @returns {(Node | string)[]} */
+function otherServers() {
+  /** @type {Cluster["members"]} */
+  const others = JSON.parse(sessionStorage.getItem("servers") ?? "[]");
+  const links = others.flatMap(({ name, address }) => {
+    const page = `${address}/${location.hash || "#/"}`;
+    const link = html("a", { href: page }, name);
+    // The token is added only now, so that it is in no link that could be copied.
+    link.onclick = (event) => {
+      event.preventDefault();
+      const token = new URLSearchParams({ token: sessionStorage.getItem("token") ?? "" });
+      location.assign(`${page}${page.includes("?") ? "&" : "?"}${token}`);
+    };
+    return [" ", link];
+  });
+  return links.length > 0 ? [" Try another server:", ...links] : [];
+}
+
+function show() {
+  const age = askedAt === null ? 0 : Date.now() - askedAt;
+  const stale = problem !== "" || age > FRESH_MS;
+  document.body.classList.toggle("stale", stale);
+  status.textContent = stale ? "Not up to date" : askedAt === null ? "" : `Updated ${moment(askedAt / 1000)}`;
+  const figures = askedAt === null ? "" : ` The figures below are from ${moment(askedAt / 1000)}.`;
+  const cause = problem || "The server is slow to answer.";
+  warning.hidden = !stale;
+  morph(warning, stale ? [html("p", {}, cause + figures, ...otherServers())] : []);
+}
+
+setInterval(show, 500);
+document.addEventListener("visibilitychange", show);

@@ -1,0 +1,155 @@
+// A service's requests over time: its tail against each target, and the share that was late or failed.
+
+import { changed } from "./address.js";
+import { eventsOf, get } from "./api.js";
+import { Frame, logAxis, plainAxis, timeAxis } from "./chart.js";
+import { choices, html, legend, note, section } from "./dom.js";
+import { length, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
+
+const RANGES = { 120: "2 min", 900: "15 min", 3600: "1 hour", 86400: "1 day", 604800: "1 week", 2592000: "30 days" };
+const LONGEST = 40 * 86_400;
+const POINTS = 300;
+/** Enough for the marks of a chart. */
+const EVENTS_READ = 1000;
+
+/** @typedef {{windows: LatencyWindow[], events: ClusterEvent[], from: number, to: number, what: string}} Period */
+
+/** The most that any of its targets counts as late or failed.
+ * @type {(window: LatencyWindow) => number} */
+const missed = (window) => Math.max(window.errors, ...window.targets.map((target) => target.missed));
+
+/** @type {(window: LatencyWindow) => string} */
+const outcomes = (window) =>
+  `${number(window.count)} requests, ${number(missed(window) - window.errors)} late, ${number(window.errors)} failed, coverage ${share(window.coverage, 1)}`;
+
+/** @type {(period: Period, share: number, targetMs: number | null) => Element[]} */
+function tailChart({ windows, events, from, to, what }, ofQuantile, targetMs) {
+  const tailOf = (/** @type {LatencyWindow} */ window) =>
+    window.targets.find((target) => target.quantile === ofQuantile)?.measured_ms ??
+    (ofQuantile === 0.99 ? window.p99_ms : null);
+  const tails = windows.flatMap((window) => tailOf(window) || []);
+  const values = [
+    ...tails,
+    ...windows.flatMap((window) => window.p50_ms || []),
+    ...(targetMs ? [targetMs / 4, targetMs * 1.5] : []),
+  ];
+  const frame = new Frame(
+    timeAxis(from, to),
+    logAxis(Math.min(1, ...values), Math.max(2, ...values), milliseconds),
+    250,
+  );
+  const bands = windows.map((window) => {
+    const kind = window.bad_seconds > 0 ? "breach" : window.coverage < 1 ? "partial" : "";
+    return frame.bar(kind, window, `${moment(window.start)}: ${milliseconds(tailOf(window))}; ${outcomes(window)}`);
+  });
+  const marks = events.flatMap(({ kind, time, reason }) => {
+    const mark = kind === "protected" ? "throttle" : kind === "submitted" ? "deploy" : null;
+    return mark && time >= from && time <= to ? [frame.mark(mark, time, `${moment(time)}: ${reason ?? kind}`)] : [];
+  });
+  const name = quantile(ofQuantile);
+  const lines = [frame.line("median", windows, (window) => window.p50_ms), frame.line("tail", windows, tailOf)];
+  const target = targetMs ? [frame.level("target", targetMs)] : [];
+  /** @type {[string, string][]} */
+  const targetKey = targetMs ? [[`target of ${milliseconds(targetMs)}; shaded when missed`, "bad"]] : [];
+  const extremes = `last ${milliseconds(tails.at(-1) ?? null)}, highest ${milliseconds(tails.length > 0 ? Math.max(...tails) : null)}`;
+  return [
+    frame.zoomable(frame.draw(`${name} over time`, ...bands, ...marks, ...target, ...lines)),
+    legend([
+      [`${name} of ${what}: ${extremes}`, "accent"],
+      ["median", "faint"],
+      ...targetKey,
+      ["throttle", "warn"],
+      ["deploy", "other"],
+      ["data late or missing", "rule"],
+    ]),
+  ];
+}
+
+/** @type {(period: Period) => Element[]} */
+function missChart({ windows, from, to }) {
+  const busy = windows.filter((window) => window.count > 0);
+  const total = (/** @type {(window: LatencyWindow) => number} */ of) =>
+    busy.reduce((sum, window) => sum + of(window), 0);
+  const [count, failed, all] = [total((window) => window.count), total((window) => window.errors), total(missed)];
+  if (all === 0) return [note(`None of these ${number(count)} was late or failed.`)];
+  const most = Math.max(...busy.map((window) => missed(window) / window.count));
+  const frame = new Frame(
+    timeAxis(from, to),
+    plainAxis(most, (value) => share(value, 1)),
+    130,
+  );
+  const bars = busy.filter(missed).flatMap((window) => {
+    const [errors, title] = [window.errors / window.count, `${moment(window.start)}: ${outcomes(window)}`];
+    return [
+      frame.bar("missed", window, title, [0, errors]),
+      frame.bar("late", window, title, [errors, missed(window) / window.count]),
+    ];
+  });
+  return [
+    frame.zoomable(frame.draw("The share that was late or failed", ...bars)),
+    legend([
+      [`late: ${share(all - failed, count)} of ${number(count)}`, "warn"],
+      [`failed: ${share(failed, count)}`, "bad"],
+    ]),
+  ];
+}
+
+/** @type {(range: number, to: number, now: number) => HTMLElement} */
+function controls(range, to, now) {
+  const move = (/** @type {string} */ label, /** @type {number} */ seconds, /** @type {number} */ end) =>
+    html("a", { href: changed({ range: Math.round(seconds), to: end >= now ? null : Math.round(end) }) }, label);
+  return html(
+    "nav",
+    { class: "row" },
+    move("← Earlier", range, to - range / 2),
+    move("Later →", range, to + range / 2),
+    move("Zoom in", Math.max(10, range / 2), to >= now ? to : to - range / 4),
+    move("Zoom out", Math.min(LONGEST, range * 2), to + range / 2),
+    move("Now", range, now),
+  );
+}
+
+/** `now` is the cluster's time, since the browser's clock may differ from it.
+ * @type {(job: Job, now: number, query: URLSearchParams) => Promise<HTMLElement>} */
+export async function latencySection(job, now, query) {
+  const range = Math.min(LONGEST, Math.max(10, Math.round(Number(query.get("range"))) || 120));
+  // Old seconds are kept as minutes and hours, which a step of whole ones never splits.
+  const unit = [3600, 60, 1].find((seconds) => range / POINTS > seconds / 2) ?? 1;
+  const step = Math.ceil(range / POINTS / unit) * unit;
+  const end = Math.max(LONGEST, Math.min(now, Number(query.get("to")) || now));
+  const to = Math.ceil(end / step) * step;
+  const from = to - Math.ceil(range / step) * step;
+  const what = query.get("source") === "spans" ? "spans" : "requests";
+  /** @type {[{windows: LatencyWindow[]}, ClusterEvent[]]} */
+  const [{ windows }, events] = await Promise.all([
+    get(["jobs", job.name, "latency"], { from, to: Math.min(to, Math.floor(now)), step, source: what }),
+    eventsOf({ job: job.name }, EVENTS_READ),
+  ]);
+  const newest = windows.findLast((window) => window.count > 0);
+  const targets = windows.findLast((window) => window.targets.length > 0)?.targets ?? [
+    { quantile: 0.99, target_ms: null },
+  ];
+  const period = { windows, events, from, to, what };
+  const sources = new Set(windows.flatMap((window) => window.source ?? []));
+  const source = sources.size > 1 ? "mixed" : (newest?.source ?? "spans");
+  const timing = what === "spans" ? "Spans leave out any wait before the handler" : `Requests were ${SOURCES[source]}`;
+  const age =
+    newest && end === now ? ` The newest ended ${length(Math.max(0, now - newest.start - newest.seconds))} ago.` : "";
+  const charts = newest
+    ? [...targets.flatMap((target) => tailChart(period, target.quantile, target.target_ms)), ...missChart(period)]
+    : [];
+  return section(
+    "Latency",
+    html(
+      "div",
+      { class: "row spread" },
+      choices("range", RANGES, `${range}`),
+      controls(range, end, now),
+      choices("source", { requests: "Requests", spans: "Spans" }, what),
+    ),
+    note(
+      `${moment(from)} to ${moment(to)}. ${newest ? `${timing}.${age} Drag across a chart to zoom.` : `No ${what} arrived.`}`,
+    ),
+    ...charts,
+  );
+}

@@ -1,0 +1,164 @@
+//! A job's present figures, worked out and worded once for every screen.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tailbound_api::{Measured, MeasuredTail, Note, Source, Throttled};
+use tailbound_hierarchy::{Excerpt, Recent};
+use tailbound_ledger::{Job, Ledger};
+use tailbound_model::{JobId, Quantile, duration_text, grouped};
+use tailbound_planner::Survey;
+use tailbound_wire::{Caveat, Digest, Doubt};
+
+use crate::{
+    replica::Replica,
+    views::{self, millis},
+};
+
+/// Tails and rates are taken over this many seconds.
+const RECENT_SECONDS: u64 = 10;
+/// The newest seconds are left out, since their requests are still on their way.
+const ARRIVING_SECONDS: u64 = 2;
+
+/// Every job's latest requests.
+pub fn recent(replica: &Replica) -> Excerpt {
+    let to = (replica.hub.now().0 / 1000).saturating_sub(ARRIVING_SECONDS);
+    replica.hub.excerpt(to.saturating_sub(RECENT_SECONDS), to)
+}
+
+/// `None` if the job had no requests.
+pub fn measured(job: &Job, recent: &Excerpt) -> Option<Measured> {
+    let Recent { series, seconds, coverage } = recent.of(job.id);
+    let (requests, promise) = (series.requests(), &job.spec().template.promise);
+    let (count, failed) = (requests.count(), requests.errors());
+    let source = Source::of(series.at_port(), count)?;
+    let tail = |quantile: Quantile, target_ms| {
+        let measured_ms = millis(requests.quantile(quantile)?);
+        Some(MeasuredTail { quantile: quantile.share(), target_ms, measured_ms })
+    };
+    let tails: Vec<_> = match promise {
+        Some(promise) => promise
+            .targets
+            .iter()
+            .filter_map(|it| tail(it.quantile, Some(millis(it.latency))))
+            .collect(),
+        None => tail(Quantile::P99, None).into_iter().collect(),
+    };
+    let missed = requests.tallies().iter().map(|tally| tally.missed).max();
+    let late = missed.unwrap_or(0).saturating_sub(failed);
+    let measured =
+        Measured { seconds, count, late, failed, source, coverage, tails, summary: String::new() };
+    Some(Measured { summary: summary(&measured), ..measured })
+}
+
+fn summary(measured: &Measured) -> String {
+    let Measured { seconds, count, late, failed, source, coverage, .. } = *measured;
+    let tail = |tail: &MeasuredTail| {
+        format!(
+            "{} {}",
+            Quantile((tail.quantile * 1e6).round() as u32),
+            duration_text(tail.measured_ms)
+        )
+    };
+    let mut parts: Vec<_> = measured.tails.iter().map(tail).collect();
+    for (part, what) in
+        [(late, "late"), (failed, "failed")].into_iter().filter(|(part, _)| *part > 0)
+    {
+        let percent = 100.0 * part as f64 / count as f64;
+        let decimals = (1.0 - percent.log10().floor()).clamp(1.0, 6.0) as usize;
+        parts.push(format!("{} {what} ({percent:.decimals$}%)", grouped(part)));
+    }
+    let rate = grouped(count.div_ceil(seconds));
+    parts.push(format!("{rate} requests per second over the last {seconds} s"));
+    parts.push(source.phrase().into());
+    let partial = (coverage < 1.0).then(|| format!(" ({}% coverage)", (coverage * 100.0).floor()));
+    parts.join(", ") + &partial.unwrap_or_default()
+}
+
+/// What some hosts' digests say of each job, beside its latency.
+#[derive(Default)]
+pub struct Hearsay<'a> {
+    doubts: BTreeMap<JobId, Vec<Doubt>>,
+    /// With the number of hosts that say so.
+    caveats: BTreeMap<JobId, BTreeMap<&'a Caveat, usize>>,
+    throttles: BTreeMap<JobId, Held>,
+}
+
+struct Held {
+    hosts: u32,
+    cpu: f64,
+    allowed: f32,
+    victims: BTreeSet<JobId>,
+}
+
+impl<'a> Hearsay<'a> {
+    /// From the fresh digests of the job's own hosts, and of that job alone.
+    pub fn about(survey: &Survey<'a>, job: &Job) -> Self {
+        let mut hearsay = Self::default();
+        let hosts = BTreeSet::from_iter(job.live.values()).into_iter();
+        let digests =
+            hosts.filter_map(|host| views::fresh_digest(survey, survey.ledger.host(*host)));
+        digests.for_each(|digest| hearsay.add(digest, Some(job.id)));
+        hearsay
+    }
+
+    pub fn add(&mut self, digest: &'a Digest, only: Option<JobId>) {
+        let wanted = |job| only.is_none_or(|only| only == job);
+        for (job, doubt) in digest.residents.iter().filter_map(|it| Some((it.job, it.doubt?))) {
+            if wanted(job) && !self.doubts.entry(job).or_default().contains(&doubt) {
+                self.doubts.entry(job).or_default().push(doubt);
+            }
+        }
+        for remark in digest.remarks.iter().filter(|remark| wanted(remark.job)) {
+            *self.caveats.entry(remark.job).or_default().entry(&remark.caveat).or_default() += 1;
+        }
+        for batch in digest.batch.iter().filter(|batch| batch.allowed < 1.0 && wanted(batch.job)) {
+            let free = || Held { hosts: 0, cpu: 0.0, allowed: 1.0, victims: BTreeSet::new() };
+            let held = self.throttles.entry(batch.job).or_insert_with(free);
+            (held.hosts, held.cpu) = (held.hosts + 1, held.cpu + batch.cpu.cores());
+            held.allowed = held.allowed.min(batch.allowed);
+            let over = digest
+                .residents
+                .iter()
+                .filter(|it| batch.restraint.is_none() && it.budget.bad_for > 0);
+            held.victims.extend(
+                batch.restraint.map(|it| it.victim).into_iter().chain(over.map(|it| it.job)),
+            );
+        }
+    }
+
+    /// The caveat that explains why the job is late, if there is one.
+    pub fn cause_of_lateness(&self, job: &Job) -> Option<&'a Caveat> {
+        self.caveats.get(&job.id)?.keys().copied().find(|caveat| **caveat == Caveat::Nagle)
+    }
+
+    /// Doubts first.
+    pub fn notes(&self, job: &Job) -> Vec<Note> {
+        let note =
+            |doubt, cause: &str, cure: &str| Note { doubt, cause: cause.into(), cure: cure.into() };
+        let doubts = self.doubts.get(&job.id).into_iter().flatten();
+        // One replica may simply never get the request that a pattern is for.
+        let holds = |(caveat, hosts): &(&&Caveat, &usize)| {
+            !matches!(caveat, Caveat::Unmatched(_))
+                || **hosts >= BTreeSet::from_iter(job.live.values()).len()
+        };
+        let caveats = self.caveats.get(&job.id).into_iter().flatten().filter(holds);
+        (doubts.map(|doubt| note(true, doubt.cause(), doubt.cure())))
+            .chain(caveats.map(|(caveat, _)| note(false, &caveat.cause(), caveat.cure())))
+            .collect()
+    }
+
+    pub fn throttled(&self, ledger: &Ledger) -> Vec<Throttled> {
+        let name = |job: &JobId| Some(ledger.job(*job)?.name().clone());
+        let throttled = |(job, Held { hosts, cpu, allowed, victims }): (&JobId, &Held)| {
+            let protects = victims.iter().filter_map(name).collect();
+            Some(Throttled {
+                job: name(job)?,
+                hosts: *hosts,
+                cpu: *cpu,
+                allowed: *allowed,
+                protects,
+            })
+        };
+        self.throttles.iter().filter_map(throttled).collect()
+    }
+}

@@ -1,0 +1,156 @@
+//! `report`: was each promise kept, and what did the leftover room yield?
+
+use tailbound_client::api::{BatchReport, Incident, PromiseReport, ReportQuery};
+use tailbound_model::JobName;
+
+use super::{Reading, moment};
+use crate::{
+    failure::{Failure, Outcome},
+    row,
+    terminal::{
+        BAD, BOLD, DIM, GOOD, Table, Text, WARN, say,
+        words::{self, counted, grouped, or_blank},
+    },
+};
+
+/// About half a screenful.
+const INCIDENTS_SHOWN: usize = 15;
+/// Restarts of agents alone leave a long period a little short of whole.
+const NOTABLY_SHORT: f64 = 0.99;
+
+#[derive(clap::Args)]
+pub struct Report {
+    /// Only this job's promise, with more of its incidents
+    job: Option<JobName>,
+    /// The period's start: a length of time ago, or a UTC date or time
+    #[arg(long, value_name = "WHEN", default_value = "30d", value_parser = moment::parse, allow_hyphen_values = true)]
+    since: f64,
+    /// Its end [default: now]
+    #[arg(long, value_name = "WHEN", value_parser = moment::parse, allow_hyphen_values = true)]
+    until: Option<f64>,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+impl Report {
+    pub async fn run(self) -> Outcome {
+        if self.until.is_some_and(|until| until < self.since) {
+            return Err(Failure::bad_input(
+                "--until is before --since, which is 30d if it is left out",
+            ));
+        }
+        let session = self.reading.connect()?;
+        let shown = if self.job.is_some() { usize::MAX } else { INCIDENTS_SHOWN };
+        let query = ReportQuery { from: Some(self.since), to: self.until, job: self.job };
+        session.show(session.client.report(query).await?, |report| {
+            if report.from == report.to {
+                return say("Nothing was measured in that period, or it is no longer kept.");
+            }
+            let period = [report.from, report.to].map(|second| words::time(second as f64));
+            let late = report.from as f64 > self.since + 60.0;
+            let kept = if late { "  (nothing earlier is on record)" } else { "" };
+            say(Text::styled(BOLD, period.join(" to ")).then(Text::styled(DIM, kept)));
+            print_promises(&report.promises);
+            print_incidents(&report.promises, shown);
+            print_batch(report.batch);
+        });
+        Ok(())
+    }
+}
+
+/// Rounded down, so that 100% means all.
+fn percent(share: f64, decimals: i32) -> String {
+    let scale = 10f64.powi(decimals);
+    format!("{}%", (share * 100.0 * scale + 1e-6).floor() / scale)
+}
+
+fn print_promises(promises: &[PromiseReport]) {
+    const HEADINGS: &[&str] = &[
+        "JOB",
+        "VERDICT",
+        "REQUESTS",
+        "GOOD",
+        "FAILED",
+        "GOOD WINDOWS",
+        "BUDGET LEFT",
+        "INCIDENTS",
+        "COVERAGE",
+        "SOURCE",
+        "PROMISE",
+    ];
+    let row = |promise: &PromiseReport| {
+        let is_short = promise.coverage < NOTABLY_SHORT;
+        let verdict = match promise.kept {
+            Some(true) if is_short => Text::styled(WARN, "kept where measured"),
+            Some(true) => Text::styled(GOOD, "kept"),
+            Some(false) => Text::styled(BAD, "missed"),
+            None if is_short => Text::styled(WARN, "unmeasured"),
+            None => Text::styled(DIM, "no requests"),
+        };
+        row![
+            &promise.job,
+            verdict,
+            grouped(promise.requests),
+            or_blank(promise.good_share.map(|share| percent(share, 3))),
+            grouped(promise.failed),
+            or_blank(promise.good_window_share.map(|share| percent(share, 2))),
+            or_blank(promise.error_budget_left.map(|left| percent(left, 0))),
+            promise.incident_count,
+            percent(promise.coverage, 1),
+            or_blank(promise.source.map(words::name)),
+            &promise.promise,
+        ]
+    };
+    say("");
+    if promises.is_empty() {
+        return say("No promise ran.");
+    }
+    Table::new(HEADINGS, promises.iter().map(row)).print();
+}
+
+fn print_incidents(promises: &[PromiseReport], shown: usize) {
+    let mut incidents: Vec<_> = promises.iter().flat_map(|promise| &promise.incidents).collect();
+    incidents.sort_by_key(|incident| incident.start);
+    let latest = &incidents[incidents.len().saturating_sub(shown)..];
+    let row = |incident: &&Incident| {
+        let length = std::time::Duration::from_secs(incident.end - incident.start);
+        row![
+            words::time(incident.start as f64),
+            &incident.job,
+            humantime::format_duration(length),
+            grouped(incident.bad_windows),
+            grouped(incident.requests),
+            grouped(incident.late),
+            grouped(incident.failed),
+        ]
+    };
+    if !latest.is_empty() {
+        const HEADINGS: &[&str] =
+            &["INCIDENT", "JOB", "LASTED", "BAD WINDOWS", "REQUESTS", "LATE", "FAILED"];
+        say("");
+        Table::new(HEADINGS, latest.iter().map(row)).print();
+    }
+    let earlier =
+        promises.iter().map(|promise| promise.incident_count).sum::<usize>() - latest.len();
+    if earlier > 0 {
+        say(Text::styled(
+            DIM,
+            format!("And {earlier} earlier; name a job, or give --until, to see them."),
+        ));
+    }
+}
+
+fn print_batch(batch: BatchReport) {
+    let hours = |hours: f64| match hours {
+        100.0.. => grouped(hours.round() as u64),
+        0.0 => "0".into(),
+        _ => format!("{hours:.*}", (2.0 - hours.log10().floor()).min(6.0) as usize),
+    };
+    say(format!(
+        "\nBatch work: {} core-hours finished in {}, and {} lost in {} that failed or were cut short",
+        hours(batch.finished_core_hours),
+        counted(batch.finished_tasks, "task"),
+        hours(batch.lost_core_hours),
+        counted(batch.lost_attempts, "attempt"),
+    ));
+}

@@ -1,0 +1,126 @@
+//! Every screen tells of the requests that the client sent, and the report of the batch work that ran.
+
+use std::time::Duration;
+
+use serde_json::Value;
+use tailbound_client::api::{Report, ReportQuery};
+use tailbound_devcluster::Cluster;
+use tailbound_model::TaskState;
+
+use crate::{
+    common::{self, eventually},
+    support::{ready_task, task_in},
+};
+
+const FAILING: &str = r#"
+    name = "web"
+    command = ["tailbound", "lab", "service", "--fail-share", "0.3"]
+    promise = "p99 under 5 s at 100 requests per second"
+    cpu = 0.2
+    warmup = "1s"
+    spans = { exclude = ["/nowhere"] }
+"#;
+
+fn printed(cluster: &Cluster, line: &str) -> String {
+    let output = cluster.command().args(line.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{line}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+async fn report(cluster: &Cluster, is_whole: impl Fn(&Report) -> bool) -> Report {
+    let read =
+        async || cluster.client().report(ReportQuery::default()).await.ok().filter(&is_whole);
+    eventually("a whole report", read).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn quick_failures_are_called_failures_everywhere() {
+    let cluster = common::start(common::small_config(1)).await;
+    common::submit(&cluster, FAILING).await;
+    let url = format!("http://{}/key/1", ready_task(&cluster, "web").await.address.unwrap());
+    let http = tailbound_transport::https::client(None).unwrap().build().unwrap();
+    let (mut sent, mut failed) = (0, 0);
+    eventually("every screen to tell of the failures", async || {
+        for _ in 0..100 {
+            failed += u64::from(http.get(&url).send().await.unwrap().status() == 500);
+            sent += 1;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let [status, why, top] =
+            ["status web", "why web", "top"].map(|line| printed(&cluster, line));
+        let is_told = |text: &String| {
+            text.contains("broken") && text.contains("\"/nowhere\" in `spans` matches no")
+        };
+        let in_full = [&status, &why]
+            .iter()
+            .all(|text| text.contains(" failed (") && !text.contains(" late ("));
+        (in_full
+            && [&status, &why, &top].into_iter().all(is_told)
+            && why.contains("fails requests")
+            && top.contains("FAILED"))
+        .then_some(())
+    })
+    .await;
+
+    let scrape = http.get(cluster.node("server-1").metrics.as_ref().unwrap());
+    let metrics = scrape
+        .bearer_auth(cluster.target().token.expose())
+        .send()
+        .await
+        .unwrap()
+        .text()
+        .await
+        .unwrap();
+    assert!(metrics.contains(r#"kind="caveat",cause="the pattern \"/nowhere\" in"#), "{metrics}");
+
+    cluster.client().stop("web").await.unwrap();
+    let all =
+        report(&cluster, |it| it.promises.first().is_some_and(|web| web.requests >= sent)).await;
+    let web = &all.promises[0];
+    assert_eq!((web.kept, web.requests, web.failed), (Some(false), sent, failed), "{web:?}");
+    assert_eq!(web.good_share, Some(1.0 - failed as f64 / sent as f64));
+    assert!(
+        (web.error_budget_left.unwrap() - (1.0 - 100.0 * failed as f64 / sent as f64)).abs() < 1e-6
+    );
+    assert!(
+        matches!(&web.incidents[..], [only] if only.late == 0 && only.bad_windows == web.bad_windows),
+        "{web:?}"
+    );
+    assert!(printed(&cluster, "report --since 1h").contains("missed"));
+    let earlier: Value =
+        serde_json::from_str(&printed(&cluster, "report --until 1h --json")).unwrap();
+    assert_eq!(earlier["promises"], serde_json::json!([]));
+
+    assert!(printed(&cluster, "events --since 1h").contains("submitted"));
+    assert_eq!(printed(&cluster, "events --since 2999-01-01"), "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_attempt_counts_once_with_its_cpu_time_as_finished_or_lost() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    // The kernel ends the inner shell after one second of CPU time, however busy the machine is.
+    let burn = "(ulimit -t 1; while :; do :; done)";
+    for (name, fields, code) in [("done", "tasks = 1", 0), ("twice", "tasks = 1\nretries = 1", 1)] {
+        let job = format!(
+            "name = '{name}'\ncommand = ['sh', '-c', '{burn}; exit {code}']\ncpu = 0.1\n{fields}"
+        );
+        common::submit(&cluster, &job).await;
+    }
+    task_in(&cluster, "done", TaskState::Succeeded).await;
+    let before = report(&cluster, |it| (it.batch.finished_tasks, it.batch.lost_attempts) == (1, 2))
+        .await
+        .batch;
+    let seconds =
+        [before.finished_core_hours, before.lost_core_hours / 2.0].map(|hours| hours * 3600.0);
+    assert!(seconds.iter().all(|each| (0.4..1.5).contains(each)), "{before:?}");
+
+    cluster.kill("server-1").unwrap();
+    cluster.restart("server-1").unwrap();
+    eventually("the server", async || cluster.client().cluster().await.ok()).await;
+    common::submit(&cluster, "name = 'last'\ncommand = ['true']\ntasks = 1\ncpu = 0.1").await;
+    let after = report(&cluster, |it| it.batch.finished_tasks > 1).await.batch;
+    assert_eq!(
+        (after.finished_tasks, after.lost_attempts, after.lost_core_hours),
+        (2, 2, before.lost_core_hours)
+    );
+}
