@@ -77,8 +77,9 @@ pub fn mount_own_processes() -> io::Result<()> {
 ///
 /// systemd sees to that for a whole machine, whose own setting is left alone. `unshare` undoes it.
 fn share_own_mounts() {
-    let [own, machine] = ["self", "1"].map(|pid| fs::read_link(format!("/proc/{pid}/ns/mnt")).ok());
-    if machine.is_some() && own != machine {
+    // The kernel gives the machine's own mount namespace this number at most, and others higher ones.
+    const FIRST_NAMESPACE: u64 = 0xF000_0001;
+    if rustix::fs::stat("/proc/self/ns/mnt").is_ok_and(|own| own.st_ino > FIRST_NAMESPACE) {
         let shared = MountPropagationFlags::SHARED | MountPropagationFlags::REC;
         let _not_permitted = mount::mount_change("/", shared);
     }
