@@ -109,9 +109,12 @@ impl Probe {
         Ok(probe)
     }
 
-    /// The file that moves a process into its cgroup.
-    pub fn entrance(&self) -> PathBuf {
-        self.cgroup.join("cgroup.procs")
+    /// Makes sockets in its cgroup.
+    pub fn inside<T>(&self, make: impl FnOnce() -> T) -> Result<T> {
+        fs::write(self.cgroup.join("cgroup.procs"), "0")?;
+        let made = make();
+        fs::write(self.cgroup.with_file_name("cgroup.procs"), "0")?;
+        Ok(made)
     }
 
     pub fn count(&self) -> u64 {

@@ -1,14 +1,16 @@
-//! An HTTP client and service that do as little as they can.
+//! HTTP requests and their replies. One thread plays both ends of a connection, so that nothing waits
+//! to be woken, and the time that it is busy is the kernel's work on the packets.
 
 use std::{
     fs::File,
     io::{Read, Write},
-    net::{SocketAddr, TcpListener, TcpStream},
+    net::{TcpListener, TcpStream},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
+use tailbound_transport::clock;
 
 use crate::network;
 
@@ -22,42 +24,52 @@ const HEAD: &[u8] = b"HTTP/1.1 200 OK\r\nDate: Wed, 06 Jan 2027 12:00:00 GMT\r\n
     Content-Type: application/json\r\nContent-Length: 200\r\n\r\n";
 const REPLY_BYTES: usize = HEAD.len() + 200;
 
-pub fn serve(port: u16) -> Result<()> {
-    let listener = TcpListener::bind(("0.0.0.0", port))?;
-    let mut reply = HEAD.to_vec();
-    reply.resize(REPLY_BYTES, b' ');
-    let reply: &[u8] = reply.leak();
-    println!();
-    loop {
-        let (mut stream, _) = listener.accept()?;
-        thread::spawn(move || {
-            while stream
-                .read_exact(&mut [0; REQUEST.len()])
-                .and_then(|()| stream.write_all(reply))
-                .is_ok()
-            {}
-        });
-    }
+/// What a load sent, and the cores that it kept busy.
+#[derive(Clone, Copy, Debug)]
+pub struct Sent {
+    pub requests: u64,
+    pub cores: f64,
 }
 
-/// Sends from the `outside` namespace, a request on each connection at a time. Gives how many were answered.
-pub fn send(outside: &File, service: SocketAddr, rate: u64, length: Duration) -> Result<u64> {
-    let period = Duration::from_secs(THREADS * CONNECTIONS) / rate as u32;
-    let client = || -> Result<u64> {
+/// Connects from the `outside` namespace to `listener`, and converses for `length`.
+pub fn send(outside: &File, listener: &TcpListener, rate: u64, length: Duration) -> Result<Sent> {
+    let address = listener.local_addr()?;
+    let connect = || {
         network::enter(outside)?;
-        let streams = (0..CONNECTIONS).map(|_| TcpStream::connect(service));
-        let streams = streams.collect::<Result<Vec<_>, _>>()?;
-        let (start, mut rounds) = (Instant::now(), 0);
-        while start.elapsed() < length {
-            streams.iter().try_for_each(|mut stream| stream.write_all(REQUEST))?;
-            streams.iter().try_for_each(|mut stream| stream.read_exact(&mut [0; REPLY_BYTES]))?;
-            rounds += 1;
-            thread::sleep((period * rounds).saturating_sub(start.elapsed()));
-        }
-        Ok(u64::from(rounds) * CONNECTIONS)
+        let pair = |_| Ok((TcpStream::connect(address)?, listener.accept()?.0));
+        (0..THREADS * CONNECTIONS).map(pair).collect::<Result<Vec<_>>>()
     };
-    thread::scope(|scope| {
-        let clients: Vec<_> = (0..THREADS).map(|_| scope.spawn(client)).collect();
-        clients.into_iter().map(|client| client.join().expect("a client does not panic")).sum()
+    let pairs = thread::scope(|scope| scope.spawn(connect).join().expect("it does not panic"))?;
+    let period = Duration::from_secs(THREADS * CONNECTIONS) / rate as u32;
+    let sent = thread::scope(|scope| {
+        let shares = pairs.chunks(CONNECTIONS as usize);
+        let threads: Vec<_> =
+            shares.map(|pairs| scope.spawn(move || converse(pairs, period, length))).collect();
+        threads
+            .into_iter()
+            .map(|it| it.join().expect("it does not panic"))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    Ok(Sent {
+        requests: sent.iter().map(|it| it.requests).sum(),
+        cores: sent.iter().map(|it| it.cores).sum(),
     })
+}
+
+fn converse(pairs: &[(TcpStream, TcpStream)], period: Duration, length: Duration) -> Result<Sent> {
+    let mut reply = HEAD.to_vec();
+    reply.resize(REPLY_BYTES, b' ');
+    let (start, cpu, mut rounds) = (Instant::now(), clock::thread_cpu(), 0);
+    while start.elapsed() < length {
+        for (mut client, mut service) in pairs.iter().map(|(client, service)| (client, service)) {
+            client.write_all(REQUEST)?;
+            service.read_exact(&mut [0; REQUEST.len()])?;
+            service.write_all(&reply)?;
+            client.read_exact(&mut [0; REPLY_BYTES])?;
+        }
+        rounds += 1;
+        thread::sleep((period * rounds).saturating_sub(start.elapsed()));
+    }
+    let cores = (clock::thread_cpu() - cpu).div_duration_f64(length);
+    Ok(Sent { requests: u64::from(rounds) * CONNECTIONS, cores })
 }
