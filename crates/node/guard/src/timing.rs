@@ -14,19 +14,20 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tailbound_isolation::Tap;
+use tailbound_isolation::{Stacked, Tap};
 use tailbound_model::{Mono, TaskId};
 use tailbound_requests::{Patterns, Ports, Segment, Traffic};
 use tailbound_transport::clock;
 
 /// A ring is to hold the packets of this long, in case the thread waits for a CPU.
 const SLACK: Duration = Duration::from_millis(300);
-const GROWTH: usize = 4;
-const MAX_RING: usize = Tap::SMALL * GROWTH * GROWTH;
+const MAX_RING: usize = 16 * Tap::SMALL;
 /// The traffic is measured over at least this long.
 const STRETCH: Duration = Duration::from_millis(100);
 /// How long the thread waits for packets before it looks whether they are still wanted.
 const NAP: Duration = Duration::from_millis(500);
+/// How often it looks whether network devices have been stacked differently.
+const RESTACK: Duration = Duration::from_secs(5);
 /// A packet is stamped a little before it is in the ring, and several CPUs' are not quite in order.
 const DISORDER: Duration = Duration::from_millis(2);
 /// Within this much of the packets before it, a packet's timestamp has not seen the clock step.
@@ -228,7 +229,7 @@ impl Drop for Timing {
 
 fn run(Shared { state, wanted }: &Shared) {
     crate::control::raise_priority();
-    let (mut state, mut measured) = (state.lock(), clock::now());
+    let (mut state, mut measured, mut stacked) = (state.lock(), clock::now(), clock::now());
     while !state.stopped {
         let Some(tap) = state.tap.as_ref().filter(|_| !state.tasks.is_empty() && !state.refused)
         else {
@@ -246,12 +247,19 @@ fn run(Shared { state, wanted }: &Shared) {
         while state.read_block() {
             MutexGuard::bump(&mut state);
         }
+        if clock::now().since(stacked) >= RESTACK {
+            let devices = MutexGuard::unlocked(&mut state, Stacked::read).unwrap_or_default();
+            if state.tap.as_mut().is_some_and(|tap| tap.has_changed(devices)) {
+                state.set_filter();
+            }
+            stacked = clock::now();
+        }
         let stretch = clock::now().since(measured);
         if stretch >= STRETCH {
             let needed = std::mem::take(&mut state.bytes) as f64 * SLACK.div_duration_f64(stretch);
             measured = clock::now();
             if needed > ring as f64 && ring < MAX_RING {
-                open(&mut state, ring * GROWTH);
+                open(&mut state, (needed as usize).next_power_of_two().min(MAX_RING));
                 (state.bytes, measured) = (0, clock::now());
             }
         }

@@ -44,5 +44,5 @@ pub use link::Link;
 pub use qdisc::{Qdisc, Qdiscs};
 pub use rustix::process::Signal;
 pub use sockets::{Socket, SocketId, Sockets, socket_inodes};
-pub use tap::{Bell, Packet, Tap};
+pub use tap::{Bell, Packet, Stacked, Tap};
 pub use workers::WorkerCounter;

@@ -8,6 +8,7 @@
 //! It runs the same load untimed and then timed. Copying packets is work for whoever sends them, so
 //! the cost is the agent's CPU and what the load uses more.
 
+mod crowd;
 mod ebpf;
 mod load;
 mod network;
@@ -15,7 +16,6 @@ mod network;
 use std::{
     fs,
     net::TcpListener,
-    process::{Child, Command, Stdio},
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -31,12 +31,12 @@ const PORT: u16 = 7000;
 fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).filter(|it| it != "--bench").collect();
     if arguments.first().is_some_and(|role| role == "hold") {
-        return network::hold(arguments[1].parse()?);
+        return crowd::hold(arguments[1].parse()?);
     }
     let number = |at: usize, default| arguments.get(at).map_or(Ok(default), |it| it.parse());
     let (rate, sockets) = (number(0, 100_000)?, number(1, 400_000)?);
     let outside = network::build()?;
-    let _crowd = network::crowd(sockets)?;
+    let _crowd = crowd::gather(sockets)?;
     let listen = || TcpListener::bind((network::HOST, PORT));
     let send = |listener: &TcpListener| load::send(&outside, listener, rate, LENGTH);
 
@@ -108,23 +108,4 @@ fn measure<T>(pid: u32, work: impl FnOnce() -> Result<T>) -> Result<(T, f64)> {
     };
     let (before, start, outcome) = (seconds()?, Instant::now(), work()?);
     Ok((outcome, (seconds()? - before) / start.elapsed().as_secs_f64()))
-}
-
-/// This program in another role, until it is dropped.
-struct Helper(Child);
-
-impl Helper {
-    /// Returns once it has printed a line.
-    fn start(arguments: &[&str]) -> Result<Self> {
-        let mut command = Command::new(std::env::current_exe()?);
-        let mut helper = Self(command.args(arguments).stdout(Stdio::piped()).spawn()?);
-        std::io::Read::read_exact(helper.0.stdout.as_mut().context("a pipe")?, &mut [0])?;
-        Ok(helper)
-    }
-}
-
-impl Drop for Helper {
-    fn drop(&mut self) {
-        let _gone = self.0.kill().and_then(|()| self.0.wait());
-    }
 }

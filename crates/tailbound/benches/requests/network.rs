@@ -5,22 +5,17 @@
 
 use std::{
     fs::File,
-    net::{Ipv4Addr, TcpListener, TcpStream},
+    net::Ipv4Addr,
     os::fd::{AsFd, AsRawFd},
     process::Command,
-    thread,
 };
 
 use anyhow::{Result, ensure};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
-use crate::Helper;
-
 pub const HOST: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 1);
-/// The sockets of one process, which is under the usual hard limit on open files.
-const HELD: u64 = 16_000;
 
-/// Moves this process into the host's namespace, and gives the clients'.
+/// Moves this thread into the host's namespace, and gives the clients'.
 pub fn build() -> Result<File> {
     let unshare = || -> Result<File> {
         // SAFETY: only this thread's network is unshared, not its table of file descriptors.
@@ -51,21 +46,4 @@ fn ip(commands: &[&str]) -> Result<()> {
         ensure!(Command::new("ip").args(command.split(' ')).status()?.success(), "ip {command}");
     }
     Ok(())
-}
-
-/// Processes that hold this many idle sockets between them.
-pub fn crowd(sockets: u64) -> Result<Vec<Helper>> {
-    (0..sockets.div_ceil(HELD)).map(|n| Helper::start(&["hold", &n.to_string()])).collect()
-}
-
-/// The work of the `nth` of those.
-pub fn hold(nth: u8) -> Result<()> {
-    tailbound_transport::daemon::raise_file_limit()?;
-    let listener = TcpListener::bind((Ipv4Addr::new(127, 1, 0, nth + 1), 6000))?;
-    let pair = |_| Ok((TcpStream::connect(listener.local_addr()?)?, listener.accept()?));
-    let _held = (0..HELD / 2).map(pair).collect::<Result<Vec<_>>>()?;
-    println!();
-    loop {
-        thread::park();
-    }
 }

@@ -17,3 +17,4 @@ mod matrix;
 mod otel;
 mod python;
 mod queueing;
+mod tap;

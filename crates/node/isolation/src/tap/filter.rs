@@ -8,6 +8,8 @@ use libc::{
     BPF_LD, BPF_LDX, BPF_MEM, BPF_MSH, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_X, sock_filter,
 };
 
+use super::Stacked;
+
 /// `linux/filter.h` has this, and the `libc` crate has not.
 const BPF_A: u32 = 0x10;
 
@@ -57,18 +59,24 @@ const IPV6: [sock_filter; 6] = [
 ];
 
 /// Leaves this machine's end of the connection in A. Loopback shows each packet in both directions.
-fn local_port(stacked: &[u32]) -> Vec<sock_filter> {
-    let mut outgoing = vec![step(BPF_LD | BPF_ABS, DEVICE)];
-    outgoing.extend(stacked.iter().flat_map(|&device| [branch(BPF_JEQ, device, 0, 1), DROP]));
-    outgoing.extend([step(BPF_LD | BPF_H | BPF_IND, 0), step(BPF_JMP | BPF_JA, 3)]);
+fn local_port(stacked: &Stacked) -> Vec<sock_filter> {
+    let unless_on = |devices: &[u32], port_at| {
+        let tests = devices.iter().flat_map(|&device| [branch(BPF_JEQ, device, 0, 1), DROP]);
+        let load = step(BPF_LD | BPF_H | BPF_IND, port_at);
+        [step(BPF_LD | BPF_ABS, DEVICE)].into_iter().chain(tests).chain([load]).collect::<Vec<_>>()
+    };
+    let (outgoing, incoming) = (unless_on(&stacked.outgoing, 0), unless_on(&stacked.incoming, 2));
     let direction = [
         step(BPF_ST, TCP_LENGTH),
         step(BPF_LD | BPF_ABS, DIRECTION),
-        branch(BPF_JEQ, libc::PACKET_OUTGOING as u32, 0, outgoing.len() as u8),
+        branch(BPF_JEQ, libc::PACKET_OUTGOING as u32, 0, outgoing.len() as u8 + 1),
     ];
-    let incoming =
-        [branch(BPF_JEQ, libc::PACKET_HOST as u32, 1, 0), DROP, step(BPF_LD | BPF_H | BPF_IND, 2)];
-    [&direction[..], &outgoing, &incoming].concat()
+    let between = [
+        step(BPF_JMP | BPF_JA, incoming.len() as u32 + 2),
+        branch(BPF_JEQ, libc::PACKET_HOST as u32, 1, 0),
+        DROP,
+    ];
+    [&direction[..], &outgoing, &between, &incoming].concat()
 }
 
 /// Passes as many bytes as A says, unless the packet is a bare acknowledgement.
@@ -88,7 +96,7 @@ const PASS: [sock_filter; 13] = [
     step(BPF_RET | BPF_A, 0),
 ];
 
-pub(super) fn program(ports: &[(u16, u32)], stacked: &[u32]) -> Vec<sock_filter> {
+pub(super) fn program(ports: &[(u16, u32)], stacked: &Stacked) -> Vec<sock_filter> {
     let family = [
         step(BPF_LD | BPF_ABS, ETHER_TYPE),
         branch(BPF_JEQ, libc::ETH_P_IP as u32, 0, IPV4.len() as u8),

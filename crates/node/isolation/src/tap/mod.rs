@@ -26,15 +26,18 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
+pub use self::stacked::Stacked;
 use crate::{Error, Result};
 
 /// The kernel packs packets into a block, and hands it over when it is full or [`Tap::DELAY`] old.
 /// One has room for the largest usual packet, and is whole pages, whichever size pages have.
 const BLOCK_BYTES: usize = 128 << 10;
-/// Where a block's status and its count of packets are, and where it says its first packet is.
+/// Where a block has its status, its count of packets, the place of the first, and its length.
 const STATUS: usize = 8;
 const PACKETS: usize = 12;
 const FIRST_PACKET: usize = 16;
+const LENGTH: usize = 20;
+const CACHE_LINE: usize = 64;
 
 /// One packet that carries data, or opens or closes a connection.
 #[derive(Clone, Copy, Debug)]
@@ -56,8 +59,7 @@ pub struct Tap {
     ring: NonNull<c_void>,
     blocks: usize,
     next: usize,
-    /// Outgoing packets are not copied on these, which lie above the link's queue.
-    stacked: Vec<u32>,
+    stacked: Stacked,
 }
 
 // SAFETY: the mapping belongs to this value alone, and is tied to no thread.
@@ -88,7 +90,7 @@ impl Tap {
     /// A tap that watches no port yet, with a ring of this size. Needs `CAP_NET_RAW`. Opening and
     /// closing one wait for every CPU.
     pub fn open(ring_bytes: usize) -> Result<Self> {
-        Self::map_ring(ring_bytes.div_ceil(BLOCK_BYTES), stacked::devices()?)
+        Self::map_ring(ring_bytes.div_ceil(BLOCK_BYTES), Stacked::read()?)
             .and_then(|tap| {
                 // Nothing is received until it is bound, so the filter is in place first.
                 tap.set_filter(&[])?;
@@ -106,6 +108,11 @@ impl Tap {
     /// Watches these ports and no others, copying so many bytes of each one's packets.
     pub fn watch(&self, ports: &[(u16, u32)]) -> Result<()> {
         self.set_filter(ports).map_err(|cause| Error::new("filter a packet socket", cause))
+    }
+
+    /// Takes the machine's devices as they now are. If they have changed, call [`Self::watch`] again.
+    pub fn has_changed(&mut self, stacked: Stacked) -> bool {
+        std::mem::replace(&mut self.stacked, stacked) != self.stacked
     }
 
     /// What to wait on for its packets.
@@ -136,6 +143,11 @@ impl Tap {
             self.ring.byte_add(self.next * BLOCK_BYTES).cast::<[u8; BLOCK_BYTES]>().as_ref()
         };
         let (mut at, mut used) = (self.word(FIRST_PACKET).load(Ordering::Relaxed) as usize, 0);
+        // Other CPUs wrote it, and each packet says where the next is. Read in that order, every line
+        // of the cache would be a miss of its own.
+        let filled =
+            block.get(..self.word(LENGTH).load(Ordering::Relaxed) as usize).unwrap_or(block);
+        std::hint::black_box(filled.iter().step_by(CACHE_LINE).fold(0, |all, byte| all ^ byte));
         for _ in 0..self.word(PACKETS).load(Ordering::Relaxed) {
             let Some(frame) = block.get(at..).filter(|it| it.len() >= libc::TPACKET3_HDRLEN) else {
                 break;
@@ -184,7 +196,7 @@ impl Tap {
         counts[1].into()
     }
 
-    fn map_ring(blocks: usize, stacked: Vec<u32>) -> io::Result<Self> {
+    fn map_ring(blocks: usize, stacked: Stacked) -> io::Result<Self> {
         let socket =
             net::socket_with(AddressFamily::PACKET, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
         let version = libc::tpacket_versions::TPACKET_V3 as i32;

@@ -105,7 +105,10 @@ impl Cell {
     fn verdict(&self, lag: f64) -> Result<&'static str, &'static str> {
         let (theirs, ours) = (self.client.missed(), self.shown.missed());
         let allowed = (theirs / 5.0).max(0.002);
-        if theirs > 0.05 + lag && self.states.contains(&PromiseState::Holding) {
+        if theirs > 0.05
+            && self.phase != Phase::Healthy
+            && self.states.contains(&PromiseState::Holding)
+        {
             return Err("HOLDING THROUGH A BREACH");
         }
         let counted = self.shown.0.abs_diff(self.client.0) <= self.client.0 / 10;
@@ -205,16 +208,26 @@ impl<'a> Trial<'a> {
             server: self.server,
             phase,
             client,
-            shown: self.shown(phase, from).await,
+            shown: self.shown(from, client.0).await,
             states,
             said,
         }
     }
 
-    /// Tailbound's counts since `from`, once requests that were never answered have been given up on.
-    async fn shown(&self, phase: Phase, from: f64) -> Counts {
-        sleep(SECOND * if matches!(phase, Phase::Stalled | Phase::Overloaded) { 14 } else { 3 })
-            .await;
+    /// Tailbound's counts since `from`, once it has `sent` requests, or has given up on any others.
+    async fn shown(&self, from: f64, sent: u64) -> Counts {
+        for _ in 0..14 {
+            sleep(SECOND).await;
+            if self.counts_since(from).await.0 >= sent {
+                break;
+            }
+        }
+        // Any that it counted twice would still come.
+        sleep(SECOND).await;
+        self.counts_since(from).await
+    }
+
+    async fn counts_since(&self, from: f64) -> Counts {
         let query = LatencyQuery { from: Some(from), ..LatencyQuery::default() };
         let windows = self.cluster.client().latency(&self.server.name(), query).await.unwrap();
         windows.iter().fold(Counts::default(), |Counts(all, missed, failed), window| {
@@ -250,6 +263,15 @@ fn judge(cells: &[Cell], lag: f64) {
     cells.iter().for_each(|cell| println!("{}", cell.row(lag)));
     let wrong: Vec<_> = cells.iter().filter(|cell| cell.verdict(lag).is_err()).collect();
     assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unchanged_servers_agree_with_their_clients_when_healthy_failing_and_stalled() {
+    use Program::*;
+    let servers = [(Nginx, false), (Redis, false), (Memcached, false), (Gunicorn, true)];
+    let servers = servers.map(|(program, tls)| Server { program, tls, spans: false });
+    let phases = [Phase::Healthy, Phase::Failing, Phase::Stalled];
+    judge(&run(&servers, &phases, 8 * SECOND, SECOND).await, 0.2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

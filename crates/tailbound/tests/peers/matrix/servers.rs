@@ -101,7 +101,10 @@ impl Files {
         fs::write(folder.path().join("cert.pem"), keys.cert.pem()).unwrap();
         fs::write(folder.path().join("key.pem"), keys.signing_key.serialize_pem()).unwrap();
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/peers/matrix/servers");
-        let mut script = format!("cp {}/* . && cp -L $(command -v node) node", source.display());
+        let mut script = format!("cp {}/* .", source.display());
+        if servers.iter().any(|server| server.program == Program::Node) {
+            script += " && cp -L $(command -v node) node";
+        }
         if servers.iter().any(|server| matches!(server.program, Program::Go | Program::Grpc)) {
             script += " && GO111MODULE=off GOPATH=/usr/share/gocode go build -o server server.go";
         }
