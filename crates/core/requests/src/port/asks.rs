@@ -11,8 +11,10 @@ use crate::{Names, Verdict};
 pub(super) const QUIET: Duration = Duration::from_millis(250);
 /// A request that has waited this long, and twice its target, has failed.
 pub(super) const GIVE_UP: Duration = Duration::from_secs(10);
-/// After this many bytes of a reply, the client and the network set the pace, and its clock stops.
+/// After this many bytes, a reply may have to wait for a slow reader or a long way. Its clock stops at
+/// the first pause this long that ends with the client's acknowledgement.
 pub(super) const ROOM: usize = 32 << 10;
+const LEAST_PAUSE: Duration = Duration::from_millis(5);
 /// A handshake delayed the request that follows it within this long, which allows for a round trip.
 const PROMPT: Duration = Duration::from_millis(250);
 /// Past this many on one connection, the oldest is taken as never answered.
@@ -64,13 +66,15 @@ pub(crate) struct Ask {
     pub record: Exchange,
     /// The client's clock when it was sent.
     clock: Option<u32>,
+    /// Whether its reply has filled the client's room.
+    filled: bool,
     stage: Stage,
 }
 
 impl Ask {
     /// Whether its client waits for the service.
     fn is_due(&self) -> bool {
-        self.complete && self.stage != Stage::Counted && !self.may_be_over()
+        self.complete && self.stage != Stage::Counted && !self.may_be_over() && !self.filled
     }
 
     pub fn may_be_over(&self) -> bool {
@@ -179,25 +183,30 @@ impl Talk<'_> {
     /// Notes `bytes` of the reply to the request at `place`.
     pub fn reply(&mut self, place: usize, bytes: usize) {
         let Some(ask) = self.asks.queue.get_mut(place) else { return };
-        // Bare acknowledgements are not read, but a packet echoes the time at which one was sent.
-        if let Some(earlier) = ask.replied.replace(self.at)
-            && let Some((echo, clock)) = self.clock.zip(ask.clock)
-        {
-            let acknowledged = ask.since + Duration::from_millis(echo.wrapping_sub(clock).into());
-            ask.record.nagle |= self.at.since(earlier) >= LEAST_NAGLE
-                && self.at.since(acknowledged).max(acknowledged.since(self.at)) <= AT_ONCE;
+        if let Some(pause) = ask.replied.map(|earlier| self.at.since(earlier)) {
+            // Bare acknowledgements are not read, but a packet echoes the time at which one was sent.
+            let acknowledged = (self.clock.zip(ask.clock)).map(|(echo, clock)| {
+                ask.since + Duration::from_millis(echo.wrapping_sub(clock).into())
+            });
+            let within = |slack| acknowledged.map(|at| self.at.since(at) <= slack);
+            ask.record.nagle |=
+                !ask.filled && pause >= LEAST_NAGLE && within(AT_ONCE) == Some(true);
+            if ask.filled && pause >= LEAST_PAUSE && within(AT_ONCE.max(pause / 4)) != Some(false) {
+                self.cut_short(place);
+            }
         }
-        ask.record.bytes = ask.record.bytes.saturating_add(bytes as u32);
+        let ask = &mut self.asks.queue[place];
+        (ask.replied, ask.record.bytes) =
+            (Some(self.at), ask.record.bytes.saturating_add(bytes as u32));
+        ask.filled = ask.record.bytes as usize >= self.asks.room;
     }
 
-    /// Counts the request at `place` if so much has been sent that the rest is up to its client.
-    pub fn stop_if_full(&mut self, place: usize) {
-        if let Some(ask) = self.asks.queue.get_mut(place)
-            && ask.record.bytes as usize >= self.asks.room
-        {
-            ask.record.cut_short = true;
-            self.count(place, self.at);
-        }
+    /// Counts the request at `place` as it stood at the latest packet of its reply.
+    fn cut_short(&mut self, place: usize) {
+        let ask = &mut self.asks.queue[place];
+        ask.since = ask.since + self.at.since(ask.replied.unwrap_or(self.at));
+        ask.record.cut_short = true;
+        self.count(place, self.at);
     }
 
     /// Counts the request at `place` as answered `at` that time, and leaves it in the queue.
@@ -240,6 +249,8 @@ impl Talk<'_> {
         let Some(ask) = self.asks.queue.get_mut(place) else { return };
         if ask.is_due() && ask.ending(self.at).took > self.port.limit {
             ask.record.outcome = Outcome::Unanswered;
+        } else if ask.filled {
+            self.cut_short(place);
         } else if !ask.may_be_over() {
             ask.record.verdict = Verdict::Excluded;
         }
@@ -290,6 +301,10 @@ impl Talk<'_> {
             if ask.stage == Stage::Waiting && !ask.prelude && ask.record.sight != Sight::Shared {
                 let oldest = self.port.traffic.oldest_waiting.get_or_insert(ending.opened);
                 *oldest = ending.opened.min(*oldest);
+            }
+            if ask.filled && waited >= GIVE_UP.max(2 * limit) {
+                self.cut_short(place);
+                continue;
             }
             if !ask.is_due() || ending.took <= limit {
                 continue;

@@ -50,6 +50,8 @@ impl Connection {
     pub fn follow(&mut self, at: Mono, segment: &Segment<'_>, port: &mut Shared) {
         let opens_another = self.knocked.is_none_or(|(_, first)| first != segment.sequence);
         if segment.opens && !segment.outgoing && opens_another {
+            // A client that gives up on connecting says nothing, and may use the port again.
+            Talk { asks: &mut self.asks, port, at, clock: None }.close(false);
             *self = Self { listed: self.listed, ..Self::new(segment) };
         }
         self.seen = at;

@@ -75,7 +75,7 @@ pub struct Exchange {
     pub kind: u32,
     /// The size of its reply.
     pub bytes: u32,
-    /// Whether its reply was so large that its clock was stopped before the end.
+    /// Whether its clock was stopped before the end of its reply, for which the client set the pace.
     pub cut_short: bool,
     /// Whether its reply paused for the client's acknowledgement.
     pub nagle: bool,

@@ -226,7 +226,9 @@ impl Http2 {
             ask.end = End::Silence;
         }
         talk.reply(place, frame.length);
-        if frame.has(END_STREAM) { talk.finish(place) } else { talk.stop_if_full(place) }
+        if frame.has(END_STREAM) {
+            talk.finish(place);
+        }
     }
 }
 

@@ -93,15 +93,12 @@ impl Protocol {
         match self {
             Self::Unknown { turns, .. } => turns.service_wrote(data.length, talk),
             Self::Framed(Framed { framing, readers, .. }) => {
-                let ordered = framing.is_ordered();
-                if ordered {
+                if framing.is_ordered() {
                     talk.reply(0, data.length);
                 }
                 let read = readers[1].read(data, |data| framing.reply(data, talk));
                 if self.is_lost(read, talk) {
                     self.service_sent(data, talk);
-                } else if ordered {
-                    talk.stop_if_full(0);
                 }
             }
             Self::Tls(tls) => tls.service_sent(data, talk),

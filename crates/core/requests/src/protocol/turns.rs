@@ -63,7 +63,6 @@ impl Turns {
             ask.may_be_goodbye = false;
         }
         talk.reply(0, bytes);
-        talk.stop_if_full(0);
     }
 }
 

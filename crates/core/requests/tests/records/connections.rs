@@ -18,6 +18,9 @@ fn a_wait_to_be_accepted_counts_with_the_request_that_follows() {
     assert_eq!(knocking().ask(1020, GET).reply(1022, OK).requests(1100), "1002");
     assert_eq!(knocking().ask(5000, GET).reply(5002, OK).requests(5100), "2");
     assert_eq!(Wire::old().flag(0, false, SYN).requests(10_000), "10000?");
+    let mut wire = Wire::old();
+    wire.flag(0, false, SYN).sequences[0] -= 1000;
+    assert_eq!(wire.flag(3000, false, SYN).flag(3000, true, SYN).requests(3100), "3000?");
 }
 
 #[test]

@@ -74,11 +74,15 @@ fn http1_is_timed_from_the_last_byte_in_to_the_last_byte_out() {
 fn event_streams_and_slow_readers_are_not_the_hosts_delay() {
     let events = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n";
     assert_eq!(Wire::open().ask(0, GET).reply(2, events).reply(900, "data").requests(20_000), "2");
-    let mut wire = Wire::open();
-    wire.ask(0, GET)
-        .reply(2, "HTTP/1.1 200 OK\r\nContent-Length: 90000\r\n\r\n")
-        .reply(3, [0; 50_000]);
-    assert_eq!(wire.reply(900, [0; 40_000]).ask(901, GET).reply(905, OK).requests(999), "3 4");
+    let download = |acknowledged| {
+        let mut wire = Wire::open();
+        wire.ask(0, GET).reply(2, "HTTP/1.1 200 OK\r\nContent-Length: 90000\r\n\r\n");
+        assert!(wire.reply(3, [0; 50_000]).take(500).overdue.is_empty());
+        wire.clock = acknowledged;
+        wire.reply(900, [0; 40_000]).ask(901, GET).reply(905, OK).requests(999)
+    };
+    // The rest waited for the client to make room, or for the service to write it.
+    assert_eq!([download(899), download(3)], ["3 4", "900 4"]);
 }
 
 #[test]
