@@ -96,6 +96,11 @@ impl Transaction {
         Ok(())
     }
 
+    /// Adds changes without the cost of trying them. No other may follow, as it would not see these.
+    pub fn push_last(&mut self, changes: Vec<Change>) {
+        self.changes.extend(changes);
+    }
+
     /// Whether it holds no change.
     pub fn is_empty(&self) -> bool {
         self.changes.is_empty()

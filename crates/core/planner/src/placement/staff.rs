@@ -59,15 +59,30 @@ pub(crate) fn grant_openings(
     if job.spec().stops_first() {
         return grant_in_turn(survey, rng, transaction, (job, urgency), openings);
     }
-    let avoid: Vec<_> =
-        openings.iter().filter_map(|opening| Some(opening.replaces?.host)).collect();
-    let search = Search { job, count: openings.len() as u32, urgency, avoid: &avoid };
-    let (hosts, no_room) = choose_hosts(&survey.of(transaction.ledger()), rng, search);
-    for (opening, host) in openings.iter().zip(hosts) {
-        let granted = transaction.push(Change::Grant(opening.grant(job.id, host)));
+    let (grants, no_room) =
+        find_room(&survey.of(transaction.ledger()), rng, (job, urgency), openings);
+    for grant in grants {
+        let granted = transaction.push(grant);
         debug_assert_eq!(granted, Ok(()), "the ledger refused room that the planner measured");
     }
     no_room.map_or(Ok(()), Err)
+}
+
+fn find_room(
+    survey: &Survey,
+    rng: &mut SmallRng,
+    (job, urgency): (&Job, Urgency),
+    openings: &[Opening],
+) -> (Vec<Change>, Option<NoRoom>) {
+    if openings.is_empty() {
+        return (Vec::new(), None);
+    }
+    let avoid: Vec<_> =
+        openings.iter().filter_map(|opening| Some(opening.replaces?.host)).collect();
+    let search = Search { job, count: openings.len() as u32, urgency, avoid: &avoid };
+    let (hosts, no_room) = choose_hosts(survey, rng, search);
+    let grants = openings.iter().zip(hosts).map(|(opening, host)| opening.grant(job.id, host));
+    (grants.map(Change::Grant).collect(), no_room)
 }
 
 /// Grants the opening on `host`, if a new promise could go there.
@@ -85,7 +100,7 @@ pub(crate) fn grant_on(
     })
 }
 
-/// Grants every replica that a version declared in `transaction` lacks.
+/// Grants every replica that a version declared in `transaction` lacks. No change may follow.
 ///
 /// The first few get new room: the surge. Each of the others inherits the room of an outgoing
 /// replica whose own successor comes earlier. The whole rollout is thus reserved at its commit, and
@@ -115,7 +130,10 @@ pub(crate) fn staff_version(
     let staff = |rng: &mut SmallRng, reuse| {
         let mut trial = transaction.clone();
         let openings = places.pass_on_room(survey, &mut trial, job, reuse);
-        grant_openings(survey, rng, &mut trial, (job, urgency), &openings).map(|()| trial)
+        let (grants, no_room) =
+            find_room(&survey.of(trial.ledger()), rng, (job, urgency), &openings);
+        trial.push_last(grants);
+        no_room.map_or(Ok(trial), Err)
     };
     // New room starts sooner than room that is being given up, so it is tried first.
     let side_by_side = |rng: &mut SmallRng| match staff(rng, false) {

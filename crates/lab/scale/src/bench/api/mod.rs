@@ -56,6 +56,9 @@ pub struct Args {
     /// End by timing a restart and a rollback under that load, a drain, and the removal of a host and two servers
     #[arg(long)]
     operations: bool,
+    /// How many of the largest services those restart at once
+    #[arg(long, default_value_t = 1, requires = "operations")]
+    deploys: usize,
 }
 
 pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
@@ -93,7 +96,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
             return Ok(());
         }
         tokio::select! {
-            result = operations::time_deploys(&cluster, findings) => result?,
+            result = operations::time_deploys(&cluster, args.deploys, findings) => result?,
             () = admissions.send("admit_during_deploys", args.rate, Duration::MAX) => {}
         }
         operations::time_removals(&cluster, findings).await

@@ -11,7 +11,6 @@ use tailbound_devcluster::Cluster;
 
 use crate::bench::{Findings, writer::wait_for};
 
-const LARGEST_SERVICE: &str = "service-0";
 const PATIENCE: Duration = Duration::from_secs(180);
 
 /// The names of the leader and of its two followers.
@@ -23,18 +22,25 @@ async fn servers(cluster: &Cluster) -> Result<[String; 3]> {
     names.try_into().ok().context("there are not three servers")
 }
 
-/// Restarts the largest service and rolls it back. It asks a follower, as for the other routes.
-pub(super) async fn time_deploys(cluster: &Cluster, findings: &Findings) -> Result<()> {
+/// Restarts the `count` largest services at once, and rolls each back. It asks a follower, as for the
+/// other routes.
+pub(super) async fn time_deploys(
+    cluster: &Cluster,
+    count: usize,
+    findings: &Findings,
+) -> Result<()> {
     let [_, asked, _] = servers(cluster).await?;
     let client = &cluster.client_of(&asked);
-    let rolled_out = async || {
-        let rollout = client.job_head(LARGEST_SERVICE, 1).await.ok()?.rollout?;
-        (rollout.state == RolloutState::Complete).then_some(())
+    let deploy = async |rank| {
+        let name = format!("service-{rank}");
+        let rolled_out = async || {
+            let rollout = client.job_head(&name, 1).await.ok()?.rollout?;
+            (rollout.state == RolloutState::Complete).then_some(())
+        };
+        time(findings, ["restart", "restart_done"], client.restart(&name), rolled_out).await?;
+        time(findings, ["rollback", "rollback_done"], client.rollback(&name), rolled_out).await
     };
-    time(findings, ["restart", "restart_done"], client.restart(LARGEST_SERVICE), rolled_out)
-        .await?;
-    time(findings, ["rollback", "rollback_done"], client.rollback(LARGEST_SERVICE), rolled_out)
-        .await
+    futures::future::try_join_all((0..count).map(deploy)).await.map(drop)
 }
 
 /// Removes hosts and servers. It leaves one server, so nothing can follow it.
