@@ -108,14 +108,21 @@ impl Task {
 
     /// Whether it may get traffic. This ends at the commit of a stop, before the host acts.
     pub fn is_ready(&self, host: &Host) -> bool {
-        self.trial.is_none() && self.passes_checks(host)
+        host.standing == Standing::Present && self.was_ready()
+    }
+
+    /// Whether it may get traffic by what its host last said, however long ago that was.
+    pub fn was_ready(&self) -> bool {
+        self.trial.is_none() && self.has_passed_checks()
     }
 
     /// Whether it could get traffic, load test aside.
     pub fn passes_checks(&self, host: &Host) -> bool {
-        host.standing == Standing::Present
-            && self.intent == Intent::Run
-            && matches!(self.phase, Some(Phase::Running { ready: true, .. }))
+        host.standing == Standing::Present && self.has_passed_checks()
+    }
+
+    fn has_passed_checks(&self) -> bool {
+        self.intent == Intent::Run && matches!(self.phase, Some(Phase::Running { ready: true, .. }))
     }
 
     /// Whether it has been asked to end.

@@ -18,6 +18,7 @@ mod placement;
 mod prepared;
 mod reconcile;
 mod tenure;
+mod withdrawal;
 
 pub use admit::Request;
 pub use assess::Assessment;
@@ -27,6 +28,7 @@ pub use census::Census;
 pub use measured::{Fleet, Survey};
 pub use prepared::{Effort, Prepared};
 pub use tenure::Tenure;
+pub use withdrawal::Withdrawals;
 
 use rand::{SeedableRng, rngs::SmallRng};
 

@@ -4,6 +4,7 @@
 //! [`Assignment`]. It answers with [`Report`]s, which are committed to the log, and with a
 //! [`Digest`] every second, which is not.
 
+mod absence;
 mod assignment;
 mod digest;
 mod load_test;
@@ -13,6 +14,7 @@ pub mod shared_tasks;
 mod timing;
 mod volume;
 
+pub use absence::{Absence, Absences};
 pub use assignment::{Assignment, Desired, Prior, TaskAssignment};
 pub use digest::{BatchUse, Digest, Recurring, Resident, Tail, Throttle, Work};
 pub use load_test::{TestEnd, TestOrder, TestResult};

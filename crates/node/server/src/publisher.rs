@@ -34,8 +34,10 @@ pub async fn run(replica: Arc<Replica>) {
             if term.is_some() {
                 replica.hub.publish(host.name(), ledger.assignment(host));
             }
-            if host.standing == Standing::Forgotten {
-                replica.hub.forget(host.name());
+            match host.standing {
+                Standing::Present => replica.hub.listen_for(host.name()),
+                Standing::Lost => {}
+                Standing::Forgotten => replica.hub.forget(host.name()),
             }
             tokio::task::consume_budget().await;
         }

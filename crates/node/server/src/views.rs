@@ -163,8 +163,12 @@ pub fn address(host: &str, port: u16) -> String {
 }
 
 /// The job's tasks that may get traffic.
-pub fn endpoints<'a>(ledger: &'a Ledger, job: &'a Job) -> impl Iterator<Item = api::Endpoint> + 'a {
-    let ready = ledger.tasks_of(job).filter(|(task, host)| task.is_ready(host));
+pub fn endpoints<'a>(
+    ledger: &'a Ledger,
+    withdrawn: &'a tailbound_planner::Withdrawals,
+    job: &'a Job,
+) -> impl Iterator<Item = api::Endpoint> + 'a {
+    let ready = ledger.tasks_of(job).filter(|(task, host)| withdrawn.lists(task, host));
     ready.filter_map(|(task, host)| endpoint(task, host))
 }
 

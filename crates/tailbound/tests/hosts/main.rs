@@ -9,6 +9,7 @@ mod explanations;
 mod failures;
 mod programs;
 mod reports;
+mod silence;
 mod spans;
 mod support;
 mod tasks;

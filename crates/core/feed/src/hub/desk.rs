@@ -5,6 +5,7 @@ use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 use tailbound_model::{HostName, Incarnation, Mono, Version};
 use tailbound_wire::{Assignment, Digest, Hello, Report};
 
+use super::hearing::Hearing;
 use crate::{AssignmentDiff, Down, Echo, FromHost, LinkId, TimeAnswer, ToHost};
 
 /// An assignment sent more recently than this may still be on its way.
@@ -60,12 +61,15 @@ pub struct Desk {
     leading_since: Option<Mono>,
     hosts: HashMap<HostName, Host>,
     out: Vec<(LinkId, Down)>,
+    /// Who is silent. The desk tells it of hosts' messages.
+    pub hearing: Hearing,
 }
 
 impl Desk {
     /// For the start of a server that its beacons call `replica`.
     pub fn new(replica: Incarnation) -> Self {
-        Self { replica, leading_since: None, hosts: HashMap::new(), out: Vec::new() }
+        let (hosts, out, hearing) = Default::default();
+        Self { replica, leading_since: None, hosts, out, hearing }
     }
 
     /// Whether this replica leads.
@@ -89,6 +93,7 @@ impl Desk {
         (name, incarnation): (HostName, Incarnation),
         message: FromHost,
     ) -> Option<DeskEvent> {
+        self.hearing.handle_host(now, link, &name);
         let leading = self.is_leading();
         let settled = self.leading_since.is_some_and(|since| now.since(since) >= PUBLISHING);
         let host = self.hosts.entry(name.clone()).or_default();

@@ -6,6 +6,7 @@ mod checkpoint;
 mod debts;
 mod desk;
 mod expected;
+mod hearing;
 mod history;
 mod names;
 mod reading;

@@ -9,9 +9,17 @@ use tailbound_wire::{BudgetState, Resident, Work};
 const KEPT_WINDOWS: usize = 8;
 /// The median of this many windows is not that of one in which the traffic had only begun.
 const LEAST_TELLING: usize = 3;
+/// So many good windows in a row show that a replica can hold where it is, and so few end a breach.
+const HELD_WINDOWS: u8 = 30;
+pub(super) const RECOVERED_WINDOWS: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Breach {
+    /// The windows for which it has been in breach without recovering.
+    pub(crate) lasted: u8,
+    /// The good windows with traffic since the last bad one, and whether there were ever enough.
+    good: u8,
+    pub(crate) has_held: bool,
     /// The requests of the latest windows, newest first, and whether each was bad when it was counted.
     windows: [(u32, bool); KEPT_WINDOWS],
     /// The lowest rate at which it has stayed over target, since it last did not.
@@ -45,7 +53,12 @@ impl Breach {
         window.work.into_iter().for_each(|work| self.outcomes.add(work));
         self.windows.rotate_right(1);
         self.windows[0] = (window.requests, window.budget.bad_for > 0);
-        if window.budget.state != BudgetState::Breached {
+        let budget = window.budget;
+        let is_ill = budget.state == BudgetState::Breached && budget.good_for < RECOVERED_WINDOWS;
+        self.lasted = if is_ill { self.lasted.saturating_add(1) } else { 0 };
+        self.good = self.good.saturating_add((window.requests > 0).into()).min(budget.good_for);
+        self.has_held |= self.good >= HELD_WINDOWS;
+        if budget.state != BudgetState::Breached {
             self.least_rate = None;
             return;
         }

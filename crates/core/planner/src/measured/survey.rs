@@ -6,7 +6,7 @@ use tailbound_ledger::{Host, Job, Ledger, Steady, Task};
 use tailbound_model::{Class, JobId, MAX_MEASUREMENT_AGE, Millicores, Mono, Version};
 use tailbound_wire::{BudgetState, Digest, Doubt, Resident, Tail};
 
-use super::{Fleet, HostView, usage::Usage};
+use super::{Fleet, HostView, breach::RECOVERED_WINDOWS, usage::Usage};
 
 /// The age that a punctual host's measurements reach just before its next digest.
 const USUAL_AGE: Duration = Duration::from_millis(1700);
@@ -15,8 +15,6 @@ const CROWDED: f64 = 0.7;
 
 /// Neighbours that use less than this are not to blame.
 const BUSY: Millicores = Millicores(100);
-/// So many good windows in a row end a spell of misses.
-const RECOVERED_WINDOWS: u8 = 4;
 
 /// What is known at one moment.
 #[derive(Clone, Copy, Debug)]

@@ -12,6 +12,7 @@ mod roster;
 mod schedule;
 mod separate;
 mod sizing;
+mod slow_host;
 mod wish;
 
 use std::time::Duration;
@@ -98,7 +99,10 @@ impl Planner {
         }
         let mut blocked = self.replace_missing(survey, transaction, &roster).err();
         if blocked.is_none() && transaction.is_empty() && roster.is_settled() {
-            blocked = self.size(survey, transaction, &roster).err();
+            self.leave_slow_host(survey, transaction, &roster);
+            if transaction.is_empty() {
+                blocked = self.size(survey, transaction, &roster).err();
+            }
             if transaction.is_empty() {
                 self.separate(survey, transaction, &roster);
             }

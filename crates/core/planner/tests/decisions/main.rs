@@ -12,6 +12,7 @@ mod overpacked;
 mod prepared;
 mod random;
 mod records;
+mod silence;
 mod sizing;
 mod states;
 mod trickles;

@@ -84,6 +84,8 @@ pub struct World {
     pub fleet: Fleet,
     pub now: Mono,
     pub programs: BTreeMap<&'static str, Program>,
+    /// How every program behaves on these hosts instead.
+    pub on_host: BTreeMap<String, Program>,
     pub silent: BTreeSet<String>,
     /// Hosts whose digests say that their agent is blocked.
     pub blocked: BTreeSet<String>,
@@ -112,6 +114,7 @@ impl World {
             dispatcher: Dispatcher::new(2, now),
             fleet: Fleet::default(),
             programs: BTreeMap::new(),
+            on_host: BTreeMap::new(),
             silent: BTreeSet::new(),
             blocked: BTreeSet::new(),
             crashing: BTreeSet::new(),
@@ -327,7 +330,7 @@ impl World {
                 worst,
                 syncs,
                 ..
-            } = self.program(&task);
+            } = self.on_host.get(host.name().as_str()).copied().unwrap_or(self.program(&task));
             let (job, cpu) = (task.job, Millicores::from_cores(cores));
             if task.template.class == Class::BestEffort {
                 let names = (host.name().to_string(), task.job_name.to_string());

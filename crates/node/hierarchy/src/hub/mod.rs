@@ -27,7 +27,7 @@ use tailbound_feed::{
 };
 use tailbound_model::{HostName, Incarnation, JobId, UnixMillis};
 use tailbound_transport::{Identity, Listener, Role, clock};
-use tailbound_wire::Assignment;
+use tailbound_wire::{Absences, Assignment};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -179,6 +179,16 @@ impl Hub {
     pub fn forget(&self, host: &HostName) {
         self.shared.at_desk(|desk| desk.forget(host));
         self.shared.history.lock().forget(host);
+    }
+
+    /// Has a host of the ledger's count as absent even if this replica never hears it.
+    pub fn listen_for(&self, host: &HostName) {
+        self.shared.urgent.lock().desk.hearing.expect(clock::now(), host);
+    }
+
+    /// The hosts that this replica does not hear. It looks at every host.
+    pub fn absences(&self) -> Absences {
+        self.shared.urgent.lock().desk.hearing.poll(clock::now())
     }
 
     /// Tells a host that its report is committed. Confirm a repeated report again.

@@ -96,6 +96,7 @@ impl Shared {
                 }
                 Up::Beacons(beacons) => {
                     let (now, own) = read_clocks();
+                    self.urgent.lock().desk.hearing.handle_relay(now, id);
                     self.clock.lock().handle_relayed(now, own, self.replica, &beacons);
                     self.peer_beacons.lock().clone_from(&beacons);
                 }

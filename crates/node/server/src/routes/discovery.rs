@@ -12,6 +12,7 @@ use serde::Serialize;
 use tailbound_api::{Endpoint, Endpoints, ServiceQuery, TargetQuery, WatchQuery};
 use tailbound_ledger::{Job, Ledger};
 use tailbound_model::{Class, HostName, JobName};
+use tailbound_planner::Withdrawals;
 
 use super::{
     find_job,
@@ -36,27 +37,37 @@ pub async fn endpoints(
     Query(query): Query<WatchQuery>,
 ) -> ApiResult<Json<Endpoints>> {
     let mut watch = Watch::new(&replica, patience(query.wait, DEFAULT_WAIT)?);
-    let mut answer = look(Ledger::clone(&cleared.ledger), &name).await?;
+    let mut withdrawals = replica.measurements.withdrawals();
+    let mut ledger = Ledger::clone(&cleared.ledger);
     drop(cleared);
-    while query.tag.as_ref() == Some(&answer.tag)
-        && let Some(ledger) = watch.next().await?
-    {
-        answer = look(ledger, &name).await?;
+    loop {
+        let withdrawn = withdrawals.borrow_and_update().clone();
+        let answer = look(ledger, withdrawn, &name).await?;
+        if query.tag.as_ref() != Some(&answer.tag) {
+            return Ok(Json(answer));
+        }
+        let next = tokio::select! {
+            biased;
+            next = watch.next() => next?,
+            Ok(()) = withdrawals.changed() => Some(replica.applied()),
+        };
+        let Some(next) = next else { return Ok(Json(answer)) };
+        ledger = next;
     }
-    Ok(Json(answer))
 }
 
 /// A small job's endpoints wait for no reader, and a large one's hold up no write.
-async fn look(ledger: Ledger, name: &JobName) -> ApiResult<Endpoints> {
+async fn look(ledger: Ledger, withdrawn: Arc<Withdrawals>, name: &JobName) -> ApiResult<Endpoints> {
     if find_job(&ledger, name)?.live.len() <= FEW_TASKS {
-        return tagged(&ledger, name);
+        return tagged(&ledger, &withdrawn, name);
     }
     let name = name.clone();
-    aside(move || tagged(&ledger, &name)).await
+    aside(move || tagged(&ledger, &withdrawn, &name)).await
 }
 
-fn tagged(ledger: &Ledger, name: &JobName) -> ApiResult<Endpoints> {
-    let endpoints: Vec<Endpoint> = views::endpoints(ledger, find_job(ledger, name)?).collect();
+fn tagged(ledger: &Ledger, withdrawn: &Withdrawals, name: &JobName) -> ApiResult<Endpoints> {
+    let endpoints: Vec<Endpoint> =
+        views::endpoints(ledger, withdrawn, find_job(ledger, name)?).collect();
     let json = serde_json::to_vec(&endpoints).expect("endpoints are plain data");
     Ok(Endpoints { job: name.clone(), tag: hex::encode(&credentials::hash(json)[..8]), endpoints })
 }
@@ -91,12 +102,14 @@ struct TraefikServer {
 }
 
 pub async fn traefik(
+    State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Query(query): Query<ServiceQuery>,
 ) -> ApiResult<Response> {
+    let withdrawn = replica.measurements.withdrawals().borrow().clone();
     json_aside(move || {
         let service = |job: &Job| {
-            let servers = views::endpoints(&ledger, job)
+            let servers = views::endpoints(&ledger, &withdrawn, job)
                 .map(|endpoint| TraefikServer { url: format!("http://{}", endpoint.address) });
             let load_balancer = TraefikBalancer { servers: servers.collect() };
             (job.name().clone(), TraefikService { load_balancer })
@@ -134,12 +147,14 @@ struct TargetLabels {
 }
 
 pub async fn prometheus(
+    State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Query(query): Query<TargetQuery>,
 ) -> ApiResult<Response> {
+    let withdrawn = replica.measurements.withdrawals().borrow().clone();
     json_aside(move || {
         let groups = chosen(&ledger, query.jobs.as_deref()).flat_map_iter(|job| {
-            views::endpoints(&ledger, job)
+            views::endpoints(&ledger, &withdrawn, job)
                 .filter_map(|at| target_group(job, at, query.port.as_deref()))
         });
         Ok(groups.collect::<Vec<_>>())

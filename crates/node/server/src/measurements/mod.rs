@@ -1,13 +1,18 @@
 //! The hosts' latest digests, which every replica keeps so that a new leader starts warm.
 
+mod withdrawals;
+
 use std::{mem::replace, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tailbound_hierarchy::Measured;
 use tailbound_ledger::Ledger;
-use tailbound_planner::{Fleet, Survey};
+use tailbound_planner::{Fleet, Survey, Withdrawals};
 use tailbound_transport::clock;
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::{mpsc, watch},
+    time::sleep,
+};
 
 use crate::replica::Replica;
 
@@ -20,13 +25,22 @@ const GATHERING: Duration = Duration::from_millis(5);
 /// The time between looks for hosts that were forgotten.
 const PRUNING: Duration = Duration::from_secs(60);
 
-/// The planner's view of the fleet, behind a lock that is held only to clone or replace it.
+/// What this server has heard of the fleet.
 #[derive(Default)]
-pub struct Measurements(Mutex<Fleet>);
+pub struct Measurements {
+    /// The planner's view, behind a lock that is held only to clone or replace it.
+    fleet: Mutex<Fleet>,
+    withdrawals: watch::Sender<Arc<Withdrawals>>,
+}
 
 impl Measurements {
     pub fn fleet(&self) -> Fleet {
-        self.0.lock().clone()
+        self.fleet.lock().clone()
+    }
+
+    /// The endpoints that silence has taken away, now and as that changes.
+    pub fn withdrawals(&self) -> watch::Receiver<Arc<Withdrawals>> {
+        self.withdrawals.subscribe()
     }
 
     /// Reads `ledger` beside the present measurements.
@@ -35,8 +49,15 @@ impl Measurements {
     }
 }
 
-/// Takes in digests for as long as the hub yields them.
-pub async fn follow(replica: Arc<Replica>, mut digests: mpsc::Receiver<Measured>) {
+/// Takes in digests and notices silence, for as long as the hub runs.
+pub async fn follow(replica: Arc<Replica>, digests: mpsc::Receiver<Measured>) {
+    tokio::select! {
+        () = take_in(&replica, digests) => {}
+        () = withdrawals::follow(replica.clone()) => {}
+    }
+}
+
+async fn take_in(replica: &Replica, mut digests: mpsc::Receiver<Measured>) {
     let (mut fleet, mut arrived, mut pruned) = (Fleet::default(), Vec::new(), clock::now());
     while digests.recv_many(&mut arrived, DIGESTS_PER_TURN).await > 0 {
         for Measured { digest, not_before } in arrived.drain(..) {
@@ -46,7 +67,7 @@ pub async fn follow(replica: Arc<Replica>, mut digests: mpsc::Receiver<Measured>
             pruned = clock::now();
             fleet.prune(&replica.applied(), pruned);
         }
-        let outdated = replace(&mut *replica.measurements.0.lock(), fleet.clone());
+        let outdated = replace(&mut *replica.measurements.fleet.lock(), fleet.clone());
         sleep(GATHERING).await;
         // Whoever lets go of a view last frees its digests, and that should not be a lane.
         drop(outdated);

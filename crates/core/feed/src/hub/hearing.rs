@@ -1,0 +1,190 @@
+//! Which hosts a replica has stopped hearing, and whether the fault is theirs.
+
+use std::{collections::HashMap, time::Duration};
+
+use tailbound_model::{HostName, Mono};
+use tailbound_wire::{Absence, Absences};
+
+use crate::{HOST_PATIENCE, LinkId};
+
+/// A working host is heard at least this often.
+const USUAL_GAP: Duration = Duration::from_millis(1200);
+/// A host whose relay hangs is heard through another within this.
+const SILENT_AFTER: Duration = Duration::from_millis(2200);
+const _: () = assert!(USUAL_GAP.as_millis() + HOST_PATIENCE.as_millis() < SILENT_AFTER.as_millis());
+/// A relay that was heard this long after a host did not fail with it.
+const OUTLIVED: Duration = Duration::from_millis(1700);
+/// The time that relays have to attach to a replica that has started.
+const ATTACHING: Duration = Duration::from_secs(5);
+/// Longer than the leader takes to note that a lost host is back.
+const RETURNING: Duration = Duration::from_secs(5);
+/// A host or relay is forgotten after this much silence.
+const MEMORY: Duration = Duration::from_secs(600);
+
+#[derive(Debug)]
+struct Host {
+    /// When it was last heard, and through which relay. Without one, since when it is expected.
+    heard: Mono,
+    link: Option<LinkId>,
+    /// Its absence, and when that was last found to go on.
+    absence: Option<(Absence, Mono)>,
+}
+
+#[derive(Debug)]
+struct Link {
+    /// Since when it has been heard without a gap, and until when.
+    since: Mono,
+    heard: Mono,
+    /// When one of its hosts last turned up through another relay.
+    left: Mono,
+}
+
+/// When each host and each relay was last heard.
+#[derive(Debug, Default)]
+pub struct Hearing {
+    hosts: HashMap<HostName, Host>,
+    links: HashMap<LinkId, Link>,
+}
+
+impl Hearing {
+    /// Notes a host that the ledger has, so that it is missed even if it is never heard.
+    pub fn expect(&mut self, now: Mono, name: &HostName) {
+        if !self.hosts.contains_key(name) {
+            self.hosts.insert(name.clone(), Host { heard: now, link: None, absence: None });
+        }
+    }
+
+    /// Notes a message that a relay sends several times a second.
+    pub fn handle_relay(&mut self, now: Mono, id: LinkId) {
+        let link = self.links.entry(id).or_insert(Link { since: now, heard: now, left: Mono(0) });
+        if now.since(std::mem::replace(&mut link.heard, now)) > HOST_PATIENCE {
+            link.since = now;
+        }
+    }
+
+    /// Notes any message of a host. An agent that restarts sends one long before its first digest.
+    pub fn handle_host(&mut self, now: Mono, id: LinkId, name: &HostName) {
+        let Some(host) = self.hosts.get_mut(name) else {
+            self.hosts.insert(name.clone(), Host { heard: now, link: Some(id), absence: None });
+            return;
+        };
+        let before = host.link.replace(id).filter(|before| *before != id);
+        if let Some(link) = before.and_then(|before| self.links.get_mut(&before)) {
+            link.left = now;
+        }
+        host.heard = now;
+        host.absence = host.absence.map(|(_, at)| (Absence::Over, at));
+    }
+
+    /// The hosts that are absent now. It looks at every host.
+    pub fn poll(&mut self, now: Mono) -> Absences {
+        self.links.retain(|_, link| now.since(link.heard) < MEMORY);
+        let (mut overdue, mut absences) = (Vec::new(), Absences::new());
+        self.hosts.retain(|_, host| {
+            overdue.extend((now.since(host.heard) >= USUAL_GAP).then_some(host.heard));
+            now.since(host.heard) < MEMORY
+        });
+        overdue.sort_unstable();
+        let few = (self.hosts.len() / 4).max(1);
+        let is_one_of_few = |heard: Mono| {
+            let until = |end: Mono| overdue.partition_point(|it| *it <= end);
+            until(heard + USUAL_GAP) - until(heard - USUAL_GAP) <= few
+        };
+        let is_listening = self.links.values().any(|link| link.heard >= link.since + ATTACHING);
+        for (name, host) in &mut self.hosts {
+            if now.since(host.heard) >= SILENT_AFTER {
+                let link = host.link.and_then(|id| self.links.get(&id));
+                let had_a_way = link.map_or(is_listening, |link| link.was_open_after(host.heard));
+                let own = matches!(host.absence, Some((Absence::Own, _)))
+                    || had_a_way && is_one_of_few(host.heard);
+                host.absence = Some((if own { Absence::Own } else { Absence::Unclear }, now));
+            }
+            host.absence.take_if(|(_, at)| now.since(*at) > RETURNING);
+            absences.extend(host.absence.map(|(absence, _)| (name.clone(), absence)));
+        }
+        absences
+    }
+}
+
+impl Link {
+    /// Whether the relay went on working, or else its other hosts found another.
+    fn was_open_after(&self, moment: Mono) -> bool {
+        self.heard >= self.since.max(moment) + OUTLIVED || self.left > moment
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Hosts 0 to 11, each heard once a second through the relay that `route` gives it, if any.
+    struct Rig(Hearing, u64);
+
+    impl Rig {
+        fn new() -> Self {
+            let mut rig = Self(Hearing::default(), 1000);
+            assert_eq!(rig.run(60, 0..6, |host| Some(host / 2)), []);
+            rig
+        }
+
+        /// Runs for `tenths` of a second, and gives every verdict that was reached meanwhile.
+        fn run(
+            &mut self,
+            tenths: u64,
+            relays: std::ops::Range<u64>,
+            route: impl Fn(u64) -> Option<u64>,
+        ) -> Vec<(u64, Absence)> {
+            let mut seen = Vec::new();
+            for _ in 0..tenths {
+                self.1 += 1;
+                let now = Mono(self.1 * 100_000_000);
+                relays.clone().for_each(|id| self.0.handle_relay(now, LinkId(id)));
+                for host in (0..12).filter(|host| host % 10 == self.1 % 10) {
+                    let name = format!("h{host}").parse().unwrap();
+                    self.0.expect(now, &name);
+                    route(host)
+                        .into_iter()
+                        .for_each(|id| self.0.handle_host(now, LinkId(id), &name));
+                }
+                for (name, absence) in self.0.poll(now) {
+                    let verdict = (name.as_str()[1..].parse().unwrap(), absence);
+                    seen.extend((!seen.contains(&verdict)).then_some(verdict));
+                }
+            }
+            seen
+        }
+    }
+
+    fn own(verdicts: Vec<(u64, Absence)>) -> Vec<u64> {
+        verdicts.into_iter().filter(|it| it.1 == Absence::Own).map(|it| it.0).collect()
+    }
+
+    #[test]
+    fn a_dead_host_is_missed_in_time_even_if_its_relay_dies_with_it() {
+        let dead = |relay| move |host: u64| (host != 0).then_some((host / 2).max(relay));
+        assert_eq!(Rig::new().run(23, 0..6, dead(0)), [(0, Absence::Own)]);
+        assert_eq!(Rig::new().run(23, 1..6, dead(1)), [(0, Absence::Own)]);
+    }
+
+    #[test]
+    fn no_host_is_blamed_for_its_only_relay_or_for_a_lower_one_that_serves_many() {
+        let cut_off = Rig::new().run(300, 1..6, |host| (host >= 2).then_some(host / 2));
+        assert_eq!(cut_off, [(1, Absence::Unclear), (0, Absence::Unclear)]);
+        assert_eq!(
+            own(Rig::new().run(300, 0..6, |host| (host % 3 > 0).then_some(host / 2))),
+            [0; 0]
+        );
+    }
+
+    #[test]
+    fn a_replica_that_was_deaf_or_has_just_started_blames_nobody_until_it_hears_others() {
+        let mut rig = Rig::new();
+        assert_eq!(own(rig.run(100, 0..0, |_| None)), [0; 0]);
+        assert_eq!(own(rig.run(100, 0..6, |host| Some(host / 2))), [0; 0]);
+        assert_eq!(rig.run(1, 0..6, |host| Some(host / 2)), []);
+
+        let (mut rig, route) = (Rig(Hearing::default(), 1000), |host| (host != 3).then_some(0));
+        assert_eq!(rig.run(45, 0..1, route), [(3, Absence::Unclear)]);
+        assert_eq!(own(rig.run(10, 0..1, route)), [3]);
+    }
+}

@@ -1,0 +1,95 @@
+//! Which endpoints of silent hosts get no more traffic.
+//!
+//! Every server decides this for itself, from what it hears, so it needs no leader and no log entry.
+
+use std::collections::BTreeSet;
+
+use tailbound_ledger::{Host, Job, Standing, Task};
+use tailbound_model::{JobId, TaskId};
+use tailbound_wire::{Absence, Absences};
+
+use crate::{Survey, capacity::Losses};
+
+/// How a server's endpoints differ from the tasks that the ledger calls ready.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Withdrawals {
+    /// Tasks on hosts that are not lost yet, which get no traffic.
+    withdrawn: BTreeSet<TaskId>,
+    /// Tasks on lost hosts, which keep it, since the fault may be the relays' and they are needed.
+    retained: BTreeSet<TaskId>,
+}
+
+impl Withdrawals {
+    /// Whether the task is one of its job's endpoints.
+    pub fn lists(&self, task: &Task, host: &Host) -> bool {
+        match host.standing {
+            Standing::Present => task.was_ready() && !self.withdrawn.contains(&task.id),
+            Standing::Lost => task.was_ready() && self.retained.contains(&task.id),
+            Standing::Forgotten => false,
+        }
+    }
+}
+
+impl<'a> Survey<'a> {
+    /// Withdraws the endpoints of absent hosts, as far as each service can spare them.
+    pub fn withdrawals(&self, absences: &Absences) -> Withdrawals {
+        let hosts = absences.keys().filter_map(|name| self.ledger.host_named(name.as_str()));
+        let tasks = hosts.flat_map(|host| host.tasks.values()).filter(|task| !task.batch);
+        let jobs: BTreeSet<JobId> = tasks.map(|task| task.job).collect();
+        let mut withdrawals = Withdrawals::default();
+        for job in jobs.into_iter().filter_map(|id| self.ledger.job(id)) {
+            self.withdraw(job, absences, &mut withdrawals);
+        }
+        withdrawals
+    }
+
+    fn withdraw(&self, job: &'a Job, absences: &Absences, out: &mut Withdrawals) {
+        let (mut heard, mut unclear, mut dead) = (Vec::new(), Vec::new(), Vec::new());
+        for replica in self.ledger.tasks_of(job).filter(|(task, _)| task.was_ready()) {
+            match (replica.1.standing, absences.get(replica.1.name())) {
+                (Standing::Present, None | Some(Absence::Over)) => heard.push(replica),
+                (Standing::Present, Some(Absence::Own)) => dead.push(replica),
+                (_, Some(Absence::Unclear | Absence::Over)) => unclear.push(replica),
+                _ => {}
+            }
+        }
+        let (safe, least) = self.needed(job, &heard, &dead);
+        // With none heard there is no telling which would be the ones to keep.
+        let safe = if heard.is_empty() { unclear.len() } else { safe };
+        unclear.sort_by_key(|(_, host)| host.standing != Standing::Present);
+        let spare = unclear.split_off(safe.saturating_sub(heard.len()).min(unclear.len()));
+        let serving = heard.len() + unclear.len();
+        let spared = if serving == 0 { dead.len() } else { least.saturating_sub(serving) };
+        out.withdrawn.extend(dead.iter().skip(spared).chain(&spare).map(|(task, _)| task.id));
+        let lost = unclear.iter().filter(|(_, host)| host.standing == Standing::Lost);
+        out.retained.extend(lost.map(|(task, _)| task.id));
+    }
+
+    /// The replicas that are proven to be enough for the promise, and those without which the present
+    /// load is known to be too much. The first is for a doubtful silence, where a mistake would
+    /// break a promise that holds. The second is for a dead host, whose requests fail anyway.
+    fn needed(
+        &self,
+        job: &'a Job,
+        heard: &[(&Task, &Host)],
+        dead: &[(&Task, &Host)],
+    ) -> (usize, usize) {
+        let replicas = job.current.replicas;
+        let promise = job.spec().template.promise.as_ref();
+        let Some((promise, model)) = promise.zip(self.model(job)) else {
+            return (replicas as usize, 1);
+        };
+        let rate = |(task, host): &(&Task, &Host)| {
+            let measured = self.view(host).and_then(|view| view.resident(task.id));
+            measured.map_or(0.0, |(_, usage)| usage.recent.rate)
+        };
+        let peak = heard.iter().map(rate).sum::<f32>().max(promise.rate as f32);
+        // The others' rates rise with a withdrawal, and would undo it. A silent replica's stand still.
+        let load = dead.iter().map(rate).sum::<f32>() / dead.len().max(1) as f32 * replicas as f32;
+        let room = self.room(job);
+        let count = |load: f32, each: f32, most: u32| ((load / each).ceil() as u32).clamp(1, most);
+        let safe = count(peak, model.rate(room.low).low, replicas.max(1));
+        let least = count(load, model.rate(room.high).high, Losses::of(job).survivors(replicas));
+        (safe as usize, least as usize)
+    }
+}

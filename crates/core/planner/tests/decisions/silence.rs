@@ -1,0 +1,81 @@
+//! Which endpoints a silence takes away, and which replicas leave a slow host.
+
+use tailbound_wire::Absence;
+
+use crate::world::{HEALTHY, Program, World};
+
+const LIGHT: Program = Program { cores: 0.01, requests: 100, tail: 0.05, worst: 0.1, ..HEALTHY };
+/// Its one thread is most of the way to its limit.
+const HEAVY: Program = Program { cores: 0.65, tail: 0.9, workers: Some(1), ..HEALTHY };
+
+fn serving(hosts: u32, replicas: u32, program: Program, more: &str) -> World {
+    let mut world = World::new(hosts, 4.0);
+    world.programs.insert("web", program);
+    let promise = format!("promise = 'p99 under 25 ms at {} rps'", 100 * replicas);
+    world.accept(&format!("web web; {promise}; replicas = {replicas}{more}"));
+    world.run(40);
+    world
+}
+
+/// How many endpoints are listed while the hosts of the first `silent` tasks are absent.
+fn listed(world: &World, silent: usize, absence: Absence) -> usize {
+    let tasks = || world.ledger.tasks_of(world.job("web"));
+    let absences = tasks().take(silent).map(|(_, host)| (host.name().clone(), absence)).collect();
+    let withdrawals = world.survey().withdrawals(&absences);
+    tasks().filter(|(task, host)| withdrawals.lists(task, host)).count()
+}
+
+#[test]
+fn a_doubtful_silence_takes_only_what_the_others_are_proven_to_carry_and_never_the_last() {
+    let (light, heavy) = (serving(4, 4, LIGHT, ""), serving(4, 4, HEAVY, ""));
+    let counts = |world, absence| [1, 2, 4].map(|silent| listed(world, silent, absence));
+    assert_eq!(counts(&light, Absence::Unclear)[..2], [3, 2]);
+    assert_eq!(counts(&light, Absence::Unclear)[2], 4);
+    assert_eq!(counts(&heavy, Absence::Unclear), [4, 4, 4]);
+    assert_eq!(counts(&light, Absence::Own), [3, 2, 4]);
+    assert_eq!(counts(&heavy, Absence::Own), [3, 3, 4]);
+    assert_eq!(counts(&light, Absence::Over), [4, 4, 4]);
+}
+
+#[test]
+fn a_needed_endpoint_outlasts_the_loss_of_its_host_only_if_the_relays_may_be_at_fault() {
+    let mut world = serving(3, 3, HEAVY, "; ports = { admin = 8000 }");
+    let host = world.ledger.host(world.tasks("web")[0].host).name().to_string();
+    world.silent.insert(host);
+    world.run(20);
+    assert_eq!(world.ready("web").len(), 2);
+    assert_eq!([Absence::Unclear, Absence::Own].map(|it| listed(&world, 1, it)), [3, 2]);
+}
+
+fn slow_down(world: &mut World, hosts: &[String], requests: u32) {
+    let slow = Program { tail: 3.0, requests, ..LIGHT };
+    world.on_host.extend(hosts.iter().map(|host| (host.clone(), slow)));
+}
+
+#[test]
+fn a_replica_leaves_a_slow_host_replacement_first_and_does_not_hop_on() {
+    let mut world = serving(6, 3, LIGHT, "");
+    let before = world.ready("web");
+    slow_down(&mut world, &before[..1], 100);
+    world.run_checking(20, |world| assert!(world.ready("web").len() >= 3));
+    let after = world.ready("web");
+    assert!(after.len() == 3 && !after.contains(&before[0]), "{after:?}");
+
+    let new: Vec<_> = after.iter().filter(|host| !before.contains(host)).cloned().collect();
+    slow_down(&mut world, &new, 100);
+    world.run(25);
+    assert_eq!(world.ready("web"), after);
+}
+
+#[test]
+fn no_replica_moves_for_a_common_slowness_a_hot_key_or_with_its_volumes() {
+    let volumes = "; volumes = ['data']";
+    for (slow, requests, more) in [(2, 100, ""), (1, 400, ""), (1, 100, volumes)] {
+        let mut world = serving(6, 3, LIGHT, more);
+        let (hosts, tasks) = (world.ready("web"), world.tasks("web"));
+        slow_down(&mut world, &hosts[..slow], requests);
+        world.run(25);
+        let stays = |id| world.tasks("web").iter().any(|task| task.id == id && !task.leaving);
+        assert!(tasks.iter().all(|task| stays(task.id)), "{slow} slow at {requests}{more}");
+    }
+}
