@@ -59,5 +59,8 @@ bodies! {
         pub memory: Option<u64>,
         /// The evidence, for people.
         pub reason: Option<String>,
+        /// The name of the API token whose request caused it; absent if the cluster acted by itself.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub token: Option<String>,
     }
 }

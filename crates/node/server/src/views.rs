@@ -33,6 +33,7 @@ pub fn event(event: Event) -> api::Event {
         cpu: event.amount.map(|amount| amount.cpu.cores()),
         memory: event.amount.map(|amount| amount.memory.0),
         reason: event.reason.as_deref().map(Into::into),
+        token: event.by.as_deref().map(Into::into),
     }
 }
 

@@ -86,6 +86,7 @@ pub fn event_line(event: &Event) -> Text {
             "reserved" if cpu == 0.0 && memory == 0 => "(in an old replica's room)".to_owned(),
             _ => format!("({} cpu, {})", words::cores(cpu), Memory(memory)),
         }),
+        event.token.as_ref().map(|token| format!("by token {token}")),
     ];
     let subject = subject.into_iter().flatten().collect::<Vec<_>>().join(" ");
     let reason = event.reason.as_ref().filter(|reason| !reason.is_empty());

@@ -214,3 +214,28 @@ async fn a_join_token_fixes_a_hosts_labels() {
     };
     common::eventually("the token's labels", labelled).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn events_name_the_token_that_made_each_change() {
+    let cluster = common::start(common::small_config(1)).await;
+    let admin = Api::of(&cluster, "server-1");
+    let issued =
+        admin.expect(200, "POST /v1/tokens", r#"{"name": "ci", "role": "deployer"}"#).await;
+    let ci = Api::new(
+        cluster.node("server-1").api.clone().unwrap(),
+        None,
+        issued["token"].as_str().unwrap(),
+    );
+    ci.expect(200, "PUT /v1/secrets/key", r#"{"value": "hunter2"}"#).await;
+    ci.expect(200, "PUT /v1/jobs/once", r#"{"command": ["sleep", "600"]}"#).await;
+    admin.expect(200, "DELETE /v1/jobs/once", "").await;
+
+    let events = admin.expect(200, "GET /v1/events", "").await["events"].clone();
+    let named = events.as_array().unwrap().iter();
+    let named = named.filter_map(|event| Some((event["kind"].as_str()?, event["token"].as_str()?)));
+    let named = Vec::from_iter(named.filter(|(kind, _)| *kind != "stopping"));
+    let expected =
+        [("access", "admin"), ("access", "ci"), ("submitted", "ci"), ("job_stopped", "admin")];
+    assert_eq!(named, expected);
+    assert!(!events.to_string().contains("hunter2"));
+}
