@@ -36,6 +36,8 @@ const CROWDED: Duration = Duration::from_secs(4);
 const RESTART: f32 = 1.0;
 /// A move must cut the time left to this share, since both times are guesses.
 const MARGIN: f32 = 0.7;
+/// Nor does a task move to a host where it is likelier than not to do harm.
+const LEAST_SAFETY: f32 = 0.5;
 /// A task that has not started in this long may be starved.
 const MAX_UNSTARTED: Duration = Duration::from_secs(5);
 /// In one patrol: the most hosts that are read, tasks that a move is sought for, and tasks recalled.
@@ -210,7 +212,8 @@ impl<'a> Slow<'a> {
         // A task that is held back may crowd others, since the queue would take any idle room first.
         let open = rooms
             .filter(|room| room.takes(&need) || self.victim.is_some() && room.shares(&need, 2.0));
-        let best = open.max_by(|a, b| a.appeal(&need).total_cmp(&b.appeal(&need)))?;
+        let safe = open.filter(|room| room.safety(&need) >= LEAST_SAFETY);
+        let best = safe.max_by(|a, b| a.appeal(&need).total_cmp(&b.appeal(&need)))?;
         let there = best.safety(&need) * best.speed(&need, 1.0);
         // Lengths have a heavy tail, so a task has at least as much work before it as behind it.
         let done = self.done(survey);

@@ -18,6 +18,8 @@ use crate::{Survey, placement::eligible_hosts};
 const SHARE_AFTER: Duration = Duration::from_secs(2);
 /// Room is about to come if some task should end within this many seconds.
 const SOON: f32 = 30.0;
+/// Among this many young tasks of unknown length, one should. A few may well be endless.
+const MANY: f32 = 16.0;
 /// A task that has run this many times its forecast is not expected to end.
 const OVERDUE: f32 = 10.0;
 /// The most that a host's best-effort tasks may declare, as a multiple of its cores: for a job that
@@ -66,7 +68,11 @@ fn best_effort<'a>(
 /// How many times a second a task like this one ends.
 fn end_rate(survey: &Survey, task: &Task, job: &Job) -> f32 {
     let age = survey.since(task.assigned).as_secs_f32();
-    expected(job).seconds.filter(|it| age < OVERDUE * it).map_or(0.0, |it| 1.0 / it.max(age))
+    match expected(job).seconds {
+        Some(seconds) if age < OVERDUE * seconds => 1.0 / seconds.max(age),
+        None if task.batch && age < 2.0 * SOON => 1.0 / (SOON * MANY),
+        _ => 0.0,
+    }
 }
 
 /// Gives the job a share of busy hosts, or a claim on one, if it has no better prospect.
