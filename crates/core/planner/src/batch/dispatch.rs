@@ -35,6 +35,9 @@ const ADMISSIONS_EXPECTED: Duration = Duration::from_secs(1);
 const MAX_LOOKS: usize = 20_000;
 /// Hosts with room that are compared for a job, beyond one for each task.
 pub(super) const SAMPLE: usize = 32;
+/// Once one call has placed this many tasks, it compares only one host for each, and at least a few.
+const HURRY: usize = 16;
+const HURRIED_SAMPLE: usize = 4;
 /// A job's turn is its share of the hosts with room, up to this many tasks. Replicas take it whole,
 /// since counting where the others are costs more than placing them.
 const MAX_TURN: usize = 250;
@@ -154,6 +157,7 @@ fn place_in_room<'a>(
     let named = job.spec().require.get("host").and_then(|name| survey.ledger.host_named(name));
     let named = named.map(|host| [host.id]);
     let listed = named.as_ref().map_or(openings.hosts(), |it| it);
+    let wanted = if round.placed < HURRY { count + SAMPLE } else { count.max(HURRIED_SAMPLE) };
     let (mut hosts, mut full, mut least) = (Vec::<HostId>::new(), Vec::new(), None);
     for id in shuffled(listed.len(), round.rng).map(|position| listed[position]) {
         let host = survey.ledger.host(id);
@@ -172,7 +176,7 @@ fn place_in_room<'a>(
         }
         if Some(safety) < least {
             line.pass_over(job.id, survey.now);
-        } else if hosts.len() < count + SAMPLE {
+        } else if hosts.len() < wanted {
             hosts.push(id);
         } else {
             break;
