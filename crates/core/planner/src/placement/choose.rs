@@ -24,6 +24,9 @@ const ROOMY_SAMPLE: usize = 256;
 /// Making a host that bore a resource surely exposed to it counts as this much pressure. Services that
 /// can be hurt thus gather, up to a point, and leave hosts on which anything may run.
 const SPOILING: f32 = 0.5;
+/// One host in this many is kept empty, until a replica would take the others past this pressure.
+const KEPT_DIVISOR: u32 = 4;
+const AMPLE: f32 = 0.55;
 /// Hosts whose pressure differs by less than this are picked between at random.
 const JITTER: f32 = 0.03;
 /// The hosts on which smaller sizes are tried, which bounds the cost of a refusal's advice.
@@ -60,6 +63,14 @@ impl Candidate<'_> {
         let displaces = self.size.0 * u64::from(self.added + 1) > self.host.spare_memory().0;
         Reverse((self.replicas, displaces, (self.fit.pressure * 1e6) as u32, position))
     }
+}
+
+/// Keeps some hosts empty of committed work while the others have ample room. Whatever is not known of a
+/// service when it is placed, batch work then has somewhere to run that it cannot hurt anybody.
+fn least_pressure(host: &Host, job: &Job) -> f32 {
+    let is_kept =
+        (host.id.0 + 1).is_multiple_of(KEPT_DIVISOR) && host.committed == Resources::default();
+    if is_kept { AMPLE - (job.size().cpu.cores() / host.budget.cpu.cores()) as f32 } else { 0.0 }
 }
 
 /// The pressure that a host counts as having, for the tolerance that a replica would take from it.
@@ -107,6 +118,7 @@ pub(crate) fn choose_hosts(
         match fit_replicas(survey, host, search) {
             Err(miss) => misses.add(host, miss),
             Ok(mut fit) => {
+                fit.pressure = fit.pressure.max(least_pressure(host, job));
                 fit.pressure += rng.random_range(0.0..JITTER) + spoiling(survey, host, &exposed);
                 let replicas = held.get(&host.id).copied().unwrap_or(0);
                 let candidate =
