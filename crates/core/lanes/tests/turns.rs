@@ -96,6 +96,7 @@ fn a_report_is_confirmed_once_it_is_committed_and_again_without_an_entry() {
         labels: Default::default(),
         threads_per_core: None,
         missing_controls: vec![],
+        virtio: false,
     });
     let report = Report { host: host(), incarnation, sequence: 1, tasks: vec![], notices: vec![] };
     let (report, confirmed) = (FromHost::Report(report), [Reply::Confirm(host(), incarnation, 1)]);

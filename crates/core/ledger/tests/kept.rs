@@ -32,6 +32,7 @@ impl Cluster {
             labels: Default::default(),
             threads_per_core: None,
             missing_controls: Vec::new(),
+            virtio: false,
         }));
         cluster
     }

@@ -22,6 +22,9 @@ pub struct Hello {
     pub labels: BTreeMap<String, String>,
     /// Controls that the host lacks, each as a phrase for users.
     pub missing_controls: Vec<String>,
+    /// Whether a hypervisor's own threads serve its disk, and so may keep its network waiting.
+    #[serde(default)]
+    pub virtio: bool,
 }
 
 /// Changes on a host that the servers have not confirmed yet.

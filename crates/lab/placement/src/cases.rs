@@ -22,6 +22,8 @@ pub struct Case {
     pub(crate) cores: f64,
     pub(crate) services: Vec<Service>,
     pub(crate) programs: Vec<Program>,
+    /// Whether disk work stalls every service of its host, unseen by that host.
+    pub(crate) virtio: bool,
     /// The most tasks in one job.
     pub(crate) widest: f64,
 }
@@ -35,6 +37,7 @@ pub fn cases() -> Vec<Case> {
         cores: 4.0,
         services: vec![WEB, API, FEED, SEARCH, ORDERS, LEDGER],
         programs: vec![COMPILE, COMPRESS, MATRIX, PRIMES, LOAD],
+        virtio: false,
         widest: 40.0,
     };
     let varied = vec![COMPILE, ENCODE, MATRIX, SORT, LOAD, FETCH, LINT];
@@ -63,6 +66,7 @@ pub fn cases() -> Vec<Case> {
             programs: IN_ONE_FOLDER.into(),
             ..like_mixed("two-cores")
         },
+        Case { virtio: true, ..like_mixed("virtual") },
         Case { hosts: 12, cores: 16.0, programs: varied, ..kept_back("large-hosts") },
         Case { services: vec![WEB, API, IMAGES, SEARCH, ORDERS], ..kept_back("hidden-victim") },
         Case {

@@ -107,7 +107,7 @@ fn arrivals(case: &Case, load: Load, rng: &mut SmallRng) -> Vec<Vec<Work>> {
 
 pub fn run(case: &Case, load: Load, policy: Policy, seed: u64) -> Tally {
     let [mut rng, mut noise] = [seed, !seed].map(SmallRng::seed_from_u64);
-    let mut hosts = vec![Host::new(case.cores); case.hosts];
+    let mut hosts = vec![Host::new(case); case.hosts];
     let mut scheduler: Box<dyn Scheduler> = match policy {
         Policy::Tailbound => Box::new(Tailbound::new(case, &mut hosts, seed)),
         _ => Box::new(Rival::new(case, policy, load, &mut hosts)),

@@ -6,6 +6,7 @@ use rand::{RngExt, rngs::SmallRng};
 use tailbound_model::Resource;
 
 use crate::{
+    Case,
     cell::{STEP, Work},
     programs::{DISK, Service, Use},
 };
@@ -17,6 +18,8 @@ const NAMED_AFTER: f64 = 3.0;
 const CAP: f64 = 0.8;
 /// The chance of a bad window beside a capped culprit, since knobs leak.
 const LEAK: f64 = 0.01;
+/// The chance of one beside heavy disk work on a virtual machine.
+const UNSEEN_STALL: f64 = 0.1;
 /// Stalls from outside, for each second. One in five is blamed on a job, for half a minute.
 const STALLS: f64 = 1.0 / 400.0;
 
@@ -63,6 +66,7 @@ pub struct Blame {
 #[derive(Clone, Debug, Default)]
 pub struct Host {
     pub cores: f64,
+    pub virtio: bool,
     /// Each replica's service, by its position in the case, with the cores that it uses now.
     pub replicas: Vec<(usize, Service, f64)>,
     pub tasks: Vec<Running>,
@@ -97,8 +101,8 @@ fn presses(uses: Use, resource: Resource) -> bool {
 const RESOURCES: [Resource; 2] = [Resource::Cache, Resource::Disk];
 
 impl Host {
-    pub fn new(cores: f64) -> Self {
-        Self { cores, ..Self::default() }
+    pub fn new(case: &Case) -> Self {
+        Self { cores: case.cores, virtio: case.virtio, ..Self::default() }
     }
 
     pub fn service_cores(&self) -> f64 {
@@ -186,6 +190,7 @@ impl Host {
             for (risk, (_, service, _)) in self.risk.iter_mut().zip(&self.replicas) {
                 let chance = match total / bears(service, resource) {
                     over if over > 1.0 => (0.25 * over).min(1.0),
+                    _ if self.virtio && resource == Resource::Disk && total > 50e6 => UNSEEN_STALL,
                     near if near > 0.5 => LEAK,
                     _ => 0.0,
                 };

@@ -31,8 +31,8 @@ impl Rival {
         let mut services: Vec<_> = case.services.iter().copied().enumerate().collect();
         services.sort_by_key(|(_, service)| policy == Policy::Ceiling && !can_be_hurt(service));
         for (id, service) in services {
-            let packs =
-                policy == Policy::Pools || policy == Policy::Ceiling && can_be_hurt(&service);
+            let packs = policy == Policy::Pools
+                || policy == Policy::Ceiling && (case.virtio || can_be_hurt(&service));
             let cores = case.replica_cores(&service);
             for _ in 0..case.replicas(&service) {
                 let free =
@@ -79,6 +79,7 @@ impl Rival {
                 let fits = idle >= 0.25 * cores.min(1.0)
                     && (disk < 10e6 || sum(|it| it.disk) < 0.9 * DISK)
                     && (disk < 10e6 || host.weakest(Resource::Disk).1.is_infinite())
+                    && (disk < 10e6 || !host.virtio || host.replicas.is_empty())
                     && (streaming == 0.0 || host.weakest(Resource::Cache).1.is_infinite());
                 let on_disk = if disk < 10e6 { 0.0 } else { sum(|it| it.disk) / DISK };
                 return fits.then_some(on_disk - idle / host.cores);

@@ -78,6 +78,7 @@ impl Tailbound {
                 labels: BTreeMap::new(),
                 threads_per_core: None,
                 missing_controls: Vec::new(),
+                virtio: case.virtio,
             }));
         }
         this.commit(draft);

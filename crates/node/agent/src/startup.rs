@@ -205,7 +205,18 @@ fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation, folder: 
     let incarnation = Incarnation(rand::random());
     let threads = isolation.cpus().count() as f32 / isolation.cores() as f32;
     let threads_per_core = (threads > 1.0).then_some(threads);
-    Hello { host, incarnation, address, capacity, threads_per_core, labels, missing_controls }
+    let disks = std::fs::read_dir("/sys/bus/virtio/drivers/virtio_blk").into_iter().flatten();
+    let virtio = disks.flatten().any(|it| it.file_name().as_encoded_bytes().starts_with(b"virtio"));
+    Hello {
+        host,
+        incarnation,
+        address,
+        capacity,
+        threads_per_core,
+        labels,
+        missing_controls,
+        virtio,
+    }
 }
 
 /// This machine's address on the route to a relay. No packet is sent.

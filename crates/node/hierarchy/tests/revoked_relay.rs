@@ -31,6 +31,7 @@ async fn is_obeyed(
         labels: BTreeMap::new(),
         threads_per_core: None,
         missing_controls: Vec::new(),
+        virtio: false,
     };
     let relays = vec![port.local_addr().to_string()];
     let (host, _logs) = Uplink::start(authority.identity(Role::Agent, "host"), relays, hello);

@@ -102,6 +102,7 @@ fn hello(name: &str) -> Hello {
         labels: BTreeMap::new(),
         threads_per_core: None,
         missing_controls: Vec::new(),
+        virtio: false,
     }
 }
 

@@ -156,6 +156,7 @@ impl Fleet {
             labels: BTreeMap::new(),
             threads_per_core: None,
             missing_controls: Vec::new(),
+            virtio: false,
         };
         let feed = HostFeed::new(hello.clone(), FleetTime::at(self.now, wall(self.now, 0)));
         let relay = index % RELAYS;

@@ -41,7 +41,7 @@ const HURRIED_SAMPLE: usize = 4;
 /// A job's turn is its share of the hosts with room, up to this many tasks. Replicas take it whole,
 /// since counting where the others are costs more than placing them.
 const MAX_TURN: usize = 250;
-/// A host this much less safe than another is as good.
+/// A host that is less safe than another by this share is as good.
 pub(super) const AS_SAFE: f32 = 0.25;
 
 impl Dispatcher {
@@ -91,6 +91,9 @@ impl Dispatcher {
         for job in reviewed {
             overfill(&mut round, line, job, most);
         }
+        for (job, is_unused) in round.passed_over() {
+            line.pass_over(job, is_unused, now);
+        }
         let changes = round.finish();
         for change in &changes {
             if let Change::Dispatch { job, .. } = change {
@@ -124,11 +127,11 @@ fn place_moved<'a>(round: &mut Round<'a>, job: &'a Job) {
     }
 }
 
-/// The least safety that the job accepts by now.
+/// The least welcome that the job accepts by now.
 ///
 /// A task that runs where it is held back takes longer by the odds of that. So it waits for the
 /// safest kind of host until it has waited that long, which costs at most twice the best choice.
-pub(super) fn least_safety<'a>(
+pub(super) fn least_welcome<'a>(
     round: &mut Round<'a>,
     job: &'a Job,
     need: &Need,
@@ -139,16 +142,16 @@ pub(super) fn least_safety<'a>(
     let hosts = eligible_hosts(survey.ledger, &job.spec().require, round.rng);
     for host in hosts.take(2 * SAMPLE) {
         if safest < 1.0 - AS_SAFE / 4.0 && round.suits(host, job) && survey.fresh(host).is_some() {
-            safest = safest.max(round.room(host.id).safety(need));
+            safest = safest.max(round.room(host.id).welcome(need));
         }
     }
-    (1.0 / (1.0 / safest + waited.div_duration_f32(length(job)))).min(safest - AS_SAFE)
+    (1.0 / (1.0 / safest + waited.div_duration_f32(length(job)))).min(safest * (1.0 - AS_SAFE))
 }
 
 /// Places up to `count` of the job's tasks, and returns how many.
 fn place_in_room<'a>(
     round: &mut Round<'a>,
-    line: &mut Line,
+    line: &Line,
     openings: &mut Openings,
     job: &'a Job,
     count: usize,
@@ -170,12 +173,12 @@ fn place_in_room<'a>(
             full.extend((!room.has_idle(1.0)).then_some(id));
             continue;
         }
-        let safety = room.safety(&need);
-        if safety < 1.0 - AS_SAFE && least.is_none() {
-            least = Some(least_safety(round, job, &need, line.choosy(job.id, survey.now)));
+        let welcome = room.welcome(&need);
+        if welcome < 1.0 - AS_SAFE && least.is_none() {
+            least = Some(least_welcome(round, job, &need, line.choosy(job.id, survey.now)));
         }
-        if Some(safety) < least {
-            line.pass_over(job.id, survey.now);
+        if Some(welcome) < least {
+            round.pass_over(job, id);
         } else if hosts.len() < wanted {
             hosts.push(id);
         } else {

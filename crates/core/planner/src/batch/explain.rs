@@ -72,9 +72,10 @@ impl<'a> Survey<'a> {
         }
         let rooms: Vec<_> = hosts.iter().map(|host| Room::measure(self, host)).collect();
         let short = rooms.iter().filter(|room| size.memory > room.memory).count();
-        let safest = rooms.iter().map(|room| room.safety(&need)).fold(0.0, f32::max);
+        let safest = rooms.iter().map(|room| room.welcome(&need)).fold(0.0, f32::max);
         let open = rooms.iter().filter(|room| room.takes(&need));
-        let exposed = open.clone().filter(|room| room.safety(&need) < safest - AS_SAFE).count();
+        let exposed =
+            open.clone().filter(|room| room.welcome(&need) < safest * (1.0 - AS_SAFE)).count();
         let open = open.count();
         let turns = counted(self.ledger.waiting().len(), "waiting job");
         let groups = [

@@ -22,6 +22,8 @@ const _: () = assert!(UNKNOWN_ON_CACHE < AS_SAFE && AS_SAFE < UNKNOWN_ON_DEVICE)
 const PRESSING_RATES: (f32, f32) = (4e6, 20e6);
 /// A task that moves this many bytes a second is taken to wait for the device when it is not computing.
 const BUSY_RATE: f32 = 40e6;
+/// A task that occupies this share of a device, on average over its life, is a heavy user of it.
+pub(super) const LEAST_OCCUPIED: f32 = 0.1;
 /// What one relative weighs, if only numbers differ and if words do. The assumption weighs 1.
 const SAME_WORDS: f32 = 4.0;
 const OTHER_WORDS: f32 = 0.3;
@@ -46,7 +48,7 @@ pub(super) fn length(job: &Job) -> Duration {
 
 /// The share of a device that a task keeps busy, if it moves `rate` bytes a second on `cores`.
 pub(super) fn occupied(rate: f32, cores: f32) -> f32 {
-    if rate >= BUSY_RATE { (1.0 - cores).max(0.1) } else { 0.0 }
+    if rate >= BUSY_RATE { (1.0 - cores).max(2.0 * LEAST_OCCUPIED) } else { 0.0 }
 }
 
 /// The chance that a task which moves `rate` bytes a second presses on the device.

@@ -25,6 +25,11 @@ pub(super) fn chance(tally: Tally, assumed: f32) -> f32 {
     (tally.harmed + ASSUMED_SECONDS * assumed) / (tally.met + ASSUMED_SECONDS)
 }
 
+/// How far a chance is beyond doubt: nothing up to an even one.
+pub(super) fn proof(chance: f32) -> f32 {
+    (2.0 * chance - 1.0).max(0.0)
+}
+
 /// The chance that `service` is hurt by a job that presses on each resource. `resident` is one of
 /// its replicas, if any is measured.
 pub(super) fn exposure(service: &Job, resident: Option<&Resident>) -> PerResource<f32> {

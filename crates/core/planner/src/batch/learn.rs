@@ -13,7 +13,7 @@ use tailbound_wire::{BatchUse, Tail, Throttle};
 
 use super::{
     forecast::{expected, footprint, pressing},
-    harm::{exposure, restraint},
+    harm::{exposure, proof, restraint},
     room::{FREE, PerTask},
 };
 use crate::Survey;
@@ -202,13 +202,8 @@ impl Learner {
     }
 }
 
-/// How far a partner with this chance of harm is a test. Only one that is likelier than not is, or
-/// the many harmless meetings would drown the evidence.
-fn proof(chance: f32) -> f32 {
-    (2.0 * chance - 1.0).max(0.0)
-}
-
-/// How far a second of the job's free running shows that its neighbours bear `resource`.
+/// How far a second of the job's free running shows that its neighbours bear `resource`. Only a likely
+/// culprit is a test, as only a likely victim is, or the many harmless meetings would drown the evidence.
 fn presses_now(job: &Job, used: &BatchUse, resource: Resource) -> f32 {
     let computing = (used.cpu.cores() as f32).min(1.0);
     match resource {

@@ -31,6 +31,9 @@ const CLOCK_INERTIA: u64 = 16;
 /// looked at this many hosts, so that any number of them cost the others little.
 const RETRIED_LOOKS: usize = 4000;
 
+/// A job waits this many times as long for a safer host while others use the room that it passes over.
+const PATIENCE_IN_A_BACKLOG: u32 = 8;
+
 /// A job's place. The least is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
@@ -45,8 +48,9 @@ struct Waiter {
     place: Place,
     /// When it was last served, or else joined.
     served: Mono,
-    /// Since when it has passed over room, to wait for a safer host.
+    /// Since when it has passed over room, to wait for a safer host, and since when that has gone unused.
     choosy: Option<Mono>,
+    wasting: Option<Mono>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -103,7 +107,7 @@ impl Line {
         if !self.joined.contains(&job.id) {
             self.joined.insert(job.id);
         }
-        self.waiters.insert(job.id, Waiter { place, served: now, choosy: None });
+        self.waiters.insert(job.id, Waiter { place, served: now, choosy: None, wasting: None });
         self.ready.insert(place);
     }
 
@@ -144,7 +148,7 @@ impl Line {
         let (mark, most) = (waiter.place.mark + cost * count as u64, MAX_LEAD.max(2 * cost));
         waiter.place.mark = mark.clamp(clock.saturating_sub(most), *clock + most);
         waiter.served = now;
-        waiter.choosy = None;
+        (waiter.choosy, waiter.wasting) = (None, None);
         self.ready.insert(waiter.place);
     }
 
@@ -159,13 +163,16 @@ impl Line {
         self.waiters.get(&job).map_or(Duration::ZERO, |waiter| now.since(waiter.served))
     }
 
-    /// For how long the job has passed over room.
+    /// For how long the job has passed over room. Room that others then took was not wasted, and counts little.
     pub(super) fn choosy(&self, job: JobId, now: Mono) -> Duration {
-        let since = self.waiters.get(&job).and_then(|waiter| waiter.choosy);
-        since.map_or(Duration::ZERO, |since| now.since(since))
+        let Some(waiter) = self.waiters.get(&job) else { return Duration::ZERO };
+        let since = |moment: Option<Mono>| moment.map_or(Duration::ZERO, |it| now.since(it));
+        since(waiter.wasting).max(since(waiter.choosy) / PATIENCE_IN_A_BACKLOG)
     }
 
-    pub(super) fn pass_over(&mut self, job: JobId, now: Mono) {
-        self.waiters.entry(job).and_modify(|waiter| waiter.choosy = waiter.choosy.or(Some(now)));
+    pub(super) fn pass_over(&mut self, job: JobId, is_unused: bool, now: Mono) {
+        let Some(waiter) = self.waiters.get_mut(&job) else { return };
+        waiter.choosy = waiter.choosy.or(Some(now));
+        waiter.wasting = waiter.wasting.or(Some(now)).filter(|_| is_unused);
     }
 }

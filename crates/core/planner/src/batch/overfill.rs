@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Host, HostId, Job, Task};
+use tailbound_ledger::{Host, HostId, Job, RESOURCES, Task};
 use tailbound_model::{JobId, Memory, Mono};
 
 use super::{
-    dispatch::{SAMPLE, least_safety},
+    dispatch::{SAMPLE, least_welcome},
     forecast::expected,
+    harm::proof,
     line::Line,
     room::{Need, Room},
     round::Round,
@@ -85,9 +86,9 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
     let waited = line.unserved(job.id, survey.now);
     let hosts = eligible_hosts(survey.ledger, &job.spec().require, round.rng).take(LOOKS.0);
     let hosts: Vec<_> = hosts.filter(|host| round.suits(host, job)).take(SAMPLE).collect();
-    let least = least_safety(round, job, &need, waited);
+    let least = least_welcome(round, job, &need, waited);
     let (mut safe, mut yielding, mut ends) = (Vec::new(), Vec::new(), 0.0);
-    for host in hosts.iter().filter(|host| round.room(host.id).safety(&need) >= least) {
+    for host in hosts.iter().filter(|host| round.room(host.id).welcome(&need) >= least) {
         let (mut peers, mut any_lower) = (0.0, false);
         for (task, owner) in best_effort(&survey, host) {
             ends += end_rate(&survey, task, owner);
@@ -97,6 +98,9 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
         safe.push(host.id);
         yielding.extend((any_lower && peers < host.budget.cpu.cores()).then_some(host.id));
     }
+    let most_welcome = least_welcome(round, job, &need, Duration::ZERO);
+    let safest: Vec<_> =
+        safe.iter().copied().filter(|it| round.room(*it).welcome(&need) >= most_welcome).collect();
     // Less urgent work is not killed, but it shares its CPU at once.
     let mut placed =
         round.place(job, &need, (&yielding, count), |room| room.shares(&need, STARVED));
@@ -110,8 +114,16 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
         placed +=
             round.place(job, &need, (&safe, count - placed), |room| room.shares(&need, BRIEF));
     }
+    // A task that mostly waits for a device takes little from the others, and few hosts may suit it.
+    if RESOURCES
+        .into_iter()
+        .any(|it| need.forecast.occupies[it] * proof(need.forecast.presses[it]) >= 0.3)
+    {
+        let fits = |room: &Room| room.has_devices(&need) && room.shares(&need, STARVED);
+        placed += round.place(job, &need, (&safest, count - placed), fits);
+    }
     // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.
-    placed += round.place(job, &need, (&safe, count - placed), |room: &Room| room.takes(&need));
+    placed += round.place(job, &need, (&safest, count - placed), |room: &Room| room.takes(&need));
     if placed > 0 {
         line.serve(job, placed, survey.now);
     } else {

@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use tailbound_ledger::{Forecast, Host, Job, PerResource, Task};
-use tailbound_model::{JobId, Memory, Millicores, Resource};
+use tailbound_model::{Class, JobId, Memory, Millicores, Resource};
 use tailbound_wire::{BatchUse, Throttle};
 
 use super::{
-    forecast::{expected, occupied},
-    harm::{caps_all_cpu, risk},
+    forecast::{LEAST_OCCUPIED, expected, occupied},
+    harm::{caps_all_cpu, proof, risk},
 };
 use crate::{Survey, measured::HostView};
 
@@ -29,6 +29,9 @@ const DEVICE_DEPTH: f32 = 1.6;
 const HOT: f32 = 0.75;
 /// Past this share, idle-priority work hardly runs at all.
 const SATURATED: f64 = 0.9;
+/// On a virtual machine, heavy disk work can stall the network outside the guest, where no measurement
+/// of the host shows it. So this much harm to any promise is assumed, and never unlearned.
+const UNSEEN_HARM: f32 = 0.8;
 /// A job that is allowed this share of its use runs freely.
 pub(super) const FREE: f32 = 0.95;
 const DEVICES: [Resource; 2] = [Resource::Disk, Resource::Network];
@@ -91,6 +94,8 @@ pub(super) struct Room<'a> {
     pub(super) memory: Memory,
     /// Of its most exposed service.
     pub(super) exposure: PerResource<f32>,
+    /// Whether heavy disk work may stall a promise here unseen.
+    stalls: bool,
     floored: bool,
     saturated: bool,
     lag: f32,
@@ -110,6 +115,8 @@ impl<'a> Room<'a> {
             declared: cores(host.best_effort.cpu),
             memory: host.spare_memory(),
             exposure: survey.exposure_of(host),
+            stalls: host.hello.virtio
+                && host.tasks.values().any(|task| task.class == Class::Guaranteed),
             floored: false,
             saturated: Self::is_saturated(survey, host),
             lag: survey.lag(host),
@@ -199,13 +206,15 @@ impl<'a> Room<'a> {
 
     /// Whether it has room for one more task.
     pub(super) fn takes(&self, need: &Need) -> bool {
-        let device_is_free = |it| {
+        need.memory <= self.memory && self.has_idle(need.cores) && self.has_devices(need)
+    }
+
+    /// Whether the devices that a task waits for can serve another.
+    pub(super) fn has_devices(&self, need: &Need) -> bool {
+        DEVICES.into_iter().all(|it| {
             let own = need.forecast.occupies[it];
-            own < 0.1 || self.occupied[it] + own <= DEVICE_DEPTH
-        };
-        need.memory <= self.memory
-            && self.has_idle(need.cores)
-            && DEVICES.into_iter().all(device_is_free)
+            own < LEAST_OCCUPIED || self.occupied[it] + own <= DEVICE_DEPTH
+        })
     }
 
     /// Whether one more task may share busy CPU, while all declare at most `times` its cores.
@@ -218,6 +227,14 @@ impl<'a> Room<'a> {
     /// The chance that a task runs here without hurting a service.
     pub(super) fn safety(&self, need: &Need) -> f32 {
         1.0 - risk(&need.forecast, &self.exposure)
+    }
+
+    /// How far a task is welcome: its safety, and less for heavy disk work beside any promise on a virtual machine.
+    pub(super) fn welcome(&self, need: &Need) -> f32 {
+        let Forecast { occupies, presses, .. } = need.forecast;
+        let heavy =
+            (occupies[Resource::Disk] / LEAST_OCCUPIED).min(1.0) * proof(presses[Resource::Disk]);
+        self.safety(need) * if self.stalls { 1.0 - UNSEEN_HARM * heavy } else { 1.0 }
     }
 
     /// The share of its full speed at which a task runs, if `more` like it are added.
@@ -233,7 +250,7 @@ impl<'a> Room<'a> {
     /// How good a place this is for one more task. Idle CPU breaks ties.
     pub(super) fn appeal(&self, need: &Need) -> f32 {
         let trust = (1.0 - 0.8 * self.lag) * if self.floored { 0.5 } else { 1.0 };
-        trust * self.safety(need) * self.speed(need, 1.0)
+        trust * self.welcome(need) * self.speed(need, 1.0)
             + 0.05 * (self.idle() / self.capacity).max(0.0)
     }
 

@@ -16,6 +16,9 @@ use super::{
 };
 use crate::{Survey, placement::fixed_ports};
 
+/// Enough of the hosts that a job passed over to tell whether others have filled them all.
+const PASSED_KEPT: usize = 8;
+
 /// A host that a job may go to. The greatest is the best.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Candidate {
@@ -38,6 +41,8 @@ pub(super) struct Round<'a> {
     /// Hosts that were given a task with a fixed port, which the ledger does not show yet.
     ports_given: BTreeSet<HostId>,
     spreads: BTreeMap<JobId, Spread<'a>>,
+    /// For each job, some hosts that had room and that it did not want.
+    passed: BTreeMap<JobId, Vec<HostId>>,
     /// The hosts of each job's next tasks, in the order of its queue.
     hosts: BTreeMap<JobId, Vec<HostId>>,
 }
@@ -58,6 +63,7 @@ impl<'a> Round<'a> {
             rooms: HashMap::new(),
             ports_given: BTreeSet::new(),
             spreads: BTreeMap::new(),
+            passed: BTreeMap::new(),
             hosts: BTreeMap::new(),
         }
     }
@@ -69,6 +75,19 @@ impl<'a> Round<'a> {
     pub(super) fn room(&mut self, host: HostId) -> &mut Room<'a> {
         let survey = self.survey;
         self.rooms.entry(host).or_insert_with(|| Room::measure(&survey, survey.ledger.host(host)))
+    }
+
+    pub(super) fn pass_over(&mut self, job: &Job, host: HostId) {
+        let hosts = self.passed.entry(job.id).or_default();
+        hosts.extend((hosts.len() < PASSED_KEPT).then_some(host));
+    }
+
+    /// The jobs that passed over room, each with whether some of that is still unused.
+    pub(super) fn passed_over(&self) -> impl Iterator<Item = (JobId, bool)> {
+        self.passed.iter().filter_map(|(id, hosts)| {
+            let need = Need::of(self.survey.ledger.job(*id)?);
+            Some((*id, hosts.iter().any(|host| self.rooms[host].takes(&need))))
+        })
     }
 
     /// How many of the job's tasks this round has placed.

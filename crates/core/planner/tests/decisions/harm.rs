@@ -62,6 +62,28 @@ fn an_unknown_program_stays_away_from_a_database_that_has_no_promise() {
 }
 
 #[test]
+fn on_virtual_machines_heavy_disk_work_waits_for_the_hosts_that_were_left_without_a_promise() {
+    for virtio in [true, false] {
+        let mut world = World::new(0, 4.0);
+        world.virtio = virtio;
+        (1..=4).for_each(|number| drop(world.register(number, 4.0, 1)));
+        world
+            .programs
+            .extend([("web", HEALTHY), ("dd", Program { cores: 0.3, disk: 300 << 20, ..IDLE })]);
+        world.run(1);
+        for name in ["a", "b"] {
+            world.accept(&format!("{name} web; promise; replicas = 2"));
+        }
+        world.accept("first dd; tasks = 1");
+        world.run(15);
+        world.accept("second dd; tasks = 4");
+        world.run(5);
+        let hosts = [world.ready("first"), world.ready("second")].concat();
+        assert_eq!(hosts.iter().all(|host| host == "h4"), virtio, "{hosts:?}");
+    }
+}
+
+#[test]
 fn a_young_culprit_moves_and_no_bystander_is_killed() {
     let mut world = store_and_web();
     start_beside_store(&mut world, "writer hog; tasks = 1");

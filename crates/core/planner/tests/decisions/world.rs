@@ -41,6 +41,8 @@ pub struct Program {
     /// What its load test finds, if that ends: the CPU time of a request, and the most that hold.
     pub tested: Option<(f32, f32)>,
     pub syncs: bool,
+    /// Bytes a second, if it is best-effort.
+    pub disk: u64,
     pub starts: bool,
     /// Whether its host ever reports it running.
     pub heard: bool,
@@ -61,6 +63,7 @@ pub const IDLE: Program = Program {
     workers: None,
     tested: None,
     syncs: false,
+    disk: 0,
     starts: true,
     heard: true,
     exit: None,
@@ -95,6 +98,8 @@ pub struct World {
     pub allowed: BTreeMap<(String, String), f32>,
     /// Bytes a second, on every host.
     pub link_rate: Option<u64>,
+    /// Whether hosts that register are virtual machines.
+    pub virtio: bool,
     /// Whether digests tell of a report that has not come.
     pub report_lost: bool,
     /// Of the hosts that register from now on.
@@ -120,6 +125,7 @@ impl World {
             crashing: BTreeSet::new(),
             allowed: BTreeMap::new(),
             link_rate: None,
+            virtio: false,
             report_lost: false,
             threads_per_core: None,
             ledger,
@@ -141,6 +147,7 @@ impl World {
             labels: [("zone".into(), ["b", "a"][number as usize % 2].into())].into(),
             threads_per_core: self.threads_per_core,
             missing_controls: Vec::new(),
+            virtio: self.virtio,
         }))
     }
 
@@ -337,7 +344,11 @@ impl World {
                 let allowed = self.allowed.get(&names).copied().unwrap_or(1.0);
                 digest.throttle = if allowed < 1.0 { Throttle::Selective } else { digest.throttle };
                 digest.best_effort_cpu += cpu;
-                digest.batch.push(BatchUse { allowed, ..BatchUse::computing(job, cpu) });
+                digest.batch.push(BatchUse {
+                    allowed,
+                    disk_bytes: self.program(&task).disk,
+                    ..BatchUse::computing(job, cpu)
+                });
                 continue;
             }
             digest.committed_cpu += cpu;

@@ -98,6 +98,7 @@ async fn host(identity: Identity, zone: &str, relays: Vec<String>, catalogue: Ar
         labels: BTreeMap::from([("zone".into(), zone.into())]),
         threads_per_core: None,
         missing_controls: Vec::new(),
+        virtio: false,
     };
     let (uplink, mut log_requests) = Uplink::start(identity, relays, hello);
     uplink.skip_silent_servers();

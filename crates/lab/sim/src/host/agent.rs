@@ -44,6 +44,7 @@ impl Agent {
             labels: [("zone".into(), (machine.index % 2).to_string())].into(),
             threads_per_core: None,
             missing_controls: Vec::new(),
+            virtio: false,
         };
         let feed = HostFeed::new(hello.clone(), machine.clock.own_time(io.now));
         let mut agent = Self {
