@@ -21,7 +21,7 @@ pub enum Doubt {
     Shared,
     /// Packets at its ports were lost, or there are too many connections to follow.
     LostPackets,
-    /// It is busy and sends no spans, and its agent may not read packets.
+    /// It serves requests and sends no spans, and its agent may not read packets.
     NoPackets,
     /// It is busy and sends no spans, and nothing arrives at its ports.
     Unseen,
@@ -55,7 +55,9 @@ impl Doubt {
             Self::LostPackets => {
                 "its agent has lost packets or connections at its ports, so requests go uncounted"
             }
-            Self::NoPackets => "it is busy and sends no spans, and its agent may not read packets",
+            Self::NoPackets => {
+                "it serves requests and sends no spans, and its agent may not read packets"
+            }
             Self::Unseen => "it is busy, but sends no spans and gets no TCP requests at its ports",
             Self::Untraced => {
                 "many of its encrypted replies have no span, so they may be errors that go uncounted"
@@ -112,6 +114,8 @@ pub enum Caveat {
     Unmatched(String),
     /// It exports logs or metrics, and its agent has nowhere to send them.
     TelemetryDropped,
+    /// It listens on this port, and on none that its job declares.
+    Undeclared(u16),
 }
 
 impl Caveat {
@@ -135,6 +139,12 @@ impl Caveat {
                  acknowledgement (Nagle's algorithm), which no throttle can cure"
             }
             Self::LongPolls => "long waits that have no span are left out, as long polls",
+            Self::Undeclared(port) => {
+                return format!(
+                    "it listens on port {port}, which is not declared and so not timed, and \
+                     Tailbound cannot see refusals or waits before the handler"
+                );
+            }
             Self::Unmatched(pattern) => {
                 return format!("the pattern {pattern:?} in `spans` matches no span or request");
             }
@@ -155,6 +165,7 @@ impl Caveat {
             Self::LongPolls => {
                 "name them in `spans.exclude`, or give them spans if they should count"
             }
+            Self::Undeclared(_) => "have it listen on PORT, or name that port in `ports`",
             Self::Unmatched(_) => {
                 "include or exclude a span's name, a path such as \"/events\" or \"GET /events\""
             }

@@ -42,6 +42,8 @@ pub(crate) struct Census {
     pub connections: Option<Vec<Socket>>,
     pub jobs: Option<BTreeMap<JobId, Vec<Socket>>>,
     pub calls: Option<Vec<Calls>>,
+    /// A port that each task listens on, declared or not. It comes with the calls.
+    pub listening: BTreeMap<TaskId, u16>,
 }
 
 /// Asks for one census at a time, and never waits for it.
@@ -58,7 +60,7 @@ impl Taker {
         thread::Builder::new().name("census".into()).spawn(move || {
             let Ok(sockets) = Sockets::open() else { return };
             let mut lister = Lister { sockets, due: Default::default(), callees: BTreeMap::new() };
-            asks.into_iter().try_for_each(|wanted| answer.send(lister.list(&wanted))).unwrap_or(());
+            while asks.recv().is_ok_and(|wanted| answer.send(lister.list(&wanted)).is_ok()) {}
         })?;
         Ok(Self { ask, answers, asked: Mono(0), waiting: false })
     }
@@ -104,7 +106,14 @@ impl Lister {
         }
         let cpu = clock::thread_cpu();
         if clock::now() >= self.due[1] && census.connections.is_some() {
-            census.calls = Some(self.calls(&wanted.callers, &census));
+            let held: Vec<_> =
+                wanted.callers.iter().map(|(.., pids)| socket_inodes(pids)).collect();
+            let listeners = self.sockets.all_listeners().unwrap_or_default();
+            for ((task, ..), inodes) in wanted.callers.iter().zip(&held) {
+                let own = listeners.iter().filter(|it| inodes.binary_search(&it.inode).is_ok());
+                census.listening.extend(own.map(|it| (*task, it.port)).min());
+            }
+            census.calls = Some(self.calls(&wanted.callers, held, &census));
             self.due[1] =
                 clock::now() + CALLS_EVERY.max((clock::thread_cpu() - cpu) * CALLS_THRIFT);
         }
@@ -129,8 +138,12 @@ impl Lister {
     }
 
     /// The kernel is asked only about sockets that are new, and not at the tasks' own ports.
-    fn calls(&mut self, callers: &[(TaskId, JobId, Vec<u32>)], census: &Census) -> Vec<Calls> {
-        let held: Vec<_> = callers.iter().map(|(.., pids)| socket_inodes(pids)).collect();
+    fn calls(
+        &mut self,
+        callers: &[(TaskId, JobId, Vec<u32>)],
+        held: Vec<Vec<u32>>,
+        census: &Census,
+    ) -> Vec<Calls> {
         let mut all: BTreeSet<u32> = held.iter().flatten().copied().collect();
         let at_ports = census.listeners.iter().chain(census.connections.iter().flatten());
         at_ports.for_each(|socket| _ = all.remove(&socket.inode));

@@ -114,7 +114,7 @@ impl Reporter {
                     controller.complain(now, standing.task, complaint);
                 }
                 self.findings.insert(standing.task, Finding::of(&standing));
-                if standing.is_untimed {
+                if standing.is_untimed && standing.exports.has_spans {
                     self.remarks.insert(Remark { job: standing.job, caveat: Caveat::NoPackets });
                 }
                 sender(&standing, fleet)
@@ -213,7 +213,7 @@ impl Finding {
 fn sender(standing: &Standing, fleet: FleetTime) -> Sender {
     let Standing { task, job, exports, .. } = standing;
     let basis = match standing.port_since {
-        _ if standing.doubt == Some(Doubt::Shared) => Basis::Neither,
+        _ if matches!(standing.doubt, Some(Doubt::Shared | Doubt::NoPackets)) => Basis::Neither,
         Some(Mono(0)) => Basis::Port { since: 0 },
         Some(since) => Basis::Port { since: fleet.second(since) + 1 },
         None if standing.may_send_spans => Basis::Spans,

@@ -316,6 +316,7 @@ impl Sensors {
             let Some(service) = &mut task.service else { continue };
             service.has_listened |=
                 census.listeners.iter().any(|it| service.ports.contains(&it.port));
+            service.listening = census.listening.get(&id).copied().or(service.listening);
             let wanted = service.wants_watching(now);
             match (std::mem::replace(&mut service.is_watched, wanted), wanted) {
                 (true, false) => drop(self.timing.forget(id)),
@@ -348,7 +349,7 @@ impl Sensors {
             let mut remark = |caveat| _ = remarks.insert(Remark { job, caveat });
             exports.dropped_telemetry.then(|| remark(Caveat::TelemetryDropped));
             let Some(service) = &mut task.service else { continue };
-            let (doubt, caveats) = service.review(clocks);
+            let (doubt, caveats) = service.review(clocks, is_refused && !exports.has_spans);
             caveats.into_iter().for_each(&mut remark);
             task.served = (task.served.0.saturating_add(task.served.1.into()), false);
             if task.served.0 >= UNMATCHED_AFTER {

@@ -24,6 +24,8 @@ const BUSY: (f64, f64) = (0.05, 2e4);
 const STUCK: Duration = Duration::from_secs(2);
 /// After packets were lost, its figures are doubted for this long.
 const DISTRUST: Duration = Duration::from_secs(5);
+/// A first span has had time to come once traffic has been seen at so many reviews.
+const BLIND_REVIEWS: u8 = 3;
 
 pub(crate) struct Service {
     /// None if it has no promise.
@@ -33,6 +35,8 @@ pub(crate) struct Service {
     /// Whether it has ever been seen to listen on one, and whether they are being watched.
     pub has_listened: bool,
     pub is_watched: bool,
+    /// A port that it has been seen to listen on, declared or not.
+    pub listening: Option<u16>,
     pub queues: Port,
     pub meter: UseMeter,
     pub run_queue: RunQueueCounter,
@@ -47,6 +51,8 @@ pub(crate) struct Service {
     stuck: Option<(Mono, Mono)>,
     /// Whether samples have lately found data at its ports.
     pub is_active: bool,
+    /// At how many reviews they have, with no packets to read and no spans.
+    blind_reviews: u8,
 }
 
 impl Service {
@@ -65,6 +71,7 @@ impl Service {
                 ports,
                 has_listened: false,
                 is_watched: false,
+                listening: None,
                 queues: Port::default(),
                 meter: UseMeter::default(),
                 run_queue: RunQueueCounter::default(),
@@ -75,6 +82,7 @@ impl Service {
                 lost_packets: None,
                 stuck: None,
                 is_active: false,
+                blind_reviews: 0,
             },
         }
     }
@@ -145,9 +153,15 @@ impl Service {
         ServiceReading { used, waits, sampled, ..ServiceReading::default() }
     }
 
-    /// What may be wrong with its records, once a second.
-    pub fn review(&mut self, clocks: Clocks) -> (Option<Doubt>, Vec<Caveat>) {
-        let (doubt, caveats) = self.join.review(clocks);
+    /// What may be wrong with its records, once a second. It `is_blind` with neither packets nor spans.
+    pub fn review(&mut self, clocks: Clocks, is_blind: bool) -> (Option<Doubt>, Vec<Caveat>) {
+        let (doubt, mut caveats) = self.join.review(clocks);
+        let is_undeclared =
+            !self.has_listened && !self.ports.is_empty() && !self.targets.is_empty();
+        caveats.extend(self.listening.filter(|_| is_undeclared).map(Caveat::Undeclared));
+        self.blind_reviews =
+            if is_blind { self.blind_reviews.saturating_add(self.is_active.into()) } else { 0 };
+        let doubt = (self.blind_reviews >= BLIND_REVIEWS).then_some(Doubt::NoPackets).or(doubt);
         let lost = self.lost_packets.is_some_and(|at| clocks.now.since(at) <= DISTRUST);
         let stuck = self.stuck.is_some_and(|(first, last)| {
             last.since(first) >= STUCK && clocks.now.since(last) < STUCK

@@ -42,6 +42,8 @@ pub(crate) struct Spans {
 
 /// How a task's exports have gone since the last review.
 pub(crate) struct Review {
+    /// Whether it has ever sent a span that counts.
+    pub has_spans: bool,
     /// The share of its requests that were seen.
     pub coverage: f32,
     /// Whether any export or span was turned away.
@@ -120,7 +122,14 @@ impl Spans {
             })
         };
         let coverage = if hidden == 0 { 1.0 } else { seen as f32 / (seen + hidden) as f32 };
-        Review { coverage, rejected, queue, dropped_telemetry: now.dropped_items > 0, complaint }
+        Review {
+            has_spans: now.spans > 0,
+            coverage,
+            rejected,
+            queue,
+            dropped_telemetry: now.dropped_items > 0,
+            complaint,
+        }
     }
 }
 

@@ -79,6 +79,11 @@ impl Sockets {
         self.list(LISTEN, &filter(ports, true), |_| true)
     }
 
+    /// Every listening socket.
+    pub fn all_listeners(&mut self) -> Result<Vec<Socket>> {
+        self.list(LISTEN, &[], |_| true)
+    }
+
     /// The connections to these ports. The kernel walks its whole hash table to find them, which takes
     /// from a millisecond up.
     pub fn connections(&mut self, ports: &[u16]) -> Result<Vec<Socket>> {

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Result, ensure};
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
-pub const HOST: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 1);
+pub const HOST: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 
 /// Moves this thread into the host's namespace, and gives the clients'.
 pub fn build() -> Result<File> {
@@ -33,7 +33,7 @@ pub fn build() -> Result<File> {
         &format!("address add {HOST}/24 dev vlan0"),
     ])?;
     enter(&outside)?;
-    ip(&["link set eth0 up", "address add 10.77.0.2/24 dev eth0"])?;
+    ip(&["link set eth0 up", "address add 192.0.2.2/24 dev eth0"])?;
     enter(&host).map(|()| outside)
 }
 

@@ -15,6 +15,7 @@ mod full_disk;
 mod knobs;
 mod matrix;
 mod otel;
+mod ports;
 mod python;
 mod queueing;
 mod tap;

@@ -47,7 +47,18 @@ impl Connection {
         connection
     }
 
-    pub fn follow(&mut self, at: Mono, segment: &Segment<'_>, port: &mut Shared) {
+    pub fn is_read(&self) -> bool {
+        self.protocol.is_read()
+    }
+
+    /// Takes its next packet. Others at the same port have been read if it `is_readable`.
+    pub fn follow(
+        &mut self,
+        at: Mono,
+        segment: &Segment<'_>,
+        is_readable: bool,
+        port: &mut Shared,
+    ) {
         let opens_another = self.knocked.is_none_or(|(_, first)| first != segment.sequence);
         if segment.opens && !segment.outgoing && opens_another {
             // A client that gives up on connecting says nothing, and may use the port again.
@@ -85,6 +96,9 @@ impl Connection {
                     talk.port.traffic.sent += data.length as u64;
                     self.protocol.service_sent(data, &mut talk);
                 }
+                // It is older than the agent, and may have become a websocket or a subscription.
+                Next::Data(data)
+                    if is_readable && self.knocked.is_none() && self.protocol.is_strange(data) => {}
                 Next::Data(data) => self.protocol.client_sent(data, &mut talk),
                 Next::Hole => self.protocol.lose_track(&mut talk),
                 Next::End if segment.outgoing => ends = true,

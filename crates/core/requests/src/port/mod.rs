@@ -150,6 +150,8 @@ pub struct Ports {
     connections: HashMap<Key, Connection>,
     /// Those that may have requests.
     busy: Vec<Key>,
+    /// The ports at which a protocol has been recognised.
+    readable: Vec<u16>,
     shared: Shared,
     swept: Mono,
 }
@@ -168,7 +170,13 @@ impl Ports {
             wants_whole_packets: false,
             tickets: Tickets::default(),
         };
-        Self { connections: HashMap::new(), busy: Vec::new(), shared, swept: Mono(0) }
+        Self {
+            connections: HashMap::new(),
+            busy: Vec::new(),
+            readable: Vec::new(),
+            shared,
+            swept: Mono(0),
+        }
     }
 
     /// Takes a changed promise or filter.
@@ -190,7 +198,11 @@ impl Ports {
             }
             return;
         };
-        connection.follow(at, segment, &mut self.shared);
+        let is_readable = self.readable.contains(&key.1);
+        connection.follow(at, segment, is_readable, &mut self.shared);
+        if !is_readable && connection.is_read() {
+            self.readable.push(key.1);
+        }
         if connection.has_requests() && !std::mem::replace(&mut connection.listed, true) {
             self.busy.push(key);
         }

@@ -152,7 +152,9 @@ impl Http1 {
         }
         if status == 101 || (method == Some(Method::Connect) && status < 300) {
             talk.finish(0);
-            return Step::Stop(Lost::Mute);
+            // HTTP/2 is recognised anew, by the client's preface.
+            let to_http2 = header(reply.headers, "upgrade") == Some(b"h2c");
+            return if to_http2 { NONSENSE } else { Step::Stop(Lost::Mute) };
         }
         if self.request == Part::Rest {
             self.request = Part::Head;

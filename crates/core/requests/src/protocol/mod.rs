@@ -60,7 +60,22 @@ impl Default for Protocol {
 }
 
 impl Protocol {
-    pub fn client_sent(&mut self, data: Data<'_>, talk: &mut Talk<'_>) {
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Framed(_))
+    }
+
+    /// Whether neither `data` nor anything before it has been recognised.
+    pub fn is_strange(&self, data: Data<'_>) -> bool {
+        matches!(self, Self::Unknown { guesses: 0, .. }) && Self::guess(data, 0).is_none()
+    }
+
+    pub fn client_sent(&mut self, mut data: Data<'_>, talk: &mut Talk<'_>) {
+        if matches!(self, Self::Unknown { guesses: 0, .. }) {
+            data = data.after(proxy_header(data.seen).unwrap_or(0));
+        }
+        if data.length == 0 {
+            return;
+        }
         if let Self::Unknown { guesses: guesses @ ..MAX_GUESSES, .. } = *self
             && talk.queue().iter().all(|ask| ask.may_be_over())
             && let Some(guessed) = Self::guess(data, guesses)
@@ -153,6 +168,15 @@ impl Protocol {
             }
             *self = Self::Unknown { turns: Turns::default(), guesses };
         }
+    }
+}
+
+/// The length of the header by which a proxy names its client, in either version of that protocol.
+fn proxy_header(bytes: &[u8]) -> Option<usize> {
+    match bytes.strip_prefix(b"\r\n\r\n\0\r\nQUIT\n") {
+        Some(&[_, _, high, low, ..]) => Some(16 + usize::from(u16::from_be_bytes([high, low]))),
+        _ if bytes.starts_with(b"PROXY ") => line(bytes).map(|(_, length)| length),
+        _ => None,
     }
 }
 

@@ -95,6 +95,24 @@ fn heads_that_are_longer_than_what_is_copied_still_show_their_status() {
     assert!(!wire.ports.wants_whole_packets());
 }
 
+#[test]
+fn a_proxys_header_is_passed_over_and_an_upgrade_to_http2_is_followed() {
+    let failure = "HTTP/1.1 500 No\r\nContent-Length: 0\r\n\r\n";
+    for header in [&b"PROXY UNKNOWN\r\n"[..], b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\x02ab"] {
+        assert_eq!(Wire::open().ask(0, header).ask(1, GET).reply(3, failure).requests(9), "2!");
+    }
+    let mut wire = Wire::open();
+    wire.ask(0, GET).reply(0, "HTTP/1.1 101 Switching\r\nUpgrade: h2c\r\n\r\n");
+    assert_eq!(play(&mut wire, &grpc()), "0 2! 4 4! 5 1!");
+}
+
+#[test]
+fn a_websocket_that_is_older_than_the_agent_carries_no_requests() {
+    let mut wire = Wire::open();
+    wire.ask(0, GET).reply(1, OK).ports.lose_packets(crate::wire::START);
+    assert_eq!(wire.ask(5, b"\x81\x83 no answer is due").requests(20_000), "1");
+}
+
 fn frame(kind: u8, flags: u8, stream: u8, body: &[u8]) -> Vec<u8> {
     [&[0, 0, body.len() as u8, kind, flags, 0, 0, 0, stream], body].concat()
 }
