@@ -24,6 +24,7 @@ function update(old, fresh) {
   for (const handler of HANDLERS) Reflect.set(old, handler, Reflect.get(fresh, handler));
   if (old instanceof HTMLCanvasElement && fresh instanceof HTMLCanvasElement && fresh.height > 0) {
     const pen = old.getContext("2d");
+    pen?.resetTransform();
     pen?.clearRect(0, 0, old.width, old.height);
     pen?.drawImage(fresh, 0, 0);
   }

@@ -58,6 +58,11 @@ async fn it_serves_a_fleet_and_keeps_text_as_text() {
     let kept = "[document.activeElement == link, `${getSelection()}`, scrollY > 500]";
     assert_eq!(browser.value(kept), json!([true, "svc-150", true]));
 
+    // The heat map's last row is still mostly empty, so redrawing has not scaled it.
+    browser.value("window.map = document.querySelector('canvas')");
+    let corner = "map.getContext('2d').getImageData(map.width / 2, map.height - 20, 1, 1).data[3]";
+    assert_eq!(browser.value(corner), 0);
+
     browser.follow("section[data-key^=Throttled]", "noisy").await;
     browser.shows("<img src=x").await;
     browser
