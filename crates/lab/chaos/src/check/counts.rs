@@ -18,8 +18,6 @@ use crate::history::{Condition, Time};
 const START_SECONDS: f64 = 2.0;
 /// "An agent crashes: its last unconfirmed windows, about 2 s, may be lost."
 const CRASH_SECONDS: f64 = 4.0;
-/// The windows before all servers die may never have been read complete.
-const UNREAD_SECONDS: f64 = 15.0;
 /// Coverage comes back after an agent's pause of up to 5 s. The rest is for a slow wake.
 const BRIEF_SECONDS: f64 = 4.0;
 /// A second waits about this long to be vouched for, and worse trouble meanwhile may end its chance.
@@ -30,12 +28,9 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
     let blackouts = blackouts(facts);
     let crashes = facts.stage.counted_hosts.iter().flat_map(|host| facts.spells_of(host));
     let crashes = crashes.filter(|spell| spell.condition == Condition::Down);
-    let excuses: Vec<Range<Time>> = (crashes.map(|spell| (spell.during.start, CRASH_SECONDS)))
-        .chain(blackouts.iter().map(|at| (*at, UNREAD_SECONDS)))
-        .map(|(at, seconds)| at - seconds..at)
-        .collect();
+    let excuses: Vec<Range<Time>> =
+        crashes.map(|spell| spell.during.start - CRASH_SECONDS..spell.during.start).collect();
     let is_excused = |start: Time| excuses.iter().any(|excuse| excuse.contains(&start));
-    let history_began = blackouts.last().copied().unwrap_or(facts.began);
 
     // The highest count that each window was ever read with.
     let [mut best, mut lossy_best]: [BTreeMap<u64, u64>; 2] = Default::default();
@@ -54,7 +49,7 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             *most = count.max(*most);
             let coverage = window["coverage"].as_f64().unwrap_or(1.0);
             covered.extend((!is_lossy && coverage == 1.0).then_some(second));
-            let is_kept = !is_lossy && during.start > facts.settled && start > history_began;
+            let is_kept = !is_lossy && during.start > facts.settled;
             let flaw = match count.cmp(&due) {
                 std::cmp::Ordering::Greater => "has too many spans",
                 std::cmp::Ordering::Equal => continue,
@@ -68,7 +63,7 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             finding.fail(start, format!("{server} {flaw} {age:.1} s later: {said}"));
         }
     }
-    for (&second, &count) in best.range(..history_began as u64) {
+    for (&second, &count) in best.range(..blackouts.last().map_or(0, |at| *at as u64)) {
         if count < due && !is_excused(second as Time) {
             finding.fail(second as Time, format!("no answer had over {count} of {due} spans"));
         }
@@ -110,7 +105,7 @@ fn briefly_delayed(facts: &Facts, blackouts: &[Time]) -> BTreeSet<u64> {
     seconds.filter(is_clear).collect()
 }
 
-/// The moments at which the last running server died, which starts the latency history anew.
+/// The moments at which the last running server died.
 fn blackouts(facts: &Facts) -> Vec<Time> {
     let is_down = |server: &String, at: Time| {
         let mut spells = facts.spells_of(server);

@@ -92,7 +92,8 @@ mod tests {
         let (mut growth, findings) = (Growth::default(), Findings::default());
         for minute in 0..=60 {
             let (pid, rss_mib, disk_mib) = server(minute);
-            let usage = Usage { pid, cores: 0.0, rss_mib, disk_mib: Some(disk_mib) };
+            let usage =
+                Usage { pid, cores: 0.0, rss_mib, disk_mib: Some(disk_mib), history_mib: None };
             growth.record(Duration::from_secs(minute * 60), "", [("server".into(), usage)].into());
         }
         growth.judge(&findings);

@@ -14,8 +14,11 @@ pub(super) struct Usage {
     /// Since the reading before.
     pub cores: f64,
     pub rss_mib: u64,
+    /// All but the latency history, which grows for five weeks up to a size of its own.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_mib: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub history_mib: Option<u64>,
 }
 
 /// Remembers each process's CPU time, to give the use between readings.
@@ -46,11 +49,15 @@ impl Meter {
             let before = self.0.insert(node.pid, (now, cpu));
             let cores =
                 before.map_or(0.0, |(then, used)| (cpu - used) / (now - then).as_secs_f64());
-            let disk_mib = (node.role == Role::Server).then(|| disk_bytes(&node.data_dir) / MIB);
+            let disk = || {
+                let history = disk_bytes(&node.data_dir.join("history.redb"));
+                (disk_bytes(&node.data_dir).saturating_sub(history) / MIB, history / MIB)
+            };
+            let (disk_mib, history_mib) = (node.role == Role::Server).then(disk).unzip();
             let cores = (cores * 1000.0).round() / 1000.0;
             Some((
                 node.name.clone(),
-                Usage { pid: node.pid, cores, rss_mib: resident / MIB, disk_mib },
+                Usage { pid: node.pid, cores, rss_mib: resident / MIB, disk_mib, history_mib },
             ))
         };
         nodes.iter().filter_map(usage).collect()
