@@ -92,7 +92,7 @@ impl Archive {
 
     /// Whether it is deleting slices, or soon will be, to stay within its size.
     pub fn is_full(&self) -> bool {
-        self.bytes() >= self.max_bytes / 10 * 9
+        self.bytes() >= self.max_bytes / 10 * 9 || self.is_cramped()
     }
 
     /// What was in memory at the last checkpoint, if there was one.
@@ -124,9 +124,10 @@ impl Archive {
             for (tier, start) in std::mem::take(&mut *self.damaged.lock()) {
                 tables.remove(tier, start)?;
             }
+            let most = if self.is_cramped() { upkeep::size(tables)? } else { u64::MAX };
             tables.apply(checkpoint)?;
             upkeep::roll_up_an_hour(tables, &checkpoint.header)?;
-            let bytes = upkeep::prune(tables, &checkpoint.header, self.max_bytes)?;
+            let bytes = upkeep::prune(tables, &checkpoint.header, self.max_bytes.min(most))?;
             self.bytes.store(bytes, Relaxed);
             Ok(())
         })
@@ -145,11 +146,20 @@ impl Archive {
         })
     }
 
+    /// The disk's free bytes, and how many of them are left to the log.
+    fn room(&self) -> io::Result<(u64, u64)> {
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        Ok((disk.f_bavail * disk.f_frsize, RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20)))
+    }
+
+    /// Whether the disk is so short that the history must stop growing, or it would soon stop being written.
+    fn is_cramped(&self) -> bool {
+        self.room().is_ok_and(|(free, reserve)| free < 3 * reserve)
+    }
+
     fn change(&self, change: impl FnOnce(&mut Tables) -> Result<(), Error>) -> Result<(), Error> {
-        fs::create_dir_all(&self.folder)?;
-        let disk = rustix::fs::statvfs(&self.folder).map_err(io::Error::from)?;
-        let (free, size) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
-        if free < RESERVE_BYTES.min(size / 20) {
+        let (free, reserve) = self.room()?;
+        if free < reserve {
             return Err(Error::NoRoom(free >> 20));
         }
         self.attempt(|database| {

@@ -25,6 +25,16 @@ fn hours(tables: &Tables) -> Result<BTreeSet<u64>, Error> {
         .collect())
 }
 
+pub(crate) fn size(tables: &Tables) -> Result<u64, Error> {
+    let of_tier = |tier| {
+        Ok(entries(&tables.slices, tier, 0..u64::MAX)?
+            .iter()
+            .map(|(_, (_, bytes, _))| bytes)
+            .sum::<u64>())
+    };
+    TIERS.into_iter().map(of_tier).sum()
+}
+
 /// Adds up the oldest hour that has left memory and is not added up yet.
 pub(crate) fn roll_up_an_hour(tables: &mut Tables, header: &Header) -> Result<(), Error> {
     let (hours, minutes) =
@@ -46,18 +56,17 @@ pub(crate) fn roll_up_an_hour(tables: &mut Tables, header: &Header) -> Result<()
 /// hours remain, then the seconds, and the oldest hours last.
 pub(crate) fn prune(tables: &mut Tables, header: &Header, max_bytes: u64) -> Result<u64, Error> {
     let (hours, mut total, mut spare) = (hours(tables)?, 0, Vec::new());
+    // Hours go by their number and not by the date alone, so that a wrong clock erases no weeks.
+    let surplus = hours.iter().rev().nth((Tier::Hour.kept() / Tier::Hour.length()) as usize);
+    let is_expired = |tier: Tier, start| {
+        tier.is_expired(start, header.settled()) && (tier != Tier::Hour || Some(&start) <= surplus)
+    };
     for tier in TIERS {
         for (start, (_, bytes, _)) in entries(&tables.slices, tier, 0..u64::MAX)? {
             total += bytes;
             let summed = tier != Tier::Minute || hours.contains(&Tier::Hour.start(start));
             if summed && is_shelved(header, tier, start) {
-                spare.push((
-                    !tier.is_expired(start, header.settled()),
-                    tier != Tier::Minute,
-                    tier,
-                    start,
-                    bytes,
-                ));
+                spare.push((!is_expired(tier, start), tier != Tier::Minute, tier, start, bytes));
             }
         }
     }

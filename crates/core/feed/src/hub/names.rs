@@ -9,6 +9,8 @@ use super::slice::Tier;
 
 /// Beyond this, the jobs that stopped longest ago lose their names, and so their place in reports.
 const MAX_NAMES: usize = 20_000;
+/// A quiet cluster keeps its hours for longer than five weeks.
+const KEPT_SECONDS: u64 = 400 * 24 * 3600;
 
 /// A service that the history has, or had, windows of.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,7 +46,7 @@ impl Names {
     }
 
     pub fn sweep(&mut self, now_second: u64) {
-        self.0.retain(|_, named| now_second.saturating_sub(named.seen) <= Tier::Hour.kept());
+        self.0.retain(|_, named| now_second.saturating_sub(named.seen) <= KEPT_SECONDS);
         if let Some(excess) = self.0.len().checked_sub(MAX_NAMES) {
             let mut by_age: Vec<_> = self.0.iter().map(|(job, named)| (named.seen, *job)).collect();
             by_age.sort_unstable();

@@ -241,6 +241,9 @@ impl Store {
     /// Packs, rolls up and drops the oldest data. Call it every second: it does little at a time, so that
     /// memory is flat and no call is slow.
     pub fn trim(&mut self, max_bytes: usize, settled: u64) {
+        if self.live_from() > settled || self.rolled_until > settled + Tier::Hour.length() {
+            self.rewind(Tier::Minute.start(settled));
+        }
         let packed_until = settled.saturating_sub(SECONDS_LOOSE);
         for (_, slice) in self.slices.range_mut(..packed_until) {
             if !slice.is_packed() {
@@ -263,6 +266,15 @@ impl Store {
             if let Some(unwritten) = &mut self.unwritten {
                 unwritten.changed.remove(&oldest);
             }
+        }
+    }
+
+    /// A clock that was far ahead has been put right. What it dated would keep the present out for good.
+    fn rewind(&mut self, minute: u64) {
+        self.slices.split_off(&minute);
+        (self.rolled_until, self.blind_until) = (minute, self.blind_until.min(minute));
+        if self.unwritten.is_some() {
+            self.attach_disk(false);
         }
     }
 

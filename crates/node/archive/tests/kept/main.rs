@@ -92,7 +92,7 @@ fn what_could_not_be_written_is_written_later() {
 }
 
 #[test]
-fn five_weeks_keep_exact_counts_and_then_expire() {
+fn five_weeks_keep_exact_counts() {
     let mut rig = Rig::new(2, u64::MAX);
     run_days(&mut rig, 0..40);
     rig.restart();
@@ -113,7 +113,31 @@ fn five_weeks_keep_exact_counts_and_then_expire() {
     let lengths: Vec<_> =
         rig.windows(1, 0..EPOCH + 39 * DAY - 3600, 1).iter().map(|it| it.seconds).collect();
     assert_eq!((lengths[0], lengths.last()), (3600, Some(&60)));
-    assert_eq!(rig.account(0..u64::MAX).seconds.start, EPOCH + 3 * DAY);
+}
+
+#[test]
+fn hours_expire_once_five_weeks_of_them_are_kept() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.writes = false;
+    for hour in 0..38 * 24 {
+        rig.now = EPOCH + hour * 3600;
+        rig.run(2);
+        rig.write();
+    }
+    let days = (rig.now - rig.account(0..u64::MAX).seconds.start) as f64 / DAY as f64;
+    assert!((36.0..37.5).contains(&days), "{days}");
+}
+
+#[test]
+fn a_clock_that_was_a_year_ahead_erases_no_week_and_keeps_nothing_out() {
+    let mut rig = Rig::new(1, u64::MAX);
+    run_days(&mut rig, 0..7);
+    run_days(&mut rig, 365..368);
+    run_days(&mut rig, 7..8);
+    rig.restart();
+    assert_eq!(rig.account(0..EPOCH + 7 * DAY).services[0].2.sketch.count(), 7 * 120 * 200);
+    let latest = rig.windows(1, rig.now - 100..rig.now, 1);
+    assert!(latest.iter().map(|it| it.sketch.count()).eq([200; 100]), "{latest:?}");
 }
 
 #[test]
