@@ -38,7 +38,7 @@ impl Shop {
             r#"name = "shop"
                command = ["{python}", "-m", {arguments}]
                env = {{ PYTHONPATH = "{path}:{path}/packages" }}
-               promise = "p99 under {millis} ms at 100 requests per second""#
+               promise = "p99 under {millis} ms at 10 requests per second""#
         );
         common::submit(&cluster, &job).await;
         let task = common::ready_tasks(&cluster, "shop", 1).await.remove(0);
@@ -93,7 +93,7 @@ async fn a_queue_inside_the_process_is_seen_and_long_polls_are_not_taken_for_one
     let shop = Shop::start("pool_service.py", r#""pool_service""#).await;
     // An agent that may not read packets cannot tell the two apart, so it only has its doubts.
     if Tap::open(Tap::SMALL).is_err() {
-        return shop.overload(PromiseState::AtRisk).await;
+        return shop.overload(PromiseState::OverRate).await;
     }
     let mut polls = Vec::new();
     for _ in 0..4 {
