@@ -27,7 +27,7 @@ pub(crate) fn judge(windows: &Windows, warm: u32, pooled: Option<Recurring>) -> 
         BudgetState::Within
     };
     let (late_share, seconds) = pooled.map(|it| (it.late_share, it.seconds)).unwrap_or_else(|| {
-        let requests = windows.pooled(BREACHED.1.into(), |window| &window.spans);
+        let requests = windows.pooled(BREACHED.1.into());
         (evidence::missed(&requests) as f32 / requests.count().max(1) as f32, BREACHED.1 as u8)
     });
     ErrorBudget {

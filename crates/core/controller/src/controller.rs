@@ -3,25 +3,20 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Resource, TaskId, WINDOW};
-use tailbound_wire::{BatchUse, Notice, NoticeKind, Resident, Throttle};
+use tailbound_wire::{BatchUse, Notice, NoticeKind, Prior, Resident, Throttle};
 
 use crate::{
-    BRIEF_PAUSE, Flow, GRACE, Guaranteed, Halver, Limits, Reading, Use,
-    cap::Hurt,
+    GRACE, Guaranteed, Halver, Limits, Policy, Reading, Use,
     floor::{self, Floor},
+    harm::{Host, Search},
     job::Job,
-    notices::{Notices, Topic, describe, notice, percent},
-    search::{Host, Search},
+    notices::{Notices, Topic},
     service::Service,
     windows::Grid,
 };
 
 /// A longer gap between ticks means that the agent was paused, and that spans may still be waiting.
 const PAUSE: Duration = Duration::from_secs(1);
-
-/// What a departed job taught is kept this long, and for this many, in case it comes back.
-const JOB_MEMORY: Duration = Duration::from_secs(3600);
-const MAX_DEPARTED_JOBS: usize = 256;
 
 /// A digest lists this many free best-effort jobs, besides the throttled ones.
 const DIGEST_JOBS: usize = 16;
@@ -50,7 +45,6 @@ pub struct Controller {
     /// Guaranteed tasks that have ended, and when, until their last windows have been judged.
     departed: BTreeMap<TaskId, (Mono, Service)>,
     jobs: BTreeMap<JobId, Job>,
-    shaped: bool,
     grid: Grid,
     floor: Floor,
     /// Whether a notice has told of the floor that is in force.
@@ -60,8 +54,6 @@ pub struct Controller {
     last_tick: Mono,
     /// Since when ticks have come without a pause.
     watching_since: Mono,
-    /// What the gap before that did to the spans.
-    interruption: Flow,
     closed: i64,
     measured: Option<Mono>,
 }
@@ -70,6 +62,11 @@ impl Controller {
     /// A controller with no tasks. If it is `adopting` those of an earlier agent, it holds the floor
     /// until it has seen two good windows.
     pub fn new(now: Mono, adopting: bool) -> Self {
+        Self::with_policy(now, adopting, Policy::default())
+    }
+
+    /// The same with other tunables, for a sweep.
+    pub fn with_policy(now: Mono, adopting: bool, policy: Policy) -> Self {
         let mut floor = Floor::default();
         if adopting {
             floor.hold_until_good();
@@ -78,16 +75,14 @@ impl Controller {
             services: BTreeMap::new(),
             departed: BTreeMap::new(),
             jobs: BTreeMap::new(),
-            shaped: true,
             grid: Grid::default(),
             floor,
             floor_announced: false,
-            search: Search::default(),
+            search: Search::new(policy),
             notices: Notices::default(),
             last_tick: now,
             // With no tasks to adopt, nothing can have been missed.
             watching_since: if adopting { now } else { now - WINDOW },
-            interruption: Flow::Broken,
             closed: i64::MIN,
             measured: None,
         }
@@ -96,7 +91,7 @@ impl Controller {
     /// Says whether [`Limits::network_rate`] works, as it is assumed to. If not, a job that harms a
     /// service through the link is frozen.
     pub fn set_shaped(&mut self, shaped: bool) {
-        self.shaped = shaped;
+        self.search.shaped = shaped;
     }
 
     /// Starts protecting a task, or takes note of its restart or changed promise.
@@ -105,25 +100,33 @@ impl Controller {
         service.spec = spec;
     }
 
+    /// Takes what other hosts have shown of a best-effort job. Call it before adding the job's task.
+    pub fn add_prior(&mut self, now: Mono, job: JobId, prior: Prior) {
+        self.search.add_prior(now, job, prior);
+    }
+
     /// Adds a best-effort task, which shares its job's limits. Returns the disk cap and the freeze
     /// that must be in force before the task starts.
     pub fn add_best_effort(&mut self, now: Mono, task: TaskId, id: JobId) -> Limits {
-        let job = self.jobs.entry(id).or_insert_with(|| Job::new(now));
+        let job = self.jobs.entry(id).or_insert_with(Job::new);
         let first = !job.is_present();
-        self.search.admit(id, job);
         job.tasks.insert(task, false);
-        job.changed = now;
+        let floor_on = self.floor.is_on(self.last_tick);
+        if first {
+            let Self { services, jobs, notices, .. } = self;
+            self.search.set_caps(&mut Host { now, floor_on, services, jobs, notices });
+        }
         // It waits for the next tick to set its other limits, by when it might have done harm, or
         // be done. The floor has no exceptions.
-        let frozen = self.floor.is_on(self.last_tick) || (first && job.cpu_cap().is_some());
-        let disk_rate = job.allowed(Resource::Disk).map(|rate| rate as u64);
+        let job = &self.jobs[&id];
+        let frozen = floor_on || job.allowed() == 0.0 || (first && job.confined);
+        let disk_rate = job.knob(Resource::Disk).map(|rate| rate as u64);
         Limits { frozen, disk_rate, ..Limits::default() }
     }
 
     /// What each best-effort job uses when it is free, for whoever holds the floor after this agent.
     pub fn speeds(&self) -> BTreeMap<JobId, Use> {
-        let present = self.jobs.iter().filter(|(_, job)| job.is_present());
-        present.filter_map(|(&id, job)| Some((id, job.halver.unthrottled()?))).collect()
+        self.jobs.iter().filter_map(|(&id, job)| Some((id, job.halver.unthrottled()?))).collect()
     }
 
     /// Takes an adopted job's entry in an earlier agent's [`Controller::speeds`].
@@ -143,32 +146,13 @@ impl Controller {
         let Some(job) = job else { return };
         job.tasks.remove(&task);
         job.halver.shrink(job.tasks.len() as f64 / (job.tasks.len() + 1) as f64);
-        job.changed = now;
-        if !job.is_present() {
-            let harms: Vec<Hurt> = job.caps.values().filter_map(|cap| cap.hurt).collect();
-            harms
-                .into_iter()
-                .filter(|hurt| hurt.confirmed)
-                .for_each(|hurt| self.culprit_left(hurt));
+        // Its harm says nothing about the host any more.
+        if let Some((victim, at)) = job.harmed.filter(|_| !job.is_present()) {
+            let victims = self.services.values_mut().filter(|service| service.spec.job == victim);
+            victims.for_each(|service| service.spikes.forget(at));
         }
-        let mut departed = 0;
-        self.jobs.retain(|_, job| {
-            let taught = job.caps.values().any(|cap| cap.strikes > 0);
-            let remembered = !job.is_present() && taught && now.since(job.changed) < JOB_MEMORY;
-            departed += usize::from(remembered);
-            job.is_present() || (remembered && departed <= MAX_DEPARTED_JOBS)
-        });
-    }
-
-    /// Its harm says nothing about the host any more, and others may have been capped for it.
-    fn culprit_left(&mut self, hurt: Hurt) {
-        let victims = self.services.values_mut().filter(|service| service.spec.job == hurt.victim);
-        victims.for_each(|service| service.spikes.forget(hurt.at));
-        let others = self.jobs.values_mut().filter(|job| job.is_present());
-        for cap in others.flat_map(|job| job.caps.values_mut()).filter(|cap| !cap.is_on_bytes()) {
-            cap.untested |=
-                cap.hurt.is_some_and(|own| own.victim == hurt.victim && own.at > hurt.at);
-        }
+        self.search.retire(now, &self.jobs);
+        self.jobs.retain(|_, job| job.is_present());
     }
 
     /// Applies the floor because the service `job`, merged over all its hosts, had two bad windows.
@@ -188,43 +172,36 @@ impl Controller {
         let paused = elapsed > PAUSE;
         if paused {
             self.watching_since = now;
-            self.interruption = if elapsed <= BRIEF_PAUSE { Flow::Late } else { Flow::Broken };
-            self.services.values_mut().for_each(|service| service.heard_again = None);
             self.search.disregard_until(now + WINDOW);
             if !self.services.is_empty() {
                 self.floor.hold_until_good();
             }
         }
+        let stolen = reading.unused.map_or(0.0, |it| it.stolen);
         self.grid.align(reading.window_start);
         self.departed.retain(|_, (at, _)| now.since(*at) <= 2 * WINDOW);
         let departed = self.departed.iter_mut().map(|(task, (_, service))| (task, service));
         for (task, service) in self.services.iter_mut().chain(departed) {
             let reading = reading.services.remove(task).unwrap_or_default();
-            service.observe(now, elapsed, self.grid, reading);
+            service.observe(now, elapsed, self.grid, reading, stolen);
         }
         for (id, job) in &mut self.jobs {
             if let Some(&used) = reading.jobs.get(id).filter(|_| !paused && !elapsed.is_zero()) {
-                job.observe(elapsed, used);
+                job.observe(now, elapsed, used);
             }
             job.waiting_cpu = reading.waiting_cpu.get(id).copied().unwrap_or(job.waiting_cpu);
         }
         let measured = self.judge(now);
         let floor_on = self.floor.is_on(now);
-        let evictions = self.search.step(&mut Host {
-            now,
-            floor_on,
-            shaped: self.shaped,
-            new_window: measured.is_some(),
-            services: &self.services,
-            jobs: &mut self.jobs,
-            notices: &mut self.notices,
-        });
+        let Self { services, jobs, notices, .. } = self;
+        let host = &mut Host { now, floor_on, services, jobs, notices };
+        let evictions =
+            self.search.step(host, reading.unused.filter(|_| !paused).map(|it| it.idle));
         if !floor_on && std::mem::take(&mut self.floor_announced) {
-            let text = "the latest window was within its targets, so the floor is lifted".into();
-            self.notices.post(now, Topic::FloorLifted, notice(NoticeKind::Restored, None, text));
+            let text = || "the latest window was within its targets, so the floor is lifted".into();
+            self.notices.post(now, (Topic::FloorLifted, None), NoticeKind::Restored, text);
         }
-        let present = self.jobs.iter_mut().filter(|(_, job)| job.is_present());
-        let limits = present.map(|(&id, job)| (id, job.limits(floor_on))).collect();
+        let limits = self.jobs.iter_mut().map(|(&id, job)| (id, job.limits(floor_on))).collect();
         Decision { limits, evictions, notices: self.notices.take(), measured }
     }
 
@@ -236,8 +213,8 @@ impl Controller {
         let departed = self.departed.values_mut().map(|(_, service)| service);
         for service in self.services.values_mut().chain(departed) {
             if service.windows.judge(closed) {
-                let view = service.view(self.grid.start(closed - 1), self.grid.start(closed + 1));
-                let text = format!("over two windows in a row, {}", describe(service, &view));
+                let requests = service.windows.pooled(2);
+                let text = format!("over two windows in a row, {}", service.describe(&requests));
                 breach = Some((service.spec.job, text));
             }
             if is_new {
@@ -257,11 +234,12 @@ impl Controller {
 
     fn start_floor(&mut self, now: Mono, victim: JobId, evidence: String) {
         self.floor.trigger(now);
-        if !self.floor_announced && self.jobs.values().any(Job::is_present) {
-            let share = percent(floor::SHARE);
-            let text = format!("{evidence}; all best-effort work is held to {share} of its use");
-            let notice = notice(NoticeKind::Throttled(Some(victim)), None, text);
-            self.floor_announced = self.notices.post(now, Topic::Floor, notice);
+        if !self.floor_announced && !self.jobs.is_empty() {
+            let share = floor::SHARE * 100.0;
+            let text =
+                || format!("{evidence}; all best-effort work is held to {share:.0}% of its use");
+            let kind = NoticeKind::Throttled(Some(victim));
+            self.floor_announced = self.notices.post(now, (Topic::Floor, None), kind, text);
         }
     }
 
@@ -269,8 +247,7 @@ impl Controller {
     pub fn throttle(&self) -> Throttle {
         if self.floor.is_on(self.last_tick) {
             Throttle::Floor
-        } else if self.jobs.values().any(|job| job.is_present() && (job.held || job.level() < 1.0))
-        {
+        } else if self.jobs.values().any(|job| job.allowed() < 1.0) {
             Throttle::Selective
         } else {
             Throttle::None
@@ -287,30 +264,18 @@ impl Controller {
 
     /// The capped best-effort jobs and the largest of the rest, for a digest.
     pub fn batch(&self) -> Vec<BatchUse> {
-        let mut jobs: Vec<_> = self.jobs.iter().filter(|(_, job)| job.is_present()).collect();
+        let mut jobs: Vec<_> = self.jobs.iter().collect();
         jobs.sort_by(|(_, a), (_, b)| b.used.cpu.total_cmp(&a.used.cpu));
         let listed =
-            jobs.iter().enumerate().filter(|(n, (_, j))| *n < DIGEST_JOBS || j.level() < 1.0);
+            jobs.iter().enumerate().filter(|(n, (_, j))| *n < DIGEST_JOBS || j.restraint.is_some());
         listed.map(|(_, (id, job))| job.batch_use(**id)).collect()
-    }
-
-    /// The tasks of which any span has arrived.
-    pub fn with_spans(&self) -> impl Iterator<Item = TaskId> {
-        self.services.iter().filter(|(_, service)| service.has_spans()).map(|(&task, _)| task)
-    }
-
-    /// How the task's spans are arriving.
-    pub fn flow(&self, task: TaskId) -> Flow {
-        let Some(service) = self.services.get(&task) else { return Flow::Broken };
-        let caught_up = service.has_caught_up(self.last_tick, self.watching_since);
-        service.flow(self.last_tick).max(if caught_up { Flow::Timely } else { self.interruption })
     }
 
     /// Tells the servers that something is wrong with a task's spans.
     pub fn complain(&mut self, now: Mono, task: TaskId, complaint: &str) {
         let job = self.services.get(&task).map(|service| service.spec.job);
-        let text = format!("task {task}: {complaint}");
-        self.notices.post(now, Topic::BadSpans, notice(NoticeKind::BadSpans, job, text));
+        let text = || format!("task {task}: {complaint}");
+        self.notices.post(now, (Topic::BadSpans, job), NoticeKind::BadSpans, text);
     }
 
     /// The grounds for letting guaranteed work start, as of the last tick.

@@ -16,13 +16,6 @@ pub(crate) fn missed(spans: &Summary) -> u64 {
     spans.tallies().iter().map(|tally| tally.missed).max().unwrap_or(0)
 }
 
-/// Whether requests that were `timed` at the port break a target beyond chance. Not every request is
-/// timed, so their `spans` say how many there were.
-pub(crate) fn is_late_at_port(timed: &Summary, spans: &Summary) -> bool {
-    let requests = timed.count().max(spans.count());
-    timed.tallies().iter().any(|tally| tally.missed >= tally.target.quantile.convincing(requests))
-}
-
 /// The tail of `spans` as a share of the tightest target. It is above 1 exactly for a breach.
 pub(crate) fn tail(spans: &Summary, targets: &[Target]) -> f64 {
     let measurable = Quantile(1_000_000u64.saturating_sub(3_000_000 / spans.count().max(1)) as u32);

@@ -1,65 +1,97 @@
-//! What is known about one best-effort job, and the limits that follow from it.
+//! What one best-effort job uses, and the limits that hold it to its caps and to the floor.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use tailbound_model::{JobId, Millicores, Mono, Resource, TaskId};
-use tailbound_wire::BatchUse;
+use tailbound_wire::{BatchUse, Restraint};
 
 use crate::{
-    Limits, TICK, Use,
-    cap::{Basis, Cap},
-    floor,
+    Limits, TICK, Use, floor,
     halver::Halver,
-    pacer::Slice,
+    history::History,
+    pacer::{Pacer, Slice},
 };
+
+/// What a job can be capped on. Fewer cores spare the caches and the CPU alike.
+pub(crate) const KNOBS: [Resource; 3] = [Resource::Cache, Resource::Disk, Resource::Network];
 
 /// A process cannot die until its queued writes are done, so a stopping job gets at least this many
 /// bytes a second. Lifting the cap altogether would let them all hit the disk at once.
 const STOPPING_DISK_RATE: f64 = 5e7;
+/// The lowest rates that the kernel's knobs are set to. Writes that queue behind a disk cap can hold
+/// file system locks, so that one is never a trickle.
+const LEAST_RATE: Use = Use { cpu: 0.01, disk: 2e6, network: 1e4 };
+/// What a job that has only ever been seen under a cap is taken to want.
+const ASSUMED: Use = Use { cpu: 1.0, disk: 1e9, network: 1e8 };
+/// A job that uses this share of a cap would probably use more.
+const PRESSING: f64 = 0.7;
+/// Seconds over which its latest use is averaged, and over which what it wanted is forgotten.
+const LATEST: f64 = 0.2;
+const WANTS_FADE: f64 = 3.0;
+/// The pacer lets a job pass its cap by this factor and for these seconds, so that it stays out of a
+/// working knob's way. It forgives debt past the last.
+const SLACK: f64 = 1.3;
+const BURST: f64 = 0.3;
+const MAX_DEBT: f64 = 10.0;
+/// The share of a tick for which a frozen job runs, to let go of a lock.
+const NUDGE: f64 = 0.1;
+
+/// Whether a job is stopped, whatever its caps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Hold {
+    None,
+    Frozen,
+    Nudged,
+}
 
 #[derive(Debug)]
 pub(crate) struct Job {
     /// Its tasks on this host, and whether each has been asked to stop.
     pub tasks: BTreeMap<TaskId, bool>,
-    /// When its latest task came or went.
-    pub changed: Mono,
-    /// Its use over the last second.
+    /// Its use over the last second, and its tasks likewise.
     pub used: Use,
     mean_tasks: f64,
+    /// Its use over the last few ticks.
+    pub latest: Use,
+    /// The most that it has lately used. That does not fade while it is held back.
+    pub wants: Use,
+    /// Its use, with what got past a cap spread over the pause that makes up for it.
+    pub history: History,
     /// The cores that it last waited for.
     pub waiting_cpu: Millicores,
-    /// Its highest recent use, fading over about 10 s: writes hurt when they are flushed.
-    pub peak: Use,
-    pub caps: BTreeMap<Resource, Cap>,
-    /// Frozen as a suspect.
-    pub held: bool,
-    /// When it last stood out in an incident, by resource.
-    pub implicated: BTreeMap<Resource, Mono>,
-    /// Its use over the last few ticks.
-    latest: Use,
-    /// Its use over the last minute of running, and the seconds behind that.
-    usual: (Use, f64),
+    /// Infinite where it is free.
+    pub caps: Use,
+    /// Whether its cap on cores is met by fewer CPUs, and not by a quota alone.
+    pub confined: bool,
+    pub hold: Hold,
+    pub restraint: Option<Restraint>,
+    /// The service that it was first shown to harm, and when.
+    pub harmed: Option<(JobId, Mono)>,
     pub halver: Halver,
+    /// For each knob: its pacer, and whether the job has been seen to use it with room to spare.
+    pacers: [(Pacer, bool); 3],
     slice: Slice,
     /// The share of this tick for which it runs.
     running: f64,
 }
 
 impl Job {
-    pub fn new(now: Mono) -> Self {
+    pub fn new() -> Self {
         Self {
             tasks: BTreeMap::new(),
-            changed: now,
             used: Use::default(),
             mean_tasks: 0.0,
-            waiting_cpu: Millicores(0),
-            peak: Use::default(),
-            caps: BTreeMap::new(),
-            held: false,
-            implicated: BTreeMap::new(),
             latest: Use::default(),
-            usual: Default::default(),
+            wants: Use::default(),
+            history: History::default(),
+            waiting_cpu: Millicores(0),
+            caps: Use::default().map(|_| f64::INFINITY),
+            confined: false,
+            hold: Hold::None,
+            restraint: None,
+            harmed: None,
             halver: Halver::default(),
+            pacers: Default::default(),
             slice: Slice::WHOLE,
             running: 1.0,
         }
@@ -69,106 +101,137 @@ impl Job {
         !self.tasks.is_empty()
     }
 
-    pub fn observe(&mut self, elapsed: Duration, used: Use) {
+    pub fn observe(&mut self, now: Mono, elapsed: Duration, used: Use) {
         let seconds = elapsed.as_secs_f64();
-        self.latest.blend(used, seconds / 0.2);
+        self.latest.blend(used, seconds / LATEST);
         self.used.blend(used, seconds);
         self.mean_tasks += (self.tasks.len() as f64 - self.mean_tasks) * seconds.min(1.0);
-        self.peak = self.peak.zip(self.latest, |peak, now| now.max(peak * (1.0 - seconds / 10.0)));
         self.halver.observe(seconds, self.running, used);
-        let mut cost: f64 = 0.0;
-        for cap in self.caps.values_mut() {
-            cost = cost.max(cap.observe(seconds, used, self.latest));
+        let is_free = self.running == 1.0 && !KNOBS.into_iter().any(|it| self.presses(it));
+        let kept = if is_free { 1.0 - seconds / WANTS_FADE } else { 1.0 };
+        self.wants = self.wants.zip(self.latest, |wants, latest| latest.max(wants * kept));
+        let (mut cost, mut owed) = (0f64, [0.0; 3]);
+        for (((pacer, seen_free), resource), owed) in
+            self.pacers.iter_mut().zip(KNOBS).zip(&mut owed)
+        {
+            let cap = self.caps.of(resource);
+            *seen_free |= is_free
+                && self.used.is_notable(resource)
+                && self.wants.of(resource) < PRESSING * cap;
+            *owed = if pacer.debt() > BURST && self.hold == Hold::None { cap } else { 0.0 };
+            let allowed = SLACK * cap.max(LEAST_RATE.of(resource) / 4.0);
+            cost = cost.max(pacer.charge(used.of(resource), allowed, seconds, MAX_DEBT));
         }
+        let [cpu, disk, network] = owed;
+        self.history
+            .add(now, used.zip(Use { cpu, disk, network }, f64::max).zip(self.caps, f64::min));
         if self.running > 0.0 {
             self.slice.adapt(cost);
-            self.usual.1 += seconds;
-            self.usual.0.blend(used, seconds / self.usual.1.min(60.0));
         }
     }
 
-    /// Whether it uses enough of anything to be a suspect.
-    pub fn is_active(&self) -> bool {
-        [Resource::Cpu, Resource::Disk, Resource::Network].iter().any(|&r| self.peak.is_notable(r))
+    /// Whether it has just run into its cap on `resource`.
+    fn presses(&self, resource: Resource) -> bool {
+        let owes =
+            self.pacers.iter().zip(KNOBS).any(|(it, knob)| knob == resource && it.0.debt() > BURST);
+        let cap = self.caps.of(resource);
+        owes || (self.wants.is_notable(resource) && self.latest.of(resource) >= PRESSING * cap)
     }
 
-    /// Whether it has just begun to use much more of the resource than it usually does.
-    pub fn is_surging(&self, resource: Resource) -> bool {
-        self.latest.is_notable(resource)
-            && self.latest.of(resource) > 4.0 * self.usual.0.of(resource)
+    /// What it would use of `resource` with no cap, as far as is known.
+    pub fn unthrottled(&self, resource: Resource) -> f64 {
+        let known = self.pacers.iter().zip(KNOBS).any(|(it, knob)| knob == resource && it.1);
+        self.wants.of(resource).max(if known { 0.0 } else { ASSUMED.of(resource) })
     }
 
-    /// The cap on `resource`, made or brought up to date while the job's use is still unthrottled.
-    pub fn cap(&mut self, resource: Resource) -> &mut Cap {
-        let full = self.peak.of(resource).max(Use::NOTABLE.of(resource));
-        let cap = self.caps.entry(resource).or_insert_with(|| Cap::free(resource, full));
-        if cap.is_free() && !self.held {
-            (cap.full, cap.basis) = (full, Basis::Own);
+    /// What it would use next if it could. One that presses on a cap may want `growth` times that.
+    pub fn demand(&self, growth: f64) -> Use {
+        let [cpu, disk, network] = KNOBS.map(|it| {
+            self.wants.of(it).max(if self.presses(it) { growth * self.caps.of(it) } else { 0.0 })
+        });
+        Use { cpu, disk, network }
+    }
+
+    pub fn set_caps(&mut self, caps: Use, hold: Hold) {
+        // A debt is in seconds of the cap, and bytes can get past their knobs in one long run.
+        for ((pacer, _), resource) in self.pacers.iter_mut().zip(KNOBS) {
+            let (old, new) = (self.caps.of(resource), caps.of(resource));
+            pacer.scale(if new > old { old / new } else { 1.0 });
+            if resource != Resource::Cache
+                && new < old
+                && new < self.wants.of(resource) / 2.0
+                && self.slice.share() == 1.0
+            {
+                self.slice = Slice::CAUTIOUS;
+            }
         }
-        cap
+        (self.caps, self.hold) = (caps, hold);
     }
 
-    /// The share of its unthrottled use that is allowed by the caps that it has lately run into.
+    /// The resource whose cap costs it the most, if any holds it back.
+    pub fn tightest(&self) -> Option<Resource> {
+        let binds =
+            |&it: &Resource| self.presses(it) || self.caps.of(it) < self.wants.of(it) * PRESSING;
+        let share = |it: &Resource| self.caps.of(*it) / self.unthrottled(*it);
+        KNOBS
+            .into_iter()
+            .filter(|it| binds(it) && share(it) < 1.0)
+            .min_by(|a, b| share(a).total_cmp(&share(b)))
+    }
+
+    /// The share of its unthrottled use that its caps allow.
     pub fn level(&self) -> f64 {
-        self.caps.values().filter(|cap| cap.binds()).map(Cap::level).fold(1.0, f64::min)
+        self.tightest().map_or(1.0, |it| self.caps.of(it) / self.unthrottled(it))
     }
 
-    /// The rate at which it may use `resource`, if that is limited.
-    pub fn allowed(&self, resource: Resource) -> Option<f64> {
-        self.caps.get(&resource)?.allowed()
-    }
-
-    /// The cores that it may use, if they are limited.
-    pub fn cpu_cap(&self) -> Option<f64> {
-        self.allowed(Resource::Cpu).or(self.allowed(Resource::Cache))
-    }
-
-    /// Whether it is a known culprit that has just got past its cap.
-    pub fn has_burst(&self) -> bool {
-        self.caps.values().any(|cap| cap.strikes > 0 && cap.is_in_debt())
+    /// What the kernel's knob for `resource` should be set to.
+    pub fn knob(&self, resource: Resource) -> Option<f64> {
+        Some(self.caps.of(resource).max(LEAST_RATE.of(resource))).filter(|rate| rate.is_finite())
     }
 
     /// Decides its limits until the next tick.
     pub fn limits(&mut self, floor_on: bool) -> Limits {
-        // Bytes can get past their knobs, so a job that is capped on them starts with short runs.
-        let on_bytes = || self.caps.values().filter(|cap| cap.is_on_bytes());
-        let leaky = on_bytes().any(|cap| cap.binds() || self.held);
-        if self.held && leaky {
-            self.slice = Slice::CAUTIOUS;
-        } else if !leaky {
-            self.slice = Slice::WHOLE;
-        }
         self.halver.set(floor_on);
         // A task that is stopping must run to shut down, so only the floor holds its job back.
         let stopping = self.tasks.values().any(|&stopping| stopping);
-        let stopped = self.held || self.level() == 0.0 || self.caps.values().any(Cap::is_in_debt);
-        let frozen = self.halver.share() == 0.0 || (stopped && !stopping);
-        self.running = if frozen { 0.0 } else { self.slice.share().min(self.halver.share()) };
+        let barred = self.level() == 0.0 || self.pacers.iter().any(|it| it.0.debt() > BURST);
+        let own = match self.hold {
+            _ if stopping => 1.0,
+            Hold::Nudged => NUDGE.min(self.slice.share()),
+            Hold::None if !barred => self.slice.share(),
+            _ => 0.0,
+        };
+        self.running = own.min(self.halver.share());
+        let (frozen, cpu) = (self.running == 0.0, self.knob(Resource::Cache));
         let least_disk = if stopping { STOPPING_DISK_RATE } else { 0.0 };
-        let cpu = self.cpu_cap();
         let backstop =
             self.halver.backstop().filter(|&low| !stopping && cpu.is_none_or(|cpu| low < cpu));
         Limits {
             backstop: backstop.map(Millicores::from_cores),
             frozen,
             run_for: (!frozen && self.running < 1.0).then(|| TICK.mul_f64(self.running)),
-            cores: cpu.map(|cores| (cores.ceil() as usize).max(1)),
+            cores: cpu.filter(|_| self.confined).map(|cores| cores.ceil() as usize),
             cpu_quota: cpu.map(Millicores::from_cores),
-            disk_rate: self.allowed(Resource::Disk).map(|rate| rate.max(least_disk) as u64),
-            network_rate: self.allowed(Resource::Network).map(|rate| rate as u64),
+            disk_rate: self.knob(Resource::Disk).map(|rate| rate.max(least_disk) as u64),
+            network_rate: self.knob(Resource::Network).map(|rate| rate as u64),
         }
     }
 
-    pub fn batch_use(&self, job: JobId) -> BatchUse {
+    /// The share of its unthrottled use that it is allowed just now.
+    pub fn allowed(&self) -> f64 {
         let floor = if self.halver.is_on() { floor::SHARE } else { 1.0 };
+        if self.hold == Hold::None { self.level().min(floor) } else { 0.0 }
+    }
+
+    pub fn batch_use(&self, job: JobId) -> BatchUse {
         BatchUse {
             job,
             cpu: Millicores::from_cores(self.used.cpu),
             waiting_cpu: self.waiting_cpu,
             disk_bytes: self.used.disk as u64,
             network_bytes: self.used.network as u64,
-            allowed: self.level().min(floor) as f32,
-            restraint: None,
+            allowed: self.allowed() as f32,
+            restraint: self.restraint,
             tasks: self.mean_tasks as f32,
         }
     }

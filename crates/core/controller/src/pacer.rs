@@ -24,6 +24,10 @@ impl Pacer {
         cost
     }
 
+    pub fn scale(&mut self, factor: f64) {
+        self.debt *= factor;
+    }
+
     pub fn debt(self) -> f64 {
         self.debt
     }

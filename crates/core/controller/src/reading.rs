@@ -30,8 +30,19 @@ pub struct Reading {
     pub services: BTreeMap<TaskId, ServiceReading>,
     /// Each best-effort job, over all its tasks.
     pub jobs: BTreeMap<JobId, Use>,
+    /// What the host did not use, if that is known.
+    pub unused: Option<Unused>,
     /// The CPU that best-effort jobs waited for. It need not be read at every tick.
     pub waiting_cpu: BTreeMap<JobId, Millicores>,
+}
+
+/// Cores that ran nothing of the host's.
+#[derive(Clone, Copy, Debug)]
+pub struct Unused {
+    /// For want of work.
+    pub idle: f64,
+    /// Because a hypervisor held them back.
+    pub stolen: f64,
 }
 
 /// One guaranteed task's part of a [`Reading`].
@@ -47,15 +58,6 @@ pub struct ServiceReading {
     pub used: Use,
     /// The queues around it.
     pub waits: Waits,
-    /// Its requests as they came and went.
-    pub port: PortReading,
-}
-
-/// What was seen at a task's port. The default is a port with no traffic.
-#[derive(Clone, Debug, Default)]
-pub struct PortReading {
-    /// Requests, from their arrival to their reply. They come a few ticks after their spans.
-    pub timed: Vec<Piece>,
 }
 
 /// Rates of use.

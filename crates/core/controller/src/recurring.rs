@@ -4,6 +4,7 @@
 //! minutes leaves most windows clean. So misses are pooled, and one past incident is told from a habit.
 
 use tailbound_model::{Quantile, Target};
+use tailbound_sketch::Tally;
 use tailbound_wire::Recurring;
 
 use crate::windows::{Window, Windows};
@@ -19,10 +20,6 @@ const SAME_EPISODE: usize = 1;
 /// The habit is over after this many times the usual gap between episodes, and this many windows.
 const CLEAN_GAPS: usize = 4;
 const CLEAN_WINDOWS: usize = 5;
-/// A quiet service's client judges this many requests at a time.
-const CLIENT_WINDOW: u64 = 1000;
-/// With this many times the allowed misses, such a window is an incident and no near miss.
-const INCIDENT: u64 = 5;
 /// How often a window's queues are sampled.
 const SAMPLES: u64 = 10;
 
@@ -52,31 +49,9 @@ pub(crate) fn worst(habits: impl IntoIterator<Item = Option<Recurring>>) -> Opti
     found.max_by(|a, b| a.sure.cmp(&b.sure).then(a.late_share.total_cmp(&b.late_share)))
 }
 
-/// In how many of a client's windows, over the latest `count` seconds, half the allowed misses or a
-/// few times that were used. A service with several of these will soon break one by chance.
-pub(crate) fn near_misses(windows: &Windows, target: Target, count: i64) -> usize {
-    let is_near = |pool: Count| {
-        let breaks = |missed| target.quantile.breaks_window(missed, pool.judged.max(CLIENT_WINDOW));
-        breaks(pool.missed * 2) && !breaks(pool.missed / INCIDENT)
-    };
-    let (mut pool, mut found) = (Count::default(), 0);
-    for window in (0..count).filter_map(|back| windows.get(back)) {
-        let Count { judged, missed } = requests(window, target);
-        pool = Count { judged: pool.judged + judged, missed: pool.missed + missed };
-        if pool.judged >= CLIENT_WINDOW {
-            found += usize::from(is_near(std::mem::take(&mut pool)));
-        }
-    }
-    found + usize::from(is_near(pool))
-}
-
 fn requests(window: &Window, target: Target) -> Count {
-    // Both are of the same requests.
-    let tallies = [&window.spans, &window.timed].into_iter().filter_map(|s| s.tally(target));
-    tallies.fold(Count::default(), |most, tally| Count {
-        judged: most.judged.max(tally.judged),
-        missed: most.missed.max(tally.missed),
-    })
+    let count = |tally: &Tally| Count { judged: tally.judged, missed: tally.missed };
+    window.spans.tally(target).map(count).unwrap_or_default()
 }
 
 /// The habit in what `count` gives for each of the latest `warm` windows, by how far back it is.

@@ -49,8 +49,6 @@ impl Grid {
 #[derive(Debug, Default)]
 pub(crate) struct Window {
     pub spans: Summary,
-    /// Most of the same requests, as they were timed at the port.
-    pub timed: Summary,
     queued_ticks: u8,
     /// The ticks at which a request had waited too long, or nearly.
     pub close_ticks: u8,
@@ -60,9 +58,7 @@ pub(crate) struct Window {
 
 impl Window {
     pub fn is_bad(&self) -> bool {
-        evidence::is_breach(&self.spans)
-            || evidence::is_late_at_port(&self.timed, &self.spans)
-            || self.queued_ticks >= QUEUED_TICKS
+        evidence::is_breach(&self.spans) || self.queued_ticks >= QUEUED_TICKS
     }
 }
 
@@ -86,6 +82,11 @@ impl Windows {
         mean.blend(used, seconds / covered.max(f64::MIN_POSITIVE));
     }
 
+    /// The requests of the latest judged window, and what the task used in it.
+    pub fn latest_use(&self) -> Option<(u64, Use)> {
+        Some((self.get(0)?.spans.count(), self.used.get(&self.closed)?.0))
+    }
+
     /// The latest judged window. If spans may be `on_their_way`, the latest that they have passed:
     /// too low a count would make each request look dear. No window is given twice.
     pub fn take_work(&mut self, on_their_way: bool) -> Option<Work> {
@@ -106,10 +107,6 @@ impl Windows {
             mean_span_us: mean_span.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX),
             sent_bytes: used.network as u64,
         })
-    }
-
-    pub fn add_timed(&mut self, window: i64, timed: &Summary) {
-        self.all.entry(window).or_default().timed.merge(timed);
     }
 
     /// Notes a tick at which a request had waited too long outside the handler.
@@ -152,16 +149,16 @@ impl Windows {
         (0..KEPT).filter(|&n| self.get(n).is_some_and(Window::is_bad)).fold(0, |m, n| m | 1 << n)
     }
 
-    /// One `part` of each of the latest `count` judged windows, merged.
-    pub fn pooled(&self, count: i64, part: fn(&Window) -> &Summary) -> Summary {
-        (0..count).filter_map(|back| self.get(back)).map(part).collect()
+    /// The requests of the latest `count` judged windows, merged.
+    pub fn pooled(&self, count: i64) -> Summary {
+        (0..count).filter_map(|back| self.get(back)).map(|window| &window.spans).collect()
     }
 
     /// Likewise, but starting from the latest window that had requests, at most `within` back.
-    pub fn last_served(&self, within: i64, count: i64, part: fn(&Window) -> &Summary) -> Summary {
+    pub fn last_served(&self, within: i64, count: i64) -> Summary {
         let served = |&back: &i64| self.get(back).is_some_and(|window| !window.spans.is_empty());
         let stretch = (0..within).find(served).into_iter().flat_map(|back| back..back + count);
-        stretch.filter_map(|back| self.get(back)).map(part).collect()
+        stretch.filter_map(|back| self.get(back)).map(|window| &window.spans).collect()
     }
 }
 

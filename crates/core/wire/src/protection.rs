@@ -60,6 +60,36 @@ pub struct Restraint {
     pub confidence: f32,
 }
 
+impl Restraint {
+    /// It as a clause about the job, where `victim` is that service's name.
+    pub fn describe(&self, victim: &str) -> String {
+        let amount = |rate: f32| match self.resource {
+            Resource::Cpu | Resource::Cache => format!("{rate:.2} cores"),
+            Resource::Disk => format!("{:.1} MB/s of disk", rate / 1e6),
+            Resource::Network => format!("{:.1} Mbit/s of network", rate * 8.0 / 1e6),
+        };
+        let who = match self.ground {
+            Ground::OwnUse => "it",
+            Ground::TotalUse => "all best-effort work together",
+            Ground::Experiment => {
+                return format!("frozen for a moment, to see whether {victim} recovers");
+            }
+            Ground::SharedLock => {
+                return format!(
+                    "kept frozen and not paced, since it may hold a lock that {victim} needs"
+                );
+            }
+        };
+        let cut = if self.allowed > 0.0 {
+            format!("held to {}", amount(self.allowed))
+        } else {
+            "frozen".into()
+        };
+        let (percent, harmful) = (self.confidence * 100.0, amount(self.harmful_rate));
+        format!("{cut}: {who} is {percent:.0}% likely to harm {victim} at about {harmful}")
+    }
+}
+
 /// The kinds of [`Restraint`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ground {

@@ -71,6 +71,9 @@ const FAMILIES: &[(&str, Family)] = &[
     ("overload", |d| d.host(Draw::bursty, |d, _| Harm::Slows(d.between(1.0, 2.0)))),
     ("saturation", Draw::saturation),
     ("saturation-stream", |d| d.saturation().streamed(d.between(5.0, 30.0))),
+    ("short-jobs", |d| d.host(Draw::busy, |_, _| Harm::None).streamed(d.between(1.0, 5.0))),
+    ("short-jobs-quiet", |d| d.host(Draw::quiet, |_, _| Harm::None).streamed(d.between(2.0, 10.0))),
+    ("short-writers", |d| d.writer(|_, _| Harm::None).streamed(d.between(2.0, 10.0))),
 ];
 
 /// The variants in `range` of every family. Each `seed` gives other draws.

@@ -128,6 +128,7 @@ fn step(
     for (index, server) in servers.iter_mut().enumerate() {
         let mut harm = Interference { slowdown: crowding, stall };
         jobs.values().for_each(|job| job.harm(index, server.target, &mut harm));
+        server.stolen += stall;
         server.step(time, harm);
     }
 }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt, ops::Range};
 
 use rayon::prelude::*;
+use tailbound_controller::Policy;
 
 use crate::{
     cases::{self, Case, TUNING_VARIANTS, VARIANTS},
@@ -11,6 +12,11 @@ use crate::{
     rivals,
     service::Service,
 };
+
+/// The rivals' rows for seed 0.
+pub const RIVALS: &str = include_str!("../rivals.txt");
+/// Those of the search that release 0.1.0 had.
+pub const EARLIER: &str = include_str!("../release-0.1.0.txt");
 
 /// Where static priority holds, the controller should finish this share of its work.
 const LEAST_OF_STATIC: f64 = 0.95;
@@ -24,6 +30,9 @@ pub struct Choice {
     /// Only the cases whose names begin with this.
     #[arg(long, default_value = "")]
     pub only: String,
+    /// Leave out those whose names contain this.
+    #[arg(long)]
+    pub except: Vec<String>,
     /// Another seed draws other cases of the same families.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -35,6 +44,7 @@ impl Choice {
             if self.kept_back { TUNING_VARIANTS..VARIANTS } else { 0..TUNING_VARIANTS };
         let mut all = cases::all(variants, self.seed);
         all.retain(|case| case.name.starts_with(&self.only));
+        all.retain(|case| !self.except.iter().any(|it| case.name.contains(it)));
         let with_targets = |case: Case| Case {
             targets: case.services.iter().map(Service::target).collect(),
             ..case
@@ -79,14 +89,25 @@ fn bounds(case: &Case) -> (Outcome, Outcome) {
     (rivals::all_at(case, 0.0), rivals::all_at(case, 1.0))
 }
 
-/// For each case: whether the controller holds it, its extra bad windows in percent, and its harvest.
-/// With `trace`, every tick is printed too.
-pub fn rows(choice: &Choice, trace: bool) -> String {
-    let row = |case: Case| {
-        let outcome = host::run(&case, &mut Controlled::new(&case, trace));
-        format!("{:18} {}\n", case.name, Score::new(&outcome, &bounds(&case)))
+/// For each case: whether the controller holds it, its extra bad windows in percent, its harvest, the
+/// harmless jobs that it reported, and its evictions. With `trace`, every tick is printed too.
+pub fn rows(choice: &Choice, policies: &[Policy], trace: bool) -> Vec<String> {
+    let row = |case: Case| -> Vec<String> {
+        let bounds = bounds(&case);
+        let under = |&policy: &Policy| {
+            let mut controlled = Controlled::new(&case, policy, trace);
+            let score = Score::new(&host::run(&case, &mut controlled), &bounds);
+            format!(
+                "{:20} {score} {} {}\n",
+                case.name,
+                controlled.blamed.len(),
+                controlled.evictions
+            )
+        };
+        policies.par_iter().map(under).collect()
     };
-    choice.cases().map(row).collect()
+    let rows: Vec<_> = choice.cases().map(row).collect();
+    (0..policies.len()).map(|policy| rows.iter().map(|row| &*row[policy]).collect()).collect()
 }
 
 /// The same for static priority with the floor, and then the harvest of the best fixed caps.

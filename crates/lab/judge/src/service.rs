@@ -65,8 +65,6 @@ pub(crate) struct Interference {
 pub(crate) struct Answer {
     pub end: f64,
     pub latency: f64,
-    /// The part of that inside the handler.
-    pub span: f64,
 }
 
 pub(crate) struct Server<'a> {
@@ -78,6 +76,8 @@ pub(crate) struct Server<'a> {
     pub answers: Vec<Answer>,
     /// Seconds of work and the requests since the host last looked.
     pub used: (f64, f64),
+    /// The seconds since then for which a hypervisor stopped it.
+    pub stolen: f64,
     /// When each waiting request arrived, and its work.
     queue: VecDeque<(f64, f64)>,
     free_at: Vec<f64>,
@@ -102,6 +102,7 @@ impl<'a> Server<'a> {
             seconds: Vec::new(),
             answers: Vec::new(),
             used: (0.0, 0.0),
+            stolen: 0.0,
             queue: VecDeque::new(),
             free_at: vec![0.0; spec.workers],
             stalled_until: 0.0,
@@ -118,6 +119,8 @@ impl<'a> Server<'a> {
         self.drift += normal(&mut self.random) * (2.0 * change).sqrt() - self.drift * change;
         let pause = spec.pauses.filter(|(gap, _)| self.random.random_bool(STEP / gap));
         let pause = pause.map_or(0.0, |(_, length)| self.target + length);
+        // Some services pause because other tenants take their machine.
+        self.stolen += if (spec.rate as u64).is_multiple_of(4) { pause } else { 0.0 };
         self.stalled_until = self.stalled_until.max(time + harm.stall.max(pause));
         let quiet = spec.bursts.filter(|(peak, _)| !peak.is_on(time));
         let rate = spec.rate * quiet.map_or(1.0, |(_, low)| low);
@@ -141,26 +144,24 @@ impl<'a> Server<'a> {
             let start =
                 arrival.max(self.stalled_until).max(worker.as_deref().map_or(0.0, |at| *at));
             if start - arrival > TIMEOUT && end - arrival > TIMEOUT {
-                self.answer(arrival, arrival + TIMEOUT, TIMEOUT);
+                self.answer(arrival, arrival + TIMEOUT);
             } else if start < end {
                 worker.into_iter().for_each(|free_at| *free_at = start + work);
                 self.used = (self.used.0 + work, self.used.1 + 1.0);
-                // A stall comes inside a handler, and a wait for a worker before it.
-                let stalled = (self.stalled_until - arrival).max(0.0);
-                self.answer(arrival, start + work + delay, stalled + work + delay);
+                self.answer(arrival, start + work + delay);
             } else {
                 break;
             }
         }
     }
 
-    fn answer(&mut self, arrival: f64, end: f64, span: f64) {
+    fn answer(&mut self, arrival: f64, end: f64) {
         self.queue.pop_front();
         let (second, latency) = (arrival as usize, end - arrival);
         self.seconds.resize(self.seconds.len().max(second + 1), (0, 0));
         self.seconds[second].0 += 1;
         self.seconds[second].1 += u64::from(latency > self.target);
-        self.answers.push(Answer { end, latency, span });
+        self.answers.push(Answer { end, latency });
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tailbound_controller::{Controller, Guaranteed, Limits, TICK};
+use tailbound_controller::{Controller, Guaranteed, Limits, TICK, Unused};
 use tailbound_hierarchy::{FloorOrder, Uplink};
 use tailbound_isolation::{Isolation, Tap};
 use tailbound_model::{HostName, Incarnation, JobId, Mono, TaskId};
@@ -56,6 +56,8 @@ pub(crate) struct Control {
     evict: tokio::sync::mpsc::Sender<Eviction>,
     published: Arc<Mutex<Published>>,
     last_tick: Mono,
+    /// The idle and the stolen time at that tick.
+    unused: Option<[Duration; 2]>,
 }
 
 impl Control {
@@ -90,6 +92,7 @@ impl Control {
             evict,
             published,
             last_tick: now,
+            unused: None,
             isolation,
             uplink,
         })
@@ -230,6 +233,7 @@ impl Control {
         });
         self.reporter.mark_unmeasured(&mut reading);
         reading.window_start = fleet.start_of(fleet.second(now));
+        reading.unused = self.unused_cores(elapsed);
         let decision = self.controller.tick(now, reading);
         self.actuate(&decision.limits);
 
@@ -269,6 +273,17 @@ impl Control {
             busy,
             ..self.reporter.totals
         };
+    }
+
+    /// It is read only while there is best-effort work to hold back.
+    fn unused_cores(&mut self, elapsed: Duration) -> Option<Unused> {
+        let times = (!self.knobs.is_empty()).then(|| self.isolation.idle_and_stolen_time().ok());
+        let (before, after) =
+            std::mem::replace(&mut self.unused, times.flatten()).zip(self.unused)?;
+        let cores = |it: usize| {
+            after[it].saturating_sub(before[it]).div_duration_f64(elapsed.max(TICK / 2))
+        };
+        Some(Unused { idle: cores(0), stolen: cores(1) })
     }
 
     fn actuate(&mut self, limits: &BTreeMap<JobId, Limits>) {

@@ -201,14 +201,21 @@ impl Isolation {
 
     /// The time that the host's CPUs have spent idle since boot, summed over them.
     pub fn idle_time(&self) -> Result<Duration> {
+        Ok(self.idle_and_stolen_time()?[0])
+    }
+
+    /// That, and the time for which a hypervisor has kept them from running.
+    pub fn idle_and_stolen_time(&self) -> Result<[Duration; 2]> {
         let stat = read("/proc/stat")?;
-        let idle_ticks = |line: &str| {
+        let ticks = |line: &str| {
             let mut fields = line.split(' ');
             let cpu: usize = fields.next()?.strip_prefix("cpu")?.parse().ok()?;
-            let idle_and_iowait = fields.skip(3).take(2).filter_map(|n| n.parse::<u64>().ok());
-            self.cpus.iter().any(|own| own == cpu).then(|| idle_and_iowait.sum::<u64>())
+            let mut numbers = fields.map(|n| n.parse::<u64>().ok());
+            let (idle, iowait, stolen) = (numbers.nth(3)??, numbers.next()??, numbers.nth(2)??);
+            self.cpus.iter().any(|own| own == cpu).then_some([idle + iowait, stolen])
         };
-        Ok(crate::process::from_ticks(stat.lines().filter_map(idle_ticks).sum()))
+        let sum = stat.lines().filter_map(ticks).fold([0, 0], |a, b| [a[0] + b[0], a[1] + b[1]]);
+        Ok(sum.map(crate::process::from_ticks))
     }
 
     /// Lends best-effort work normal priority, or takes it back.

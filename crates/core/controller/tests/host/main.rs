@@ -1,8 +1,6 @@
 //! The controller's behaviour on a modelled host.
 
-mod churn;
 mod floor;
 mod measuring;
 mod search;
-mod slack;
 mod world;

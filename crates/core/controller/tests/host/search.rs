@@ -1,11 +1,12 @@
 //! Finding culprits, sparing the innocent, and settling.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use tailbound_controller::Use;
-use tailbound_model::{Resource, TaskId};
+use tailbound_controller::{Guaranteed, Use};
+use tailbound_model::{JobId, Resource, TaskId};
+use tailbound_wire::{Ground, Prior};
 
-use crate::world::{CPU, DISK, NETWORK, SERVICE, World};
+use crate::world::{CPU, DISK, NETWORK, SERVICE, TARGET, World};
 
 #[test]
 fn the_culprit_is_capped_and_named_and_the_cap_settles() {
@@ -170,11 +171,11 @@ fn a_disk_cap_that_leaves_too_little_slack_is_tightened_without_an_alarm() {
     world.service_use.disk = 4e6;
     let writer = world.add(DISK, 8.0);
     world.run(30.0);
-    let (before, speed) = (world.limits[&writer].disk_rate.unwrap(), world.run(1.0)[&writer]);
+    let speed = world.run(5.0)[&writer];
     // This puts the tail at 86% of its target.
     world.job(writer).harm = 1.6 / speed;
     assert_eq!(world.bad_windows_in(10.0), 0);
-    assert_eq!(world.limits[&writer].disk_rate, Some(before / 2));
+    assert!(world.run(5.0)[&writer] < 0.9 * speed);
 }
 
 #[test]
@@ -190,15 +191,6 @@ fn a_sender_that_fills_an_unshaped_link_is_frozen_and_not_paced() {
     assert!(speeds[&hog] > 0.99 && speeds[&sender] == 0.0, "{speeds:?}");
     let harm = world.harms().pop().unwrap();
     assert_eq!((harm.culprit, harm.resource, harm.kept), (sender, Resource::Network, 0.0));
-}
-
-#[test]
-fn a_writer_that_takes_a_quiet_service_to_the_edge_is_capped() {
-    let mut world = World::new(1, 75.0);
-    world.service_use.disk = 3e5;
-    let writer = world.add(DISK, 1.9);
-    world.run(60.0);
-    assert!(world.run(10.0)[&writer] < 0.6);
 }
 
 #[test]
@@ -278,24 +270,6 @@ fn innocent_writers_keep_their_speed_beside_a_service_that_is_near_its_target_by
 }
 
 #[test]
-fn a_job_on_trial_is_not_blamed_for_one_that_arrives_meanwhile() {
-    for (seed, rate) in [(1, 50.0), (2, 400.0), (3, 2000.0)] {
-        let mut world = World::new(seed, rate);
-        let (innocent, first) = (world.add(CPU, 0.0), world.add(CPU, 20.0));
-        while world.limits[&innocent].cpu_quota.is_none() {
-            world.run(0.1);
-        }
-        let second = world.add(CPU, 20.0);
-        world.run(0.4);
-        assert!(world.limits[&second].frozen, "at {rate} a second");
-        world.run(60.0);
-        assert!(world.run(10.0)[&innocent] > 0.99, "at {rate} a second");
-        let culprits: BTreeSet<_> = world.harms().iter().map(|harm| harm.culprit).collect();
-        assert_eq!(culprits, [first, second].into(), "at {rate} a second");
-    }
-}
-
-#[test]
 fn one_unlucky_verdict_is_undone_although_a_real_culprit_is_serving_its_time() {
     let mut world = World::new(1, 1000.0);
     let guilty = world.add(CPU, 20.0);
@@ -321,7 +295,7 @@ fn a_freeze_for_a_hiccup_is_told_of_once_in_a_while() {
         world.delay = Duration::ZERO;
     }
     let told: Vec<_> = world.notices.iter().map(|notice| &notice.evidence).collect();
-    assert!(told.len() == 1 && told[0].contains("was frozen for 0."), "{told:?}");
+    assert!(told.len() == 1 && told[0].contains("was frozen until it recovered"), "{told:?}");
     assert!(told[0].contains("requests missed it"), "{told:?}");
 }
 
@@ -341,15 +315,47 @@ fn a_culprit_that_starts_at_a_rate_that_was_harmless_for_another_is_capped_and_n
 }
 
 #[test]
-fn a_writer_that_still_breaks_windows_at_a_trickle_is_frozen() {
-    let mut world = World::new(1, 150.0);
-    world.service_use.disk = 6e5;
-    world.run(3.0);
-    let writer = world.add(DISK, 40.0);
-    assert!(world.run(30.0)[&writer] > 0.0 && !world.limits[&writer].frozen);
-    // Too few misses for an alarm.
-    world.late_share = 0.005;
-    world.run(30.0);
-    assert!(world.limits[&writer].frozen);
-    assert_eq!(world.harms().pop().unwrap().kept, 0.0);
+fn one_large_read_by_a_service_slows_no_later_writer() {
+    let mut world = World::new(1, 100.0);
+    world.service_use.disk = 2e7;
+    world.run(0.1);
+    world.service_use.disk = 0.0;
+    world.run(10.0);
+    let writer = world.add(DISK, 0.0);
+    assert!(world.run(10.0)[&writer] > 0.99);
+    world.finish(writer);
+}
+
+#[test]
+fn a_job_that_other_hosts_have_shown_to_do_harm_starts_capped_and_breaks_no_window() {
+    let mut world = World::new(1, 200.0);
+    let prior =
+        Prior { victim: SERVICE.1, resource: Resource::Cache, safe_rate: 0.1, confidence: 0.9 };
+    world.controller.add_prior(world.now, JobId(1001), prior);
+    let job = world.add(CPU, 20.0);
+    assert!(world.limits[&job].frozen);
+    assert_eq!(world.bad_windows_in(30.0), 0);
+    let restraint = world.controller.batch()[0].restraint.unwrap();
+    assert_eq!((restraint.ground, restraint.victim), (Ground::OwnUse, SERVICE.1));
+    // The service is exactly at its target when the job has 0.2 cores.
+    assert!(
+        restraint.confidence > 0.8 && (0.1..0.4).contains(&restraint.harmful_rate),
+        "{restraint:?}"
+    );
+}
+
+#[test]
+fn caps_fall_for_whichever_replica_suffers() {
+    let mut world = World::new(1, 1000.0);
+    let (name, targets) = ("shop".parse().unwrap(), vec![TARGET]);
+    let spec =
+        Guaranteed { job: SERVICE.1, name, targets, started: world.now, warmup: Duration::ZERO };
+    // This one has the lower id, and gets no requests.
+    world.controller.add_guaranteed(TaskId(1), spec);
+    let job = world.add(CPU, 3.0);
+    world.run(60.0);
+    let before = world.run(20.0)[&job];
+    world.job(job).harm = 6.0;
+    assert!(world.bad_windows_in(60.0) <= 3);
+    assert!(world.run(20.0)[&job] < 0.7 * before);
 }

@@ -1,14 +1,10 @@
 //! A model of one host, for driving the controller through hours in a moment.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_controller::{
-    Clocks, Controller, Guaranteed, Intake, Limits, Piece, PortReading, Reading, ServiceReading,
-    TICK, Use, Waits,
+    Clocks, Controller, Guaranteed, Intake, Limits, Reading, ServiceReading, TICK, Use, Waits,
 };
 use tailbound_model::{JobId, Mono, Quantile, Target, TaskId};
 use tailbound_wire::{Harm, Notice, NoticeKind, Tail};
@@ -49,10 +45,6 @@ pub struct World {
     pub delay: Duration,
     /// The share of its requests that take twice the target, whatever the neighbours do.
     pub late_share: f64,
-    /// If its requests are timed at the port, the share that wait for twice the target before their spans.
-    pub queued_share: Option<f64>,
-    /// Whether its requests take turns at one worker, and so wait where only the port sees it.
-    pub one_worker: bool,
     pub service_use: Use,
     pub waits: Waits,
     /// Its spans are exported once in this many ticks.
@@ -60,11 +52,6 @@ pub struct World {
     /// The requests and late requests of each second, as a client sees them.
     pub windows: BTreeMap<u64, (u64, u64)>,
     unexported: Vec<(Duration, Duration, bool)>,
-    /// This tick's requests, as the port sees them.
-    exchanges: Vec<(Duration, Duration, bool)>,
-    /// Those of the latest ticks, which are still being paired with their spans.
-    unpaired: VecDeque<Vec<(Duration, Duration, bool)>>,
-    worker_free_at: Duration,
     ticks: u64,
     random: SmallRng,
 }
@@ -82,16 +69,11 @@ impl World {
             median: 1.0,
             delay: Duration::ZERO,
             late_share: 0.0,
-            queued_share: None,
-            one_worker: false,
             service_use: Use { cpu: 1.0, ..Use::default() },
             waits: Waits::default(),
             export_every: 1,
             windows: BTreeMap::new(),
             unexported: Vec::new(),
-            exchanges: Vec::new(),
-            unpaired: vec![Vec::new(); 3].into(),
-            worker_free_at: Duration::ZERO,
             ticks: 0,
             random: SmallRng::seed_from_u64(seed),
         };
@@ -170,32 +152,13 @@ impl World {
         }
         self.serve(slowdown);
         self.now = self.now + TICK;
-        let port = PortReading { timed: self.time_at_port() };
-        let service = ServiceReading {
-            pieces: intake.take(),
-            used: self.service_use,
-            waits: self.waits,
-            port,
-            ..ServiceReading::default()
-        };
+        let (pieces, used, waits) = (intake.take(), self.service_use, self.waits);
+        let service = ServiceReading { pieces, used, waits, sampled: true, unmeasured: false };
         reading.services.insert(SERVICE.0, service);
         let decision = self.controller.tick(self.now, reading);
         self.limits = decision.limits;
         self.notices.extend(decision.notices);
         self.evicted.extend(decision.evictions.into_iter().map(|(task, _)| task));
-    }
-
-    /// The requests that have just been paired, if they are timed at the port.
-    fn time_at_port(&mut self) -> Vec<Piece> {
-        self.unpaired.push_back(std::mem::take(&mut self.exchanges));
-        let exchanges = self.unpaired.pop_front().unwrap();
-        let Some(share) = self.queued_share else { return Vec::new() };
-        let (mut intake, wall) = (Intake::new(vec![TARGET]), Duration::from_nanos(self.now.0));
-        let timed = exchanges.into_iter().map(|(end, latency, failed)| {
-            (end, latency + TARGET.latency * 2 * self.random.random_bool(share).into(), failed)
-        });
-        intake.record(Clocks { now: self.now, wall, fleet: wall }, timed);
-        intake.take()
     }
 
     /// One tick's requests. Their latency is half fixed and half exponential, so p99 is 3.3 medians.
@@ -208,19 +171,9 @@ impl World {
             let late = self.late_share > 0.0 && self.random.random_bool(self.late_share);
             let latency = if late { TARGET.latency * 2 } else { latency };
             let end = Duration::from_nanos(self.now.0) + TICK.mul_f64(self.random.random());
-            self.exchanges.push((end, latency, false));
-        }
-        self.unexported.extend(&self.exchanges);
-        if self.one_worker {
-            self.exchanges.sort();
-            for (at, latency, _) in &mut self.exchanges {
-                self.worker_free_at = self.worker_free_at.max(*at) + *latency;
-                *latency = self.worker_free_at - *at;
-            }
-        }
-        for (end, latency, _) in &self.exchanges {
+            self.unexported.push((end, latency, false));
             let (all, late) = self.windows.entry(end.as_secs()).or_default();
-            (*all, *late) = (*all + 1, *late + u64::from(*latency > TARGET.latency));
+            (*all, *late) = (*all + 1, *late + u64::from(latency > TARGET.latency));
         }
     }
 }

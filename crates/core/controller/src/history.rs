@@ -1,0 +1,42 @@
+//! The last few seconds of some use, tick by tick, to lay beside the requests of that time.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailbound_model::Mono;
+
+use crate::{TICK, Use};
+
+/// It covers a quiet service's sample, whose spans come a few seconds late.
+const KEPT: Duration = Duration::from_secs(8);
+
+const SURGE: f64 = 1.3;
+
+/// By the end of each tick, oldest first.
+#[derive(Debug, Default)]
+pub(crate) struct History(VecDeque<(Mono, Use)>);
+
+impl History {
+    pub fn add(&mut self, now: Mono, used: Use) {
+        while self.0.pop_front_if(|(at, _)| now.since(*at) > KEPT).is_some() {}
+        self.0.push_back((now, used));
+    }
+
+    /// The ticks that overlap this time.
+    fn between(&self, from: Mono, to: Mono) -> impl ExactSizeIterator<Item = Use> {
+        let ended = |by: Mono| self.0.partition_point(|(at, _)| *at <= by);
+        self.0.range(ended(from)..ended(to.max(from) + TICK)).map(|(_, used)| *used)
+    }
+
+    pub fn mean(&self, from: Mono, to: Mono) -> Use {
+        let ticks = self.between(from, to);
+        let count = ticks.len() as f64;
+        ticks.fold(Use::default(), |sum, used| sum.zip(used, |sum, used| sum + used / count))
+    }
+
+    /// The mean, or the use at the end if that is far higher. Noise alone must not raise it, or use
+    /// would seem to go with whatever this is asked about.
+    pub fn surge(&self, from: Mono, to: Mono) -> Use {
+        let end = self.mean(to - TICK, to);
+        self.mean(from, to).zip(end, |mean, end| if end > SURGE * mean { end } else { mean })
+    }
+}
