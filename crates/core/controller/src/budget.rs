@@ -1,8 +1,8 @@
 //! One task's error budget, as the planner is told of it.
 
-use tailbound_wire::{BudgetState, ErrorBudget, Recurring};
+use tailbound_wire::{BudgetState, ErrorBudget};
 
-use crate::{evidence, windows::Windows};
+use crate::{evidence, recurring::Recurring, windows::Windows};
 
 /// So many bad windows among so many of the latest are a breach, and a risk of one.
 const BREACHED: (u32, u32) = (5, 8);

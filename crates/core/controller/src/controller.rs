@@ -114,7 +114,14 @@ impl Controller {
         let floor_on = self.floor.is_on(self.last_tick);
         if first {
             let Self { services, jobs, notices, .. } = self;
-            self.search.set_caps(&mut Host { now, floor_on, services, jobs, notices });
+            self.search.set_caps(&mut Host {
+                now,
+                floor_on,
+                excused: false,
+                services,
+                jobs,
+                notices,
+            });
         }
         // It waits for the next tick to set its other limits, by when it might have done harm, or
         // be done. The floor has no exceptions.
@@ -142,17 +149,20 @@ impl Controller {
     /// Forgets a task of any class.
     pub fn remove(&mut self, now: Mono, task: TaskId) {
         self.departed.extend(self.services.remove(&task).map(|service| (task, (now, service))));
-        let job = self.jobs.values_mut().find(|job| job.tasks.contains_key(&task));
-        let Some(job) = job else { return };
+        let job = self.jobs.iter_mut().find(|(_, job)| job.tasks.contains_key(&task));
+        let Some((&id, job)) = job else { return };
         job.tasks.remove(&task);
         job.halver.shrink(job.tasks.len() as f64 / (job.tasks.len() + 1) as f64);
+        if job.is_present() {
+            return;
+        }
         // Its harm says nothing about the host any more.
-        if let Some((victim, at)) = job.harmed.filter(|_| !job.is_present()) {
+        if let Some((victim, at)) = job.harmed {
             let victims = self.services.values_mut().filter(|service| service.spec.job == victim);
             victims.for_each(|service| service.spikes.forget(at));
         }
-        self.search.retire(now, &self.jobs);
-        self.jobs.retain(|_, job| job.is_present());
+        self.search.retire(now, id, job);
+        self.jobs.remove(&id);
     }
 
     /// Applies the floor because the service `job`, merged over all its hosts, had two bad windows.
@@ -194,7 +204,7 @@ impl Controller {
         let measured = self.judge(now);
         let floor_on = self.floor.is_on(now);
         let Self { services, jobs, notices, .. } = self;
-        let host = &mut Host { now, floor_on, services, jobs, notices };
+        let host = &mut Host { now, floor_on, excused: false, services, jobs, notices };
         let evictions =
             self.search.step(host, reading.unused.filter(|_| !paused).map(|it| it.idle));
         if !floor_on && std::mem::take(&mut self.floor_announced) {
@@ -212,7 +222,7 @@ impl Controller {
         let mut breach = None;
         let departed = self.departed.values_mut().map(|(_, service)| service);
         for service in self.services.values_mut().chain(departed) {
-            if service.windows.judge(closed) {
+            if service.windows.judge(closed) && service.spec.promised {
                 let requests = service.windows.pooled(2);
                 let text = format!("over two windows in a row, {}", service.describe(&requests));
                 breach = Some((service.spec.job, text));
@@ -227,7 +237,10 @@ impl Controller {
         if !is_new || self.grid.start(closed) < self.watching_since {
             return None;
         }
-        self.floor.close_window(now, self.services.values().any(|s| s.windows.bad() & 1 == 1));
+        self.floor.close_window(
+            now,
+            self.services.values().any(|s| s.spec.promised && s.windows.bad() & 1 == 1),
+        );
         self.measured = Some(self.grid.start(closed + 1));
         self.measured
     }
@@ -280,7 +293,8 @@ impl Controller {
 
     /// The grounds for letting guaranteed work start, as of the last tick.
     pub fn health(&self) -> Health {
-        let mut warm = self.services.values().filter(|service| !service.is_warming(self.last_tick));
+        let mut warm =
+            self.services.values().filter(|it| it.spec.promised && !it.is_warming(self.last_tick));
         let breach = warm.find_map(|service| {
             let (name, windows) = (&service.spec.name, service.windows.bad().trailing_ones());
             let unreported = (2..=UNREPORTED_WINDOWS).contains(&windows);

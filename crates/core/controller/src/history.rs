@@ -33,10 +33,11 @@ impl History {
         ticks.fold(Use::default(), |sum, used| sum.zip(used, |sum, used| sum + used / count))
     }
 
-    /// The mean, or the use at the end if that is far higher. Noise alone must not raise it, or use
-    /// would seem to go with whatever this is asked about.
-    pub fn surge(&self, from: Mono, to: Mono) -> Use {
-        let end = self.mean(to - TICK, to);
+    /// The mean, or the use at the end or the disk's just before, if that is far higher. Noise alone
+    /// must not raise it, or use would seem to go with whatever this is asked about.
+    pub fn surge(&self, from: Mono, to: Mono, disk_lag: Duration) -> Use {
+        let mut end = self.mean(to - TICK, to);
+        end.disk = end.disk.max(self.mean(from - disk_lag, from).disk);
         self.mean(from, to).zip(end, |mean, end| if end > SURGE * mean { end } else { mean })
     }
 }

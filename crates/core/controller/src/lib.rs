@@ -23,6 +23,7 @@ mod notices;
 mod pacer;
 mod reading;
 mod recurring;
+mod sample;
 mod service;
 mod spikes;
 mod windows;

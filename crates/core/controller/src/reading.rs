@@ -19,6 +19,8 @@ pub struct Guaranteed {
     pub started: Mono,
     /// Windows this soon after the start throttle, but teach nothing.
     pub warmup: Duration,
+    /// Whether its targets are a promise. If they are only derived from one, they never bring the floor.
+    pub promised: bool,
 }
 
 /// Everything measured since the last tick.

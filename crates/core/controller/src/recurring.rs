@@ -5,7 +5,6 @@
 
 use tailbound_model::{Quantile, Target};
 use tailbound_sketch::Tally;
-use tailbound_wire::Recurring;
 
 use crate::windows::{Window, Windows};
 
@@ -22,6 +21,16 @@ const CLEAN_GAPS: usize = 4;
 const CLEAN_WINDOWS: usize = 5;
 /// How often a window's queues are sampled.
 const SAMPLES: u64 = 10;
+
+/// A task's misses, pooled over enough windows to judge even a quiet service by.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Recurring {
+    /// The share of its requests that missed a target, or of the time that they queued too long.
+    pub late_share: f32,
+    pub seconds: u8,
+    /// Whether that is over the target beyond chance.
+    pub sure: bool,
+}
 
 /// One window's requests, or samples of its queues.
 #[derive(Clone, Copy, Default)]
@@ -97,6 +106,5 @@ fn judge(counts: &[Count], quantile: Quantile) -> Option<Recurring> {
         late_share: missed as f32 / judged as f32,
         seconds: counts.len() as u8,
         sure: missed >= quantile.convincing(judged) && others > allowed && latest < CLEAN_WINDOWS,
-        stalled: false,
     })
 }

@@ -4,10 +4,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use tailbound_model::{Millicores, Mono, Quantile, Resource, TaskId, WINDOW};
 use tailbound_sketch::Summary;
-use tailbound_wire::{Recurring, Resident, Tail, Work};
+use tailbound_wire::{Resident, Tail, Work};
 
 use crate::{
-    CLOSE_WAIT, GRACE, Guaranteed, Piece, ServiceReading, Use, Waits, budget, evidence, recurring,
+    CLOSE_WAIT, GRACE, Guaranteed, Piece, ServiceReading, Use, Waits, budget, evidence,
+    recurring::{self, Recurring},
     spikes::Spikes,
     windows::{Grid, Windows},
 };
@@ -207,6 +208,9 @@ impl Service {
             evidence::missed(requests),
             requests.count()
         );
+        if requests.errors() > 0 {
+            text += &format!(", and {} failed", requests.errors());
+        }
         for (wait, place) in [
             (waits.socket, "in its sockets"),
             (waits.run_queue, "for a CPU"),
@@ -237,10 +241,11 @@ impl Service {
             cpu: Millicores::from_cores(self.used.cpu),
             requests: self.windows.get(0).map_or(0, |window| window.spans.count() as u32),
             work: self.work,
-            bad_windows: self.windows.bad(),
+
+            bad_windows: 0,
+            recurring: None,
             budget: budget::judge(&self.windows, self.warm(now), self.recurring),
             tail,
-            recurring: self.recurring,
             doubt: None,
             waits_for_disk: self.waits_for(Resource::Disk),
         }

@@ -8,7 +8,7 @@ use tailbound_wire::Work;
 
 use crate::{Use, evidence};
 
-/// As many as a digest's bit mask holds.
+/// As many as a bit mask holds.
 const KEPT: i64 = 64;
 
 /// Late spans still trigger the floor for windows this far back. It covers an SDK that exports

@@ -52,8 +52,10 @@ impl<'a> Controlled<'a> {
             intakes.push(Intake::new(targets.clone()));
             let name = format!("service-{id}").parse().expect("a valid name");
             let (job, started, warmup) = (JobId(id), mono(0.0), Duration::ZERO);
-            controller
-                .add_guaranteed(TaskId(id), Guaranteed { job, name, targets, started, warmup });
+            controller.add_guaranteed(
+                TaskId(id),
+                Guaranteed { job, name, targets, started, warmup, promised: true },
+            );
         }
         let random = SmallRng::seed_from_u64(case.seed);
         Self { controller, intakes, case, blamed: BTreeSet::new(), evictions: 0, random, trace }

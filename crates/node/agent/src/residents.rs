@@ -384,6 +384,7 @@ impl Resident {
             secrets: assignment.secrets.clone(),
             started,
             job_is_new,
+            priors: assignment.priors.to_vec(),
         })
     }
 }

@@ -197,9 +197,11 @@ impl Control {
                 targets,
                 started: *started,
                 warmup: template.warmup,
+                promised: true,
             };
             self.controller.add_guaranteed(key.task, spec);
         } else if !key.committed {
+            watched.priors.iter().for_each(|&prior| self.controller.add_prior(now, key.job, prior));
             let limits = self.controller.add_best_effort(now, key.task, key.job);
             if let Some(speed) = self.earlier_speeds.remove(&key.job) {
                 self.controller.recall(key.job, speed);

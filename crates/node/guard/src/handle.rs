@@ -71,6 +71,8 @@ pub struct Watched {
     pub started: Mono,
     /// Whether its job's group was made for this start, and so has no limits left over.
     pub job_is_new: bool,
+    /// What is known of its harm to the services here.
+    pub priors: Vec<tailbound_wire::Prior>,
 }
 
 /// A best-effort task that should leave the host.

@@ -6,7 +6,7 @@ use tailbound_model::{JobId, Resource};
 
 use super::{
     Host, Policy,
-    model::{Cause, Ladder, STEPS},
+    model::{self, Cause, Ladder, STEPS},
     victim::Victim,
 };
 
@@ -34,7 +34,7 @@ struct Dial {
 const FREE: Option<usize> = Some(STEPS - 1);
 
 fn risk(victim: &Victim, cause: Cause, step: Option<usize>) -> f32 {
-    victim.risks.get(&cause).zip(step).map_or(0.0, |(risks, step)| risks[step])
+    victim.risks.get(&cause).zip(step).map_or(0.0, |(risks, step)| risks[step][1])
 }
 
 /// The caps that lose the least work while each service's risk stays within its limit.
@@ -49,9 +49,7 @@ pub(super) fn decide(
     let stride = (4.0 * policy.growth.log2()) as usize;
     let mut dials = BTreeMap::new();
     for &(&id, victim) in victims {
-        // Whatever is believed, no step is taken that would use up the slack if it were to blame for all.
-        let (rise, mut doubtful) =
-            (stride.min((4.0 * (policy.comfort / victim.lately).log2()) as usize), 0u64);
+        let mut doubtful = 0u64;
         for (&cause @ (job, resource), risks) in &victim.risks {
             let dial = dials.entry(cause).or_insert_with(|| {
                 let jobs =
@@ -60,20 +58,32 @@ pub(super) fn decide(
                     || jobs().filter(|(_, it)| job.is_some() || it.wants.is_notable(resource));
                 let worth = users().count() as f64
                     / users().map(|(_, it)| it.unthrottled(resource)).sum::<f64>();
-                let wanted = ladder.step(cause, jobs().map(|(id, _)| wants[id].of(resource)).sum());
+                let wanted = model::step(
+                    ladder.load(cause, jobs().map(|(id, _)| wants[id].of(resource)).sum()),
+                );
                 Dial { allowed: FREE, wanted, worth: worth.max(f64::MIN_POSITIVE), victim: id }
             });
-            let within = |limit: f32| risks.partition_point(|&risk| risk <= limit).checked_sub(1);
-            let (safe, tried) = (within(policy.caution as f32), victim.tried.get(&cause).copied());
-            let suspicion = risk(victim, cause, dial.wanted).min(1.0);
-            let mut allowed = within(victim.limit * (1.0 - policy.settle as f32 * suspicion)).min(
-                safe.max(Some(tried.map_or(0, |it| {
-                    it + if resource == Resource::Disk { rise / 2 } else { rise }
-                }))),
+            let within = |limit: f32| risks.partition_point(|it| it[1] <= limit).checked_sub(1);
+            // Harm through the disk may be slow to show.
+            let samples = if resource == Resource::Disk {
+                victim.calm.seconds / policy.disk_lag
+            } else {
+                1.0
+            };
+            let rise = (stride as f64 * samples.clamp(0.5, 2.0)) as usize;
+            let (safe, tried) = (
+                within(policy.caution as f32),
+                victim.tried.get(&cause).and_then(|&it| model::step(it)),
+            );
+            let suspicion = victim.estimate(cause, dial.wanted.unwrap_or(0)).0;
+            let mut allowed = within(victim.limit * victim.thrift.powf(2.0 * suspicion))
+                .min(safe.max(Some(tried.map_or(0, |it| it + rise))));
+            allowed = allowed.min(
+                victim.ceilings.get(&cause).map_or(FREE, |&step| (step as usize).checked_sub(1)),
             );
             // Jobs that move together can never be told apart. So those in doubt are tried in halves,
             // which differ from turn to turn, while the others wait or go slower.
-            if job.is_some() && safe < dial.wanted && f64::from(suspicion) < policy.report {
+            if job.is_some() && safe < dial.wanted && f64::from(suspicion) < policy.certain {
                 doubtful += 1;
                 if !is_turn(policy, victim, doubtful) {
                     let slower = allowed.and_then(|it| it.checked_sub(stride));
@@ -139,7 +149,7 @@ fn cut(ladder: Ladder, (id, victim): (JobId, &Victim), dials: &mut BTreeMap<Caus
 
 /// Whether it is the turn of the half that this job is in. The halves change too.
 fn is_turn(policy: &Policy, victim: &Victim, number: u64) -> bool {
-    let turn = (victim.observations as f64 / policy.turn) as u64;
+    let turn = (victim.observed.1 as f64 / policy.turn) as u64;
     (number >> (turn / 2 % 2)) % 2 == turn % 2
 }
 

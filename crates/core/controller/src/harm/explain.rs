@@ -3,13 +3,45 @@
 use std::collections::BTreeMap;
 
 use tailbound_model::{JobId, Mono, Resource, TaskId};
+use tailbound_sketch::Summary;
 use tailbound_wire::{Ground, Harm, NoticeKind, Restraint};
 
-use super::{Host, Search, model::STEPS, watch::Phase};
-use crate::{job::Job, notices::Topic};
+use super::{Host, Search, watch::Phase};
+use crate::{job::Job, notices::Topic, service::Service};
 
-/// For each job that is capped: since when it has been, and has been frozen; and whether that was told.
-pub(super) type Reports = BTreeMap<JobId, (Mono, Mono, bool)>;
+/// For each job that is capped: since when it has been so as surely as now, and has been frozen; and
+/// whether it is sure, and was told.
+pub(super) type Reports = BTreeMap<JobId, (Mono, Mono, bool, bool)>;
+
+impl Host<'_> {
+    /// Tells how a freeze ended, which followed an alarm in these `requests`.
+    pub(super) fn tell(&mut self, topic: Topic, service: &Service, requests: &Summary) {
+        let (id, name) = (service.spec.job, &service.spec.name);
+        let text = || match topic {
+            Topic::Frozen => format!(
+                "{}; best-effort work was frozen until it recovered",
+                service.describe(requests)
+            ),
+            Topic::NotBatch => format!(
+                "{}; freezing all best-effort work did not help, so that is not the cause",
+                service.describe(requests)
+            ),
+            _ => format!(
+                "{name} stalled while the floor paced best-effort work, and not while that stayed frozen: a job may hold a lock that it needs"
+            ),
+        };
+        let kind = if topic == Topic::NotBatch {
+            NoticeKind::NotBatch
+        } else {
+            NoticeKind::Throttled(Some(id))
+        };
+        let named = topic == Topic::Lock && self.jobs.len() <= 3;
+        let subjects = self.jobs.keys().copied().map(|job| if named { job } else { id });
+        subjects.for_each(|job| {
+            _ = self.notices.post(self.now, (topic, Some(job)), kind.clone(), text)
+        });
+    }
+}
 
 impl Search {
     /// The evidence for the cap that costs a job the most, or else for a freeze.
@@ -31,23 +63,27 @@ impl Search {
             });
         };
         let cap = self.caps.get(&(id, resource))?;
-        // Two doublings above its cap.
-        let beyond = (cap.step.unwrap_or(0) + 8).min(STEPS - 1);
-        let (threshold, confidence) =
-            self.victims.get(&cap.victim)?.estimate(&self.model, cap.cause, beyond);
+        let victim = self.victims.get(&cap.victim)?;
+        // At two doublings above its cap. Bytes harm alike whoever moves them, so their total counts too.
+        let estimate = |cause| victim.estimate(cause, cap.step.unwrap_or(0) + 8);
+        let (mut confidence, threshold) = estimate(cap.cause);
+        if resource != Resource::Cache {
+            confidence = (estimate((None, resource)).0 + estimate((Some(id), resource)).0).min(1.0);
+        }
+        let is_full = cap.cause == (None, Resource::Cache);
         Some(Restraint {
-            ground: cap.cause.0.map_or(Ground::TotalUse, |_| Ground::OwnUse),
+            ground: if is_full { Ground::TotalUse } else { Ground::OwnUse },
             victim: cap.victim,
-            resource: if cap.cause == (None, Resource::Cache) { Resource::Cpu } else { resource },
+            resource: if is_full { Resource::Cpu } else { resource },
             allowed: job.caps.of(resource) as f32,
             harmful_rate: self.ladder.rate(cap.cause, Some(threshold)) as f32,
-            confidence: confidence as f32,
+            confidence,
         })
     }
 
     /// Brings each job's evidence up to date, tells of changes, and returns the tasks to evict.
     pub(super) fn explain(&mut self, host: &mut Host) -> Vec<(TaskId, String)> {
-        let (now, policy, mut evictions) = (host.now, &self.model.policy, Vec::new());
+        let (now, policy, mut evictions) = (host.now, &self.policy, Vec::new());
         let restraints: Vec<_> =
             host.jobs.iter().map(|(&id, job)| self.restraint(host, id, job)).collect();
         for ((&id, job), restraint) in host.jobs.iter_mut().zip(restraints) {
@@ -56,26 +92,32 @@ impl Search {
             let victim =
                 cap.and_then(|cap| host.services.values().find(|it| it.spec.job == cap.victim));
             let Some((cap, victim)) = cap.zip(victim) else {
-                if self.reports.remove(&id).is_some_and(|(_, _, told)| told) {
+                if self.reports.remove(&id).is_some_and(|(.., told)| told) {
                     let text = || "no cap holds it back any more".to_owned();
                     host.notices.post(now, (Topic::Restored, Some(id)), NoticeKind::Restored, text);
                 }
                 continue;
             };
-            let (since, frozen_since, told) = self.reports.entry(id).or_insert((now, now, false));
+            let (since, frozen_since, was_sure, told) =
+                self.reports.entry(id).or_insert((now, now, false, false));
             let (name, resource) = (victim.spec.name.as_str(), cap.resource);
-            // A host that is too full is no one job's fault. Bytes harm alike, whoever moves them.
+            // A host that is too full is no one job's fault.
             let sure = f64::from(cap.confidence) >= policy.report
                 && resource != Resource::Cpu
                 && !victim.is_warming(now);
-            if !sure || cap.allowed > 0.0 {
+            if std::mem::replace(was_sure, sure) != sure {
+                *since = now;
+            }
+            if !sure
+                || f64::from(cap.allowed) > 2.0 * self.ladder.rate((Some(id), resource), Some(0))
+            {
                 *frozen_since = now;
             } else if now.since(*frozen_since).as_secs_f64() >= policy.evict_after {
                 let reason = format!("it harms {name} through the {resource} at any speed");
                 evictions.extend(job.tasks.keys().map(|&task| (task, reason.clone())));
                 *frozen_since = now;
             }
-            if now.since(*since).as_secs_f64() >= policy.patience && (sure || !*told) {
+            if now.since(*since).as_secs_f64() >= policy.longest_sample && (sure || !*told) {
                 let harm =
                     Harm { culprit: id, victim: cap.victim, resource, kept: job.level() as f32 };
                 let (topic, kind) = match sure {

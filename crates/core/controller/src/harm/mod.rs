@@ -13,7 +13,6 @@ mod caps;
 mod explain;
 mod model;
 mod policy;
-mod sample;
 mod victim;
 mod watch;
 
@@ -25,8 +24,8 @@ use tailbound_wire::Prior;
 
 use self::{
     caps::Cap,
-    model::{Cause, Ladder, Model},
-    victim::{Record, Victim},
+    model::{Cause, Ladder},
+    victim::{Loads, Record, Victim},
     watch::{Observation, Phase, Watch},
 };
 use crate::{
@@ -41,6 +40,8 @@ use crate::{
 pub(crate) struct Host<'a> {
     pub now: Mono,
     pub floor_on: bool,
+    /// Whether some task is ill by itself, so that the floor will not lift soon. The search sets it.
+    pub excused: bool,
     pub services: &'a BTreeMap<TaskId, Service>,
     pub jobs: &'a mut BTreeMap<JobId, Job>,
     pub notices: &'a mut Notices,
@@ -50,7 +51,7 @@ pub(crate) struct Host<'a> {
 pub(crate) struct Search {
     /// Whether the kernel can hold a job to a network rate.
     pub shaped: bool,
-    model: Model,
+    policy: Policy,
     ladder: Ladder,
     /// The cores that best-effort work used or could have.
     spare: History,
@@ -63,16 +64,7 @@ pub(crate) struct Search {
 impl Search {
     pub fn new(policy: Policy) -> Self {
         let (ladder, spare, watches, victims, caps, reports) = Default::default();
-        Self {
-            shaped: true,
-            model: Model::new(policy),
-            ladder,
-            spare,
-            watches,
-            victims,
-            caps,
-            reports,
-        }
+        Self { shaped: true, policy, ladder, spare, watches, victims, caps, reports }
     }
 
     /// Leaves out the requests that end before `time`.
@@ -81,28 +73,30 @@ impl Search {
     }
 
     pub fn add_prior(&mut self, now: Mono, job: JobId, prior: Prior) {
-        let resource =
-            if prior.resource == Resource::Cpu { Resource::Cache } else { prior.resource };
-        let (cause, harmful) =
-            ((Some(job), resource), f64::from(prior.safe_rate) * self.model.policy.growth);
-        let threshold = self.ladder.step(cause, harmful).unwrap_or(0);
-        let record = Record {
-            cause,
-            threshold,
-            confidence: prior.confidence.clamp(0.0, 1.0).into(),
-            at: now,
-        };
-        self.victims.entry(prior.victim).or_default().remember(record, false);
+        let cause = (
+            Some(job),
+            if prior.resource == Resource::Cpu { Resource::Cache } else { prior.resource },
+        );
+        let step = model::step(2.0 * self.ladder.load(cause, prior.safe_rate.into())).unwrap_or(0);
+        let records = &mut self.victims.entry(prior.victim).or_default().records;
+        if records.iter().all(|it| it.cause != cause) {
+            records.push_back(Record {
+                cause,
+                step,
+                confidence: prior.confidence.clamp(0.0, 1.0),
+                at: now,
+            });
+        }
     }
 
-    /// Keeps only a record of the jobs that have no task left.
-    pub fn retire(&mut self, now: Mono, jobs: &BTreeMap<JobId, Job>) {
-        for (&id, job) in jobs.iter().filter(|(_, job)| !job.is_present()) {
-            self.victims
-                .values_mut()
-                .for_each(|it| it.retire(&self.model, self.ladder, now, (id, job)));
-            self.reports.remove(&id);
+    /// Keeps only a record of a job that has no task left.
+    pub fn retire(&mut self, now: Mono, id: JobId, job: &Job) {
+        for cause in KNOBS.map(|resource| (Some(id), resource)) {
+            let wanted =
+                model::step(self.ladder.load(cause, job.unthrottled(cause.1))).unwrap_or(0);
+            self.victims.values_mut().for_each(|it| it.retire(now, cause, wanted));
         }
+        self.reports.remove(&id);
     }
 
     /// Advances by one tick, and returns the tasks to evict.
@@ -116,61 +110,57 @@ impl Search {
         }
         self.watches.retain(|task, _| host.services.contains_key(task));
         self.victims.retain(|id, _| host.services.values().any(|it| it.spec.job == *id));
-        let excused = self.watches.values().any(|it| matches!(it.phase, Phase::NotBatch(_)));
+        host.excused = self.watches.values().any(|it| matches!(it.phase, Phase::NotBatch { .. }));
         for (&task, service) in host.services {
-            let watch = self.watches.entry(task).or_default();
-            let Some(sample) = watch.step(&self.model.policy, host, service, excused) else {
-                continue;
-            };
-            let steps = self.steps(host, &sample);
             let victim = self.victims.entry(service.spec.job).or_default();
-            victim.meet(&self.model, host, service);
-            victim.learn(&self.model, now, &sample, steps);
-            self.watches.entry(task).or_default().lenient = victim.pauses;
+            for seen in
+                self.watches.entry(task).or_default().step(&self.policy, host, service, victim)
+            {
+                let loads = self.loads(host, &seen);
+                let victim = self.victims.entry(service.spec.job).or_default();
+                victim.meet(&self.policy, host, service);
+                victim.learn(&self.policy, now, seen, loads);
+            }
         }
         self.set_caps(host);
         self.explain(host)
     }
 
-    /// The step of the ladder at which each cause was during an observation. For an alarm it is the
-    /// highest, since the harm may have begun at the very end.
-    fn steps(&self, host: &Host, seen: &Observation) -> BTreeMap<Cause, usize> {
-        let Some((first, last)) = seen.span else { return BTreeMap::new() };
-        let lag = Duration::from_secs_f64(self.model.policy.disk_lag);
-        let over = if seen.alarm { History::surge } else { History::mean };
-        let mut rates = BTreeMap::<Cause, f64>::new();
+    /// What ran during an observation. An alarm may come of its very end, or of earlier writes.
+    fn loads(&self, host: &Host, seen: &Observation) -> Loads {
+        let Some((first, last)) = seen.span else { return Loads::new() };
+        let (lag, mut rates) =
+            (Duration::from_secs_f64(self.policy.disk_lag), BTreeMap::<Cause, f64>::new());
         for (&id, job) in host.jobs.iter() {
-            let mut used = over(&job.history, first - TICK / 2, last);
-            let earlier = job.history.mean(first - lag, first).disk;
-            used.disk = if seen.alarm && earlier > self.model.policy.growth * used.disk {
-                earlier
-            } else {
-                used.disk
+            let used = match seen.tail > 1.0 {
+                true => job.history.surge(first - TICK / 2, last, lag),
+                false => job.history.mean(first - TICK / 2, last),
             };
             for cause in KNOBS.into_iter().flat_map(|it| [(Some(id), it), (None, it)]) {
                 *rates.entry(cause).or_default() += used.of(cause.1);
             }
         }
-        let ladder = Ladder(self.ladder.0.map(|_| self.spare.mean(first - TICK / 2, last).cpu));
-        rates
-            .into_iter()
-            .filter_map(|(cause, rate)| Some((cause, ladder.step(cause, rate)?)))
-            .collect()
+        let ladder = Ladder(
+            self.ladder
+                .0
+                .map(|_| self.spare.mean(first - TICK / 2, last).cpu.max(Use::NOTABLE.cpu)),
+        );
+        rates.into_iter().map(|(cause, rate)| (cause, ladder.load(cause, rate))).collect()
     }
 
     /// Sets every job's caps, as at each tick. Call it too when a job arrives.
     pub fn set_caps(&mut self, host: &mut Host) {
         for service in host.services.values() {
-            self.victims.entry(service.spec.job).or_default().meet(&self.model, host, service);
+            self.victims.entry(service.spec.job).or_default().meet(&self.policy, host, service);
         }
-        let policy = &self.model.policy;
-        let is_busy = |it: &Victim| host.now.since(it.observed).as_secs_f64() < policy.retry;
+        let policy = &self.policy;
+        let is_busy = |it: &Victim| host.now.since(it.observed.0).as_secs_f64() < policy.retry;
         let victims: Vec<_> = self.victims.iter().filter(|(_, it)| is_busy(it)).collect();
         self.caps = caps::decide(policy, self.ladder, host, &victims);
         let freezing = || self.watches.values().filter(|watch| watch.is_freezing());
         let hold = match freezing().next() {
             None => Hold::None,
-            Some(_) if freezing().any(|watch| watch.nudges) => Hold::Nudged,
+            Some(_) if freezing().any(|watch| watch.nudged == host.now) => Hold::Nudged,
             Some(_) => Hold::Frozen,
         };
         for (&id, job) in host.jobs.iter_mut() {

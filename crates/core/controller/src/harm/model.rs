@@ -1,54 +1,85 @@
-//! The hypotheses about one cause of harm, and what each predicts.
-//!
-//! A hypothesis is a shape and a threshold: the rate of use at which the service reaches its target.
-//! Rates lie on a ladder with four steps to each doubling, and a threshold on every other step.
+//! The hypotheses about one cause of harm, and the ladder of rates that they are stated on.
 
 use tailbound_model::{JobId, Resource};
 
-use super::Policy;
 use crate::Use;
 
+/// The ladder has four steps to each doubling, and a threshold on every other step.
 pub(super) const STEPS: usize = 56;
 pub(super) const THRESHOLDS: usize = STEPS / 2;
-/// The ladder's lowest step. A job that may not have even that is frozen.
+/// Its lowest step. A job that may not have even that is frozen.
 const BOTTOM: Use = Use { cpu: 0.012, disk: 2e6, network: 5e4 };
-/// A sample's level is how many of these shares of the service's slack its tail has passed.
-pub(super) const LEVELS: [f64; 7] = [0.2, 0.35, 0.5, 0.65, 0.8, 1.0, 2.5];
-/// A sample of this level or more is an alarm.
-pub(super) const ALARM: usize = 6;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Shape {
-    /// The tail rises in proportion to the use, and varies much from sample to sample.
-    Noisy,
-    /// It does so, and varies little.
-    Steady,
-    /// Little shows until the threshold.
-    Cliff,
-    /// Stalls of a fixed length come more often, as with large writes.
-    Stalls,
-    /// They come much more often as the host fills up.
-    Saturation,
-    /// Nothing shows just now, but it comes back: with a burst of traffic, or a phase of the job.
-    Dormant,
-}
-
-pub(super) const SHAPES: [Shape; 6] =
-    [Shape::Noisy, Shape::Steady, Shape::Cliff, Shape::Stalls, Shape::Saturation, Shape::Dormant];
-pub(super) const HYPOTHESES: usize = SHAPES.len() * THRESHOLDS;
+/// A full host counts as leaving this share of its cores idle.
+const FULL: f64 = 0.02;
 
 /// One job's use of a resource, or with `None` that of all best-effort work together.
 pub(super) type Cause = (Option<JobId>, Resource);
 
-/// Turns rates into steps and back, given the cores that best-effort work could use, if known.
+/// A hypothesis is one of these shapes with a threshold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Shape {
+    /// The tail grows with the use, and has doubled at the threshold.
+    Graded,
+    /// Nothing shows until the threshold.
+    Cliff,
+    /// Stalls grow more frequent, as with large writes or a full host.
+    Stalls,
+}
+
+pub(super) const SHAPES: [Shape; 3] = [Shape::Graded, Shape::Cliff, Shape::Stalls];
+pub(super) const HYPOTHESES: usize = SHAPES.len() * THRESHOLDS;
+
+/// A step's rate, as a multiple of the lowest.
+pub(super) fn load(step: usize) -> f32 {
+    (1 << (step / 4)) as f32 * [1.0, 1.189_207, std::f32::consts::SQRT_2, 1.681_793][step % 4]
+}
+
+/// The nearest step, unless the load is far below the ladder.
+pub(super) fn step(load: f32) -> Option<usize> {
+    (load > 0.3).then(|| ((4.0 * load.log2()).round() as usize).min(STEPS - 1))
+}
+
+/// By what factor a hypothesis has the tail change when the load goes `from` one value `to` another.
+pub(super) fn ratio(hypothesis: usize, from: f32, to: f32) -> f32 {
+    let threshold = load(2 * (hypothesis % THRESHOLDS));
+    if hypothesis < THRESHOLDS { (threshold + to) / (threshold + from) } else { 1.0 }
+}
+
+/// The chance that it has a sample be an alarm out of the blue.
+pub(super) fn hazard(cause: Cause, hypothesis: usize, used: f32) -> f32 {
+    let load = used / load(2 * (hypothesis % THRESHOLDS));
+    let odds = match SHAPES[hypothesis / THRESHOLDS] {
+        Shape::Graded => return 0.0,
+        Shape::Cliff => load.min(2.0).powi(20),
+        Shape::Stalls if cause == (None, Resource::Cache) => (load / 4.0).powi(2),
+        Shape::Stalls => load / 16.0,
+    };
+    0.97 * odds / (1.0 + odds)
+}
+
+/// A host that is nine tenths idle is not too full, whatever else is wrong.
+pub(super) fn harmless_steps(cause: Cause) -> usize {
+    if cause == (None, Resource::Cache) { 14 } else { 0 }
+}
+
+/// The prior over the hypotheses. Harm from a trickle is improbable, most of all that of the whole
+/// host's CPU.
+pub(super) fn prior(cause: Cause) -> [f32; HYPOTHESES] {
+    let knees = if cause == (None, Resource::Cache) { [13.0, 16.0, 19.0] } else { [6.0; 3] };
+    let weights: [f32; HYPOTHESES] = std::array::from_fn(|it| {
+        let knee = knees[it / THRESHOLDS];
+        let weight = ((it % THRESHOLDS + 1) as f32 / knee).min(1.0).powf(knee / 2.0);
+        weight * [2.0, 1.0, 0.6][it / THRESHOLDS]
+    });
+    weights.map(|weight| weight / weights.iter().sum::<f32>())
+}
+
+/// Turns rates into loads and back, given the cores that best-effort work could use, if known.
 ///
 /// The total use of the CPU is measured against what it leaves idle. So its cap follows the
-/// services' own load, and the steps are finest where the host is nearly full.
+/// services' own use, and the steps are finest where the host is nearly full.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Ladder(pub Option<f64>);
-
-/// A full host counts as leaving this share idle.
-const FULL: f64 = 0.02;
 
 impl Ladder {
     fn spare(self, cause: Cause) -> Option<f64> {
@@ -56,82 +87,12 @@ impl Ladder {
     }
 
     pub fn rate(self, cause: Cause, step: Option<usize>) -> f64 {
-        let load = step.map_or(0.0, |step| BOTTOM.of(cause.1) * (step as f64 / 4.0).exp2());
-        self.spare(cause).map_or(load, |spare| spare * (1.0 + FULL) * load / (1.0 + load))
+        let rate = step.map_or(0.0, |step| BOTTOM.of(cause.1) * f64::from(load(step)));
+        self.spare(cause).map_or(rate, |spare| spare * (1.0 + FULL) * rate / (1.0 + rate))
     }
 
-    /// The nearest step, unless the rate is far below the ladder.
-    pub fn step(self, cause: Cause, rate: f64) -> Option<usize> {
-        let load = |spare: f64| rate.min(spare) / (spare * (1.0 + FULL) - rate.min(spare));
-        let step =
-            (4.0 * (self.spare(cause).map_or(rate, load) / BOTTOM.of(cause.1)).log2()).round();
-        (step >= -6.0).then(|| (step as usize).min(STEPS - 1))
-    }
-}
-
-/// Where a hypothesis and a step of use lie in a table of [`Model`].
-pub(super) fn index(hypothesis: usize, step: usize) -> usize {
-    hypothesis / THRESHOLDS * 2 * STEPS + STEPS + step - 2 * (hypothesis % THRESHOLDS)
-}
-
-#[derive(Debug)]
-pub(super) struct Model {
-    pub policy: Policy,
-    /// For each level, the chance that a cause keeps a sample at or below it.
-    pub at_most: Vec<Vec<f32>>,
-    /// The chance of an alarm in a sample of a quarter of a second, waking from dormancy included.
-    pub alarms: Vec<f32>,
-    priors: [Vec<f32>; 2],
-}
-
-impl Model {
-    pub fn new(policy: Policy) -> Self {
-        let passes = |shape: Shape, load: f64, level: f64| {
-            let sigmoid = |x: f64, level: f64, slope: f64| 0.97 / (1.0 + (level / x).powf(slope));
-            match shape {
-                Shape::Noisy => sigmoid(load, level, policy.noisy_slope),
-                Shape::Steady => sigmoid(load, level, policy.steady_slope),
-                Shape::Cliff => {
-                    sigmoid(load, 1.0, 2.0 * policy.steady_slope) * sigmoid(4.0, level, 2.0)
-                }
-                Shape::Stalls => sigmoid(load, 16.0, 1.0) * sigmoid(4.0, level, 2.0),
-                Shape::Saturation => {
-                    sigmoid(load, 4.0, policy.saturation_slope) * sigmoid(4.0, level, 2.0)
-                }
-                Shape::Dormant => 0.0,
-            }
-        };
-        let table = |chance: &dyn Fn(Shape, f64) -> f64| -> Vec<f32> {
-            let loads = (0..2 * STEPS).map(|steps| ((steps as f64 - STEPS as f64) / 4.0).exp2());
-            let row = |shape| loads.clone().map(move |load| chance(shape, load) as f32);
-            SHAPES.into_iter().flat_map(row).collect()
-        };
-        let at_most = LEVELS.into_iter().chain([f64::MAX]);
-        // Harm from a trickle is improbable, and a job is not dormant until it has done harm.
-        let prior = |(without, knee): (Shape, f32)| {
-            let weight = |it: usize| match SHAPES[it / THRESHOLDS] {
-                shape if shape == without || shape == Shape::Dormant => 0.0,
-                Shape::Stalls => 1.0,
-                _ => (2.0 * (it % THRESHOLDS) as f32 / knee).min(1.0).powf(knee / 6.0).max(1e-3),
-            };
-            let total: f32 = (0..HYPOTHESES).map(weight).sum();
-            (0..HYPOTHESES).map(|it| weight(it) / total).collect()
-        };
-        Self {
-            policy,
-            at_most: at_most
-                .map(|level| table(&|it, load| 1.0 - passes(it, load, level)))
-                .collect(),
-            alarms: table(&|shape, load| match shape {
-                Shape::Dormant => passes(Shape::Steady, load, 1.0) / policy.dormancy,
-                _ => passes(shape, load, 1.0),
-            }),
-            priors: [(Shape::Saturation, 12.0), (Shape::Stalls, 28.0)].map(prior),
-        }
-    }
-
-    /// The prior over the hypotheses about a cause.
-    pub fn prior(&self, cause: Cause) -> &[f32] {
-        &self.priors[usize::from(cause == (None, Resource::Cache))]
+    pub fn load(self, cause: Cause, rate: f64) -> f32 {
+        let odds = |spare: f64| rate.min(spare) / (spare * (1.0 + FULL) - rate.min(spare));
+        (self.spare(cause).map_or(rate, odds) / BOTTOM.of(cause.1)) as f32
     }
 }

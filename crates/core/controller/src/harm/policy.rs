@@ -25,23 +25,20 @@ macro_rules! policy {
 
 policy! {
     /// The share of windows that batch work may break. A job that would break more is harmful.
-    budget = 0.005,
+    budget = 0.004,
     /// With the budget unspent, the greatest probability that the caps are harmful.
     risk = 0.6,
-    /// How many times each window that is spent halves the first of those,
-    thrift = 1.0,
-    /// and the second.
-    wariness = 0.4,
+    /// How many times each window that is spent halves both of those. Once a cause is certain there is
+    /// little left to gain by taking a risk, and it counts three times.
+    thrift = 0.4,
     /// The most windows that count as spent.
-    debt = 5.0,
-    /// How much of that risk is not worth taking once the cause is certain, with little left to gain.
-    settle = 0.8,
+    debt = 4.0,
     /// Where harm is more probable than this, a cap rises only in steps from the use last seen.
-    caution = 0.03,
+    caution = 0.05,
     /// The factor of one such step.
     growth = 2.0,
-    /// The share of a service's slack that such steps may use.
-    comfort = 0.7,
+    /// The share of its target above which a service's tail is measured afresh at each freeze.
+    comfort = 0.5,
     /// Jobs that cannot yet be told apart take turns of this many samples.
     turn = 2.0,
 
@@ -72,29 +69,21 @@ policy! {
     own_weight = 0.7,
     /// Beside batch work, at most this many times its alarms alone are taken for its own.
     own_most = 5.0,
-    /// The chance that a raised tail goes on for a sample more, whatever batch work does.
-    echo = 0.8,
-    /// How fast a service's usual tail follows its samples.
-    baseline_gain = 0.1,
+    /// How fast the expected tail follows the samples.
+    gain = 0.2,
     /// How long evidence takes to fade.
-    memory = 600.0,
+    memory = 500.0,
     /// How soon a job that has proved harmless may have changed.
     change = 60.0,
-    /// How long harm keeps its shape and its threshold,
-    phase = 80.0,
-    /// and how long it lies dormant.
-    dormancy = 85.0,
-    /// How steeply a tail rises with use: in a service with a noisy tail, and with a steady one.
-    noisy_slope = 4.0,
-    /// See `noisy_slope`.
-    steady_slope = 12.0,
-    /// How steeply stalls grow more frequent as a host fills up.
-    saturation_slope = 3.0,
-    /// How steeply harm grows with the service's own traffic.
-    traffic_slope = 1.0,
+    /// With the budget unspent, how long the cap of a job that has done harm takes to double.
+    probation = 20.0,
+    /// How steeply bad windows grow as the tail nears the target, for each unit of its noise.
+    steepness = 2.3,
 
+    /// Above this probability a cause is certain: its cap rises slowly, and takes no turns.
+    certain = 0.85,
     /// A job is reported as harmful at this probability.
-    report = 0.8,
+    report = 0.7,
     /// One that has then been frozen for this long gives its memory back, and queues for a host.
     evict_after = 300.0,
 }

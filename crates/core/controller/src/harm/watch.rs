@@ -1,41 +1,39 @@
 //! Watching one task: its samples, and the freeze that follows an alarm.
 
 use tailbound_model::Mono;
-use tailbound_wire::NoticeKind;
 
-use super::{
-    Host, Policy,
-    model::LEVELS,
+use super::{Host, Policy, victim::Victim};
+use crate::{
+    Use,
+    evidence::missed,
+    notices::Topic,
     sample::{self, Sample},
+    service::Service,
 };
-use crate::{TICK, Use, evidence::missed, notices::Topic, service::Service};
 
 #[derive(Debug, Default)]
 pub(super) enum Phase {
     #[default]
     Running,
-    /// Every job is frozen, to see whether the task recovers. The alarm is learned from only then.
-    /// Holds it, and whether the floor was on.
-    Frozen(Sample, bool),
-    /// It did not, so batch work is not the cause. Holds whether it has been well since.
-    NotBatch(bool),
-    /// It fell ill under the floor, whose pacing may stop a job that holds its lock. Jobs stay
-    /// frozen, from a moment when the task is well, until the floor lifts.
+    /// It has had an alarm, which is learned from once it is known whether the task recovers. Every
+    /// job is frozen, unless the task is given to pauses and there is no second alarm.
+    Alarmed { sample: Sample, frozen: bool, under_floor: bool },
+    /// It did not recover, so batch work is not the cause.
+    NotBatch { was_well: bool },
+    /// It fell ill under the floor, whose pacing may stop a job that holds its lock. Jobs stay frozen,
+    /// from a moment when the task is well, until the floor lifts.
     Parked,
 }
 
 /// How the task fared.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Observation {
     /// When, unless batch work is known not to be to blame.
     pub span: Option<(Mono, Mono)>,
-    pub level: usize,
-    /// The share of its slack that the samples before it used.
-    pub lately: f64,
-    pub used: f64,
-    pub alarm: bool,
-    /// The traffic, as a share of its recent peak.
-    pub traffic: f64,
+    pub seconds: f64,
+    /// As a share of its target. Above 1 is an alarm.
+    pub tail: f64,
+    pub froze: bool,
     /// The share of a window's requests that it holds, and of the misses that a window allows.
     pub windows: f64,
     pub spent: f64,
@@ -48,70 +46,67 @@ pub(super) struct Watch {
     pub since: Mono,
     /// Since when the task has been ill and no better, and its least tail meanwhile.
     unwell: Option<(Mono, f64)>,
-    /// Whether frozen jobs run for a moment now, so that one can let go of a lock; and when they last did.
-    pub nudges: bool,
-    nudged: Mono,
-    /// Whether an alarm is taken for a pause of its own, and freezes nobody unless another follows.
-    pub lenient: bool,
+    /// When frozen jobs last ran for a moment, so that one could let go of a lock.
+    pub nudged: Mono,
     sample: Sample,
     /// The misses since the last observation.
     missed: u64,
-    /// Its tail when batch work does no harm, as a share of the target.
-    usual: Option<f64>,
-    lately: f64,
-    /// Its highest recent requests a second.
-    peak: f64,
 }
 
 impl Watch {
     pub fn is_freezing(&self) -> bool {
-        matches!((&self.phase, self.lenient), (Phase::Frozen(..), false) | (Phase::Parked, _))
+        matches!(self.phase, Phase::Alarmed { frozen: true, .. } | Phase::Parked)
     }
 
     fn enter(&mut self, now: Mono, phase: Phase) {
-        (self.phase, self.since, self.nudged, self.unwell) =
-            (phase, now, now, Some((now, f64::MAX)));
+        (self.phase, self.since, self.unwell) = (phase, now, Some((now, f64::MAX)));
     }
 
-    /// Takes this tick's requests, and returns what there is to learn from. If another task is
-    /// `excused` as ill by itself, the floor will not lift soon.
+    /// Takes this tick's requests, and returns what there is to learn from.
     pub fn step(
         &mut self,
         policy: &Policy,
         host: &mut Host,
         service: &Service,
-        excused: bool,
-    ) -> Option<Observation> {
-        let now = host.now;
-        service.fresh.iter().filter(|it| it.at > self.since).for_each(|it| self.sample.add(it));
+        victim: &Victim,
+    ) -> Vec<Observation> {
+        let (now, running) = (host.now, matches!(self.phase, Phase::Running));
+        self.sample.add(now, self.since, service);
         self.missed += service.fresh.iter().map(|it| missed(&it.spans)).sum::<u64>();
-        service.sampled_wait.into_iter().for_each(|wait| self.sample.add_wait(now, wait));
-        let alarm = self.sample.is_alarm(policy, service);
-        let running = matches!(self.phase, Phase::Running);
-        let well = !alarm
-            && (self.sample.is_complete(policy) || (!running && self.sample.is_clean(policy, now)));
+        let (alarm, complete) =
+            (self.sample.is_alarm(policy, service), self.sample.is_complete(policy));
+        // Where the tail is high anyway, a freeze lasts for a whole sample, to show what it is alone.
+        let hurried = !running && f64::from(victim.level.0) < policy.comfort;
+        let well = !alarm && (complete || (hurried && self.sample.is_clean(policy, now)));
         let sample = (alarm || well).then(|| std::mem::take(&mut self.sample));
-        if running {
-            if !alarm || host.jobs.is_empty() {
-                return Some(self.observe(policy, host, service, &sample?));
+        let calm = sample
+            .as_ref()
+            .filter(|_| well && complete && !matches!(self.phase, Phase::NotBatch { .. }));
+        let calm =
+            calm.map(|sample| (sample.span, sample.tail(policy, service), sample.requests.count()));
+        let mut seen = Vec::new();
+        match sample {
+            Some(sample) if running && alarm => {
+                let (frozen, under_floor) = (now >= victim.pauses_until, host.floor_on);
+                self.enter(now, Phase::Alarmed { sample, frozen, under_floor });
             }
-            self.enter(now, Phase::Frozen(sample?, host.floor_on));
-            return None;
+            _ if running => {}
+            sample => {
+                // A backlog that is draining is given time.
+                if let Some(tail) = sample.map(|it| it.tail(policy, service)) {
+                    let no_better = self.unwell.filter(|(_, least)| tail > 0.9 * least);
+                    self.unwell = no_better.or(Some((now, tail))).filter(|_| alarm);
+                }
+                seen.extend(self.advance(policy, host, service, (well, alarm)));
+            }
         }
-        if let Some(tail) = sample.map(|it| it.tail(policy, service)) {
-            self.usual = self.usual.map(|usual| {
-                if well && self.is_freezing() { usual.max(usual.midpoint(tail)) } else { usual }
-            });
-            // A backlog that is draining is given time.
-            let no_better =
-                self.unwell.filter(|(_, least)| tail > least * (1.0 - policy.baseline_gain));
-            self.unwell = no_better.or(Some((now, tail))).filter(|_| alarm);
+        let is_stuck = self.is_freezing() && self.unwell.is_some() && self.sample.span.is_none();
+        if is_stuck && now.since(self.nudged.max(self.since)).as_secs_f64() > policy.patience / 3.0
+        {
+            self.nudged = now;
         }
-        self.lenient &= !alarm;
-        let is_stuck = self.unwell.is_some() && self.sample.span.is_none();
-        self.nudges = is_stuck && now.since(self.nudged).as_secs_f64() > policy.patience / 3.0;
-        self.nudged = if self.nudges { now } else { self.nudged };
-        self.advance(policy, host, service, (well, alarm), excused)
+        seen.extend(calm.map(|calm| self.observe(service, calm, false)));
+        seen
     }
 
     fn advance(
@@ -120,122 +115,55 @@ impl Watch {
         host: &mut Host,
         service: &Service,
         (well, alarm): (bool, bool),
-        excused: bool,
     ) -> Option<Observation> {
-        let (now, id, name) = (host.now, service.spec.job, &service.spec.name);
+        let (now, floor_on) = (host.now, host.floor_on);
         let writes = host.jobs.values().any(|job| job.wants.disk >= Use::NOTABLE.disk);
         let patience = policy.patience + if writes { policy.disk_lag } else { 0.0 };
         let failed =
             self.unwell.is_some_and(|(since, _)| now.since(since).as_secs_f64() > patience);
-        let over = (well && !host.floor_on) || now.since(self.since).as_secs_f64() > policy.retry;
-        let (next, seen) = match std::mem::take(&mut self.phase) {
-            Phase::Frozen(_, true) if well && host.floor_on && !excused => (Phase::Parked, None),
-            Phase::Frozen(sample, _) if well => {
-                let text = || {
-                    format!(
-                        "{}; best-effort work was frozen until it recovered",
-                        service.describe(&sample.requests)
-                    )
-                };
-                if !self.lenient {
-                    host.notices.post(
-                        now,
-                        (Topic::Frozen, Some(id)),
-                        NoticeKind::Throttled(Some(id)),
-                        text,
-                    );
-                }
-                (Phase::Running, Some(self.observe(policy, host, service, &sample)))
+        let over = (well && !floor_on) || now.since(self.since).as_secs_f64() > policy.retry;
+        let (next, topic) = match &mut self.phase {
+            Phase::Alarmed { under_floor: true, .. } if well && floor_on && !host.excused => {
+                (Phase::Parked, None)
             }
-            Phase::Frozen(sample, _) if failed => {
-                let text = || {
-                    format!(
-                        "{}; freezing all best-effort work did not help, so that is not the cause",
-                        service.describe(&sample.requests)
-                    )
-                };
-                host.notices.post(now, (Topic::NotBatch, Some(id)), NoticeKind::NotBatch, text);
-                (
-                    Phase::NotBatch(false),
-                    Some(Observation {
-                        span: None,
-                        ..self.observe(policy, host, service, &sample)
-                    }),
-                )
+            Phase::Alarmed { frozen, .. } if well => {
+                (Phase::Running, frozen.then_some(Topic::Frozen))
             }
-            Phase::Parked if failed => (Phase::NotBatch(false), None),
-            Phase::NotBatch(true) if alarm && host.floor_on => (Phase::Parked, None),
-            Phase::Parked if over => {
-                let text = || {
-                    format!(
-                        "{name} stalled while the floor paced best-effort work, and not while that stayed frozen: a job probably holds a lock that it needs"
-                    )
-                };
-                let named = host.jobs.keys().copied().filter(|_| host.jobs.len() <= 3);
-                for job in
-                    named.chain([id]).take(if host.jobs.len() <= 3 { host.jobs.len() } else { 1 })
-                {
-                    host.notices.post(
-                        now,
-                        (Topic::Lock, Some(job)),
-                        NoticeKind::Throttled(Some(id)),
-                        text,
-                    );
-                }
-                (Phase::Running, None)
+            Phase::Alarmed { .. } if failed => {
+                (Phase::NotBatch { was_well: false }, Some(Topic::NotBatch))
             }
-            Phase::NotBatch(_) if over => (Phase::Running, None),
-            same => {
-                self.phase = if let Phase::NotBatch(was) = same {
-                    Phase::NotBatch(was || well)
-                } else {
-                    same
-                };
-                return None;
-            }
+            Phase::Parked if failed => (Phase::NotBatch { was_well: false }, None),
+            Phase::NotBatch { was_well: true } if alarm && floor_on => (Phase::Parked, None),
+            Phase::Parked if over => (Phase::Running, Some(Topic::Lock)),
+            Phase::NotBatch { .. } if over => (Phase::Running, None),
+            Phase::Alarmed { frozen: flag, .. } if alarm => return (*flag = true, None).1,
+            Phase::NotBatch { was_well: flag } if well => return (*flag = true, None).1,
+            _ => return None,
         };
+        let (before, recovered) = (std::mem::take(&mut self.phase), matches!(next, Phase::Running));
         self.enter(now, next);
-        seen
+        let Phase::Alarmed { sample, frozen, .. } = before else {
+            topic.into_iter().for_each(|topic| host.tell(topic, service, &Default::default()));
+            return None;
+        };
+        topic.into_iter().for_each(|topic| host.tell(topic, service, &sample.requests));
+        let alarm = (
+            sample.span.filter(|_| recovered),
+            sample.tail(policy, service),
+            sample.requests.count(),
+        );
+        (recovered || failed).then(|| self.observe(service, alarm, frozen))
     }
 
     fn observe(
         &mut self,
-        policy: &Policy,
-        host: &Host,
         service: &Service,
-        sample: &Sample,
+        (span, tail, requests): (Option<(Mono, Mono)>, f64, u64),
+        froze: bool,
     ) -> Observation {
-        let tail = sample.tail(policy, service);
-        let usual = self.usual.unwrap_or(tail).min(1.0 - policy.baseline_gain);
-        // Beside batch work it rises only slowly, or harm would come to look usual.
-        let alone =
-            host.jobs.values().all(|job| job.wants.cpu < Use::NOTABLE.cpu || job.level() == 0.0);
-        let gain = if alone || tail < usual {
-            policy.baseline_gain
-        } else {
-            sample.seconds() / policy.memory
-        };
-        self.usual = Some(usual + gain * (tail.min(1.0) - usual));
-        let (used, lately) = ((tail - usual) / (1.0 - usual), self.lately);
-        self.lately = if tail > 1.0 { lately } else { lately.midpoint(used.max(0.0)) };
-        let level = LEVELS.partition_point(|&level| level < used);
         let (window, allowed) = sample::window(service);
-        let (windows, spent) = (
-            sample.requests.count() as f64 / window,
-            std::mem::take(&mut self.missed) as f64 / allowed,
-        );
-        self.peak = service.rate().max(self.peak * (1.0 - sample.seconds() / policy.memory));
-        let rate = sample.requests.count() as f64 / (sample.seconds() + TICK.as_secs_f64() / 2.0);
-        let traffic = 1.2 * rate.max(service.rate()) / self.peak;
-        Observation {
-            traffic,
-            span: sample.span,
-            level,
-            lately,
-            used,
-            alarm: tail > 1.0,
-            windows,
-            spent,
-        }
+        let seconds = span.map_or(0.0, |(first, last)| last.since(first).as_secs_f64());
+        let spent = std::mem::take(&mut self.missed) as f64 / allowed;
+        Observation { span, seconds, tail, froze, windows: requests as f64 / window, spent }
     }
 }

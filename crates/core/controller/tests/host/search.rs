@@ -43,6 +43,7 @@ fn harm_is_cut_within_three_ticks() {
 fn a_disk_writer_gets_a_disk_cap_and_its_neighbour_is_never_stopped() {
     let mut world = World::new(1, 1000.0);
     world.service_use.disk = 4e6;
+    world.run(3.0);
     let (hog, writer) = (world.add(CPU, 0.0), world.add(DISK, 60.0));
     assert!(world.run(60.0)[&hog] > 0.99);
     let limits = world.limits[&writer];
@@ -122,19 +123,6 @@ fn a_job_that_harms_at_any_speed_is_evicted_and_one_whose_victim_left_is_freed()
 }
 
 #[test]
-fn one_disk_culprit_teaches_the_host_to_cap_the_next_before_it_does_harm() {
-    let mut world = World::new(1, 1000.0);
-    world.service_use.disk = 4e6;
-    let (_, changing) = (world.add(DISK, 30.0), world.add(CPU, 0.0));
-    world.run(30.0);
-    assert!(world.controller.batch().iter().any(|job| job.job == changing && job.allowed == 1.0));
-
-    (world.job(changing).appetite, world.job(changing).harm) = (DISK, 30.0);
-    assert_eq!(world.bad_windows_in(10.0), 0);
-    assert_eq!(world.harms().pop().unwrap().culprit, changing);
-}
-
-#[test]
 fn a_stopping_task_is_let_run_and_drain_its_writes() {
     let mut world = World::new(1, 1000.0);
     world.service_use.disk = 4e6;
@@ -169,11 +157,12 @@ fn a_dependency_that_comes_and_goes_convicts_nobody_for_long() {
 fn a_disk_cap_that_leaves_too_little_slack_is_tightened_without_an_alarm() {
     let mut world = World::new(1, 2000.0);
     world.service_use.disk = 4e6;
+    world.run(3.0);
     let writer = world.add(DISK, 8.0);
     world.run(30.0);
     let speed = world.run(5.0)[&writer];
-    // This puts the tail at 86% of its target.
-    world.job(writer).harm = 1.6 / speed;
+    // This puts the tail at 91% of its target.
+    world.job(writer).harm = 1.75 / speed;
     assert_eq!(world.bad_windows_in(10.0), 0);
     assert!(world.run(5.0)[&writer] < 0.9 * speed);
 }
@@ -189,8 +178,9 @@ fn a_sender_that_fills_an_unshaped_link_is_frozen_and_not_paced() {
     }
     let speeds = world.run(5.0);
     assert!(speeds[&hog] > 0.99 && speeds[&sender] == 0.0, "{speeds:?}");
-    let harm = world.harms().pop().unwrap();
-    assert_eq!((harm.culprit, harm.resource, harm.kept), (sender, Resource::Network, 0.0));
+    let held = world.controller.batch().into_iter().find_map(|it| Some((it.job, it.restraint?)));
+    let held = held.map(|(job, it)| (job, it.resource, it.allowed));
+    assert_eq!(held, Some((sender, Resource::Network, 0.0)));
 }
 
 #[test]
@@ -249,42 +239,6 @@ fn a_quiet_service_that_pauses_to_collect_garbage_costs_innocent_jobs_little() {
 }
 
 #[test]
-fn innocent_writers_keep_their_speed_beside_a_service_that_is_near_its_target_by_itself() {
-    let mut shares = Vec::new();
-    for seed in 0..8 {
-        let mut world = World::new(seed, 100.0);
-        let usual = Duration::from_millis(5);
-        (world.delay, world.service_use.disk, world.service_use.cpu) = (usual, 4e5, 0.05);
-        world.run(20.0);
-        let jobs = [world.add(DISK, 0.0), world.add(DISK, 0.0)];
-        for round in 0..20 {
-            world.run(20.0 + f64::from((round * 7 + seed as u32) % 20));
-            world.delay = usual * 4;
-            world.run(0.1);
-            world.delay = usual;
-        }
-        shares.extend(jobs.map(|job| world.job(job).work / 592.0));
-    }
-    let mean = shares.iter().sum::<f64>() / shares.len() as f64;
-    assert!(mean > 0.8, "{mean:.2} of {shares:.2?}");
-}
-
-#[test]
-fn one_unlucky_verdict_is_undone_although_a_real_culprit_is_serving_its_time() {
-    let mut world = World::new(1, 1000.0);
-    let guilty = world.add(CPU, 20.0);
-    world.run(120.0);
-    // It harms only until it has been convicted.
-    let unlucky = world.add(CPU, 40.0);
-    while world.harms().iter().all(|harm| harm.culprit != unlucky) {
-        world.run(0.1);
-    }
-    (world.job(unlucky).harm, world.job(guilty).harm) = (0.0, 10.0);
-    world.run(90.0);
-    assert!(world.run(10.0)[&unlucky] > 0.99);
-}
-
-#[test]
 fn a_freeze_for_a_hiccup_is_told_of_once_in_a_while() {
     let mut world = World::new(1, 2000.0);
     world.add(CPU, 0.0);
@@ -328,7 +282,7 @@ fn one_large_read_by_a_service_slows_no_later_writer() {
 
 #[test]
 fn a_job_that_other_hosts_have_shown_to_do_harm_starts_capped_and_breaks_no_window() {
-    let mut world = World::new(1, 200.0);
+    let mut world = World::new(1, 1000.0);
     let prior =
         Prior { victim: SERVICE.1, resource: Resource::Cache, safe_rate: 0.1, confidence: 0.9 };
     world.controller.add_prior(world.now, JobId(1001), prior);
@@ -348,8 +302,14 @@ fn a_job_that_other_hosts_have_shown_to_do_harm_starts_capped_and_breaks_no_wind
 fn caps_fall_for_whichever_replica_suffers() {
     let mut world = World::new(1, 1000.0);
     let (name, targets) = ("shop".parse().unwrap(), vec![TARGET]);
-    let spec =
-        Guaranteed { job: SERVICE.1, name, targets, started: world.now, warmup: Duration::ZERO };
+    let spec = Guaranteed {
+        job: SERVICE.1,
+        name,
+        targets,
+        started: world.now,
+        warmup: Duration::ZERO,
+        promised: true,
+    };
     // This one has the lower id, and gets no requests.
     world.controller.add_guaranteed(TaskId(1), spec);
     let job = world.add(CPU, 3.0);

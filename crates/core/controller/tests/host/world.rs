@@ -84,7 +84,8 @@ impl World {
 
     pub fn add_service(&mut self, warmup: Duration) {
         let (name, targets) = ("shop".parse().unwrap(), vec![TARGET]);
-        let spec = Guaranteed { job: SERVICE.1, name, targets, started: self.now, warmup };
+        let spec =
+            Guaranteed { job: SERVICE.1, name, targets, started: self.now, warmup, promised: true };
         self.controller.add_guaranteed(SERVICE.0, spec);
     }
 

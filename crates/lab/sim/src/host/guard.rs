@@ -70,8 +70,16 @@ impl Guard {
             let (targets, warmup) = (promise.targets.clone(), template.warmup);
             self.joins.insert(id, (job, Join::new(now, &targets)));
             self.reporter.watch(id, started);
-            self.controller.add_guaranteed(id, Guaranteed { job, name, targets, started, warmup });
+            self.controller.add_guaranteed(
+                id,
+                Guaranteed { job, name, targets, started, warmup, promised: true },
+            );
         } else if !template.class.is_committed() {
+            process
+                .assignment
+                .priors
+                .iter()
+                .for_each(|&it| self.controller.add_prior(now, job, it));
             self.controller.add_best_effort(now, id, job);
         }
     }

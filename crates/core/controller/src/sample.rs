@@ -3,12 +3,14 @@
 use tailbound_model::{Mono, Quantile, Target};
 use tailbound_sketch::Summary;
 
-use super::Policy;
-use crate::{Piece, evidence::missed, service::Service};
+use crate::{Policy, evidence::missed, service::Service};
+
+/// Fewer requests than this say nothing of a tail.
+const LEAST_REQUESTS: u64 = 5;
 
 /// The requests of a few tenths of a second, or of a few seconds for a quiet service.
 #[derive(Debug, Default)]
-pub(super) struct Sample {
+pub(crate) struct Sample {
     pub requests: Summary,
     /// When the first and the last of them ended.
     pub span: Option<(Mono, Mono)>,
@@ -25,29 +27,29 @@ fn window_of(service: &Service, target: &Target) -> (f64, f64) {
 }
 
 /// Likewise, for the service's rarest quantile.
-pub(super) fn window(service: &Service) -> (f64, f64) {
+pub(crate) fn window(service: &Service) -> (f64, f64) {
     service.spec.targets.last().map_or((1.0, 1.0), |target| window_of(service, target))
 }
 
 impl Sample {
-    pub fn add(&mut self, piece: &Piece) {
-        let (first, last) = self.span.unwrap_or((piece.at, piece.at));
-        self.span = Some((first.min(piece.at), last.max(piece.at)));
-        self.requests.merge(&piece.spans);
-    }
-
-    pub fn add_wait(&mut self, now: Mono, wait: f64) {
-        self.span.get_or_insert((now, now));
-        self.waits = [self.waits[0].max(wait), self.waits[1].max(self.waits[0].min(wait))];
-    }
-
-    pub fn seconds(&self) -> f64 {
-        self.span.map_or(0.0, |(first, last)| last.since(first).as_secs_f64())
+    /// Adds what this tick brought of the time after `since`.
+    pub fn add(&mut self, now: Mono, since: Mono, service: &Service) {
+        for piece in service.fresh.iter().filter(|piece| piece.at > since) {
+            let (first, last) = self.span.unwrap_or((piece.at, piece.at));
+            self.span = Some((first.min(piece.at), last.max(piece.at)));
+            self.requests.merge(&piece.spans);
+        }
+        if let Some(wait) = service.sampled_wait.filter(|_| now > since) {
+            self.span.get_or_insert((now, now));
+            self.waits = [self.waits[0].max(wait), self.waits[1].max(self.waits[0].min(wait))];
+        }
     }
 
     pub fn is_complete(&self, policy: &Policy) -> bool {
-        let full = self.requests.count() as f64 >= policy.sample_requests;
-        self.seconds() >= if full { policy.shortest_sample } else { policy.longest_sample }
+        let (count, (first, last)) = (self.requests.count(), self.span.unwrap_or_default());
+        let full = count as f64 >= policy.sample_requests;
+        let least = if full { policy.shortest_sample } else { policy.longest_sample };
+        count >= LEAST_REQUESTS && last.since(first).as_secs_f64() >= least
     }
 
     /// Whether it has had no miss for a while, though it may not be complete.
