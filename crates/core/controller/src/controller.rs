@@ -187,13 +187,13 @@ impl Controller {
                 self.floor.hold_until_good();
             }
         }
-        let stolen = reading.unused.map_or(0.0, |it| it.stolen);
+        let unused = reading.unused.filter(|_| !paused);
         self.grid.align(reading.window_start);
         self.departed.retain(|_, (at, _)| now.since(*at) <= 2 * WINDOW);
         let departed = self.departed.iter_mut().map(|(task, (_, service))| (task, service));
         for (task, service) in self.services.iter_mut().chain(departed) {
             let reading = reading.services.remove(task).unwrap_or_default();
-            service.observe(now, elapsed, self.grid, reading, stolen);
+            service.observe(now, elapsed, self.grid, reading, unused);
         }
         for (id, job) in &mut self.jobs {
             if let Some(&used) = reading.jobs.get(id).filter(|_| !paused && !elapsed.is_zero()) {
@@ -205,8 +205,7 @@ impl Controller {
         let floor_on = self.floor.is_on(now);
         let Self { services, jobs, notices, .. } = self;
         let host = &mut Host { now, floor_on, excused: false, services, jobs, notices };
-        let evictions =
-            self.search.step(host, reading.unused.filter(|_| !paused).map(|it| it.idle));
+        let evictions = self.search.step(host, unused);
         if !floor_on && std::mem::take(&mut self.floor_announced) {
             let text = || "the latest window was within its targets, so the floor is lifted".into();
             self.notices.post(now, (Topic::FloorLifted, None), NoticeKind::Restored, text);
@@ -271,6 +270,7 @@ impl Controller {
     pub fn residents(&self) -> Vec<Resident> {
         self.services
             .iter()
+            .filter(|(_, service)| service.spec.promised)
             .map(|(&task, service)| service.resident(task, self.last_tick))
             .collect()
     }

@@ -26,6 +26,7 @@ mod recurring;
 mod sample;
 mod service;
 mod spikes;
+mod steal;
 mod windows;
 
 use std::time::Duration;

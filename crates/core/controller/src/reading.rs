@@ -41,6 +41,8 @@ pub struct Reading {
 /// Cores that ran nothing of the host's.
 #[derive(Clone, Copy, Debug)]
 pub struct Unused {
+    /// Of how many.
+    pub cores: f64,
     /// For want of work.
     pub idle: f64,
     /// Because a hypervisor held them back.

@@ -7,9 +7,10 @@ use tailbound_sketch::Summary;
 use tailbound_wire::{Resident, Tail, Work};
 
 use crate::{
-    CLOSE_WAIT, GRACE, Guaranteed, Piece, ServiceReading, Use, Waits, budget, evidence,
+    CLOSE_WAIT, Guaranteed, Piece, ServiceReading, Unused, Use, Waits, budget, evidence,
     recurring::{self, Recurring},
     spikes::Spikes,
+    steal::Steal,
     windows::{Grid, Windows},
 };
 
@@ -29,12 +30,8 @@ const SYNCING: f64 = 1e3;
 /// A task waits for the disk once this many more of its windows have had that than not, up to twice
 /// as many. One large read is not enough.
 const SYNCING_WINDOWS: u8 = 2;
-/// A wait for the link of this share of the target makes senders suspects. So do this many stolen cores
-/// all users of the CPU, if a request then misses: a virtual machine that is full may be held to a quota.
-const LINK_WAIT: f64 = 0.1;
-const STOLEN: f64 = 0.15;
-/// They stay suspects for this long.
-const SUSPICION: Duration = Duration::from_secs(600);
+/// A wait for the link of this share of the target makes senders suspects, for this long.
+const LINK_WAIT: (f64, Duration) = (0.1, Duration::from_secs(600));
 
 #[derive(Debug)]
 pub(crate) struct Service {
@@ -60,8 +57,8 @@ pub(crate) struct Service {
     served_windows: i64,
     syncing_windows: u8,
     waited_for_link: Option<Mono>,
-    /// When the host last had time stolen, and when that last came with a miss.
-    robbed: [Option<Mono>; 2],
+    pub steal: Steal,
+    observed: Mono,
     pub spikes: Spikes,
 }
 
@@ -83,7 +80,8 @@ impl Service {
             served_windows: 0,
             syncing_windows: 0,
             waited_for_link: None,
-            robbed: [None; 2],
+            steal: Steal::default(),
+            observed: Mono(0),
             spikes: Spikes::default(),
         }
     }
@@ -94,19 +92,16 @@ impl Service {
         elapsed: Duration,
         grid: Grid,
         reading: ServiceReading,
-        stolen: f64,
+        unused: Option<Unused>,
     ) {
         self.used.blend(reading.used, elapsed.as_secs_f64());
         self.windows.add_use(grid.window(now - elapsed / 2), reading.used, elapsed.as_secs_f64());
-        let note = |at: &mut Option<Mono>, seen: bool, memory: Duration| {
-            *at = seen.then_some(now).or(at.filter(|at| now.since(*at) < memory));
-            at.is_some()
-        };
-        let link = reading.waits.link.div_duration_f64(self.tightest()) >= LINK_WAIT;
-        note(&mut self.waited_for_link, link, SUSPICION);
-        let missed = reading.pieces.iter().any(|piece| evidence::missed(&piece.spans) > 0);
-        let robbed = note(&mut self.robbed[0], stolen >= STOLEN, GRACE);
-        note(&mut self.robbed[1], robbed && missed, SUSPICION);
+        let link = reading.waits.link.div_duration_f64(self.tightest()) >= LINK_WAIT.0;
+        let earlier = self.waited_for_link.filter(|at| now.since(*at) < LINK_WAIT.1);
+        (self.waited_for_link, self.observed) = (link.then_some(now).or(earlier), now);
+        if let Some(unused) = unused.filter(|_| self.rate() > 0.0) {
+            self.steal.observe(now, unused, self.tightest());
+        }
         let waits = if reading.sampled { reading.waits } else { Waits::default() };
         let waited = self.waited(waits);
         if waited > CLOSE_WAIT {
@@ -189,7 +184,7 @@ impl Service {
         match resource {
             Resource::Disk => self.syncing_windows >= SYNCING_WINDOWS,
             Resource::Network => self.waited_for_link.is_some(),
-            Resource::Cpu | Resource::Cache => self.robbed[1].is_some(),
+            Resource::Cpu | Resource::Cache => self.steal.has_stalled(self.observed),
         }
     }
 

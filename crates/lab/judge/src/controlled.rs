@@ -92,7 +92,11 @@ impl Scheduler for Controlled<'_> {
         let idle = (self.case.idle_cores - busy + IDLE_NOISE * normal(&mut self.random)).max(0.0);
         let stolen =
             servers.iter_mut().map(|it| std::mem::take(&mut it.stolen)).fold(0.0, f64::max);
-        reading.unused = Some(Unused { idle, stolen: stolen / tick * self.case.idle_cores });
+        reading.unused = Some(Unused {
+            cores: self.case.idle_cores,
+            idle,
+            stolen: stolen / tick * self.case.idle_cores,
+        });
         for (&id, job) in &mut *jobs {
             let Use { cpu, disk, network } = std::mem::take(&mut job.used);
             let scale = (COUNTER_NOISE * normal(&mut self.random)).exp() / tick;

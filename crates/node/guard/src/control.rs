@@ -285,7 +285,11 @@ impl Control {
         let cores = |it: usize| {
             after[it].saturating_sub(before[it]).div_duration_f64(elapsed.max(TICK / 2))
         };
-        Some(Unused { idle: cores(0), stolen: cores(1) })
+        Some(Unused {
+            cores: self.isolation.cpus().count() as f64,
+            idle: cores(0),
+            stolen: cores(1),
+        })
     }
 
     fn actuate(&mut self, limits: &BTreeMap<JobId, Limits>) {

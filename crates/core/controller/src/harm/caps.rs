@@ -9,6 +9,7 @@ use super::{
     model::{self, Cause, Ladder, STEPS},
     victim::Victim,
 };
+use crate::{Use, steal::HEADROOM};
 
 /// A limit on one job's use of one resource.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +41,7 @@ fn risk(victim: &Victim, cause: Cause, step: Option<usize>) -> f32 {
 /// The caps that lose the least work while each service's risk stays within its limit.
 pub(super) fn decide(
     policy: &Policy,
-    ladder: Ladder,
+    (ladder, cores): (Ladder, f64),
     host: &Host,
     victims: &[(&JobId, &Victim)],
 ) -> BTreeMap<(JobId, Resource), Cap> {
@@ -95,8 +96,27 @@ pub(super) fn decide(
             }
         }
     }
+    let (total, stolen_from) = (
+        (None, Resource::Cache),
+        host.services.values().find(|it| it.steal.needs_headroom(host.now)),
+    );
+    if let Some(((dial, service), spare)) = dials.get_mut(&total).zip(stolen_from).zip(ladder.0) {
+        let most = model::step(ladder.load(total, (spare - HEADROOM * cores).max(spare / 2.0)));
+        (dial.allowed, dial.victim) = (dial.allowed, dial.victim).min((most, service.spec.job));
+    }
     victims.iter().for_each(|&(&id, victim)| cut(ladder, (id, victim), &mut dials));
 
+    share_out(policy, ladder, victims, &dials, &wants)
+}
+
+/// Turns each dial into caps on jobs. That on a total is shared among them.
+fn share_out(
+    policy: &Policy,
+    ladder: Ladder,
+    victims: &[(&JobId, &Victim)],
+    dials: &BTreeMap<Cause, Dial>,
+    wants: &BTreeMap<JobId, Use>,
+) -> BTreeMap<(JobId, Resource), Cap> {
     let mut caps = BTreeMap::<_, Cap>::new();
     for (&cause @ (job, resource), dial) in dials.iter().rev().filter(|(_, it)| it.allowed < FREE) {
         let (rate, step, victim) = (ladder.rate(cause, dial.allowed), dial.allowed, dial.victim);
@@ -113,7 +133,7 @@ pub(super) fn decide(
             if victim.is_some_and(|it| is_turn(policy, it, number)) { policy.growth } else { 1.0 }
         };
         let claims = (0..)
-            .zip(&wants)
+            .zip(wants)
             .map(|(number, (&id, it))| (it.of(resource).min(own(id)), weight(number)));
         let share = fair_share(rate, claims.collect());
         for (number, &id) in (0..).zip(wants.keys()) {

@@ -49,7 +49,7 @@ impl Search {
         let Some(resource) = job.tightest() else {
             let (task, watch) = self.watches.iter().find(|(_, watch)| watch.is_freezing())?;
             let (ground, suspects) = match watch.phase {
-                Phase::Parked => (Ground::SharedLock, 1.0 + host.jobs.len() as f32),
+                Phase::Parked => (Ground::SharedLock, 2.0 + host.jobs.len() as f32),
                 _ => (Ground::Experiment, f32::INFINITY),
             };
             let (victim, resource) = (host.services[task].spec.job, Resource::Cpu);
@@ -108,7 +108,7 @@ impl Search {
             if std::mem::replace(was_sure, sure) != sure {
                 *since = now;
             }
-            if !sure
+            if cap.confidence < 0.5
                 || f64::from(cap.allowed) > 2.0 * self.ladder.rate((Some(id), resource), Some(0))
             {
                 *frozen_since = now;

@@ -29,7 +29,7 @@ use self::{
     watch::{Observation, Phase, Watch},
 };
 use crate::{
-    TICK, Use,
+    TICK, Unused, Use,
     history::History,
     job::{Hold, Job, KNOBS},
     notices::Notices,
@@ -53,6 +53,7 @@ pub(crate) struct Search {
     pub shaped: bool,
     policy: Policy,
     ladder: Ladder,
+    cores: f64,
     /// The cores that best-effort work used or could have.
     spare: History,
     watches: BTreeMap<TaskId, Watch>,
@@ -64,7 +65,7 @@ pub(crate) struct Search {
 impl Search {
     pub fn new(policy: Policy) -> Self {
         let (ladder, spare, watches, victims, caps, reports) = Default::default();
-        Self { shaped: true, policy, ladder, spare, watches, victims, caps, reports }
+        Self { shaped: true, cores: 0.0, policy, ladder, spare, watches, victims, caps, reports }
     }
 
     /// Leaves out the requests that end before `time`.
@@ -100,14 +101,15 @@ impl Search {
     }
 
     /// Advances by one tick, and returns the tasks to evict.
-    pub fn step(&mut self, host: &mut Host, idle_cores: Option<f64>) -> Vec<(TaskId, String)> {
+    pub fn step(&mut self, host: &mut Host, unused: Option<Unused>) -> Vec<(TaskId, String)> {
         let now = host.now;
-        if let Some(idle) = idle_cores {
+        if let Some(Unused { idle, .. }) = unused {
             let used = host.jobs.values().map(|job| job.history.mean(now - TICK / 2, now).cpu);
             self.spare.add(now, Use { cpu: idle + used.sum::<f64>(), ..Use::default() });
             self.ladder =
                 Ladder(Some(self.spare.mean(now - 3 * TICK, now).cpu.max(Use::NOTABLE.cpu)));
         }
+        self.cores = unused.map_or(self.cores, |it| it.cores);
         self.watches.retain(|task, _| host.services.contains_key(task));
         self.victims.retain(|id, _| host.services.values().any(|it| it.spec.job == *id));
         host.excused = self.watches.values().any(|it| matches!(it.phase, Phase::NotBatch { .. }));
@@ -156,7 +158,7 @@ impl Search {
         let policy = &self.policy;
         let is_busy = |it: &Victim| host.now.since(it.observed.0).as_secs_f64() < policy.retry;
         let victims: Vec<_> = self.victims.iter().filter(|(_, it)| is_busy(it)).collect();
-        self.caps = caps::decide(policy, self.ladder, host, &victims);
+        self.caps = caps::decide(policy, (self.ladder, self.cores), host, &victims);
         let freezing = || self.watches.values().filter(|watch| watch.is_freezing());
         let hold = match freezing().next() {
             None => Hold::None,

@@ -134,7 +134,9 @@ impl Watch {
             }
             Phase::Parked if failed => (Phase::NotBatch { was_well: false }, None),
             Phase::NotBatch { was_well: true } if alarm && floor_on => (Phase::Parked, None),
-            Phase::Parked if over => (Phase::Running, Some(Topic::Lock)),
+            Phase::Parked if over => {
+                (Phase::Running, (!service.steal.has_stalled(now)).then_some(Topic::Lock))
+            }
             Phase::NotBatch { .. } if over => (Phase::Running, None),
             Phase::Alarmed { frozen: flag, .. } if alarm => return (*flag = true, None).1,
             Phase::NotBatch { was_well: flag } if well => return (*flag = true, None).1,

@@ -319,3 +319,22 @@ fn caps_fall_for_whichever_replica_suffers() {
     assert!(world.bad_windows_in(60.0) <= 3);
     assert!(world.run(20.0)[&job] < 0.7 * before);
 }
+
+#[test]
+fn a_full_virtual_machine_that_keeps_being_stopped_gets_headroom_though_no_request_looks_late() {
+    let mut world = World::new(1, 1000.0);
+    let job = world.add(Use { cpu: 3.0, ..CPU }, 0.0);
+    world.spare = Some(3.0);
+    assert!(world.run(10.0)[&job] > 0.99);
+    for _ in 0..2 {
+        world.stolen = 1.6;
+        world.run(0.1);
+        world.stolen = 0.0;
+        world.run(3.0);
+    }
+    let speed = world.run(300.0)[&job];
+    assert!((0.78..0.88).contains(&speed) && world.harms().is_empty(), "{speed}");
+    assert_eq!(world.controller.batch()[0].restraint.unwrap().ground, Ground::TotalUse);
+    world.run(400.0);
+    assert!(world.run(10.0)[&job] > 0.99);
+}

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_controller::{
-    Clocks, Controller, Guaranteed, Intake, Limits, Reading, ServiceReading, TICK, Use, Waits,
+    Clocks, Controller, Guaranteed, Intake, Limits, Reading, ServiceReading, TICK, Unused, Use,
+    Waits,
 };
 use tailbound_model::{JobId, Mono, Quantile, Target, TaskId};
 use tailbound_wire::{Harm, Notice, NoticeKind, Tail};
@@ -47,6 +48,9 @@ pub struct World {
     pub late_share: f64,
     pub service_use: Use,
     pub waits: Waits,
+    /// The cores that the service leaves, if the host says what is idle; and those stolen.
+    pub spare: Option<f64>,
+    pub stolen: f64,
     /// Its spans are exported once in this many ticks.
     pub export_every: u64,
     /// The requests and late requests of each second, as a client sees them.
@@ -71,6 +75,8 @@ impl World {
             late_share: 0.0,
             service_use: Use { cpu: 1.0, ..Use::default() },
             waits: Waits::default(),
+            spare: None,
+            stolen: 0.0,
             export_every: 1,
             windows: BTreeMap::new(),
             unexported: Vec::new(),
@@ -144,6 +150,8 @@ impl World {
             );
             slowdown += job.harm * speed;
         }
+        let (busy, stolen) = (reading.jobs.values().map(|it| it.cpu).sum::<f64>(), self.stolen);
+        reading.unused = self.spare.map(|it| Unused { cores: it + 1.0, idle: it - busy, stolen });
         // An export holds what had ended by the start of this tick.
         let mut intake = Intake::new(vec![TARGET]);
         self.ticks += 1;
