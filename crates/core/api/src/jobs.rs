@@ -178,6 +178,9 @@ bodies! {
         /// What its hosts cannot know of its requests, and the like.
         #[serde(default)]
         pub notes: Vec<Note>,
+        /// The services that it waits for, as declared or seen, directly or through others.
+        #[serde(default)]
+        pub waits_for: Vec<JobName>,
         /// The job file's fields, in a form that `PUT` accepts.
         pub spec: serde_json::Value,
         /// The latest change of version, if there was one.

@@ -60,6 +60,7 @@ impl Ledger {
             cpu: task.size.cpu,
             secrets: secrets.collect(),
             priors: self.priors(job, self.host(task.host)),
+            reliance: job.reliance(),
             template,
             desired,
         })

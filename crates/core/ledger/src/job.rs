@@ -10,8 +10,8 @@ use tailbound_model::{
 };
 
 use crate::{
-    Exposure, Forecast, HostId, Lengths, PerResource, Queued, Run, Steady, Task, history::Chains,
-    queue::Queue,
+    Exposure, Forecast, HostId, Lengths, PerResource, Queued, Run, Steady, Task, Ties,
+    history::Chains, queue::Queue,
 };
 
 /// A job that is running, or ended recently.
@@ -59,6 +59,8 @@ pub struct Job {
     pub vouched: Option<u32>,
     /// How it has fared beside best-effort work, if it has a promise.
     pub exposure: Option<Box<PerResource<Exposure>>>,
+    /// Whom it calls and which promise waits for it, if either is known.
+    pub ties: Option<Box<Ties>>,
     /// What its tasks are expected to do, if it is best-effort and its program is known.
     pub forecast: Option<Box<Forecast>>,
     /// How long the present version's tasks took to succeed.

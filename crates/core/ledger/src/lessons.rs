@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, Resource};
 use tailbound_wire::Prior;
 
-use crate::{Host, Job, Ledger, Words};
+use crate::{Host, Job, Ledger, Ties, Words};
 
 /// A host is told of harm that is at least this likely.
 const LEAST_PRIOR: f32 = 0.4;
@@ -112,12 +112,16 @@ pub enum Lesson {
     Forecast(JobId, Forecast),
     /// The harm that a service has suffered.
     Exposure(JobId, PerResource<Exposure>),
+    /// How a service is tied to others.
+    Ties(JobId, Ties),
 }
 
 impl Ledger {
     pub(crate) fn take_lesson(&mut self, lesson: &Lesson) {
-        let (Lesson::Footprint(id, _) | Lesson::Forecast(id, _) | Lesson::Exposure(id, _)) =
-            *lesson;
+        let (Lesson::Footprint(id, _)
+        | Lesson::Forecast(id, _)
+        | Lesson::Exposure(id, _)
+        | Lesson::Ties(id, _)) = *lesson;
         let Some(job) = self.job(id) else { return };
         match *lesson {
             Lesson::Footprint(_, footprint) => {
@@ -125,6 +129,7 @@ impl Ledger {
             }
             Lesson::Forecast(_, forecast) => self.job_mut(id).forecast = Some(Box::new(forecast)),
             Lesson::Exposure(_, exposure) => self.job_mut(id).exposure = Some(Box::new(exposure)),
+            Lesson::Ties(_, ref ties) => self.tie(id, ties),
         }
     }
 

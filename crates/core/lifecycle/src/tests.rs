@@ -55,6 +55,7 @@ fn task(class: Class, batch: bool) -> TaskAssignment {
         secrets: BTreeMap::new(),
         desired: Desired::Run,
         priors: Vec::new(),
+        reliance: None,
     }
 }
 

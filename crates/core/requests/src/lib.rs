@@ -11,6 +11,7 @@
 //! says where both fall short. `queues` estimates waits from samples, for a host that may not read
 //! packets, and as a hint of which resource is short.
 
+mod derived;
 mod filter;
 mod intake;
 mod join;
@@ -19,6 +20,7 @@ mod protocol;
 mod queues;
 mod workers;
 
+pub use derived::Calm;
 pub use filter::{Names, Patterns, Verdict, is_grpc_failure, is_http_failure};
 pub use intake::{Clocks, Intake, Piece};
 pub use join::{Join, Records, Role, Span};

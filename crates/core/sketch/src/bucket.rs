@@ -51,7 +51,7 @@ impl Bucket {
     }
 
     /// The duration with the least relative error to any in the bucket, which is 1.083%.
-    pub(crate) fn estimate(self) -> Duration {
+    pub fn estimate(self) -> Duration {
         if self == Self::UNDERFLOW {
             return Duration::ZERO;
         }

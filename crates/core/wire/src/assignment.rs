@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{
-    Incarnation, JobId, JobName, Millicores, Resource, Secret, TaskId, Template, Version,
+    Incarnation, JobId, JobName, Millicores, Resource, Secret, Target, TaskId, Template, Version,
 };
 
 /// Everything that one host should hold. A task that is not listed must not run.
@@ -54,6 +54,17 @@ pub struct TaskAssignment {
     /// The harm that its program is expected to do to the services of this host.
     #[serde(default)]
     pub priors: Vec<Prior>,
+    /// For a reserved task: the tightest promise that waits for it.
+    pub reliance: Option<Reliance>,
+}
+
+/// A promise that waits for another job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reliance {
+    /// The job that has the promise.
+    pub dependent: JobId,
+    /// Its target.
+    pub target: Target,
 }
 
 /// What other hosts, or earlier runs, have shown of a best-effort program beside one service.

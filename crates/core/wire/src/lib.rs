@@ -15,7 +15,7 @@ mod timing;
 mod volume;
 
 pub use absence::{Absence, Absences};
-pub use assignment::{Assignment, Desired, Prior, TaskAssignment};
+pub use assignment::{Assignment, Desired, Prior, Reliance, TaskAssignment};
 pub use digest::{BatchUse, Digest, Recurring, Resident, Tail, Throttle, Work};
 pub use load_test::{TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};

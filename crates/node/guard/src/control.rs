@@ -21,6 +21,7 @@ use tokio::sync::broadcast::{self, error::TryRecvError};
 use crate::{
     Eviction, Stats, Ticked, Watched,
     chores::Chores,
+    dependencies::Dependencies,
     freezer::Freezer,
     handle::{Command, Published},
     knobs::Knobs,
@@ -44,6 +45,7 @@ pub(crate) struct Control {
     sensors: Sensors,
     /// Each committed task, and whether it is on trial.
     committed: BTreeMap<TaskId, (Option<Watched>, bool)>,
+    dependencies: Dependencies,
     reporter: Reporter,
     knobs: BTreeMap<JobId, Knobs>,
     freezer: Freezer,
@@ -85,6 +87,7 @@ impl Control {
             chores: Chores::start(isolation.clone(), speeds)?,
             sensors: Sensors::new(isolation.clone())?,
             committed: BTreeMap::new(),
+            dependencies: Dependencies::new(uplink.assignments()),
             reporter: Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now),
             knobs: BTreeMap::new(),
             adopting,
@@ -234,6 +237,8 @@ impl Control {
             self.reporter.add(task, records, busy)
         });
         self.reporter.mark_unmeasured(&mut reading);
+        let committed = self.committed.values().filter_map(|(watched, _)| watched.as_ref());
+        self.dependencies.prepare(now, committed, &mut reading, &mut self.controller);
         reading.window_start = fleet.start_of(fleet.second(now));
         reading.unused = self.unused_cores(elapsed);
         let decision = self.controller.tick(now, reading);

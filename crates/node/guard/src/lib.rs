@@ -17,6 +17,7 @@
 mod census;
 mod chores;
 mod control;
+mod dependencies;
 mod freezer;
 mod handle;
 mod knobs;

@@ -191,7 +191,10 @@ fn measurements(job: &Job) -> Vec<(&'static str, Text)> {
         job.notes.iter().filter(|note| reason.is_none_or(|reason| !reason.contains(&note.cause)));
     let notes = notes
         .map(|note| ("Note", Text::styled(WARN, &note.cause).then(format!(": {}", note.cure))));
-    let facts = [measured.map(|text| ("Measured", text)), reason.map(|text| ("Why", text.into()))];
+    let waits: Vec<_> = job.waits_for.iter().map(JobName::as_str).collect();
+    let waits = (!waits.is_empty()).then(|| ("Waits for", waits.join(", ").into()));
+    let facts =
+        [measured.map(|text| ("Measured", text)), reason.map(|text| ("Why", text.into())), waits];
     facts.into_iter().flatten().chain(notes).collect()
 }
 

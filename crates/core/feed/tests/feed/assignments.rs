@@ -82,6 +82,7 @@ fn task(cpu: u32) -> TaskAssignment {
         secrets: BTreeMap::new(),
         desired: Desired::Run,
         priors: Vec::new(),
+        reliance: None,
     }
 }
 

@@ -59,7 +59,7 @@ impl Ledger {
     }
 
     /// Notes that the host's assignment changed in this entry.
-    pub(super) fn reassign(&mut self, id: HostId) {
+    pub(crate) fn reassign(&mut self, id: HostId) {
         let (before, now) = (self.host(id).assignment_index, self.version.index);
         if before != now {
             self.host_mut(id).assignment_index = now;

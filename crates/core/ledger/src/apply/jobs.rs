@@ -127,6 +127,7 @@ impl Ledger {
             harms: BTreeMap::new(),
             vouched: None,
             exposure: None,
+            ties: None,
             forecast: None,
             lengths: Lengths::default(),
             templates: BTreeMap::new(),

@@ -123,14 +123,35 @@ impl Ledger {
         };
         let name_of = |job: Option<JobId>| Some(self.job(job?)?.name().clone());
         let subject = name_of(notice.job.filter(|job| Some(*job) != service));
-        let service = name_of(service);
-        let event = Event::new(kind).host(host).because(&*notice.evidence);
+        let reliance = service.and_then(|id| self.job(id)?.reliance());
+        let (service, dependent) = (name_of(service), name_of(reliance.map(|it| it.dependent)));
+        let event = Event::new(kind).host(host).because(&*self.in_context(notice));
         self.record(Event { job: subject.clone(), ..event });
         // The service gets an event of its own, so that its owner's `why` tells of the cut too.
         if let Some(service) = service {
             let culprit = subject.map(|job| format!("best-effort job {job}: ")).unwrap_or_default();
             let event = Event::new(EventKind::Protected).host(host).job(&service);
-            self.record(event.because(&*format!("{culprit}{}", notice.evidence)));
+            let reason = format!("{culprit}{}", notice.evidence);
+            self.record(event.clone().because(&*reason));
+            if let Some(dependent) = dependent {
+                let reason = format!("it waits for {service}; {reason}");
+                self.record(event.job(&dependent).because(&*reason));
+            }
+        }
+    }
+
+    /// A host can acquit only its own best-effort work, and knows nothing of dependencies.
+    fn in_context(&self, notice: &Notice) -> String {
+        let acquits = notice.job.filter(|_| notice.kind == NoticeKind::NotBatch);
+        let others = acquits.and_then(|id| self.job(id)).map(|job| self.dependencies(job));
+        let names: Vec<_> = others.iter().flatten().map(|job| job.name().as_str()).collect();
+        match names.as_slice() {
+            [] => notice.evidence.clone(),
+            names => format!(
+                "{}; that goes for this host only, and it also waits for {}",
+                notice.evidence,
+                names.join(", ")
+            ),
         }
     }
 

@@ -34,9 +34,15 @@ pub(super) fn proof(chance: f32) -> f32 {
 /// its replicas, if any is measured.
 pub(super) fn exposure(service: &Job, resident: Option<&Resident>) -> PerResource<f32> {
     let keeps_data = !service.spec().template.volumes.is_empty();
-    // No host can show harm to a task that has no promise, yet promises may wait for its writes.
+    let harm = |resource| service.exposure.as_ref().map(|it| it[resource].harm).unwrap_or_default();
+    // Promises may wait for the writes of a task that has none. Hosts show harm only if one is known to.
     let Some(promise) = &service.spec().template.promise else {
-        return PerResource::new(|it| if it == Resource::Disk && keeps_data { SYNCS } else { 0.0 });
+        return PerResource::new(|resource| match resource {
+            Resource::Disk if keeps_data => SYNCS,
+            Resource::Cpu => 0.0,
+            _ if service.reliance().is_some() => chance(harm(resource), NO_SIGN),
+            _ => 0.0,
+        });
     };
     let tail = match resident.map(|resident| resident.tail) {
         Some(Tail::Measured { recent, .. }) => recent,
@@ -53,7 +59,7 @@ pub(super) fn exposure(service: &Job, resident: Option<&Resident>) -> PerResourc
             // Every job presses on it, and idle priority answers that.
             Resource::Cpu => 0.0,
         };
-        chance(service.exposure.as_ref().map(|it| it[resource].harm).unwrap_or_default(), assumed)
+        chance(harm(resource), assumed)
     })
 }
 

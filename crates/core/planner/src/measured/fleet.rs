@@ -6,7 +6,7 @@ use tailbound_ledger::Ledger;
 use tailbound_model::{HostName, Mono, TaskId};
 use tailbound_wire::{Digest, Resident};
 
-use super::usage::Usage;
+use super::{calls::CallMap, usage::Usage};
 
 /// The weight of the newest window in a host's running means.
 const SMOOTHING: f32 = 0.3;
@@ -18,6 +18,7 @@ const UNREGISTERED: Duration = Duration::from_secs(60);
 pub struct Fleet {
     /// Only ever looked up, so its order cannot reach a decision.
     hosts: imbl::HashMap<HostName, Arc<HostView>>,
+    pub(crate) calls: CallMap,
 }
 
 #[derive(Debug)]
@@ -60,7 +61,14 @@ impl Fleet {
             reserved_cores: smooth(before.map(|view| view.reserved_cores), reserved.cores() as f32),
             digest,
         };
+        self.calls.observe(&view.digest);
         self.hosts.insert(view.digest.host.clone(), Arc::new(view));
+    }
+
+    /// Finds the jobs behind the addresses that digests have listed since the last call. It may look
+    /// at every committed task, so call it every few seconds.
+    pub fn resolve_calls(&mut self, ledger: &Ledger, now: Mono) {
+        self.calls.resolve(ledger, now);
     }
 
     /// Drops the digests of hosts that were forgotten. It looks at every host, so call it rarely.

@@ -1,6 +1,7 @@
 //! What the hosts' digests say, and what has been learned from them.
 
 mod breach;
+mod calls;
 mod fleet;
 mod survey;
 mod usage;

@@ -3,6 +3,7 @@
 //! Each step compares what a job has with what it should have, so a step that is lost to a failover
 //! or a conflict is simply drafted again.
 
+mod depend;
 mod precedence;
 mod prove;
 mod replace;
@@ -114,6 +115,7 @@ impl Planner {
             let serving: Vec<_> = roster.filled().filter(|replica| replica.is_ready()).collect();
             survey.learn(job, &serving).into_iter().for_each(|change| step(transaction, change));
         }
+        depend::tie(survey, transaction, job);
         let outdated = blocked != job.blocked && survey.since(job.blocked_at) >= REASON_INTERVAL;
         if outdated || blocked.is_some() != job.blocked.is_some() {
             step(transaction, tailbound_ledger::Change::Block { job: job.id, reason: blocked });

@@ -4,6 +4,7 @@ mod admission;
 mod batch;
 mod books;
 mod capacity;
+mod dependencies;
 mod deploys;
 mod harm;
 mod hosts;

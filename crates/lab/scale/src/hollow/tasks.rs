@@ -266,6 +266,7 @@ mod tests {
             secrets: BTreeMap::new(),
             desired,
             priors: Vec::new(),
+            reliance: None,
         };
         let (version, tasks) = (Version { epoch: 0, index }, BTreeMap::from([(TaskId(7), task)]));
         Assignment { version, incarnation: Incarnation(1), tasks, removals: Vec::new() }

@@ -22,6 +22,9 @@ const DIGESTS_PER_TURN: usize = 2_048;
 /// Lets digests gather, since each new view copies the parts that it shares with the last.
 const GATHERING: Duration = Duration::from_millis(5);
 
+/// The time between looks for the jobs that tasks call.
+const RESOLVING: Duration = Duration::from_secs(2);
+
 /// The time between looks for hosts that were forgotten.
 const PRUNING: Duration = Duration::from_secs(60);
 
@@ -59,9 +62,14 @@ pub async fn follow(replica: Arc<Replica>, digests: mpsc::Receiver<Measured>) {
 
 async fn take_in(replica: &Replica, mut digests: mpsc::Receiver<Measured>) {
     let (mut fleet, mut arrived, mut pruned) = (Fleet::default(), Vec::new(), clock::now());
+    let mut resolved = pruned;
     while digests.recv_many(&mut arrived, DIGESTS_PER_TURN).await > 0 {
         for Measured { digest, not_before } in arrived.drain(..) {
             fleet.observe(digest, not_before);
+        }
+        if clock::now().since(resolved) >= RESOLVING {
+            resolved = clock::now();
+            fleet.resolve_calls(&replica.applied(), resolved);
         }
         if clock::now().since(pruned) >= PRUNING {
             pruned = clock::now();

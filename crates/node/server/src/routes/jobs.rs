@@ -69,6 +69,7 @@ pub async fn read(
             promise_reason,
             measured: figures::measured(job, &figures::recent(&replica)),
             notes,
+            waits_for: ledger.dependencies(job).iter().map(|it| it.name().clone()).collect(),
             spec: tailbound_jobfile::to_json(job.spec()),
             rollout: (!job.spec().shape.is_batch()).then(|| views::rollout(job)),
             ended: job.run.ended.map(|at| at.seconds()),

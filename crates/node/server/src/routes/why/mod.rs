@@ -1,5 +1,6 @@
 //! `GET /v1/jobs/NAME/why`: a job's standing, with the measurements and decisions behind it.
 
+mod dependencies;
 mod findings;
 mod history;
 
@@ -52,6 +53,8 @@ fn why(
         (None, Some(reason)) => format!("{name} was refused: {reason}"),
         (None, None) => return Err(Refusal::UnknownJob(name).into()),
     };
-    let findings = job.map(|job| findings::of(survey, recent, job, only)).unwrap_or_default();
+    let mut findings = job.map(|job| findings::of(survey, recent, job, only)).unwrap_or_default();
+    let ties = job.into_iter().flat_map(|job| dependencies::findings(survey, recent, job));
+    findings.extend(ties.filter(|it| it.host.as_ref().zip(only).is_none_or(|(a, b)| a == b)));
     Ok(Why { job: name, summary, findings, events })
 }

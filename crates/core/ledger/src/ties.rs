@@ -1,0 +1,58 @@
+//! Which jobs wait for which.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::JobId;
+use tailbound_wire::Reliance;
+
+use crate::{Job, Ledger, Steady};
+
+/// A promise reaches this many calls deep, and this many jobs, nearest first.
+const MAX_DEPTH: usize = 4;
+const MAX_DEPENDENCIES: usize = 64;
+
+/// How a committed service is tied to others.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ties {
+    /// The jobs that it was seen to have connections to, and about when last.
+    pub calls: BTreeMap<JobId, Steady>,
+    /// If it has no promise itself, the tightest that waits for it.
+    pub reliance: Option<Reliance>,
+}
+
+impl Job {
+    /// The promise for whose sake its hosts protect it.
+    pub fn reliance(&self) -> Option<Reliance> {
+        self.ties.as_ref()?.reliance
+    }
+}
+
+impl Ledger {
+    /// The running services that `job` waits for, as declared or seen, and those that they wait for.
+    pub fn dependencies<'a>(&'a self, job: &'a Job) -> Vec<&'a Job> {
+        let mut found = Vec::<(&Job, usize)>::new();
+        let (mut caller, mut visited) = (Some((job, 0)), 0);
+        while let Some((from, depth)) = caller.filter(|(_, depth)| *depth < MAX_DEPTH) {
+            let declared = from.spec().depends_on.iter().map(|name| self.job_named(name.as_str()));
+            let seen = from.ties.iter().flat_map(|ties| ties.calls.keys()).map(|id| self.job(*id));
+            for to in declared.chain(seen).flatten() {
+                let is_new = to.id != job.id && found.iter().all(|(known, _)| known.id != to.id);
+                let serves = !to.stopped && !to.spec().shape.is_batch();
+                if is_new && serves && found.len() < MAX_DEPENDENCIES {
+                    found.push((to, depth + 1));
+                }
+            }
+            (caller, visited) = (found.get(visited).copied(), visited + 1);
+        }
+        found.into_iter().map(|(job, _)| job).collect()
+    }
+
+    pub(crate) fn tie(&mut self, id: JobId, ties: &Ties) {
+        let job = self.job_mut(id);
+        let told = job.reliance() != ties.reliance;
+        job.ties = (*ties != Ties::default()).then(|| Box::new(ties.clone()));
+        let hosts: Vec<_> = job.live.values().filter(|_| told).copied().collect();
+        hosts.into_iter().for_each(|host| self.reassign(host));
+    }
+}

@@ -1,0 +1,60 @@
+//! Logs whom each service calls, and extends each promise to the reserved jobs that it waits for.
+
+use std::time::Duration;
+
+use tailbound_ledger::{Change, Job, Lesson, Ties, Transaction};
+use tailbound_model::{Class, JobId};
+use tailbound_wire::Reliance;
+
+use super::step;
+use crate::Survey;
+
+/// A call that is still seen is logged again after this long, and one that is not is dropped after
+/// the next. Connections that come and go are seen only now and then.
+const RENEW_AFTER: Duration = Duration::from_secs(600);
+const FORGET_AFTER: Duration = Duration::from_secs(3600);
+/// The most callees that are kept for one job.
+const MAX_CALLS: usize = 32;
+
+/// Brings the job's own ties up to date, or else those of its dependencies.
+pub(super) fn tie(survey: &Survey, transaction: &mut Transaction, job: &Job) {
+    let (ledger, known) = (survey.ledger, ties_of(job));
+    let mut ties = known.clone();
+    ties.calls.retain(|to, at| survey.since(*at) < FORGET_AFTER && ledger.job(*to).is_some());
+    for to in survey.fleet.calls.callees(job.id).filter(|to| ledger.job(*to).is_some()) {
+        let due = ties.calls.get(&to).map(|at| survey.since(*at) >= RENEW_AFTER);
+        if due.unwrap_or(ties.calls.len() < MAX_CALLS) {
+            ties.calls.insert(to, ledger.stamp().steady);
+        }
+    }
+    ties.reliance = known.reliance.and_then(|held| {
+        let dependent = ledger.job(held.dependent).filter(|it| !it.stopped)?;
+        let waits = ledger.dependencies(dependent).iter().any(|it| it.id == job.id);
+        reliance_of(dependent).filter(|_| waits && job.class() == Class::Reserved)
+    });
+    if ties != known {
+        return teach(transaction, job.id, ties);
+    }
+    let Some(ours) = reliance_of(job) else { return };
+    for dependency in ledger.dependencies(job) {
+        let is_tighter =
+            dependency.reliance().is_none_or(|held| ours.target.latency < held.target.latency);
+        if dependency.class() == Class::Reserved && is_tighter {
+            teach(transaction, dependency.id, Ties { reliance: Some(ours), ..ties_of(dependency) });
+        }
+    }
+}
+
+fn ties_of(job: &Job) -> Ties {
+    job.ties.as_deref().cloned().unwrap_or_default()
+}
+
+/// The rarest of its targets, since that is where the stalls of a dependency show first.
+fn reliance_of(job: &Job) -> Option<Reliance> {
+    let targets = &job.spec().template.promise.as_ref()?.targets;
+    Some(Reliance { dependent: job.id, target: *targets.iter().max_by_key(|it| it.quantile)? })
+}
+
+fn teach(transaction: &mut Transaction, job: JobId, ties: Ties) {
+    step(transaction, Change::Teach(Box::new(Lesson::Ties(job, ties))));
+}

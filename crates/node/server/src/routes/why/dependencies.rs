@@ -1,0 +1,60 @@
+//! What a job waits for, and how those jobs and their hosts are doing.
+
+use std::collections::BTreeSet;
+
+use tailbound_api::Finding;
+use tailbound_hierarchy::Excerpt;
+use tailbound_ledger::{Host, Job};
+use tailbound_model::Class;
+use tailbound_planner::Survey;
+use tailbound_wire::Ground;
+
+use crate::{figures, views};
+
+/// The most dependencies that are told of, and the most cuts for each.
+const MAX_TOLD: usize = 8;
+
+pub fn findings(survey: &Survey, recent: &Excerpt, job: &Job) -> Vec<Finding> {
+    let mut findings = Vec::new();
+    if let Some(reliance) = job.reliance()
+        && let Some(dependent) = survey.ledger.job(reliance.dependent)
+    {
+        let (name, target) = (dependent.name(), reliance.target);
+        let message = format!("its hosts protect it, since {name} waits for it ({target})");
+        findings.push(Finding { host: None, message });
+    }
+    for dependency in survey.ledger.dependencies(job).into_iter().take(MAX_TOLD) {
+        let (name, measured) = (dependency.name(), figures::measured(dependency, recent));
+        let standing = match dependency.class() {
+            Class::Guaranteed => ", which has a promise of its own",
+            Class::Reserved if dependency.reliance().is_some() => ", which its hosts protect",
+            Class::Reserved => "",
+            Class::BestEffort => ", which is best-effort and so is not protected",
+        };
+        let measured = measured.map(|it| format!(": {}", it.summary)).unwrap_or_default();
+        let message = format!("it waits for {name}{standing}{measured}");
+        findings.push(Finding { host: None, message });
+        let hosts = BTreeSet::from_iter(dependency.live.values()).into_iter();
+        let cuts = hosts.flat_map(|host| cuts(survey, survey.ledger.host(*host), dependency));
+        findings.extend(cuts.take(MAX_TOLD));
+    }
+    findings
+}
+
+/// The best-effort jobs that `host` holds back for the sake of `victim`.
+fn cuts(survey: &Survey, host: &Host, victim: &Job) -> Vec<Finding> {
+    let batch = views::fresh_digest(survey, host).into_iter().flat_map(|digest| &digest.batch);
+    let cuts = batch.filter_map(|used| {
+        let held = used.restraint.filter(|it| it.victim == victim.id)?;
+        let message = format!(
+            "best-effort job {} is held to {:.0}% of its use, since it is {:.0}% likely to hurt {} through the {}",
+            survey.ledger.job(used.job).filter(|_| held.ground != Ground::Experiment)?.name(),
+            used.allowed * 100.0,
+            held.confidence * 100.0,
+            victim.name(),
+            held.resource
+        );
+        Some(Finding { host: Some(host.name().clone()), message })
+    });
+    cuts.collect()
+}
