@@ -8,6 +8,7 @@
 mod credit;
 mod pairing;
 mod polls;
+mod regulars;
 mod signs;
 mod sizes;
 
@@ -16,6 +17,7 @@ use std::{collections::VecDeque, time::Duration};
 use credit::Credit;
 use pairing::{Held, Pairing, Timed};
 use polls::Polls;
+use regulars::Regulars;
 use signs::Signs;
 use tailbound_model::{Mono, Target};
 use tailbound_wire::{Caveat, Doubt};
@@ -75,7 +77,8 @@ pub struct Records {
     /// The other spans, whose requests were timed at a port.
     pub other_spans: Vec<Piece>,
     /// The requests again, as soon as each was known to be good, late or failed. One that is overdue
-    /// is here with its age so far, and not when it ends.
+    /// is here with its age so far, and not when it ends. At a task with no promise, those of
+    /// passing clients are left out.
     pub verdicts: Vec<Piece>,
     /// Every request and span that ended before this, and has come, has been given.
     pub settled: Mono,
@@ -87,8 +90,9 @@ type Record = (Mono, Duration, bool);
 #[derive(Debug, Default)]
 struct Found {
     at_port: Vec<Record>,
-    /// Those that were told of as overdue, as they ended and as they were told of.
+    /// Those that get no verdict now: they were told of as overdue, or are set aside.
     alerted: Vec<Record>,
+    /// Those that are told of as overdue.
     overdue: Vec<Record>,
     by_span: Vec<Span>,
     other_spans: Vec<Span>,
@@ -107,6 +111,8 @@ pub struct Join {
     credit: Credit,
     debts: VecDeque<Record>,
     polls: Polls,
+    /// Present if it has no promise.
+    regulars: Option<Regulars>,
     signs: Signs,
     whole_since: Mono,
     found: Found,
@@ -128,6 +134,7 @@ impl Join {
             credit: Credit::default(),
             debts: VecDeque::new(),
             polls: Polls::default(),
+            regulars: targets.is_empty().then(Regulars::default),
             signs: Signs::new(now),
             whole_since: Mono(0),
             found: Found::default(),
@@ -202,7 +209,7 @@ impl Join {
 
     fn take_exchanges(&mut self, now: Mono, traffic: &Traffic) {
         for overdue in &traffic.overdue {
-            if self.polls.is_news(now, overdue, traffic.stuck) {
+            if self.polls.is_news(now, overdue, traffic.stuck) && !self.sets_aside(overdue) {
                 self.found.overdue.push((overdue.answered, overdue.took, false));
             }
         }
@@ -367,7 +374,13 @@ impl Join {
         self.signs.count_record(exchange, exchange.took > self.tightest);
         let record = (exchange.answered, exchange.took, exchange.outcome != Outcome::Answered);
         let told = exchange.alerted && self.polls.was_news(exchange);
-        if told { self.found.alerted.push(record) } else { self.found.at_port.push(record) }
+        self.regulars.iter_mut().for_each(|regulars| regulars.add(exchange));
+        let unjudged = told || self.sets_aside(exchange);
+        if unjudged { self.found.alerted.push(record) } else { self.found.at_port.push(record) }
+    }
+
+    fn sets_aside(&self, exchange: &Exchange) -> bool {
+        self.regulars.as_ref().is_some_and(|regulars| regulars.set_aside(exchange))
     }
 
     fn records(&mut self, clocks: Clocks, settled: Mono) -> Records {

@@ -19,6 +19,8 @@ const LEAST_PAUSE: Duration = Duration::from_millis(5);
 const PROMPT: Duration = Duration::from_millis(250);
 /// Past this many on one connection, the oldest is taken as never answered.
 const MAX_ASKS: usize = 16_384;
+/// A connection is regular once it has had this many answers within this time each.
+const REGULAR: (u8, Duration) = (16, Duration::from_millis(25));
 
 /// Half of the shortest delay to an acknowledgement.
 const LEAST_NAGLE: Duration = Duration::from_millis(20);
@@ -94,6 +96,8 @@ pub(crate) struct Asks {
     prelude: Option<Exchange>,
     /// Whether the service has answered any request.
     used: bool,
+    /// How many it has answered quickly.
+    quick: u8,
     /// Whether it is the agent's health check.
     pub(super) is_check: bool,
     /// As [`ROOM`], or less if the client has a small buffer.
@@ -142,6 +146,7 @@ impl Talk<'_> {
             alerted: prelude.is_some_and(|it| it.alerted),
             kind: names.map_or(0, |names| names.kind_hash()),
             path: names.map_or(0, |names| names.path_hash()),
+            regular: self.asks.quick >= REGULAR.0,
             sight,
             verdict,
             ..Exchange::default()
@@ -220,6 +225,7 @@ impl Talk<'_> {
             if ending.outcome != Outcome::Unanswered {
                 (self.asks.used, self.port.last_answer) = (true, at.max(self.port.last_answer));
             }
+            self.asks.quick = self.asks.quick.saturating_add((ending.took <= REGULAR.1).into());
             self.port.emit(Exchange { counted: stage == Stage::GivenUp, ..ending });
         }
     }

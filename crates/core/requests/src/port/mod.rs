@@ -79,6 +79,8 @@ pub struct Exchange {
     pub cut_short: bool,
     /// Whether its reply paused for the client's acknowledgement.
     pub nagle: bool,
+    /// Whether its connection had been answered quickly many times before, as a pool's is.
+    pub regular: bool,
     /// Whether it was told of as overdue.
     pub alerted: bool,
     /// Whether it had been given up on, and so counted, before it ended.
