@@ -53,6 +53,7 @@ impl Dependencies {
                     targets: vec![target],
                     started: *started,
                     warmup: template.warmup,
+                    promised: false,
                 });
                 match spec {
                     Some(spec) => controller.add_guaranteed(key.task, spec),
