@@ -46,7 +46,7 @@ impl<'a> Survey<'a> {
     /// What a best-effort job is placed by, if anything is known of its program.
     pub fn explain_forecast(&self, job: &Job) -> Option<String> {
         let forecast = job.forecast.as_deref().filter(|_| !job.class().is_committed())?;
-        let length = forecast.seconds.map(|seconds| format!(" for about {seconds:.0} s"));
+        let length = forecast.seconds.map(|seconds| format!(" for about {seconds:.1} s"));
         let pressed = [Resource::Cache, Resource::Disk, Resource::Network].into_iter();
         let pressed = pressed.filter(|it| forecast.presses[*it] >= 0.5).map(|it| {
             format!("; it presses on the {it} ({:.0}% likely), and is kept from services that need that", forecast.presses[it] * 100.0)

@@ -32,6 +32,10 @@ const OTHER_WORDS: f32 = 0.3;
 const KIN_SECONDS: f32 = 30.0;
 /// The most seconds of harm, or of none, that one relative brings.
 const TALLY_SECONDS: f32 = 30.0;
+/// A task that has run this many times as long as its relatives did is not like them in length.
+const OUTLIVED: f32 = 3.0;
+/// A task shorter than this many seconds is mostly starting and ending, and shows less CPU than it wants.
+const ALL_OVERHEAD: f32 = 1.0;
 /// A forecast is logged again once a chance has moved this far, or an amount by this share.
 const NOTABLE: f32 = 0.1;
 
@@ -151,7 +155,13 @@ impl<'a> Kin<'a> {
         });
         let relatives: Vec<_> = weighed.collect();
         let watched = relatives.iter().filter(|it| it.footprint.watched > 0.0);
-        let forecasts: Vec<_> = watched.map(|it| (it.weight, measured(it.footprint))).collect();
+        let forecasts: Vec<_> = watched
+            .map(|Weighed { weight, footprint, .. }| {
+                let least =
+                    if footprint.seconds.is_some_and(|it| it < ALL_OVERHEAD) { 1.0 } else { 0.0 };
+                (*weight, Forecast { cores: footprint.cores.max(least), ..measured(footprint) })
+            })
+            .collect();
         Self { agreement: agreement(forecasts.iter().map(|it| &it.1)), relatives, forecasts }
     }
 
@@ -207,6 +217,11 @@ fn foresee(ledger: &Ledger, job: &Job) -> Forecast {
             _ => chance(harm, 0.0).max(counted).max(own_use.presses[resource]),
         }
     });
-    let seconds = own.seconds.or(kin.seconds()).filter(|_| job.spec().shape.is_batch());
+    // Only numbers may differ, and one of them may say how much to do.
+    let oldest =
+        ledger.tasks_of(job).next().map(|(task, _)| ledger.stamp().steady.since(task.assigned));
+    let by_kin =
+        kin.seconds().filter(|it| oldest.is_none_or(|age| age.as_secs_f32() < OUTLIVED * it));
+    let seconds = own.seconds.or(by_kin).filter(|_| job.spec().shape.is_batch());
     Forecast { presses, seconds, ..counted }
 }

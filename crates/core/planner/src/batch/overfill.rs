@@ -18,13 +18,14 @@ use crate::{Survey, placement::eligible_hosts};
 /// A job that has been given nothing for this long may share, unless room is about to come.
 const SHARE_AFTER: Duration = Duration::from_secs(2);
 /// Room is about to come if some task should end within this many seconds.
-const SOON: f32 = 30.0;
+const SOON: f32 = 8.0;
 /// Among this many young tasks of unknown length, one should. A few may well be endless.
 const MANY: f32 = 16.0;
+const YOUNG: f32 = 60.0;
 /// A task that has run this many times its forecast is not expected to end.
 const OVERDUE: f32 = 10.0;
 /// The most that a host's best-effort tasks may declare, as a multiple of its cores: for a job that
-/// has tasks running, and for one that has none, or is more urgent than those that run.
+/// has tasks running, and for one that has none.
 const EVEN: f32 = 1.0;
 const STARVED: f32 = 2.0;
 /// The same for tasks this brief, which lose more by waiting for longer ones than those do by sharing.
@@ -71,7 +72,7 @@ fn end_rate(survey: &Survey, task: &Task, job: &Job) -> f32 {
     let age = survey.since(task.assigned).as_secs_f32();
     match expected(job).seconds {
         Some(seconds) if age < OVERDUE * seconds => 1.0 / seconds.max(age),
-        None if task.batch && age < 2.0 * SOON => 1.0 / (SOON * MANY),
+        None if task.batch && age < YOUNG => 1.0 / (SOON * MANY),
         _ => 0.0,
     }
 }
@@ -87,23 +88,21 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
     let hosts = eligible_hosts(survey.ledger, &job.spec().require, round.rng).take(LOOKS.0);
     let hosts: Vec<_> = hosts.filter(|host| round.suits(host, job)).take(SAMPLE).collect();
     let least = least_welcome(round, job, &need, waited);
-    let (mut safe, mut yielding, mut ends) = (Vec::new(), Vec::new(), 0.0);
-    for host in hosts.iter().filter(|host| round.room(host.id).welcome(&need) >= least) {
-        let (mut peers, mut any_lower) = (0.0, false);
-        for (task, owner) in best_effort(&survey, host) {
-            ends += end_rate(&survey, task, owner);
-            any_lower |= owner.spec().priority < priority;
-            peers += if owner.spec().priority < priority { 0.0 } else { task.size.cpu.cores() };
-        }
-        safe.push(host.id);
-        yielding.extend((any_lower && peers < host.budget.cpu.cores()).then_some(host.id));
-    }
+    let hosts = hosts.iter().filter(|host| round.room(host.id).welcome(&need) >= least);
+    let safe: Vec<_> = hosts.map(|host| host.id).collect();
+    let tasks = safe.iter().flat_map(|id| best_effort(&survey, survey.ledger.host(*id)));
+    let ends: f32 = tasks.map(|(task, owner)| end_rate(&survey, task, owner)).sum();
     let most_welcome = least_welcome(round, job, &need, Duration::ZERO);
     let safest: Vec<_> =
         safe.iter().copied().filter(|it| round.room(*it).welcome(&need) >= most_welcome).collect();
     // Less urgent work is not killed, but it shares its CPU at once.
-    let mut placed =
-        round.place(job, &need, (&yielding, count), |room| room.shares(&need, STARVED));
+    let mut placed = round.place(job, &need, (&safe, count), |room| {
+        let lower = best_effort(&survey, room.host).filter(|it| it.1.spec().priority < priority);
+        let yielding = lower
+            .map(|(task, _)| task.size.cpu.cores() / room.host.budget.cpu.cores())
+            .sum::<f64>();
+        yielding > 0.0 && room.shares(&need, EVEN + yielding as f32)
+    });
     if waited >= SHARE_AFTER && (ends * SOON < 1.0 || !job.spec().shape.is_batch()) {
         placed += round.place(job, &need, (&safe, count - placed), |room| room.shares(&need, EVEN));
         if job.live.is_empty() && round.given(job) == 0 {

@@ -32,6 +32,8 @@ const SATURATED: f64 = 0.9;
 /// On a virtual machine, heavy disk work can stall the network outside the guest, where no measurement
 /// of the host shows it. So this much harm to any promise is assumed, and never unlearned.
 const UNSEEN_HARM: f32 = 0.8;
+/// Under a millicore.
+const ROUNDING: f32 = 5e-4;
 /// A job that is allowed this share of its use runs freely.
 pub(super) const FREE: f32 = 0.95;
 const DEVICES: [Resource; 2] = [Resource::Disk, Resource::Network];
@@ -221,7 +223,7 @@ impl<'a> Room<'a> {
     pub(super) fn shares(&self, need: &Need, times: f32) -> bool {
         need.memory <= self.memory
             && self.committed <= HOT * self.capacity
-            && self.declared + need.declared.min(self.capacity) <= times * self.capacity
+            && self.declared + need.declared.min(self.capacity) <= times * self.capacity + ROUNDING
     }
 
     /// The chance that a task runs here without hurting a service.

@@ -167,19 +167,20 @@ fn brief_tasks_run_twice_as_many_at_once() {
 }
 
 #[test]
-fn a_task_waits_for_room_that_is_about_to_come() {
-    let mut world = World::new(1, 2.0);
-    world.programs.insert("hog", Program { exit: Some(true), ..HOG });
-    world.accept("before hog; tasks = 1");
-    world.programs.insert("before", HOG);
-    world.run(20);
-    world.programs.remove("before");
-    world.run(1);
-    world.programs.insert("hog", HOG);
-    for name in ["a", "b", "c", "d"] {
-        world.accept(&format!("{name} hog; tasks = 1"));
+fn a_task_waits_for_room_that_is_about_to_come_and_shares_otherwise() {
+    for (seconds, running) in [(10, 4), (100, 6)] {
+        let mut world = World::new(1, 4.0);
+        world.programs.insert("hog", HOG);
+        world.accept("before hog; tasks = 1");
+        world.run(seconds);
+        world.programs.insert("before", Program { exit: Some(true), ..HOG });
+        world.run(1);
+        for number in 0..6 {
+            world.accept(&format!("job{number} hog; tasks = 1"));
+        }
+        world.run(10);
+        assert_eq!(world.host("h1").tasks.len(), running);
     }
-    world.run_checking(15, |world| assert_eq!(world.host("h1").tasks.len(), 2));
 }
 
 #[test]
