@@ -205,7 +205,7 @@ impl Finding {
             doubt: standing.doubt,
             at_port: standing.port_since.is_some(),
             too_close: standing.is_untimed.then_some(too_close),
-            if_silent: if standing.is_untimed { Doubt::NoPackets } else { Doubt::Unseen },
+            if_silent: if standing.is_unwatched { Doubt::NoPackets } else { Doubt::Unseen },
         }
     }
 }

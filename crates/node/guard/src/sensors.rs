@@ -69,6 +69,8 @@ pub(crate) struct Standing {
     pub may_send_spans: bool,
     /// Whether it has a promise, and traffic at ports that may not be watched.
     pub is_untimed: bool,
+    /// Whether it listens on such a port, with or without traffic.
+    pub is_unwatched: bool,
     pub tightest: Duration,
 }
 
@@ -367,6 +369,7 @@ impl Sensors {
                 port_since: service.whole_since.filter(|_| service.is_counted_at_port(clocks.now)),
                 settled: service.settled,
                 may_send_spans: tightest.is_some() || !service.has_listened,
+                is_unwatched: is_refused && service.has_listened,
                 is_untimed: is_refused && service.is_active && tightest.is_some(),
                 tightest: tightest.unwrap_or(Duration::MAX),
             });
