@@ -122,18 +122,20 @@ impl Learner {
             let Some(job) = survey.ledger.job(used.job) else { continue };
             self.watch(job, survey.now);
             let Some(Watch { seen, .. }) = self.jobs.get_mut(&job.id) else { continue };
+            if let Some(task) = PerTask::of(used).and_then(|it| it.uncapped(used.allowed)) {
+                let weight = seconds * used.tasks * used.allowed.max(0.25);
+                seen.watched += weight;
+                seen.cores += weight * task.cores;
+                seen.disk += weight * task.disk;
+                seen.network += weight * task.network;
+            }
             if used.allowed < FREE {
                 let Some(held) = restraint(used) else { continue };
                 let suffered = &mut self.services.entry(held.victim).or_default()[held.resource];
                 add(&mut seen.harm[held.resource], seconds, held.confidence);
                 add(&mut suffered.harm, seconds, held.confidence);
                 suffered.safe_rate = Some(held.allowed);
-            } else if let Some(task) = PerTask::of(used) {
-                let weight = seconds * used.tasks;
-                seen.watched += weight;
-                seen.cores += weight * task.cores;
-                seen.disk += weight * task.disk;
-                seen.network += weight * task.network;
+            } else {
                 for resource in RESOURCES {
                     add(&mut seen.harm[resource], seconds * proof(exposed[resource]), 0.0);
                     pressed[resource] = pressed[resource].max(presses_now(job, used, resource));

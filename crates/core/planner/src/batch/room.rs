@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tailbound_ledger::{Forecast, Host, Job, PerResource, Task};
-use tailbound_model::{Class, JobId, Memory, Millicores, Resource};
+use tailbound_model::{JobId, Memory, Millicores, Resource};
 use tailbound_wire::{BatchUse, Throttle};
 
 use super::{
@@ -55,6 +55,16 @@ impl PerTask {
             network: used.network_bytes as f32 / used.tasks,
         })
     }
+
+    /// The same without a cap that allows it this share of its use. A frozen job shows nothing.
+    pub(super) fn uncapped(self, allowed: f32) -> Option<Self> {
+        (allowed > 0.01).then(|| Self {
+            // A cap on a device may leave its computing as it was.
+            cores: (self.cores / allowed).min(self.cores.max(1.0)),
+            disk: self.disk / allowed,
+            network: self.network / allowed,
+        })
+    }
 }
 
 /// What one task takes of a host: cores, and shares of its devices.
@@ -96,7 +106,7 @@ pub(super) struct Room<'a> {
     pub(super) memory: Memory,
     /// Of its most exposed service.
     pub(super) exposure: PerResource<f32>,
-    /// Whether heavy disk work may stall a promise here unseen.
+    /// Whether heavy disk work may stall committed work here unseen.
     stalls: bool,
     floored: bool,
     saturated: bool,
@@ -117,8 +127,7 @@ impl<'a> Room<'a> {
             declared: cores(host.best_effort.cpu),
             memory: host.spare_memory(),
             exposure: survey.exposure_of(host),
-            stalls: host.hello.virtio
-                && host.tasks.values().any(|task| task.class == Class::Guaranteed),
+            stalls: host.hello.virtio && host.tasks.values().any(|task| task.class.is_committed()),
             floored: false,
             saturated: Self::is_saturated(survey, host),
             lag: survey.lag(host),
