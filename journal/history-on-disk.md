@@ -44,6 +44,12 @@ The sizes are exact. The times are from one run on a machine at a load of about 
 
 A report over five full weeks was not timed. It reads 780,000 more cells, where this one read about 400,000.
 
+`lab scale soak --hosts 1000 --relays 2 --seconds 150` was run once before the disk and once after, side by side, as dev builds on the same busy machine. Other changes lie
+between them too. Both found every window exact, and the times of writes were alike. A follower went from 0.11-0.14 cores to 0.13-0.16, and from about 100 MiB to 125. That too is only a functional check.
+
+The fault runs used to excuse any loss before the death of all servers, and no longer do. Two runs, of eleven faults from a power loss of all servers to an outage of
+over two minutes, ended with all 419 windows exact. The soak's check for a flat disk now leaves this file out, since it is meant to grow for five weeks.
+
 ## Seconds that have left memory
 
 An hour of seconds is 1.1 GB at that size, so most are on disk alone while their minute is still in memory and taking late arrivals. Those
