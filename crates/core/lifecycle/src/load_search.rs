@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tailbound_model::Point;
+use tailbound_model::{Origin, Point};
 use tailbound_wire::TestEnd;
 
 /// No first step is faster than this, and no step at all than the next.
@@ -14,14 +14,21 @@ const GENTLE_RATE: f32 = 50.0;
 const MAX_RATE: f32 = 400_000.0;
 /// The least step of the staircase. It doubles with each step in a row that holds.
 const RISE: f32 = 0.06;
-/// The share of the highest rate that held which is tried again, to confirm it.
-const CONFIRMED_SHARE: f32 = 0.9;
+/// The highest step that held was short and may have been lucky. So only this share of it is offered, and
+/// only once a longer step at that rate has kept its tail within the next share of its target.
+const OFFERED_SHARE: f32 = 0.85;
+const SAFE_TAIL: f32 = 0.8;
+/// A confirmation that falls short is followed by one at this share of its rate.
+const RETREAT: f32 = 0.93;
+/// Steps are planned to fill this share of their room.
+const ROOM_SHARE: f32 = 0.9;
 /// A test that meets a limit goes on for this long at least, in case compilers lift it, and its search
 /// for no longer than the next. The job's warm-up is added to both.
 const LEAST_TIME: Duration = Duration::from_secs(20);
 const MOST_TIME: Duration = Duration::from_secs(50);
 /// The most confirmations, each at a lower rate than the last.
-const CONFIRMATIONS: u8 = 3;
+const CONFIRMATIONS: u8 = 4;
+const CONFIRMING_SECONDS: f32 = 7.0;
 
 /// Requests to send.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -97,7 +104,10 @@ impl LoadSearch {
         let (rate, is_long) = match &self.closing {
             Some(closing) => {
                 let rate = *closing.rates.last()?;
-                (rate, closing.confirmations > 0 || rate == self.promised)
+                if closing.confirmations > 0 {
+                    return Some(Step { rate, seconds: CONFIRMING_SECONDS });
+                }
+                (rate, rate == self.promised)
             }
             None => (self.rate, self.is_close()),
         };
@@ -154,7 +164,7 @@ impl LoadSearch {
         self.rise =
             if self.misses > 0 && was_long { self.rise } else { (2.0 * self.rise).min(1.0) };
         (self.ever_held, self.misses) = (true, 0);
-        let room = self.rate * CONFIRMED_SHARE / fullness;
+        let room = self.rate * ROOM_SHARE / fullness;
         let (wanted, most) = (self.rate * (1.0 + self.rise), room.min(self.cap));
         if wanted <= most {
             self.rate = wanted;
@@ -197,13 +207,20 @@ impl LoadSearch {
 
     fn close(&mut self) {
         let top = self.good.map_or(0.0, |good| good.rate);
-        let lower = [self.promised, top / 2.0, top / 5.0].into_iter();
+        let lower = [self.promised, top / 3.0].into_iter();
         let mut rates: Vec<_> =
-            lower.filter(|rate| *rate > 0.0 && *rate < top * CONFIRMED_SHARE).collect();
+            lower.filter(|rate| *rate > 0.0 && *rate < top * OFFERED_SHARE).collect();
         rates.sort_by(f32::total_cmp);
-        let is_at_limit = self.good.is_some() && self.end == TestEnd::Target;
-        rates.extend(is_at_limit.then_some(top * CONFIRMED_SHARE));
-        let confirmations = if is_at_limit { CONFIRMATIONS } else { 0 };
+        // One that ended for others' sake, with its tail still short, is nowhere near its limit.
+        let near_limit = self
+            .good
+            .as_mut()
+            .filter(|good| self.end == TestEnd::Target || good.tail > SAFE_TAIL / 2.0);
+        let confirmations = near_limit.map_or(0, |good| {
+            good.origin = Origin::CpuOnly;
+            rates.push(top * OFFERED_SHARE);
+            CONFIRMATIONS
+        });
         self.closing = Some(Closing { confirmations, rates, points: Vec::new() });
     }
 
@@ -212,19 +229,15 @@ impl LoadSearch {
         let Some(rate) = closing.rates.pop().filter(|_| spoiled.is_none()) else {
             return closing.rates.clear();
         };
-        if point.held {
+        // A program whose tail is long at any rate gains nothing by going on down.
+        let is_safe = point.tail <= SAFE_TAIL || closing.confirmations < CONFIRMATIONS - 1;
+        if point.held && is_safe {
             closing.confirmations = 0;
             closing.points.push(point);
         } else if closing.confirmations > 0 {
-            // What held was luck, or this is a hiccup. So the same rate is tried once more.
             closing.confirmations -= 1;
-            let is_sure = closing.confirmations < CONFIRMATIONS - 1;
-            if is_sure {
-                (self.good, self.bad) = (None, Some(Point { cores: 0.0, ..point }));
-            }
-            let rate = if is_sure { rate * CONFIRMED_SHARE } else { rate };
-            closing.rates.retain(|lower| *lower < rate);
-            closing.rates.push(rate);
+            closing.rates.retain(|lower| *lower < rate * RETREAT);
+            closing.rates.push(rate * RETREAT);
         }
     }
 
@@ -240,8 +253,6 @@ impl LoadSearch {
 
 #[cfg(test)]
 mod tests {
-    use tailbound_model::Origin;
-
     use super::*;
 
     /// Tests a replica that meets its target up to `limit(seconds)`, at a core for 1,000 requests a
@@ -288,7 +299,32 @@ mod tests {
     #[test]
     fn no_step_needs_more_than_its_room() {
         let (held, end, highest, seconds) = search(800.0, 0.5, |_| 5000.0);
-        assert!(end == TestEnd::Room && held >= 400.0 && highest <= 500.0 && seconds < 15.0);
+        assert!(end == TestEnd::Room && held >= 400.0 && highest <= 500.0 && seconds < 25.0);
+    }
+
+    #[test]
+    fn only_a_rate_that_is_confirmed_with_slack_is_offered() {
+        // A tail that rises steeply at the limit, one that creeps up to it, and one that is always long.
+        for (base, power, offered) in
+            [(0.1, 20, 790.0..=850.0), (0.5, 1, 680.0..=750.0), (0.9, 1, 680.0..=750.0)]
+        {
+            let (mut search, mut now) = (LoadSearch::new(300.0, Duration::ZERO), Duration::ZERO);
+            while let Some(Step { rate, seconds }) = search.next_step() {
+                let tail = base + (1.0 - base) * (rate / 1e3).powi(power);
+                let ([cores, mean, p90, cold], held, origin) =
+                    ([1.0; 4], tail <= 1.0, Origin::LoadTest);
+                let point =
+                    Point { rate, cores, mean, p90, tail, held, seconds, cold, origin, at: 0 };
+                now += Duration::from_secs_f32(seconds);
+                search.handle_step(
+                    now,
+                    StepOutcome { point, served: rate.min(1.1e3), fullness: 0.0, spoiled: None },
+                );
+            }
+            let proof =
+                search.finish().0.into_iter().rfind(|it| it.held && it.origin == Origin::LoadTest);
+            assert!(offered.contains(&proof.unwrap().rate), "{proof:?}");
+        }
     }
 
     #[test]

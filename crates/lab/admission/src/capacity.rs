@@ -13,7 +13,6 @@ use tailbound_sketch::Summary;
 use tokio::time::sleep;
 
 use crate::{
-    fitted,
     rig::one_host,
     service::{Running, Service},
 };
@@ -22,8 +21,8 @@ use crate::{
 const SWEEP_STEP: f64 = 1.06;
 /// One thread of the client sends this many requests a second at most.
 const CLIENT_RATE: f64 = 20_000.0;
-/// The shares of the limit that the trial without a load test sends, each for so many seconds.
-const TRAFFIC: [(f64, u64); 3] = [(1.0 / 12.0, 15), (1.0 / 6.0, 15), (0.25, 60)];
+/// The trial without a load test sends this share of the limit, for so many seconds.
+const TRAFFIC: (f64, u64) = (0.25, 60);
 
 /// The flags of `lab capacity`.
 #[derive(Debug, clap::Args)]
@@ -99,7 +98,7 @@ impl Options {
         let met = sweep[0].1 <= target && offered >= 0.8 * best;
         let found = json!({
             "evidence": "load_test", "seconds": took, "rate": capacity.rate, "best": best.round(),
-            "share": offered / best, "fitted": fitted::rate(&capacity), "met": met, "sweep": sweep,
+            "share": offered / best, "met": met, "sweep": sweep,
             "points": capacity.points,
         });
         println!("{found}");
@@ -114,16 +113,14 @@ impl Options {
             .start(cluster.client(), "service", 1.0)
             .await?
             .context("it was refused")?;
-        for (share, seconds) in TRAFFIC {
-            p99_at(&running, share * limit, seconds).await;
-        }
+        p99_at(&running, TRAFFIC.0 * limit, TRAFFIC.1).await;
         let capacity = capacity(cluster.client()).await?;
         cluster.stop()?;
         let share = capacity.rate.low.unwrap_or(0.0) / limit;
         let met = (0.7..=1.05).contains(&share);
         let found = json!({
             "evidence": "traffic", "rate": capacity.rate, "best": limit.round(), "share": share,
-            "fitted": fitted::rate(&capacity), "met": met, "limit": capacity.limit, "points": capacity.points,
+            "met": met, "limit": capacity.limit, "points": capacity.points,
         });
         println!("{found}");
         Ok(met)

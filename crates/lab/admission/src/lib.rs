@@ -4,7 +4,6 @@
 //! requirement is not met. Hosts take the machine's first CPUs, so give it twice as many.
 
 mod capacity;
-mod fitted;
 mod herding;
 mod judge;
 mod lag;

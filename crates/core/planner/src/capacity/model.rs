@@ -14,7 +14,7 @@ const SHORT_REACH: f32 = 4.0;
 const ENOUGH_REQUESTS: f32 = 50.0;
 /// Traffic proves its rate once it has lasted this many seconds.
 pub(super) const PROOF_SECONDS: f32 = 5.0;
-/// A load test's step lasts seconds and a formula is not exact, so this share of either is promised.
+/// A formula is not exact, so this share of what it gives is promised.
 const MARGIN: f32 = 0.9;
 /// Requests get cheaper as a core gets busier: at most by its idleness to this power, or else by the
 /// next factor. Node.js's get three times as cheap from a twentieth of a core, and nginx's ten times.
@@ -129,23 +129,20 @@ impl<'a> Model<'a> {
         Range { low: cores.min(workers), high: cores.min(WORKER_CORES * workers) }
     }
 
-    /// The measurement that proves the highest rate on `cores`, and that rate.
-    pub(crate) fn proof(self, cores: f32) -> Option<(&'a Point, f32)> {
+    /// The measurement that proves the highest rate on `cores`.
+    pub(crate) fn proof(self, cores: f32) -> Option<&'a Point> {
         let knee = self.knee().map_or(f32::INFINITY, |knee| knee.rate);
         let usable = self.usable(cores).high;
-        let held = self.points().iter().filter(|point| point.held && point.rate < knee);
-        let proofs =
-            held.filter(|point| point.cores <= usable).filter_map(|point| match point.origin {
-                Origin::LoadTest => Some((point, MARGIN * point.rate)),
-                Origin::Traffic if point.seconds >= PROOF_SECONDS => Some((point, point.rate)),
-                _ => None,
-            });
-        proofs.max_by(|a, b| a.1.total_cmp(&b.1))
+        self.points().iter().filter(tells_tail).rfind(|point| {
+            let lasted = point.origin == Origin::LoadTest || point.seconds >= PROOF_SECONDS;
+            point.held && lasted && point.rate < knee && point.cores <= usable
+        })
     }
 
     /// The rate at which it meets its targets on `cores`. The low end is 0 if nothing is proven.
     pub(crate) fn rate(self, cores: f32) -> Range {
-        let low = self.proof(cores).map_or(0.0, |(point, proven)| {
+        let low = self.proof(cores).map_or(0.0, |point| {
+            let proven = point.rate;
             let knee = self.knee().map_or(f32::INFINITY, |knee| MARGIN * MARGIN * knee.rate);
             let reach = if point.rate * point.seconds < ENOUGH_REQUESTS { 1.0 } else { REACH };
             let queues = self.slowest(point, cores);
@@ -164,8 +161,8 @@ impl<'a> Model<'a> {
 
     /// The highest promised rate that its traffic has come near enough to.
     pub(super) fn nearly_seen(self, cores: f32) -> f32 {
-        let seen = self.proof(cores).filter(|(point, _)| point.origin == Origin::Traffic);
-        seen.map_or(0.0, |(_, proven)| proven / MARGIN)
+        let seen = self.proof(cores).filter(|point| point.origin == Origin::Traffic);
+        seen.map_or(0.0, |point| point.rate / MARGIN)
     }
 
     /// The rate beyond which its own measurements rule its targets out, and why.
@@ -183,7 +180,7 @@ impl<'a> Model<'a> {
             return None;
         }
         let rate = largest(UTMOST, |rate| self.least_tail(rate, usable) <= 1.0);
-        let proven = self.proof(cores).map_or(0.0, |(point, _)| point.rate);
+        let proven = self.proof(cores).map_or(0.0, |point| point.rate);
         let limit =
             self.profile.workers.filter(|_| usable < cores).map_or(Limit::Cpu, Limit::Workers);
         (rate < UTMOST).then_some((rate.max(proven), limit))
@@ -198,7 +195,7 @@ impl<'a> Model<'a> {
 
     /// Its tail at `rate` on `cores`, as a share of its target.
     pub(crate) fn tail(self, rate: f32, cores: f32) -> Option<Range> {
-        let (top, _) = self.proof(cores)?;
+        let top = self.proof(cores)?;
         let held = self.points().iter().filter(tells_tail).filter(|point| point.held);
         let below = held.clone().rfind(|point| point.rate <= rate).map(|point| point.tail);
         let mut above = held.clone().filter(|point| (rate..=top.rate).contains(&point.rate));

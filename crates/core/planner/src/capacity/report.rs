@@ -76,7 +76,7 @@ impl<'a> Survey<'a> {
         let rates = (1..=CURVE_POINTS).map(|at| top * at as f32 / CURVE_POINTS as f32);
         Some(Capacity {
             each,
-            proven: model.proof(room.low).map(|(_, rate)| rate),
+            proven: model.proof(room.low).map(|point| point.rate),
             serving: Losses::of(job).survivors(job.current.replicas),
             limit: model.ceiling(room.high).map(|(_, limit)| limit),
             points: model.points().to_vec(),
@@ -100,12 +100,12 @@ impl<'a> Survey<'a> {
         let replicas = job.current.replicas as f32;
         let promised = grouped(job.spec().template.promise.as_ref().map_or(0, |it| it.rate));
         let model = self.model(job);
-        let Some((model, (_, proven))) = model.and_then(|it| Some((it, it.proof(cores)?))) else {
+        let Some((model, proof)) = model.and_then(|it| Some((it, it.proof(cores)?))) else {
             return format!(
                 "none of the {promised} requests a second that it promises is proven yet"
             );
         };
-        let (proven, likely) = (proven * replicas, model.rate(cores).low * replicas);
+        let (proven, likely) = (proof.rate * replicas, model.rate(cores).low * replicas);
         let beyond = match likely > 1.05 * proven {
             true => format!(", and its measurements support {}", whole(likely)),
             false => String::new(),

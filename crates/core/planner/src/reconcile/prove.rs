@@ -101,7 +101,8 @@ impl Planner {
         let mut serving = Losses::of(job).survivors(replicas);
         if model.knee().is_some() && even_rate(promise, serving) > each.low {
             let enough = survey.replicas_for(spec, promise.rate as f32, each.low);
-            let held = model.proof(cores).map_or(0.0, |(point, _)| point.rate);
+            let held =
+                profile.points.iter().rfind(|point| point.held).map_or(0.0, |point| point.rate);
             match enough.filter(|count| count <= max_replicas) {
                 Some(count) => {
                     (replicas, serving) =

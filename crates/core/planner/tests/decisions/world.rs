@@ -410,7 +410,7 @@ fn test_result(task: TaskId, (cost, most): (f32, f32)) -> Notice {
         origin: Origin::LoadTest,
         at: 0,
     };
-    let points = [(0.2, 0.1), (1.0, 0.8), (1.06, 2.0)].map(point).into();
+    let points = [(0.2, 0.1), (0.9, 0.7), (1.06, 2.0)].map(point).into();
     let result = TestResult {
         task,
         profile: Profile { points, ..Profile::default() },

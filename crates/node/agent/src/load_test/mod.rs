@@ -120,7 +120,7 @@ impl LoadTester {
 }
 
 fn describe(TestResult { task, profile, end }: &TestResult) -> String {
-    let held = profile.points.iter().rfind(|point| point.held).map(|top| {
+    let held = profile.points.iter().rfind(|it| it.held && it.origin.tells_tail()).map(|top| {
         format!(
             "met its targets at {} requests a second, on {:.2} cores and with its tail at {:.0}%",
             grouped(top.rate as u64),
