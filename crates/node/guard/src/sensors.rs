@@ -145,6 +145,12 @@ impl Sensors {
 
     /// Starts measuring a committed task that has been added.
     pub fn measure(&mut self, now: Mono, watched: &Watched, earlier: Option<Service>) {
+        for (&id, _) in self.tasks.iter().filter(|(_, task)| task.service.is_none()) {
+            // A restart keeps its connections. Any other watch is left over from a load test.
+            if id != watched.key.task || earlier.is_none() {
+                self.timing.forget(id);
+            }
+        }
         let Some(task) = self.tasks.get_mut(&watched.key.task) else { return };
         let service = task.service.insert(Service::new(now, watched, earlier));
         service.is_watched = service.wants_watching(now);
@@ -154,16 +160,22 @@ impl Sensors {
         }
     }
 
-    /// Stops measuring a committed task.
+    /// Stops measuring a committed task. If it is the only one, its ports stay tapped, so that a load
+    /// test pays what real requests do. Otherwise the test's packets could crowd out a neighbour's.
     pub fn ignore(&mut self, clocks: Clocks, id: TaskId) {
+        let is_alone =
+            self.tasks.iter().all(|(other, task)| *other == id || task.service.is_none());
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let Some(mut service) = task.service.take() else { return };
-        let records = service.flush(clocks, self.timing.forget(id), &task.spans);
+        let traffic =
+            if is_alone { self.timing.take().remove(&id) } else { self.timing.forget(id) };
+        let records = service.flush(clocks, traffic, &task.spans);
         self.retired.push(((id, task.group.key().job), records));
     }
 
     pub fn remove(&mut self, clocks: Clocks, task: TaskId) {
         self.ignore(clocks, task);
+        self.timing.forget(task);
         let Some(task) = self.tasks.remove(&task) else { return };
         let job = task.group.key().job;
         if !self.tasks.values().any(|other| other.group.key().job == job) {
