@@ -27,6 +27,8 @@ pub(crate) fn place(run: &Run) -> Result<Vec<Vec<usize>>> {
             reserved[host] += service.cpu;
             hosts.push(host);
         }
+        // The first replica gets most traffic, and those of two services should not meet.
+        hosts.rotate_left(places.len() % service.replicas.max(1));
         places.push(hosts);
     }
     Ok(places)
