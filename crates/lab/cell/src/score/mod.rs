@@ -31,6 +31,9 @@ pub struct Options {
     /// Folders of records, searched to any depth. Each scenario needs a run of `alone`.
     #[arg(required = true)]
     folders: Vec<PathBuf>,
+    /// Score the void runs too, to see what leaving them out changes.
+    #[arg(long)]
+    with_void: bool,
 }
 
 /// All the records of one part's run.
@@ -43,7 +46,7 @@ pub(crate) fn run(options: &Options) -> Result<()> {
     let mut runs = BTreeMap::new();
     options.folders.iter().try_for_each(|folder| gather(folder, &mut runs))?;
     ensure!(!runs.is_empty(), "there are no records in those folders");
-    report::print(&Vec::from_iter(runs.into_values()))
+    report::print(&Vec::from_iter(runs.into_values()), options.with_void)
 }
 
 fn gather(path: &Path, runs: &mut BTreeMap<(u64, usize), Gathered>) -> Result<()> {

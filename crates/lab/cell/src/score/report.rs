@@ -17,9 +17,9 @@ struct Entry<'a> {
     work: Work,
 }
 
-pub(super) fn print(all: &[Gathered]) -> Result<()> {
+pub(super) fn print(all: &[Gathered], with_void: bool) -> Result<()> {
     print_runs(all);
-    let valid = || all.iter().filter(|run| run.void().is_none());
+    let valid = || all.iter().filter(|run| with_void || run.void().is_none());
     let mut groups = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
     for gathered in valid() {
         let run = &gathered.run;
