@@ -16,12 +16,14 @@ use anyhow::{Context, Result, ensure};
 
 use crate::{
     record::{Record, Seen},
-    trial::{Role, Run},
+    trial::{Policy, Role, Run},
 };
 
 /// A run is void if its clients' machines, on which no policy puts any work, stood still in more
 /// than this share of their seconds, or lost more than this share of their time to other tenants.
 const VOID_SHARE: f64 = 0.1;
+/// So is a run without batch work whose hosts lost this share. Any policy would hold beside it.
+const VOID_BASELINE_SHARE: f64 = 0.05;
 /// A shorter stall cannot make a request late by itself.
 const STALL_MS: u64 = 20;
 
@@ -89,6 +91,10 @@ impl Gathered {
             Some("a client left no record")
         } else if stalled_share(self.clients()) > VOID_SHARE {
             Some("the clients lagged")
+        } else if self.run.part.policy == Policy::Alone
+            && stolen_share(self.hosts()) > VOID_BASELINE_SHARE
+        {
+            Some("the idle hosts' time was stolen")
         } else {
             (stolen_share(self.clients()) > VOID_SHARE).then_some("the clients' time was stolen")
         }

@@ -144,6 +144,9 @@ fn print_kinds(scenario: &Scenario, entries: &[Entry]) {
     head(["Policy"].into_iter().chain(scenario.kinds.iter().map(|kind| kind.name.as_str())));
     for entry in entries.iter().filter(|entry| entry.runs[0].run.part.policy != Policy::Alone) {
         row([entry.name.clone()].into_iter().chain(entry.work.kinds.iter().map(|kind| {
+            if kind.possible == 0.0 {
+                return String::new();
+            }
             format!(
                 "{:.2}, {:.2}, {}",
                 kind.harvest(),
