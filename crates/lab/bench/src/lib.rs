@@ -5,6 +5,7 @@
 //! client judges it, and the machine writes a `record`. `score` reads the records of all machines.
 
 mod policy;
+mod programs;
 mod record;
 mod rig;
 mod rivals;
@@ -12,6 +13,7 @@ mod scenario;
 mod scheduler;
 mod score;
 mod segment;
+mod trace;
 mod trial;
 
 use std::process::ExitCode;
@@ -31,6 +33,8 @@ pub enum Bench {
     Run(Box<trial::Options>),
     /// Score the records of any number of runs.
     Score(score::Options),
+    /// Print each second of some records as CSV, with latencies as shares of the target.
+    Trace(trace::Options),
 }
 
 /// Runs one of this crate's subcommands.
@@ -39,6 +43,7 @@ pub fn run(command: Bench) -> anyhow::Result<ExitCode> {
         Bench::Scenarios { name } => scenario::print(name.as_deref()),
         Bench::Run(options) => trial::run(&options),
         Bench::Score(options) => score::run(&options),
+        Bench::Trace(options) => trace::run(&options),
     }?;
     Ok(ExitCode::SUCCESS)
 }

@@ -6,6 +6,9 @@ use anyhow::{Context, Error, Result, bail};
 
 use crate::rivals::Rival;
 
+/// Another build of Tailbound.
+pub(crate) const OTHER: &str = "other";
+
 #[derive(Clone, Debug)]
 pub(crate) struct Policy {
     /// As it was written.
@@ -30,7 +33,7 @@ impl FromStr for Policy {
 
         // Each default is the best that a sweep over the tuning scenarios found.
         let rival = match name {
-            "tailbound" => None,
+            "tailbound" | OTHER => None,
             "kubernetes" => Some(Rival::Kubernetes),
             "static" => Some(Rival::Static),
             "floor" => Some(Rival::Floor { share: take("share", 0.5), hold: take("hold", 2.0) }),
@@ -45,7 +48,7 @@ impl FromStr for Policy {
                 disk_mib: take("disk", 10.0),
             }),
             _ => bail!(
-                "choose from tailbound, kubernetes, static, floor, koordinator, heracles, caps"
+                "choose from tailbound, other, kubernetes, static, floor, koordinator, heracles, caps"
             ),
         };
         if let Some(key) = settings.keys().next() {

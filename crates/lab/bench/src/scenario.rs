@@ -1,6 +1,6 @@
 //! What runs in a benchmark: services with their traffic, and batch jobs.
 
-use std::{fs, net::SocketAddr, path::Path};
+use std::{fs, net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -8,6 +8,8 @@ use serde::Deserialize;
 use serde_json::json;
 use tailbound_model::{JobName, JobSpec};
 use tailbound_workloads::load::Shape;
+
+use crate::programs;
 
 macro_rules! built_in {
     ($($name:literal),*) => {
@@ -26,8 +28,19 @@ const BUILT_IN: &[(&str, &str)] = &built_in![
     "fleet",
     "spike",
     "fleet-day",
-    "sizing"
+    "sizing",
+    "real-bursts",
+    "real-tight",
+    "real-commits",
+    "real-roomy",
+    "real-mixed",
+    "real-lookups",
+    "real-orders",
+    "real-many"
 ];
+
+/// Stands for a service's own p99 while that is being measured.
+const UNCALIBRATED: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,7 +62,11 @@ pub(crate) struct Scenario {
 pub(crate) struct Service {
     pub name: JobName,
     /// Flags of `lab service`.
+    #[serde(default)]
     flags: String,
+    /// A program to run in its place, which serves HTTP on `PORT`.
+    command: Option<String>,
+    /// A target such as `1.5x` is that multiple of its p99 with no batch work.
     promise: String,
     #[serde(default = "one")]
     replicas: u32,
@@ -77,7 +94,12 @@ pub(crate) struct Dependency {
 pub(crate) struct Batch {
     pub name: JobName,
     /// Flags of `lab batch`.
+    #[serde(default)]
     flags: String,
+    /// In its place, a shell command that does one unit of work, and how many run at a time.
+    unit: Option<String>,
+    #[serde(default = "one")]
+    copies: u32,
     /// Seconds in each phase, if it has several.
     phase: Option<u64>,
     /// Seconds from its arrival to its first spike, and between spikes.
@@ -88,6 +110,7 @@ pub(crate) struct Batch {
 #[derive(Clone, Copy)]
 pub(crate) struct Wiring<'a> {
     pub program: &'a Path,
+    pub programs: &'a Path,
     pub meter: SocketAddr,
     pub sink: SocketAddr,
 }
@@ -113,23 +136,48 @@ impl Scenario {
         ensure!(!scenario.jobs.is_empty(), "a scenario needs at least one batch job");
         for service in &scenario.services {
             service.shape()?;
-            service.spec(Path::new("tailbound"))?;
+            service.spec(Path::new("tailbound"), Path::new("."))?;
         }
         Ok(scenario)
     }
+
+    /// The scenario in `text` with its relative targets worked out, from each service's `own` p99.
+    pub fn calibrated(text: &str, own: &[Duration]) -> Result<String> {
+        let mut table: toml::Table = toml::from_str(text)?;
+        for (index, service) in Self::parse(text)?.services.iter().enumerate() {
+            table["service"][index]["promise"] = service.promise(own[index]).into();
+        }
+        Ok(table.to_string())
+    }
+}
+
+fn multiple(word: &str) -> Option<f64> {
+    word.strip_suffix('x')?.parse().ok().filter(|times| (0.0..=1e3).contains(times))
 }
 
 impl Service {
-    pub fn spec(&self, program: &Path) -> Result<JobSpec> {
+    pub fn has_relative_target(&self) -> bool {
+        self.promise.split(' ').any(|word| multiple(word).is_some())
+    }
+
+    fn promise(&self, own: Duration) -> String {
+        let absolute = |times| format!("{}us", own.mul_f64(times).as_micros());
+        let words =
+            self.promise.split(' ').map(|word| multiple(word).map_or(word.into(), absolute));
+        words.collect::<Vec<String>>().join(" ")
+    }
+
+    pub fn spec(&self, program: &Path, programs: &Path) -> Result<JobSpec> {
         let mut flags = format!("service {} --warmup {}s", self.flags, self.warmup);
         if let Some(Dependency { delay_ms, every, seconds }) = self.dependency {
             flags +=
                 &format!(" --delay {delay_ms}ms --delay-every {every}s --delay-for {seconds}s");
         }
+        let real = self.command.as_ref().map(|command| programs::service(command, programs));
         spec(&json!({
             "name": self.name,
-            "command": command(program, &flags),
-            "promise": self.promise,
+            "command": real.unwrap_or_else(|| command(program, &flags)),
+            "promise": self.promise(UNCALIBRATED),
             "replicas": self.replicas,
             "cpu": self.cpu,
             "ready": { "http": "/ready" },
@@ -174,8 +222,14 @@ impl Batch {
         self.spec_with(wiring, "--phase 1s --epoch 0")
     }
 
-    fn spec_with(&self, Wiring { program, meter, sink }: Wiring, timing: &str) -> Result<JobSpec> {
-        let Self { name, flags, .. } = self;
+    fn spec_with(&self, wiring: Wiring, timing: &str) -> Result<JobSpec> {
+        let (Self { name, flags, .. }, Wiring { program, meter, sink, .. }) = (self, wiring);
+        if let Some(unit) = &self.unit {
+            let command = programs::repeated(unit, self.copies, name.as_str(), meter);
+            return spec(
+                &json!({ "name": name, "command": command, "tasks": 1, "memory": "1GiB" }),
+            );
+        }
         let flags = format!("batch {flags} {timing} --name {name} --report {meter} --sink {sink}");
         spec(&json!({ "name": name, "command": command(program, &flags), "tasks": 1 }))
     }
@@ -215,20 +269,31 @@ mod tests {
             _command: tailbound_workloads::Command,
         }
         let address = "127.0.0.1:1".parse().unwrap();
-        let wiring = Wiring { program: Path::new("tailbound"), meter: address, sink: address };
+        let (program, programs) = (Path::new("tailbound"), Path::new("."));
+        let wiring = Wiring { program, programs, meter: address, sink: address };
         for (name, text) in BUILT_IN {
             let scenario = Scenario::parse(text).unwrap();
             assert_eq!(scenario.name, *name);
-            for service in &scenario.services {
-                let command = &service.spec(wiring.program).unwrap().template.command;
+            for service in scenario.services.iter().filter(|it| it.command.is_none()) {
+                let command = &service.spec(program, programs).unwrap().template.command;
                 Lab::try_parse_from([&command[1..], &["--port=1".to_owned()]].concat()).unwrap();
             }
-            for job in &scenario.jobs {
+            for job in scenario.jobs.iter().filter(|it| it.unit.is_none()) {
                 for spec in [job.spec(wiring, 1000), job.reference_spec(wiring)] {
                     Lab::try_parse_from(&spec.unwrap().template.command[1..]).unwrap();
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_relative_target_becomes_a_multiple_of_the_services_own_tail() {
+        let text = Scenario::text("real-bursts").unwrap();
+        let text = Scenario::calibrated(&text, &[Duration::from_millis(2)]).unwrap();
+        let service = &Scenario::parse(&text).unwrap().services[0];
+        let promise =
+            service.spec(Path::new("."), Path::new(".")).unwrap().template.promise.clone();
+        assert_eq!(promise.unwrap().targets[0].latency, Duration::from_millis(4));
     }
 
     #[test]

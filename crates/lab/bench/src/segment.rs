@@ -43,7 +43,7 @@ impl Segment<'_> {
         let Self { rig, times, .. } = *self;
         let services =
             if *self.part == Part::Reference { &[] } else { &self.scenario.services[..] };
-        let specs = services.iter().map(|service| service.spec(&rig.program));
+        let specs = services.iter().map(|service| service.spec(&rig.program, rig.programs.path()));
         let specs = specs.collect::<Result<Vec<_>>>()?;
         let refusals = scheduler.start_services(&specs)?;
 

@@ -14,14 +14,15 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tailbound_isolation::CpuSet;
-use tailbound_model::Secret;
+use tailbound_model::{Quantile, Secret};
+use tailbound_sketch::Summary;
 
 use crate::{
-    policy::Policy,
+    policy::{OTHER, Policy},
     record::{Part, Record, TrialKey},
     rig::{Clock, Rig},
     rivals::{Rival, placement::Placer},
-    scenario::Scenario,
+    scenario::{Scenario, Service},
     scheduler::{Meeting, Plain, Scheduler, Tailbound},
     score,
     segment::{Segment, Times},
@@ -35,6 +36,7 @@ const REFERENCE_ROUNDS: usize = 2;
 const PLAIN_SETUP_SECONDS: u64 = 1;
 /// Time for connections to open, and for a scheduler to see its services undisturbed.
 const SETTLE_SECONDS: u64 = 8;
+const CALIBRATION_SECONDS: u64 = 30;
 const BATCH_SETTLE_SECONDS: u64 = 2;
 const TEARDOWN_SECONDS: u64 = 3;
 const MIN_SECRET_BYTES: usize = 16;
@@ -49,6 +51,9 @@ pub struct Options {
     /// A rival takes settings, as in `heracles/cooldown=60`.
     #[arg(long = "policy", value_delimiter = ',', default_value = "tailbound")]
     policies: Vec<Policy>,
+    /// Another build of Tailbound, to run as the policy `other`.
+    #[arg(long, required_if_eq("policies", OTHER))]
+    other_program: Option<PathBuf>,
     /// How long each policy runs. Traffic and phases repeat every 60 s.
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
@@ -140,7 +145,10 @@ struct Trial<'a> {
 }
 
 pub(crate) fn run(options: &Options) -> Result<()> {
-    let trial = Trial::new(options)?;
+    let mut trial = Trial::new(options)?;
+    if trial.scenario.services.iter().any(Service::has_relative_target) {
+        trial.calibrate()?;
+    }
     let slots = timetable(options, trial.scenario.hosts, trial.key.start);
     let (mut records, mut failures) = (Vec::new(), 0);
     for slot in &slots {
@@ -194,6 +202,28 @@ impl<'a> Trial<'a> {
         })
     }
 
+    /// Runs the services alone, sets their relative targets, and puts off the start until then.
+    fn calibrate(&mut self) -> Result<()> {
+        let (Self { rig, scenario, .. }, seed) = (&*self, self.key.seed);
+        ensure!(self.options.start.is_none(), "a target such as 2x needs one host, and no --start");
+        let setup = self.key.start;
+        let settle = setup + PLAIN_SETUP_SECONDS;
+        let measure = settle + SETTLE_SECONDS;
+        let times = Times { setup, settle, measure, end: measure + CALIBRATION_SECONDS };
+        rig.link.reset()?;
+        let mut plain = Plain::new(rig, Rival::Static, Placer { hosts: 1, seed, rotation: 0 })?;
+        let alone = Segment { rig, scenario, part: &Part::Alone, seed, times }.run(&mut plain)?;
+        drop(plain);
+        let own = alone.windows.iter().map(|seconds| {
+            let all: Summary = seconds.iter().collect();
+            all.quantile(Quantile::P99).context("a service had no requests")
+        });
+        let text = Scenario::calibrated(&self.key.scenario, &own.collect::<Result<Vec<_>>>()?)?;
+        self.scenario = Scenario::parse(&text)?;
+        (self.key.scenario, self.key.start) = (text, times.end + TEARDOWN_SECONDS);
+        Ok(())
+    }
+
     fn run_slot(&self, Slot { part, rival, rotation, times }: &Slot) -> Result<Record> {
         let (Self { rig, scenario, .. }, seed) = (self, self.key.seed);
         let stem = format!("{}-seed{seed}-{}-host{}", scenario.name, times.measure, rig.host);
@@ -206,7 +236,16 @@ impl<'a> Trial<'a> {
             }
             None => {
                 let logs = self.options.out.join(&stem);
-                Box::new(Tailbound::new(rig, scenario.hosts, self.meeting.as_ref(), &logs)?)
+                let is_other = *part == Part::Shared(OTHER.into());
+                let other = self.options.other_program.as_ref().filter(|_| is_other);
+                let program = other.unwrap_or(&rig.program);
+                Box::new(Tailbound::new(
+                    rig,
+                    program,
+                    scenario.hosts,
+                    self.meeting.as_ref(),
+                    &logs,
+                )?)
             }
         };
         let measured = Segment { rig, scenario, part, seed, times: *times }.run(&mut *scheduler)?;

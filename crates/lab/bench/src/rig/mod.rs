@@ -24,17 +24,21 @@ use crate::scenario::Wiring;
 
 /// The link's addresses are the rig's own, so a fixed port is free there, and equal on all hosts.
 const PORT: u16 = 7000;
+/// Services listen on every address, so each lane has ports of its own for them.
+const LANE_PORTS: u16 = 64;
 
 pub(crate) struct Rig {
     /// Which of the scenario's hosts this is, from 0.
     pub host: usize,
     pub cpus: CpuSet,
+    lane: u8,
     pub link: Link,
     pub meter: Meter,
     pub clock: Clock,
     /// Where tasks get their working folders.
     pub scratch: PathBuf,
     pub program: PathBuf,
+    pub programs: tempfile::TempDir,
 }
 
 impl Rig {
@@ -54,10 +58,12 @@ impl Rig {
         })??;
         Ok(Self {
             host,
+            lane,
             cpus: host_cpus.join(",").parse().map_err(anyhow::Error::msg)?,
             meter: Meter::bind((link.host_ip, PORT).into())?,
             link,
             clock: Clock::new()?,
+            programs: crate::programs::unpack(&scratch)?,
             scratch,
             program: std::env::current_exe()?,
         })
@@ -65,12 +71,13 @@ impl Rig {
 
     /// Where the replica with this number on the host listens, unless Tailbound chooses.
     pub fn service_address(&self, replica: usize) -> SocketAddr {
-        (self.link.host_ip, PORT + 1 + replica as u16).into()
+        (self.link.host_ip, PORT + 1 + u16::from(self.lane) * LANE_PORTS + replica as u16).into()
     }
 
     pub fn wiring(&self) -> Wiring<'_> {
         let sink = SocketAddr::from((self.link.client_ip, PORT));
-        Wiring { program: &self.program, meter: self.meter.address(), sink }
+        let (program, programs) = (&self.program, self.programs.path());
+        Wiring { program, programs, meter: self.meter.address(), sink }
     }
 }
 

@@ -20,6 +20,7 @@ pub(super) struct Agent {
 impl Agent {
     pub fn start(
         rig: &Rig,
+        program: &Path,
         name: &str,
         cluster: &Invitation,
         token: &str,
@@ -29,7 +30,7 @@ impl Agent {
         let token_file = dir.join("join-token");
         tailbound_transport::write_private(&token_file, token.as_bytes())?;
         let command = |verb: &str| {
-            let mut command = Command::new(&rig.program);
+            let mut command = Command::new(program);
             command.args([verb, "--name", name, "--data-dir"]).arg(dir.join(name));
             command.arg("--task-dir").arg(dir.join("tasks"));
             command.stdin(Stdio::null()).process_group(0);

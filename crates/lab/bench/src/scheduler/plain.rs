@@ -34,6 +34,8 @@ pub(crate) struct Plain<'a> {
     limit: Limit,
     frozen: bool,
     usage: Usage,
+    /// Holds the tasks' working folders.
+    dir: tempfile::TempDir,
 }
 
 struct Usage {
@@ -72,6 +74,7 @@ impl<'a> Plain<'a> {
             replicas: Vec::new(),
             limit: Limit::NONE,
             frozen: false,
+            dir: tempfile::TempDir::new_in(&rig.scratch)?,
         };
         ensure!(plain.isolation.knobs().cpu_quota, "the benchmark needs writable cgroups");
         if rival == Rival::Kubernetes {
@@ -80,7 +83,7 @@ impl<'a> Plain<'a> {
         Ok(plain)
     }
 
-    fn spawn(&mut self, job: JobId, spec: &JobSpec, more_flags: &[String]) -> Result<()> {
+    fn spawn(&mut self, job: JobId, spec: &JobSpec, address: Option<SocketAddr>) -> Result<()> {
         let task = TaskId(self.tasks.len() as u64);
         let group = self.isolation.task(TaskKey {
             task,
@@ -90,8 +93,12 @@ impl<'a> Plain<'a> {
         group.create(spec.size())?;
         let joiner = group.joiner()?;
         let mut command = Command::new(&spec.template.command[0]);
-        command.args(&spec.template.command[1..]).args(more_flags).env_clear();
-        command.current_dir(&self.rig.scratch).stdin(Stdio::null()).stdout(Stdio::null());
+        command.args(&spec.template.command[1..]).env_clear();
+        command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        command.envs(address.map(|address| ("PORT", address.port().to_string())));
+        let dir = self.dir.path().join(task.to_string());
+        std::fs::create_dir(&dir)?;
+        command.current_dir(dir).stdin(Stdio::null()).stdout(Stdio::null());
         // SAFETY: both calls are async-signal-safe.
         unsafe { command.pre_exec(move || set_huge_pages(true).and_then(|()| joiner.join())) };
         self.tasks.push(command.spawn().with_context(|| format!("starting {}", spec.name))?);
@@ -122,9 +129,7 @@ impl Scheduler for Plain<'_> {
             for (replica, _) in replicas.iter_mut().zip(hosts).filter(|(_, h)| *h == self.rig.host)
             {
                 let address = self.rig.service_address(self.tasks.len());
-                let listen =
-                    [format!("--bind={}", address.ip()), format!("--port={}", address.port())];
-                self.spawn(JobId(job), spec, &listen)?;
+                self.spawn(JobId(job), spec, Some(address))?;
                 *replica = Some(address);
             }
             self.replicas.push(replicas);
@@ -140,7 +145,7 @@ impl Scheduler for Plain<'_> {
             if !hosts.contains(&self.rig.host) {
                 continue;
             }
-            self.spawn(JobId(job), spec, &[])?;
+            self.spawn(JobId(job), spec, None)?;
             if let Rival::Caps { cores, quota, disk_mib } = self.rival {
                 let knobs = self.isolation.batch_job(JobId(job));
                 knobs.set_cores(Some(cores))?;

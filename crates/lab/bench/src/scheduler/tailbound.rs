@@ -52,7 +52,13 @@ impl Tailbound {
     /// From nothing to ready services.
     pub const SETUP_SECONDS: u64 = 15;
 
-    pub fn new(rig: &Rig, hosts: usize, meeting: Option<&Meeting>, logs: &Path) -> Result<Self> {
+    pub fn new(
+        rig: &Rig,
+        program: &Path,
+        hosts: usize,
+        meeting: Option<&Meeting>,
+        logs: &Path,
+    ) -> Result<Self> {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let dir = TempDir::new_in(&rig.scratch)?;
@@ -63,7 +69,7 @@ impl Tailbound {
         let start = async {
             let (cluster, invitation) = match meeting {
                 Some(meeting) if rig.host > 0 => (None, meeting.attend().await?),
-                _ => found(rig, meeting, dir.path()).await.map(|(c, i)| (Some(c), i))?,
+                _ => found(program, meeting, dir.path()).await.map(|(c, i)| (Some(c), i))?,
             };
             let Invitation { addresses, token, ca_pem, .. } = invitation.clone();
             let client = Client::new(Target { addresses, token, ca_pem })?;
@@ -75,7 +81,7 @@ impl Tailbound {
             };
             let token = client.create_join_token(&request).await?.token;
             let log = format!("{logs}.agent.log").into();
-            let agent = Agent::start(rig, &host, &invitation, &token, dir.path(), log)?;
+            let agent = Agent::start(rig, program, &host, &invitation, &token, dir.path(), log)?;
             while client.hosts().await?.hosts.iter().flat_map(|h| h.measurement_age_ms).count()
                 < hosts
             {
@@ -106,7 +112,11 @@ impl Tailbound {
     }
 }
 
-async fn found(rig: &Rig, meeting: Option<&Meeting>, dir: &Path) -> Result<(Cluster, Invitation)> {
+async fn found(
+    program: &Path,
+    meeting: Option<&Meeting>,
+    dir: &Path,
+) -> Result<(Cluster, Invitation)> {
     let reachable = NodeOptions { ip: meeting.map(|m| m.address.ip()), ..NodeOptions::default() };
     let cluster = Cluster::start(Config {
         dir: Some(dir.join("cluster")),
@@ -114,7 +124,7 @@ async fn found(rig: &Rig, meeting: Option<&Meeting>, dir: &Path) -> Result<(Clus
         relays: 1,
         hosts: 0,
         nodes: [SERVER, RELAY].map(|name| (name.to_owned(), reachable.clone())).into(),
-        ..Config::new(&rig.program)
+        ..Config::new(program)
     })
     .await?;
     let relay = cluster.node(RELAY).argv.iter().skip_while(|word| *word != "--listen").nth(1);
