@@ -31,6 +31,8 @@ pub enum Bench {
     },
     /// Run one scenario with this machine as one of its hosts. Needs root, `ip`, `tc` and `nft`.
     Run(Box<trial::Options>),
+    /// Print a scenario with each target such as `2x` worked out on this machine.
+    Calibrate(Box<trial::Options>),
     /// Score the records of any number of runs.
     Score(score::Options),
     /// Print each second of some records as CSV, with latencies as shares of the target.
@@ -42,6 +44,7 @@ pub fn run(command: Bench) -> anyhow::Result<ExitCode> {
     match command {
         Bench::Scenarios { name } => scenario::print(name.as_deref()),
         Bench::Run(options) => trial::run(&options),
+        Bench::Calibrate(options) => trial::calibrate(&options),
         Bench::Score(options) => score::run(&options),
         Bench::Trace(options) => trace::run(&options),
     }?;

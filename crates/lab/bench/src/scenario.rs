@@ -110,7 +110,6 @@ pub(crate) struct Batch {
 #[derive(Clone, Copy)]
 pub(crate) struct Wiring<'a> {
     pub program: &'a Path,
-    pub programs: &'a Path,
     pub meter: SocketAddr,
     pub sink: SocketAddr,
 }
@@ -223,7 +222,7 @@ impl Batch {
     }
 
     fn spec_with(&self, wiring: Wiring, timing: &str) -> Result<JobSpec> {
-        let (Self { name, flags, .. }, Wiring { program, meter, sink, .. }) = (self, wiring);
+        let (Self { name, flags, .. }, Wiring { program, meter, sink }) = (self, wiring);
         if let Some(unit) = &self.unit {
             let command = programs::repeated(unit, self.copies, name.as_str(), meter);
             return spec(
@@ -270,7 +269,7 @@ mod tests {
         }
         let address = "127.0.0.1:1".parse().unwrap();
         let (program, programs) = (Path::new("tailbound"), Path::new("."));
-        let wiring = Wiring { program, programs, meter: address, sink: address };
+        let wiring = Wiring { program, meter: address, sink: address };
         for (name, text) in BUILT_IN {
             let scenario = Scenario::parse(text).unwrap();
             assert_eq!(scenario.name, *name);

@@ -30,9 +30,6 @@ use crate::{
 
 /// Whole cycles for jobs of two or three phases.
 const REFERENCE_SECONDS: u64 = 6;
-/// At each end of a trial, since a machine's speed drifts. The kernel also splits the CPUs unevenly
-/// between idle-priority jobs, and differently at each start.
-const REFERENCE_ROUNDS: usize = 2;
 const PLAIN_SETUP_SECONDS: u64 = 1;
 /// Time for connections to open, and for a scheduler to see its services undisturbed.
 const SETTLE_SECONDS: u64 = 8;
@@ -63,6 +60,10 @@ pub struct Options {
     /// Also run them alone after every so many policies.
     #[arg(long, default_value = "2")]
     alone_every: std::num::NonZeroUsize,
+    /// How often the batch jobs run with no services, at each end of the run. A machine's speed drifts,
+    /// and the kernel splits the CPUs between idle-priority jobs differently at each start.
+    #[arg(long, default_value_t = 2)]
+    reference_rounds: usize,
     /// Chooses the traffic, the order of the batch jobs and the rivals' placement.
     #[arg(long, default_value_t = 1)]
     seed: u32,
@@ -117,7 +118,7 @@ fn timetable(options: &Options, hosts: usize, mut next: u64) -> Vec<Slot> {
         next = times.end + TEARDOWN_SECONDS;
         slots.push(Slot { part, rival, rotation, times });
     };
-    let rounds = REFERENCE_ROUNDS.next_multiple_of(hosts);
+    let rounds = options.reference_rounds.next_multiple_of(hosts);
     let reference = |round| {
         let rotation = round % hosts;
         (Part::Reference, Some(Rival::Static), rotation, BATCH_SETTLE_SECONDS, REFERENCE_SECONDS)
@@ -144,6 +145,14 @@ struct Trial<'a> {
     rig: Rig,
 }
 
+/// Prints the scenario with its relative targets worked out, so that several runs can share them.
+pub(crate) fn calibrate(options: &Options) -> Result<()> {
+    let mut trial = Trial::new(options)?;
+    trial.calibrate()?;
+    print!("{}", trial.key.scenario);
+    Ok(())
+}
+
 pub(crate) fn run(options: &Options) -> Result<()> {
     let mut trial = Trial::new(options)?;
     if trial.scenario.services.iter().any(Service::has_relative_target) {
@@ -165,7 +174,7 @@ pub(crate) fn run(options: &Options) -> Result<()> {
         }
     }
     ensure!(failures == 0, "{failures} of {} segments failed", slots.len());
-    if trial.scenario.hosts == 1 {
+    if trial.scenario.hosts == 1 && options.reference_rounds > 0 {
         score::print(records)?;
     }
     Ok(())
@@ -215,7 +224,10 @@ impl<'a> Trial<'a> {
         let alone = Segment { rig, scenario, part: &Part::Alone, seed, times }.run(&mut plain)?;
         drop(plain);
         let own = alone.windows.iter().map(|seconds| {
-            let all: Summary = seconds.iter().collect();
+            // One stall of the machine must not loosen the target.
+            let mut seconds: Vec<_> = seconds.iter().collect();
+            seconds.sort_by_key(|second| second.quantile(Quantile::P99));
+            let all: Summary = seconds[..seconds.len() * 9 / 10].iter().copied().collect();
             all.quantile(Quantile::P99).context("a service had no requests")
         });
         let text = Scenario::calibrated(&self.key.scenario, &own.collect::<Result<Vec<_>>>()?)?;

@@ -76,8 +76,7 @@ impl Rig {
 
     pub fn wiring(&self) -> Wiring<'_> {
         let sink = SocketAddr::from((self.link.client_ip, PORT));
-        let (program, programs) = (&self.program, self.programs.path());
-        Wiring { program, programs, meter: self.meter.address(), sink }
+        Wiring { program: &self.program, meter: self.meter.address(), sink }
     }
 }
 
