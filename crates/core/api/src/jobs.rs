@@ -261,8 +261,33 @@ bodies! {
         pub summary: String,
         /// What the present measurements say, a sentence each.
         pub findings: Vec<Finding>,
+        /// Each best-effort job that a host holds back for its sake, or each host that holds it back.
+        #[serde(default)]
+        pub restraints: Vec<Restraint>,
         /// Its recent refusals, throttles, moves and resizes, oldest first.
         pub events: Vec<Event>,
+    }
+
+    /// One host's evidence for holding one best-effort job back.
+    pub struct Restraint {
+        /// The host.
+        pub host: HostName,
+        /// The best-effort job.
+        pub job: JobName,
+        /// The share of its unthrottled use that it is allowed; 0 if it is frozen.
+        pub share: f32,
+        /// `own_use`, `total_use` (of all best-effort work), `experiment`, `shared_lock` or `floor`.
+        pub ground: String,
+        /// The service that this protects. The floor names none.
+        pub protects: Option<JobName>,
+        /// `cpu`, `cache`, `disk` or `network`, for a cap.
+        pub resource: Option<String>,
+        /// What it may use of that: cores, or bytes a second.
+        pub allowed: Option<f32>,
+        /// The use at which the service is estimated to pass its error budget.
+        pub harmful_rate: Option<f32>,
+        /// The probability that the harm is real.
+        pub confidence: Option<f32>,
     }
 
     /// Something that is true of a job now.

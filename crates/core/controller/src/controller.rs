@@ -199,6 +199,7 @@ impl Controller {
             if let Some(&used) = reading.jobs.get(id).filter(|_| !paused && !elapsed.is_zero()) {
                 job.observe(now, elapsed, used);
             }
+            job.lock = reading.locks.get(id).copied();
             job.waiting_cpu = reading.waiting_cpu.get(id).copied().unwrap_or(job.waiting_cpu);
         }
         let measured = self.judge(now);
@@ -280,7 +281,7 @@ impl Controller {
         let mut jobs: Vec<_> = self.jobs.iter().collect();
         jobs.sort_by(|(_, a), (_, b)| b.used.cpu.total_cmp(&a.used.cpu));
         let listed =
-            jobs.iter().enumerate().filter(|(n, (_, j))| *n < DIGEST_JOBS || j.restraint.is_some());
+            jobs.iter().enumerate().filter(|(n, (_, j))| *n < DIGEST_JOBS || j.allowed() < 1.0);
         listed.map(|(_, (id, job))| job.batch_use(**id)).collect()
     }
 

@@ -6,7 +6,7 @@ use tailbound_model::{JobId, Millicores, Mono, Resource, TaskId};
 use tailbound_wire::{BatchUse, Restraint};
 
 use crate::{
-    Limits, TICK, Use, floor,
+    Limits, SharedLock, TICK, Use, floor,
     halver::Halver,
     history::History,
     pacer::{Pacer, Slice},
@@ -36,6 +36,11 @@ const MAX_DEBT: f64 = 10.0;
 /// The share of a tick for which a frozen job runs, to let go of a lock.
 const NUDGE: f64 = 0.1;
 
+/// Whether it is more than nothing. One of a hundred jobs on a host has less than is notable.
+fn uses(used: Use, resource: Resource) -> bool {
+    used.map(|rate| 10.0 * rate).is_notable(resource)
+}
+
 /// Whether a job is stopped, whatever its caps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Hold {
@@ -64,6 +69,7 @@ pub(crate) struct Job {
     /// Whether its cap on cores is met by fewer CPUs, and not by a quota alone.
     pub confined: bool,
     pub hold: Hold,
+    pub lock: Option<SharedLock>,
     pub restraint: Option<Restraint>,
     /// The service that it was first shown to harm, and when.
     pub harmed: Option<(JobId, Mono)>,
@@ -88,6 +94,7 @@ impl Job {
             caps: Use::default().map(|_| f64::INFINITY),
             confined: false,
             hold: Hold::None,
+            lock: None,
             restraint: None,
             harmed: None,
             halver: Halver::default(),
@@ -115,9 +122,8 @@ impl Job {
             self.pacers.iter_mut().zip(KNOBS).zip(&mut owed)
         {
             let cap = self.caps.of(resource);
-            *seen_free |= is_free
-                && self.used.is_notable(resource)
-                && self.wants.of(resource) < PRESSING * cap;
+            *seen_free |=
+                is_free && uses(self.used, resource) && self.wants.of(resource) < PRESSING * cap;
             *owed = if pacer.debt() > BURST && self.hold == Hold::None { cap } else { 0.0 };
             let allowed = SLACK * cap.max(LEAST_RATE.of(resource) / 4.0);
             cost = cost.max(pacer.charge(used.of(resource), allowed, seconds, MAX_DEBT));
@@ -135,7 +141,7 @@ impl Job {
         let owes =
             self.pacers.iter().zip(KNOBS).any(|(it, knob)| knob == resource && it.0.debt() > BURST);
         let cap = self.caps.of(resource);
-        owes || (self.wants.is_notable(resource) && self.latest.of(resource) >= PRESSING * cap)
+        owes || (uses(self.wants, resource) && self.latest.of(resource) >= PRESSING * cap)
     }
 
     /// What it would use of `resource` with no cap, as far as is known.
@@ -153,6 +159,10 @@ impl Job {
     }
 
     pub fn set_caps(&mut self, caps: Use, hold: Hold) {
+        // Whatever slows a job that shares a lock keeps the service waiting for longer.
+        let least = self.wants.map(|wants| if self.lock.is_some() { wants / 2.0 } else { 0.0 });
+        let (caps, hold) =
+            (caps.zip(least, f64::max), if self.lock.is_some() { Hold::None } else { hold });
         // A debt is in seconds of the cap, and bytes can get past their knobs in one long run.
         for ((pacer, _), resource) in self.pacers.iter_mut().zip(KNOBS) {
             let (old, new) = (self.caps.of(resource), caps.of(resource));
@@ -197,6 +207,8 @@ impl Job {
         let barred = self.level() == 0.0 || self.pacers.iter().any(|it| it.0.debt() > BURST);
         let own = match self.hold {
             _ if stopping => 1.0,
+            // Pacing would stop it with the lock again and again. It is stopped once, without it.
+            _ if let Some(lock) = self.lock => f64::from(!floor_on || lock.held),
             Hold::Nudged => NUDGE.min(self.slice.share()),
             Hold::None if !barred => self.slice.share(),
             _ => 0.0,
@@ -220,7 +232,8 @@ impl Job {
     /// The share of its unthrottled use that it is allowed just now.
     pub fn allowed(&self) -> f64 {
         let floor = if self.halver.is_on() { floor::SHARE } else { 1.0 };
-        if self.hold == Hold::None { self.level().min(floor) } else { 0.0 }
+        let is_stopped = self.hold != Hold::None || (self.lock.is_some() && self.halver.is_on());
+        if is_stopped { 0.0 } else { self.level().min(floor) }
     }
 
     pub fn batch_use(&self, job: JobId) -> BatchUse {

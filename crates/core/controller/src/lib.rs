@@ -34,7 +34,7 @@ use std::time::Duration;
 pub use controller::{Controller, Decision, Health};
 pub use halver::Halver;
 pub use harm::Policy;
-pub use reading::{Guaranteed, Limits, Reading, ServiceReading, Unused, Use, Waits};
+pub use reading::{Guaranteed, Limits, Reading, ServiceReading, SharedLock, Unused, Use, Waits};
 pub use tailbound_requests::{CLOSE_WAIT, Clocks, Intake, Piece};
 
 /// How often the controller is told the counters and decides.

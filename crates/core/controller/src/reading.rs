@@ -32,10 +32,21 @@ pub struct Reading {
     pub services: BTreeMap<TaskId, ServiceReading>,
     /// Each best-effort job, over all its tasks.
     pub jobs: BTreeMap<JobId, Use>,
+    /// The best-effort jobs that take a lock which a service needs.
+    pub locks: BTreeMap<JobId, SharedLock>,
     /// What the host did not use, if that is known.
     pub unused: Option<Unused>,
     /// The CPU that best-effort jobs waited for. It need not be read at every tick.
     pub waiting_cpu: BTreeMap<JobId, Millicores>,
+}
+
+/// A lock that a best-effort job shares with a service.
+#[derive(Clone, Copy, Debug)]
+pub struct SharedLock {
+    /// The service.
+    pub victim: JobId,
+    /// Whether the job holds it just now.
+    pub held: bool,
 }
 
 /// Cores that ran nothing of the host's.

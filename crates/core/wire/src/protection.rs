@@ -76,7 +76,7 @@ impl Restraint {
             }
             Ground::SharedLock => {
                 return format!(
-                    "kept frozen and not paced, since it may hold a lock that {victim} needs"
+                    "it takes a file lock that {victim} needs, so the floor keeps it frozen without the lock"
                 );
             }
         };

@@ -55,7 +55,7 @@ pub(crate) struct Runner<'a> {
     pub speed: f64,
     /// The speed that its victims feel.
     felt: f64,
-    holds_lock: bool,
+    pub holds_lock: bool,
     /// The length of a stall that begins in this step.
     stall: Option<f64>,
 }

@@ -7,8 +7,8 @@ use std::{
 
 use rand::{SeedableRng, rngs::SmallRng};
 use tailbound_controller::{
-    Clocks, Controller, Guaranteed, Intake, Limits, Policy, Reading, ServiceReading, TICK, Unused,
-    Use,
+    Clocks, Controller, Guaranteed, Intake, Limits, Policy, Reading, ServiceReading, SharedLock,
+    TICK, Unused, Use,
 };
 use tailbound_model::{JobId, Mono, Quantile, Target, TaskId};
 use tailbound_wire::NoticeKind;
@@ -102,6 +102,10 @@ impl Scheduler for Controlled<'_> {
             let scale = (COUNTER_NOISE * normal(&mut self.random)).exp() / tick;
             let used = Use { cpu: cpu * scale, disk: disk * scale, network: network * scale };
             reading.jobs.insert(JobId(FIRST_JOB + id as u64), used);
+            if job.spec.lock > 0.0 {
+                let lock = SharedLock { victim: JobId(0), held: job.holds_lock };
+                reading.locks.insert(JobId(FIRST_JOB + id as u64), lock);
+            }
         }
         let decision = self.controller.tick(mono(time), reading);
         for (&id, job) in &mut *jobs {

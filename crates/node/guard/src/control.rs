@@ -15,7 +15,7 @@ use tailbound_isolation::{Isolation, Tap};
 use tailbound_model::{HostName, Incarnation, JobId, Mono, TaskId};
 use tailbound_requests::Clocks;
 use tailbound_transport::clock;
-use tailbound_wire::{Notice, NoticeKind};
+use tailbound_wire::{Notice, NoticeKind, Throttle};
 use tokio::sync::broadcast::{self, error::TryRecvError};
 
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
     freezer::Freezer,
     handle::{Command, Published},
     knobs::Knobs,
+    locks::Locks,
     reporter::Reporter,
     sensors::Sensors,
     spans::clocks,
@@ -50,6 +51,7 @@ pub(crate) struct Control {
     knobs: BTreeMap<JobId, Knobs>,
     freezer: Freezer,
     chores: Chores,
+    locks: Locks,
     /// What an earlier agent measured of the jobs that are still to be adopted.
     earlier_speeds: Speeds,
     /// Whether tasks of an earlier agent are still to be watched.
@@ -85,6 +87,7 @@ impl Control {
             freezer,
             earlier_speeds: if adopting { speeds::load(&speeds) } else { Speeds::new() },
             chores: Chores::start(isolation.clone(), speeds)?,
+            locks: Locks::start(isolation.clone())?,
             sensors: Sensors::new(isolation.clone())?,
             committed: BTreeMap::new(),
             dependencies: Dependencies::new(uplink.assignments()),
@@ -142,6 +145,7 @@ impl Control {
                 if !on_trial {
                     self.watch(now, &task);
                 }
+                self.locks.watch(task.key);
                 self.sensors.add(clocks, &task, *spans, on_trial);
                 if task.key.committed {
                     self.committed.insert(task.key.task, (Some(task), on_trial));
@@ -153,6 +157,7 @@ impl Control {
             Command::Stopping(task) => self.controller.stopping(task),
             Command::Forget(task) => {
                 self.controller.remove(now, task);
+                self.locks.forget(task);
                 self.sensors.remove(clocks, task);
                 self.reporter.windows.forget(task);
                 self.committed.remove(&task);
@@ -240,6 +245,7 @@ impl Control {
         let committed = self.committed.values().filter_map(|(watched, _)| watched.as_ref());
         self.dependencies.prepare(now, committed, &mut reading, &mut self.controller);
         reading.window_start = fleet.start_of(fleet.second(now));
+        reading.locks = self.locks.found(self.controller.throttle() != Throttle::None);
         reading.unused = self.unused_cores(elapsed);
         let decision = self.controller.tick(now, reading);
         self.actuate(&decision.limits);

@@ -21,6 +21,7 @@ mod dependencies;
 mod freezer;
 mod handle;
 mod knobs;
+mod locks;
 mod meters;
 mod network;
 mod reporter;

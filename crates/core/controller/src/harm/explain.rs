@@ -6,7 +6,7 @@ use tailbound_model::{JobId, Mono, Resource, TaskId};
 use tailbound_sketch::Summary;
 use tailbound_wire::{Ground, Harm, NoticeKind, Restraint};
 
-use super::{Host, Search, watch::Phase};
+use super::{Host, Search};
 use crate::{job::Job, notices::Topic, service::Service};
 
 /// For each job that is capped: since when it has been so as surely as now, and has been frozen; and
@@ -16,51 +16,45 @@ pub(super) type Reports = BTreeMap<JobId, (Mono, Mono, bool, bool)>;
 impl Host<'_> {
     /// Tells how a freeze ended, which followed an alarm in these `requests`.
     pub(super) fn tell(&mut self, topic: Topic, service: &Service, requests: &Summary) {
-        let (id, name) = (service.spec.job, &service.spec.name);
-        let text = || match topic {
-            Topic::Frozen => format!(
-                "{}; best-effort work was frozen until it recovered",
-                service.describe(requests)
-            ),
-            Topic::NotBatch => format!(
-                "{}; freezing all best-effort work did not help, so that is not the cause",
-                service.describe(requests)
-            ),
-            _ => format!(
-                "{name} stalled while the floor paced best-effort work, and not while that stayed frozen: a job may hold a lock that it needs"
-            ),
-        };
-        let kind = if topic == Topic::NotBatch {
-            NoticeKind::NotBatch
-        } else {
-            NoticeKind::Throttled(Some(id))
-        };
-        let named = topic == Topic::Lock && self.jobs.len() <= 3;
-        let subjects = self.jobs.keys().copied().map(|job| if named { job } else { id });
-        subjects.for_each(|job| {
-            _ = self.notices.post(self.now, (topic, Some(job)), kind.clone(), text)
-        });
+        let (id, (kind, outcome)) = (
+            service.spec.job,
+            match topic {
+                Topic::NotBatch => (
+                    NoticeKind::NotBatch,
+                    "freezing best-effort work did not help, so its load is not the cause",
+                ),
+                _ => (
+                    NoticeKind::Throttled(Some(service.spec.job)),
+                    "best-effort work was frozen until it recovered",
+                ),
+            },
+        );
+        if !self.jobs.is_empty() {
+            self.notices.post(self.now, (topic, Some(id)), kind, || {
+                format!("{}; {outcome}", service.describe(requests))
+            });
+        }
     }
 }
 
 impl Search {
     /// The evidence for the cap that costs a job the most, or else for a freeze.
     fn restraint(&self, host: &Host, id: JobId, job: &Job) -> Option<Restraint> {
+        let frozen = |ground, victim, confidence| Restraint {
+            ground,
+            victim,
+            resource: Resource::Cpu,
+            allowed: 0.0,
+            harmful_rate: 0.0,
+            confidence,
+        };
+        if let Some(lock) = job.lock.filter(|_| host.floor_on) {
+            return Some(frozen(Ground::SharedLock, lock.victim, 1.0));
+        }
         let Some(resource) = job.tightest() else {
-            let (task, watch) = self.watches.iter().find(|(_, watch)| watch.is_freezing())?;
-            let (ground, suspects) = match watch.phase {
-                Phase::Parked => (Ground::SharedLock, 2.0 + host.jobs.len() as f32),
-                _ => (Ground::Experiment, f32::INFINITY),
-            };
-            let (victim, resource) = (host.services[task].spec.job, Resource::Cpu);
-            return Some(Restraint {
-                ground,
-                victim,
-                resource,
-                allowed: 0.0,
-                harmful_rate: 0.0,
-                confidence: 1.0 / suspects,
-            });
+            let (task, _) =
+                self.watches.iter().find(|(_, it)| it.is_freezing() && job.lock.is_none())?;
+            return Some(frozen(Ground::Experiment, host.services[task].spec.job, 0.0));
         };
         let cap = self.caps.get(&(id, resource))?;
         let victim = self.victims.get(&cap.victim)?;
@@ -88,7 +82,7 @@ impl Search {
             host.jobs.iter().map(|(&id, job)| self.restraint(host, id, job)).collect();
         for ((&id, job), restraint) in host.jobs.iter_mut().zip(restraints) {
             job.restraint = restraint;
-            let cap = restraint.filter(|_| job.tightest().is_some());
+            let cap = restraint.filter(|it| it.ground != Ground::Experiment);
             let victim =
                 cap.and_then(|cap| host.services.values().find(|it| it.spec.job == cap.victim));
             let Some((cap, victim)) = cap.zip(victim) else {
@@ -101,6 +95,11 @@ impl Search {
             let (since, frozen_since, was_sure, told) =
                 self.reports.entry(id).or_insert((now, now, false, false));
             let (name, resource) = (victim.spec.name.as_str(), cap.resource);
+            if cap.ground == Ground::SharedLock {
+                let kind = NoticeKind::Throttled(Some(cap.victim));
+                host.notices.post(now, (Topic::Lock, Some(id)), kind, || cap.describe(name));
+                continue;
+            }
             // A host that is too full is no one job's fault.
             let sure = f64::from(cap.confidence) >= policy.report
                 && resource != Resource::Cpu

@@ -134,20 +134,14 @@ impl Watch {
             }
             Phase::Parked if failed => (Phase::NotBatch { was_well: false }, None),
             Phase::NotBatch { was_well: true } if alarm && floor_on => (Phase::Parked, None),
-            Phase::Parked if over => {
-                (Phase::Running, (!service.steal.has_stalled(now)).then_some(Topic::Lock))
-            }
-            Phase::NotBatch { .. } if over => (Phase::Running, None),
+            Phase::NotBatch { .. } | Phase::Parked if over => (Phase::Running, None),
             Phase::Alarmed { frozen: flag, .. } if alarm => return (*flag = true, None).1,
             Phase::NotBatch { was_well: flag } if well => return (*flag = true, None).1,
             _ => return None,
         };
         let (before, recovered) = (std::mem::take(&mut self.phase), matches!(next, Phase::Running));
         self.enter(now, next);
-        let Phase::Alarmed { sample, frozen, .. } = before else {
-            topic.into_iter().for_each(|topic| host.tell(topic, service, &Default::default()));
-            return None;
-        };
+        let Phase::Alarmed { sample, frozen, .. } = before else { return None };
         topic.into_iter().for_each(|topic| host.tell(topic, service, &sample.requests));
         let alarm = (
             sample.span.filter(|_| recovered),

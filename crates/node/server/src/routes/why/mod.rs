@@ -3,6 +3,7 @@
 mod dependencies;
 mod findings;
 mod history;
+mod restraints;
 
 use std::sync::Arc;
 
@@ -56,5 +57,7 @@ fn why(
     let mut findings = job.map(|job| findings::of(survey, recent, job, only)).unwrap_or_default();
     let ties = job.into_iter().flat_map(|job| dependencies::findings(survey, recent, job));
     findings.extend(ties.filter(|it| it.host.as_ref().zip(only).is_none_or(|(a, b)| a == b)));
-    Ok(Why { job: name, summary, findings, events })
+    let restraints = job.map(|job| restraints::of(survey, job, only)).unwrap_or_default();
+    findings.extend(job.and_then(|job| restraints::finding(job, &restraints)));
+    Ok(Why { job: name, summary, findings, restraints, events })
 }
