@@ -122,10 +122,12 @@ impl Job {
             self.pacers.iter_mut().zip(KNOBS).zip(&mut owed)
         {
             let cap = self.caps.of(resource);
-            *seen_free |=
-                is_free && uses(self.used, resource) && self.wants.of(resource) < PRESSING * cap;
+            *seen_free |= is_free
+                && uses(self.used, resource)
+                && self.used.of(resource) > PRESSING * self.wants.of(resource)
+                && self.wants.of(resource) < PRESSING * cap;
             *owed = if pacer.debt() > BURST && self.hold == Hold::None { cap } else { 0.0 };
-            let allowed = SLACK * cap.max(LEAST_RATE.of(resource) / 4.0);
+            let allowed = SLACK * cap.max(LEAST_RATE.of(resource) / 2.0);
             cost = cost.max(pacer.charge(used.of(resource), allowed, seconds, MAX_DEBT));
         }
         let [cpu, disk, network] = owed;
@@ -161,6 +163,8 @@ impl Job {
     pub fn set_caps(&mut self, caps: Use, hold: Hold) {
         // Whatever slows a job that shares a lock keeps the service waiting for longer.
         let least = self.wants.map(|wants| if self.lock.is_some() { wants / 2.0 } else { 0.0 });
+        // Nearly every job writes a little, so no cap on the disk stops one outright.
+        let least = Use { disk: least.disk.max(Use::NOTABLE.disk), ..least };
         let (caps, hold) =
             (caps.zip(least, f64::max), if self.lock.is_some() { Hold::None } else { hold });
         // A debt is in seconds of the cap, and bytes can get past their knobs in one long run.
@@ -180,8 +184,10 @@ impl Job {
 
     /// The resource whose cap costs it the most, if any holds it back.
     pub fn tightest(&self) -> Option<Resource> {
-        let binds =
-            |&it: &Resource| self.presses(it) || self.caps.of(it) < self.wants.of(it) * PRESSING;
+        let binds = |&it: &Resource| match it {
+            Resource::Disk => self.presses(it) && (self.used.disk >= PRESSING * self.caps.disk || self.running < 1.0),
+            _ => self.presses(it) || self.caps.of(it) < self.wants.of(it) * PRESSING,
+        } || (self.hold != Hold::None && self.caps.of(it) < self.wants.of(it) * PRESSING);
         let share = |it: &Resource| self.caps.of(*it) / self.unthrottled(*it);
         KNOBS
             .into_iter()

@@ -58,7 +58,6 @@ pub(crate) struct Service {
     syncing_windows: u8,
     waited_for_link: Option<Mono>,
     pub steal: Steal,
-    observed: Mono,
     pub spikes: Spikes,
 }
 
@@ -81,7 +80,7 @@ impl Service {
             syncing_windows: 0,
             waited_for_link: None,
             steal: Steal::default(),
-            observed: Mono(0),
+
             spikes: Spikes::default(),
         }
     }
@@ -98,7 +97,7 @@ impl Service {
         self.windows.add_use(grid.window(now - elapsed / 2), reading.used, elapsed.as_secs_f64());
         let link = reading.waits.link.div_duration_f64(self.tightest()) >= LINK_WAIT.0;
         let earlier = self.waited_for_link.filter(|at| now.since(*at) < LINK_WAIT.1);
-        (self.waited_for_link, self.observed) = (link.then_some(now).or(earlier), now);
+        self.waited_for_link = link.then_some(now).or(earlier);
         if let Some(unused) = unused.filter(|_| self.rate() > 0.0) {
             self.steal.observe(now, unused, self.tightest());
         }
@@ -184,7 +183,7 @@ impl Service {
         match resource {
             Resource::Disk => self.syncing_windows >= SYNCING_WINDOWS,
             Resource::Network => self.waited_for_link.is_some(),
-            Resource::Cpu | Resource::Cache => self.steal.has_stalled(self.observed),
+            Resource::Cpu | Resource::Cache => false,
         }
     }
 

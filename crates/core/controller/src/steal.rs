@@ -9,8 +9,8 @@ use tailbound_model::Mono;
 
 use crate::{TICK, Unused};
 
-/// The share of the cores that best-effort work then leaves idle.
-pub(crate) const HEADROOM: f64 = 0.125;
+/// The share of the cores that best-effort work then leaves idle, and if that is not enough.
+const HEADROOM: [f64; 2] = [0.125, 0.2];
 /// The kernel counts stolen time in steps of 10 ms, so a shorter stall cannot be told.
 const LEAST_STALL: Duration = Duration::from_millis(10);
 /// Two stalls this close together are more than a promise can afford.
@@ -22,6 +22,7 @@ const HOLD: Duration = Duration::from_secs(600);
 pub(crate) struct Steal {
     stalled: Option<Mono>,
     until: Mono,
+    headroom: f64,
 }
 
 impl Steal {
@@ -33,17 +34,21 @@ impl Steal {
         }
         // A stall may lie across two ticks.
         let gap = self.stalled.replace(now).map(|before| now.since(before));
-        let is_full = unused.idle < HEADROOM * unused.cores / 2.0;
+        let is_full =
+            unused.idle < HEADROOM[0] * unused.cores * if now < self.until { 1.5 } else { 0.5 };
         if is_full && gap.is_some_and(|gap| (2 * TICK..CLOSE).contains(&gap)) {
+            self.headroom = HEADROOM[usize::from(now < self.until)];
             self.until = now + HOLD;
         }
     }
 
-    pub fn needs_headroom(&self, now: Mono) -> bool {
-        now < self.until
+    /// The share of the cores to leave idle.
+    pub fn headroom(&self, now: Mono) -> Option<f64> {
+        (now < self.until).then_some(self.headroom)
     }
 
-    pub fn has_stalled(&self, now: Mono) -> bool {
-        self.stalled.is_some_and(|at| now.since(at) < HOLD)
+    /// Whether the machine was stopped during these requests, or just before.
+    pub fn explains(&self, (first, _): (Mono, Mono)) -> bool {
+        self.stalled.is_some_and(|at| at + TICK >= first)
     }
 }

@@ -96,13 +96,20 @@ impl Belief {
     }
 
     /// Lets `seconds` pass: evidence fades, and a job that was harmless may have changed. What fades
-    /// returns to the explanation that all the `alarms` were the service's own.
-    pub fn age(&mut self, policy: &Policy, seconds: f64, alarms: f32) {
+    /// returns to the explanation that all the `alarms` were the service's own. A cause that
+    /// is `untried` fades fast, or the calm while it is held would be taken for proof for ever.
+    pub fn age(
+        &mut self,
+        policy: &Policy,
+        seconds: f64,
+        alarms: f32,
+        untried: impl Fn(Cause) -> bool,
+    ) {
         let [fade, change] =
             [policy.memory, policy.change].map(|time| (seconds / (seconds + time)) as f32);
         for (slot, (nothing, share)) in self.nothing.iter_mut().zip(SLOTS).enumerate() {
             let before = *nothing;
-            for Suspect { odds, prior, masses } in self.suspects.values_mut() {
+            for (&cause, Suspect { odds, prior, masses }) in &mut self.suspects {
                 let is_likely = masses.as_flattened().iter().map(|mass| mass[0]).sum::<f32>()
                     > odds.max(policy.risk as f32 * 0.75);
                 for (it, (mass, prior)) in masses[slot].iter_mut().zip(*prior).enumerate() {
@@ -112,7 +119,11 @@ impl Belief {
                     } else {
                         fade
                     };
-                    let fade = if is_likely { graded } else { change / 2.0 };
+                    let fade = match (untried(cause), is_likely) {
+                        (true, _) => 2.0 * change.min(0.25),
+                        (false, true) => graded,
+                        (false, false) => change / 2.0,
+                    };
                     let lost = (share * prior * odds.min(policy.prior as f32)
                         - mass[0] / before[0])
                         .max(0.0);

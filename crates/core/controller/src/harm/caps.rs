@@ -9,7 +9,7 @@ use super::{
     model::{self, Cause, Ladder, STEPS},
     victim::Victim,
 };
-use crate::{Use, steal::HEADROOM};
+use crate::Use;
 
 /// A limit on one job's use of one resource.
 #[derive(Clone, Copy, Debug)]
@@ -96,12 +96,12 @@ pub(super) fn decide(
             }
         }
     }
-    let (total, stolen_from) = (
-        (None, Resource::Cache),
-        host.services.values().find(|it| it.steal.needs_headroom(host.now)),
-    );
-    if let Some(((dial, service), spare)) = dials.get_mut(&total).zip(stolen_from).zip(ladder.0) {
-        let most = model::step(ladder.load(total, (spare - HEADROOM * cores).max(spare / 2.0)));
+    let (total, mut services) = ((None, Resource::Cache), host.services.values());
+    let headroom = services.find_map(|it| Some((it.steal.headroom(host.now)?, it)));
+    if let Some(((dial, (headroom, service)), spare)) =
+        dials.get_mut(&total).zip(headroom).zip(ladder.0)
+    {
+        let most = model::step(ladder.load(total, (spare - headroom * cores).max(spare / 2.0)));
         (dial.allowed, dial.victim) = (dial.allowed, dial.victim).min((most, service.spec.job));
     }
     victims.iter().for_each(|&(&id, victim)| cut(ladder, (id, victim), &mut dials));

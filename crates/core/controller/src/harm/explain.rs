@@ -107,11 +107,11 @@ impl Search {
             if std::mem::replace(was_sure, sure) != sure {
                 *since = now;
             }
-            if cap.confidence < 0.5
-                || f64::from(cap.allowed) > 2.0 * self.ladder.rate((Some(id), resource), Some(0))
-            {
+            if f64::from(cap.allowed) > 2.0 * self.ladder.rate((Some(id), resource), Some(0)) {
                 *frozen_since = now;
-            } else if now.since(*frozen_since).as_secs_f64() >= policy.evict_after {
+            } else if cap.confidence >= 0.5
+                && now.since(*frozen_since).as_secs_f64() >= policy.evict_after
+            {
                 let reason = format!("it harms {name} through the {resource} at any speed");
                 evictions.extend(job.tasks.keys().map(|&task| (task, reason.clone())));
                 *frozen_since = now;

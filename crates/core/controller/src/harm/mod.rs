@@ -169,7 +169,7 @@ impl Search {
             let caps = KNOBS.map(|resource| self.caps.get(&(id, resource)));
             let [cpu, disk, network] = caps.map(|cap| cap.map_or(f64::INFINITY, |cap| cap.rate));
             // A sender that is paced by freezing fills the link's queue at each run.
-            let unpaceable = !self.shaped && network < job.wants.network;
+            let unpaceable = !self.shaped && network.max(Use::NOTABLE.network) < job.wants.network;
             job.set_caps(Use { cpu, disk, network: if unpaceable { 0.0 } else { network } }, hold);
             job.confined = caps[0].is_some_and(|cap| cap.confines);
         }

@@ -57,9 +57,9 @@ pub(super) fn hazard(cause: Cause, hypothesis: usize, used: f32) -> f32 {
     0.97 * odds / (1.0 + odds)
 }
 
-/// A host that is nine tenths idle is not too full, whatever else is wrong.
+/// A host that is more than half idle is not too full, whatever else is wrong.
 pub(super) fn harmless_steps(cause: Cause) -> usize {
-    if cause == (None, Resource::Cache) { 14 } else { 0 }
+    if cause == (None, Resource::Cache) { 25 } else { 0 }
 }
 
 /// The prior over the hypotheses. Harm from a trickle is improbable, most of all that of the whole

@@ -168,7 +168,10 @@ impl Victim {
             (self.level, self.noise) = ((tail.min(1.0), loads.clone()), policy.gain as f32);
         }
         self.observed = (now, self.observed.1 + 1);
-        self.belief.age(policy, seconds, self.counts[0][0]);
+        let is_old = now.since(self.alarmed).as_secs_f64() > policy.change;
+        let untried =
+            |cause| is_old && of(&loads, cause) < model::load(model::harmless_steps(cause) + 8);
+        self.belief.age(policy, seconds, self.counts[0][0], untried);
         self.counts =
             self.counts.map(|it| it.map(|count| count * (1.0 - seconds / policy.memory) as f32));
         let rate = (seen.windows / (seen.seconds + 0.05)) as f32;

@@ -144,7 +144,7 @@ impl Watch {
         let Phase::Alarmed { sample, frozen, .. } = before else { return None };
         topic.into_iter().for_each(|topic| host.tell(topic, service, &sample.requests));
         let alarm = (
-            sample.span.filter(|_| recovered),
+            sample.span.filter(|&it| recovered && !service.steal.explains(it)),
             sample.tail(policy, service),
             sample.requests.count(),
         );
