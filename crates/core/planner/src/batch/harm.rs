@@ -75,7 +75,7 @@ pub(super) fn restraint(used: &BatchUse) -> Option<Restraint> {
 }
 
 /// Whether it is a job's part of a cap on the CPU of all batch work together.
-pub(super) fn caps_all_cpu(restraint: &Restraint) -> bool {
+pub(crate) fn caps_all_cpu(restraint: &Restraint) -> bool {
     restraint.ground == Ground::TotalUse
         && matches!(restraint.resource, Resource::Cpu | Resource::Cache)
 }

@@ -22,6 +22,7 @@ use tailbound_ledger::{Change, Draft, Ledger, Lesson};
 use tailbound_model::{JobId, Mono};
 
 use crate::{Fleet, Survey};
+pub(crate) use harm::caps_all_cpu;
 use learn::Learner;
 use line::Line;
 use moves::Mover;

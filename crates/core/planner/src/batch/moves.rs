@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::rngs::SmallRng;
 use tailbound_ledger::{Afterwards, Change, Host, HostId, Job, Task};
 use tailbound_model::{JobId, Mono, Resource};
-use tailbound_wire::{BatchUse, Digest, Throttle};
+use tailbound_wire::{BatchUse, Digest, Ground, Throttle};
 
 use super::{
     dispatch::SAMPLE,
@@ -29,7 +29,7 @@ const OVERDRAFT: f32 = 3.0;
 const HOPELESS: f32 = 4.0;
 /// A job that runs below this share of its speed is slow.
 const SLOW: f32 = 0.75;
-/// For how long it must have been held back, or crowded. Each further move of a task waits twice as long.
+/// For how long it must have been held to blame, or been slow otherwise. Each further move of a task waits twice as long.
 const HELD: Duration = Duration::from_secs(1);
 const CROWDED: Duration = Duration::from_secs(4);
 /// The seconds that a stop and a start take.
@@ -66,8 +66,16 @@ struct Slow<'a> {
     job: &'a Job,
     speed: f32,
     lasted: Duration,
-    /// The service that it is held back for, unless it only shares the CPU or a device.
-    victim: Option<(JobId, Resource)>,
+    /// Absent if it only shares the CPU.
+    victim: Option<Hold>,
+}
+
+/// Why a host holds a job back.
+#[derive(Clone, Copy)]
+struct Hold {
+    victim: JobId,
+    /// What it hurts the victim through, unless it is held as a precaution or with all other work.
+    blame: Option<Resource>,
 }
 
 impl Mover {
@@ -146,7 +154,7 @@ impl Mover {
             |used: &BatchUse| used.allowed >= FREE && used.waiting_cpu.0 * 4 < used.cpu.0.max(400);
         for used in digest.batch.iter().filter(|used| !is_free(used)) {
             let Some(job) = survey.ledger.job(used.job) else { continue };
-            let victim = blame(host, job, used).filter(|_| used.allowed < FREE);
+            let victim = hold(host, job, used).filter(|_| used.allowed < FREE);
             let speed = match victim {
                 Some(_) => used.allowed,
                 None if used.allowed < FREE || digest.throttle == Throttle::Floor => continue,
@@ -157,7 +165,7 @@ impl Mover {
             let since = before.iter().find(|it| it.0 == job.id).map_or(survey.now, |it| it.1);
             all.push((job.id, since));
             let lasted = survey.now.since(since).min(survey.since(task.assigned));
-            let least = if victim.is_some() { HELD } else { CROWDED };
+            let least = if victim.is_some_and(|it| it.blame.is_some()) { HELD } else { CROWDED };
             if lasted >= least * 2_u32.pow(task.moves.min(9).into())
                 && !tasks().any(|it| it.is_stopping())
             {
@@ -171,15 +179,15 @@ impl Mover {
     }
 }
 
-/// The service of the host that the job has been shown to hurt, and through what.
-fn blame(host: &Host, job: &Job, used: &BatchUse) -> Option<(JobId, Resource)> {
-    let shown = || {
-        host.tasks.values().find_map(|task| Some((task.job, job.harms.get(&task.job)?.resource)))
+/// The service of the host that the job is held back for. A brief experiment does not count.
+fn hold(host: &Host, job: &Job, used: &BatchUse) -> Option<Hold> {
+    let Some(held) = used.restraint else {
+        let (victim, harm) =
+            host.tasks.values().find_map(|task| job.harms.get_key_value(&task.job))?;
+        return Some(Hold { victim: *victim, blame: Some(harm.resource) });
     };
-    match used.restraint {
-        Some(_) => restraint(used).map(|it| (it.victim, it.resource)),
-        None => shown(),
-    }
+    let blame = restraint(used).map(|it| it.resource);
+    (held.ground != Ground::Experiment).then_some(Hold { victim: held.victim, blame })
 }
 
 impl<'a> Slow<'a> {
@@ -226,7 +234,11 @@ impl<'a> Slow<'a> {
     fn reason(&self, survey: &Survey, to: &Host, there: f32) -> String {
         let (percent, seconds) = (self.speed * 100.0, self.lasted.as_secs());
         let cause = match self.victim {
-            Some((victim, resource)) => format!(
+            Some(Hold { victim, blame: None }) => format!(
+                "held to {percent:.0}% of its use for {seconds} s, to protect {}",
+                survey.job_name(victim)
+            ),
+            Some(Hold { victim, blame: Some(resource) }) => format!(
                 "held to {percent:.0}% of its use for {seconds} s, because it hurts {} through the {resource}",
                 survey.job_name(victim)
             ),

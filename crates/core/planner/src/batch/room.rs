@@ -11,7 +11,7 @@ use tailbound_wire::{BatchUse, Throttle};
 
 use super::{
     forecast::{LEAST_OCCUPIED, expected, occupied},
-    harm::{caps_all_cpu, proof, risk},
+    harm::{proof, risk},
 };
 use crate::{Survey, measured::HostView};
 
@@ -145,11 +145,10 @@ impl<'a> Room<'a> {
         let covered = |task: &Task| {
             task.assigned_index <= digest.reflects.index && survey.since(task.assigned) >= RAMP_UP
         };
-        let capped = digest.batch.iter().any(|it| it.restraint.as_ref().is_some_and(caps_all_cpu));
-        if capped {
+        let capped = view.batch_cap.is_some();
+        if let Some((cap, _)) = view.batch_cap {
             // What the host keeps idle for its services' sake is as good as taken.
-            self.foreign =
-                self.foreign.max(self.capacity - self.committed - cores(digest.best_effort_cpu));
+            self.foreign = self.foreign.max(self.capacity - self.committed - cap);
         }
         let (mut last, mut any_unlisted) = (None::<(JobId, Need)>, false);
         for task in self.host.tasks.values() {

@@ -7,9 +7,14 @@ use tailbound_model::{HostName, Mono, TaskId};
 use tailbound_wire::{Digest, Resident};
 
 use super::{calls::CallMap, usage::Usage};
+use crate::batch::caps_all_cpu;
 
 /// The weight of the newest window in a host's running means.
 const SMOOTHING: f32 = 0.3;
+/// A cap shows only while it binds, so an emptied host would draw the next task. It is taken to stand
+/// for this long, or until best-effort work uses this many cores more.
+const CAP_MEMORY: Duration = Duration::from_secs(45);
+const CAP_LEAK: f32 = 0.2;
 /// A digest may come before the entry that registers its host, but not by this much.
 const UNREGISTERED: Duration = Duration::from_secs(60);
 
@@ -32,6 +37,8 @@ pub(crate) struct HostView {
     pub(crate) reserved_cores: f32,
     /// Cores used by anything but tasks. It rises slowly, since a burst says little of the future.
     pub(crate) foreign_cores: f32,
+    /// The cores to which it last held all best-effort work together, and when.
+    pub(crate) batch_cap: Option<(f32, Mono)>,
 }
 
 fn smooth(before: Option<f32>, latest: f32) -> f32 {
@@ -54,7 +61,16 @@ impl Fleet {
         });
         let reserved = digest.committed_cpu - digest.residents.iter().map(|task| task.cpu).sum();
         let foreign = digest.other_cpu.cores() as f32;
+        let used = digest.best_effort_cpu.cores() as f32;
+        let caps = digest.batch.iter().filter_map(|it| it.restraint.filter(caps_all_cpu));
+        let batch_cap = match caps.map(|it| it.allowed).reduce(|a, b| a + b) {
+            Some(cap) => Some((cap.max(used), not_before)),
+            None => before
+                .and_then(|view| view.batch_cap)
+                .filter(|(cap, at)| used <= cap + CAP_LEAK && not_before.since(*at) < CAP_MEMORY),
+        };
         let view = HostView {
+            batch_cap,
             foreign_cores: foreign.min(smooth(before.map(|view| view.foreign_cores), foreign)),
             not_before,
             usage: usage.collect(),

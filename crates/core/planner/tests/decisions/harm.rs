@@ -110,6 +110,22 @@ fn a_culprit_with_much_to_lose_stays_unless_it_would_never_finish() {
 }
 
 #[test]
+fn a_task_leaves_a_host_that_caps_all_batch_work_and_the_next_is_not_sent_there() {
+    let mut world = store_and_web();
+    world.capped.insert("h1".into(), 0.1);
+    start_beside_store(&mut world, "first hog; tasks = 1");
+    world.run(12);
+    world.accept("next hog; tasks = 1");
+    world.run(1);
+    assert_eq!([world.ready("first"), world.ready("next")], [["h2"], ["h2"]]);
+    world.capped.clear();
+    world.run(60);
+    world.accept("later hog; tasks = 1");
+    world.run(1);
+    assert_eq!(world.ready("later"), ["h1"]);
+}
+
+#[test]
 fn a_throttle_with_no_proven_harm_moves_nothing() {
     let mut world = store_and_web();
     start_beside_store(&mut world, "held hog; tasks = 1");

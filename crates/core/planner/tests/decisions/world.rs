@@ -10,13 +10,14 @@ use tailbound_ledger::{
     Change, Command, Draft, Host, Job, Ledger, NoRoom, Outcome, Receipt, Refusal, Task,
 };
 use tailbound_model::{
-    Class, Incarnation, Memory, Millicores, Mono, Origin, Point, Profile, Resources, TaskId,
-    UnixMillis,
+    Class, Incarnation, Memory, Millicores, Mono, Origin, Point, Profile, Resource, Resources,
+    TaskId, UnixMillis,
 };
 use tailbound_planner::{Dispatcher, Fleet, Planner, Request, Survey, Tenure};
 use tailbound_wire::{
-    BatchUse, BudgetState, Desired, Digest, Doubt, Ending, ErrorBudget, Hello, Notice, NoticeKind,
-    Phase, Report, Resident, Tail, TaskAssignment, TaskStatus, TestEnd, TestResult, Throttle, Work,
+    BatchUse, BudgetState, Desired, Digest, Doubt, Ending, ErrorBudget, Ground, Hello, Notice,
+    NoticeKind, Phase, Report, Resident, Restraint, Tail, TaskAssignment, TaskStatus, TestEnd,
+    TestResult, Throttle, Work,
 };
 
 const STEP: Duration = Duration::from_millis(250);
@@ -98,6 +99,8 @@ pub struct World {
     pub allowed: BTreeMap<(String, String), f32>,
     /// Bytes a second, on every host.
     pub link_rate: Option<u64>,
+    /// Hosts that hold each best-effort job to this many cores, as part of a cap on all of them.
+    pub capped: BTreeMap<String, f32>,
     /// Whether hosts that register are virtual machines.
     pub virtio: bool,
     /// Whether digests tell of a report that has not come.
@@ -125,6 +128,7 @@ impl World {
             crashing: BTreeSet::new(),
             allowed: BTreeMap::new(),
             link_rate: None,
+            capped: BTreeMap::new(),
             virtio: false,
             report_lost: false,
             threads_per_core: None,
@@ -316,6 +320,30 @@ impl World {
         Report { tasks: statuses.filter(heard).collect(), notices, ..blank_report(host) }
     }
 
+    fn add_batch_use(&self, digest: &mut Digest, task: &TaskAssignment) {
+        let (job, cpu) = (task.job, Millicores::from_cores(self.program(task).cores));
+        let names = (digest.host.to_string(), task.job_name.to_string());
+        let cap = self.capped.get(&names.0).copied();
+        let allowed = self.allowed.get(&names).copied().or(cap).unwrap_or(1.0);
+        let cpu = cap.map_or(cpu, |cores| Millicores::from_cores(cores.into()));
+        let restraint = cap.map(|allowed| Restraint {
+            ground: Ground::TotalUse,
+            victim: job,
+            resource: Resource::Cpu,
+            allowed,
+            harmful_rate: allowed,
+            confidence: 0.2,
+        });
+        digest.throttle = if allowed < 1.0 { Throttle::Selective } else { digest.throttle };
+        digest.best_effort_cpu += cpu;
+        digest.batch.push(BatchUse {
+            restraint,
+            allowed,
+            disk_bytes: self.program(task).disk,
+            ..BatchUse::computing(job, cpu)
+        });
+    }
+
     fn digest(&self, host: &Host) -> Digest {
         let assignment = self.ledger.assignment(host);
         let mut digest =
@@ -340,15 +368,7 @@ impl World {
             } = self.on_host.get(host.name().as_str()).copied().unwrap_or(self.program(&task));
             let (job, cpu) = (task.job, Millicores::from_cores(cores));
             if task.template.class == Class::BestEffort {
-                let names = (host.name().to_string(), task.job_name.to_string());
-                let allowed = self.allowed.get(&names).copied().unwrap_or(1.0);
-                digest.throttle = if allowed < 1.0 { Throttle::Selective } else { digest.throttle };
-                digest.best_effort_cpu += cpu;
-                digest.batch.push(BatchUse {
-                    allowed,
-                    disk_bytes: self.program(&task).disk,
-                    ..BatchUse::computing(job, cpu)
-                });
+                self.add_batch_use(&mut digest, &task);
                 continue;
             }
             digest.committed_cpu += cpu;
