@@ -19,6 +19,10 @@ pub type Time = f64;
 /// What a replica runs that is never to stay ready for the 2 s that a rollout needs.
 pub const SHORT_LIVED: [&str; 2] = ["sleep", "1"];
 
+/// A batch job of two tasks. Both need room on the disk, and the second then fails.
+pub const HALF_FAILING: [&str; 3] =
+    ["sh", "-c", "sleep 1; echo done > result && exit $TAILBOUND_TASK_INDEX"];
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub at: Time,
@@ -43,6 +47,14 @@ pub enum Entry {
     Condition { node: String, condition: Condition, active: bool },
     /// Something did not happen in time, although no fault was in force.
     Stuck { waiting_for: String },
+    /// The store acknowledged an increment, with this sum. Its one client waits for each answer.
+    Stored { sum: u64 },
+    /// The depot's task disk has had no room since then, and is about to get some.
+    FullDisk { since: Time },
+    /// All that the paced job on a host has sent so far.
+    Received { host: String, bytes: u64 },
+    /// For each second from `from` on, the requests due at a job and those that missed its target.
+    Felt { job: String, from: u64, seconds: Vec<[u64; 2]> },
     /// Every write has a definite outcome. What follows is the last look at the cluster.
     Settled { requests_served: u64, requests_failed: u64 },
 }
@@ -64,6 +76,14 @@ pub struct Stage {
     pub spans_per_second: u64,
     /// A job that makes as many, but drops those that it cannot export in time.
     pub lossy_counter: String,
+    /// The bytes a second that each paced job sends when it is free.
+    pub pace: f64,
+    /// A job with a replica on each host, whose endpoints are read.
+    pub listed_job: String,
+    /// A further host, whose disks may fill and lose power. Without one, the store does not run.
+    pub depot: Option<String>,
+    /// The job with a volume.
+    pub store: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +110,7 @@ pub struct Request {
 pub enum Method {
     Get,
     Put,
+    Post,
     Delete,
 }
 

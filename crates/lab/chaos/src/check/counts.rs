@@ -37,6 +37,9 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
     let mut covered = BTreeSet::new();
     let lossy_path = format!("/v1/jobs/{}/", facts.stage.lossy_counter);
     for (during, exchange, answer) in facts.answers("/latency") {
+        if exchange.request.path.split('/').any(|part| facts.felt.contains_key(part)) {
+            continue;
+        }
         let is_lossy = exchange.request.path.starts_with(&lossy_path);
         for window in list(&answer["windows"]) {
             let (second, count) = (window["start"].as_u64().unwrap_or(0), &window["count"]);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Finding,
-    facts::{Facts, Verdict, list, text},
+    facts::{Facts, Job, Verdict, list, text},
 };
 
 pub fn check(facts: &Facts, finding: &mut Finding) {
@@ -65,7 +65,9 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
         }
     }
     let applied = facts.jobs.iter().filter(|(name, _)| !submitted(name).is_empty());
-    let batch = applied.filter_map(|(_, job)| job.spec["tasks"].as_u64()).sum();
+    let successes =
+        |job: &Job| Some(job.spec["tasks"].as_u64()? - u64::from(job.is_half_failing()));
+    let batch = applied.filter_map(|(_, job)| successes(job)).sum();
     check_completions(facts, batch, finding);
     finding.evidence = format!(
         "{acknowledged} jobs acknowledged, {refused} refused, {unknown} unknown; \

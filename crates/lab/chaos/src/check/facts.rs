@@ -7,7 +7,8 @@ use serde_json::Value;
 
 use super::log::{Log, Sighting};
 use crate::history::{
-    Condition, Entry, Exchange, Method, Outcome, Process, Record, SHORT_LIVED, Stage, Time,
+    Condition, Entry, Exchange, HALF_FAILING, Method, Outcome, Process, Record, SHORT_LIVED, Stage,
+    Time,
 };
 
 /// An exchange, and when it ended.
@@ -77,6 +78,10 @@ impl<'a> Job<'a> {
         list(&self.spec["command"]) == SHORT_LIVED
     }
 
+    pub fn is_half_failing(&self) -> bool {
+        list(&self.spec["command"]) == HALF_FAILING
+    }
+
     pub fn replicas(&self) -> usize {
         self.spec["replicas"].as_u64().unwrap_or(1) as usize
     }
@@ -103,6 +108,7 @@ pub struct Facts<'a> {
     /// The services' requests that were served, and those that failed.
     pub load: (u64, u64),
     pub exchanges: Vec<Timed<'a>>,
+    /// Without the store and the listed job, which are rightly replaced and have their own checks.
     pub jobs: BTreeMap<&'a str, Job<'a>>,
     /// Each write to the shared job, with what it asked for. That job is not among the others.
     pub deploys: Vec<(&'a Value, Write<'a>)>,
@@ -112,6 +118,13 @@ pub struct Facts<'a> {
     pub breaches: Vec<(&'a str, Range<Time>)>,
     pub samples: BTreeMap<&'a str, Vec<(Time, &'a [Process])>>,
     pub stuck: Vec<(Time, &'a str)>,
+    /// The sums that the store acknowledged.
+    pub sums: Vec<(Time, u64)>,
+    pub full_disks: Vec<Range<Time>>,
+    /// By host, the running total of what its paced job sent.
+    pub received: BTreeMap<&'a str, Vec<(Time, u64)>>,
+    /// By job and second, its client's requests and those that missed the target.
+    pub felt: BTreeMap<&'a str, BTreeMap<u64, [u64; 2]>>,
 }
 
 impl<'a> Facts<'a> {
@@ -133,14 +146,27 @@ impl<'a> Facts<'a> {
                     facts.note(node, *condition, *active, at);
                 }
                 Entry::Stuck { waiting_for } => facts.stuck.push((at, waiting_for)),
+                Entry::Stored { sum } => facts.sums.push((at, *sum)),
+                Entry::FullDisk { since } => facts.full_disks.push(*since..at),
+                Entry::Received { host, bytes } => {
+                    facts.received.entry(host).or_default().push((at, *bytes));
+                }
+                Entry::Felt { job, from, seconds } => {
+                    facts.felt.insert(job, (*from..).zip(seconds.iter().copied()).collect());
+                }
                 Entry::Settled { requests_served, requests_failed } => {
                     (facts.settled, facts.load) = (at, (*requests_served, *requests_failed));
                 }
             }
         }
         facts.began = began.context("no file holds the start of a recording")?;
-        facts.jobs = jobs(&facts.exchanges);
-        facts.jobs.remove(facts.stage.shared_job.as_str());
+        // What is submitted after the end is a finished job, applied again.
+        let is_first =
+            |(_, it): &Timed| it.request.method != Method::Put || it.sent < facts.settled;
+        facts.jobs = jobs(&Vec::from_iter(facts.exchanges.iter().copied().filter(is_first)));
+        for job in [&facts.stage.shared_job, &facts.stage.store, &facts.stage.listed_job] {
+            facts.jobs.remove(job.as_str());
+        }
         facts.deploys = deploys(&facts.exchanges, &facts.stage.shared_job);
         facts.log = Log::new(facts.answers("/v1/events"), facts.sightings());
         Ok(facts)

@@ -4,15 +4,21 @@ mod budget;
 mod counts;
 mod deploys;
 mod durability;
+mod endpoints;
 mod facts;
+mod figures;
 mod freshness;
+mod full_disks;
 mod linearizable;
 mod log;
+mod outcomes;
+mod paced;
 mod quorum;
 mod tasks;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod volumes;
 
 use std::fmt;
 
@@ -28,7 +34,7 @@ const CLOCK_SLACK: f64 = 0.1;
 
 type Check = fn(&Facts, &mut Finding);
 
-const CHECKS: [(&str, Check); 10] = [
+const CHECKS: [(&str, Check); 16] = [
     ("durability", durability::check),
     ("refusals", quorum::check_refusals),
     ("recovery", quorum::check_recovery),
@@ -39,6 +45,12 @@ const CHECKS: [(&str, Check); 10] = [
     ("guaranteed tasks", tasks::check),
     ("deploys", deploys::check),
     ("latency counts", counts::check),
+    ("latency figures", figures::check),
+    ("paced jobs", paced::check),
+    ("volumes", volumes::check),
+    ("outcomes", outcomes::check),
+    ("full disks", full_disks::check),
+    ("endpoints", endpoints::check),
 ];
 
 /// The result of one check.

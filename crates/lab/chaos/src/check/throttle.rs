@@ -11,7 +11,7 @@ use crate::history::{Condition, Process, Time};
 /// The first bad window needs two slow requests, and the load sends 20 in this time.
 const ONSET_SECONDS: f64 = 0.1;
 const WINDOWS_SECONDS: f64 = 2.0;
-const REACTION_SECONDS: f64 = 5.0;
+pub const REACTION_SECONDS: f64 = 5.0;
 /// A keeper acts after 2 s of silence from a paused agent. The documents give it no deadline.
 const KEEPER_SECONDS: f64 = 3.0;
 /// It acts at once if the agent is dead, and after 0.2 s if the throttle stands.
@@ -61,7 +61,7 @@ impl Progress {
 }
 
 /// The latest at which a breach's second bad window ends.
-fn second_window_end(facts: &Facts, breach: &Range<Time>) -> Time {
+pub fn second_window_end(facts: &Facts, breach: &Range<Time>) -> Time {
     breach.start + facts.stage.breach_delay + ONSET_SECONDS + WINDOWS_SECONDS
 }
 

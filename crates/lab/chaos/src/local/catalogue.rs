@@ -88,6 +88,24 @@ pub enum Fault {
     ServerClock,
     /// All servers' clocks are under half a second ahead, and then as far behind.
     FleetDrift,
+    /// All servers are restarted, a second apart.
+    ServersBounce,
+    /// The agents of the hosts with breaches are killed and started at once, again and again.
+    AgentBounce,
+    /// The agent of the store's host is killed, again and again.
+    DepotKill,
+    /// The store's host is cut off for long enough to be given up.
+    DepotLost,
+    /// It is drained, and meanwhile cut off and its agent killed.
+    DepotDrain,
+    /// It loses power.
+    DepotPowerLoss,
+    /// It loses power together with all servers.
+    Blackout,
+    /// Its task disk is full.
+    FullDisk,
+    /// The same, while its agent is killed and the leader loses power.
+    FullDiskPileUp,
 }
 
 impl fmt::Display for Fault {

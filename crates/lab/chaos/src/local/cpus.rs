@@ -22,7 +22,7 @@ impl Cpus {
 
     /// On a machine with two, this still parts the hosts that have hogs.
     pub fn of_host(&self, host: usize) -> usize {
-        self.0[[0, 2, 1, 3][host] % self.0.len()]
+        self.0[[0, 2, 1, 3, 4][host] % self.0.len()]
     }
 
     pub fn all(&self) -> String {

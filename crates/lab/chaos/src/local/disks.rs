@@ -1,4 +1,4 @@
-//! A file system of its own for each server, so that it can lose what was never synced.
+//! A file system of its own for each server and the depot, which can fill, and lose what was never synced.
 
 use std::{
     fs::{self, File},
@@ -8,6 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::Errno,
+};
 
 use super::{execute, scratch};
 
@@ -58,6 +62,23 @@ impl Disk {
         let status = unsafe { libc::ioctl(root.as_raw_fd(), EXT4_IOC_SHUTDOWN as _, &flags) };
         ensure!(status == 0, "shutting {} down: {}", self.folder, io::Error::last_os_error());
         Ok(())
+    }
+
+    /// Takes every free block, root's too, until the file is dropped.
+    pub fn fill(&self) -> Result<File> {
+        let path = Path::new(&self.folder).join("ballast");
+        let ballast = File::create_new(&path)?;
+        fs::remove_file(path)?;
+        Self::top_up(&ballast)?;
+        Ok(ballast)
+    }
+
+    /// Takes what has come free since [`Self::fill`].
+    pub fn top_up(ballast: &File) -> Result<()> {
+        match fallocate(ballast, FallocateFlags::empty(), 0, IMAGE_BYTES) {
+            Err(Errno::NOSPC) => Ok(()),
+            other => anyhow::bail!("filling a disk gave {other:?}"),
+        }
     }
 
     /// Comes back with what had reached the device. Here and below, the server must be dead.

@@ -7,7 +7,7 @@ use rand::RngExt;
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use super::{catalogue::Fault, clocks, rig::Rig};
+use super::{catalogue::Fault, clocks, depot, rig::Rig};
 use crate::{
     history::{Condition, Journal, Request},
     record::Api,
@@ -50,6 +50,8 @@ impl Fault {
         let (leader, followers) = servers.split_at(1);
         let (minority, majority) = servers.split_at((servers.len() - 1) / 2);
         let (relays, hosts) = (rig.relays.clone(), rig.hosts.clone());
+        let store = [rig.depot.name.clone()];
+        let agents = [&hosts[..], &store].concat();
         match self {
             Self::LeaderKill => kill(rig, leader, RESTART).await,
             Self::LeaderVanish => vanish(rig, leader).await,
@@ -90,7 +92,7 @@ impl Fault {
             Self::LogWrap => wrap_log(rig, api, &servers).await,
             Self::ServerReplace => replace(rig, leader).await,
             Self::Namesake => namesake(rig, leader).await,
-            Self::RollingRestart => roll(rig, api, &[servers, relays, hosts].concat()).await,
+            Self::RollingRestart => roll(rig, api, &[servers, relays, agents].concat()).await,
             Self::PileUp => pile_up(rig, leader).await,
             Self::RelayKill => in_turn(rig, &relays, RESTART, kill).await,
             Self::RelayPause => in_turn(rig, &relays, RESTART, pause).await,
@@ -102,7 +104,7 @@ impl Fault {
             }
             Self::RelayRevoke => in_turn(rig, &relays, LONG, revoke).await,
             Self::RelaysCrawl => crawl(rig, &relays, &followers[..1]).await,
-            Self::RelaysDown => strand(rig, &relays, &hosts).await,
+            Self::RelaysDown => strand(rig, &relays, &agents).await,
             Self::AgentKill => in_turn(rig, &hosts, RESTART, kill).await,
             Self::AgentPause => in_turn(rig, &hosts, LONG, pause).await,
             Self::AgentStutter => {
@@ -118,6 +120,48 @@ impl Fault {
             Self::HostClock => skew(rig, &rig.unsteady_hosts()).await,
             Self::ServerClock => skew(rig, &[leader, &relays[..1]].concat()).await,
             Self::FleetDrift => drift(rig, &servers).await,
+            Self::ServersBounce => bounce(rig, &servers, ONE_REPORT).await,
+            Self::AgentBounce => {
+                let breached = hosts.iter().step_by(2).cycle().take(BLINKS).cloned();
+                bounce(rig, &Vec::from_iter(breached), LAG).await
+            }
+            Self::DepotKill => {
+                for _ in 0..BLINKS {
+                    in_turn(rig, &store, BLINK, kill).await?;
+                }
+                Ok(())
+            }
+            Self::DepotLost => isolate(rig, &store, OUTAGE).await,
+            Self::DepotDrain => {
+                depot::order(api, &store[0], "drain").await?;
+                rig.wait(LONG).await;
+                rig.isolate(&store)?;
+                kill(rig, &store, RESTART).await?;
+                rig.heal()?;
+                rig.wait(LONG).await;
+                depot::order(api, &store[0], "undrain").await
+            }
+            Self::DepotPowerLoss => {
+                depot::cut_power(rig).await?;
+                rig.restart(&store)
+            }
+            Self::Blackout => {
+                rig.cut_power(&servers)?;
+                depot::cut_power(rig).await?;
+                rig.restart(&[&store[..], &servers].concat())
+            }
+            Self::FullDisk => depot::fill_disk(rig, api, async |_| Ok(())).await,
+            Self::FullDiskPileUp => {
+                let pile_up = async |rig: &mut Rig| {
+                    rig.wait(BLINK).await;
+                    rig.kill(&store)?;
+                    power_loss(rig, leader, LAG).await?;
+                    rig.restart(&store)?;
+                    rig.wait(LONG).await;
+                    Ok(())
+                };
+                depot::fill_disk(rig, api, pile_up).await
+            }
         }
     }
 }
@@ -132,6 +176,16 @@ async fn pause(rig: &mut Rig, nodes: &[String], seconds: Range<f64>) -> Result<(
     rig.pause(nodes)?;
     rig.wait(seconds).await;
     rig.resume(nodes)
+}
+
+/// Restarts each node at once, without waiting for the one before to be back.
+async fn bounce(rig: &mut Rig, nodes: &[String], gap: Range<f64>) -> Result<()> {
+    for node in nodes.chunks(1) {
+        rig.kill(node)?;
+        rig.restart(node)?;
+        rig.wait(gap.clone()).await;
+    }
+    Ok(())
 }
 
 async fn stall(rig: &mut Rig, nodes: &[String]) -> Result<()> {

@@ -3,6 +3,7 @@
 mod catalogue;
 mod clocks;
 mod cpus;
+mod depot;
 mod disks;
 mod faults;
 mod network;

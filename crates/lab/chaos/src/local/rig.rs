@@ -18,7 +18,10 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tailbound_devcluster::{Cluster, Config, NodeOptions};
 use tokio::process::{Child, Command};
 
-use super::{Options, clocks, cpus::Cpus, disks::Disk, execute, network::Network, output, scratch};
+use super::{
+    Options, clocks, cpus::Cpus, depot::Depot, disks::Disk, execute, network::Network, output,
+    scratch,
+};
 use crate::{
     history::{Condition, Entry, Journal},
     record::STEADY_CLOCK,
@@ -43,6 +46,8 @@ pub struct Rig {
     pub servers: Vec<String>,
     pub relays: Vec<String>,
     pub hosts: Vec<String>,
+    /// One more host, which is not among those.
+    pub depot: Depot,
     pub random: Xoshiro256PlusPlus,
     journal: Journal,
     cut_off: Vec<String>,
@@ -53,7 +58,9 @@ impl Rig {
         let names = |kind: &str, count| (1..=count).map(|n| format!("{kind}-{n}")).collect();
         let [servers, relays, hosts]: [Vec<String>; 3] =
             [names("server", options.servers.into()), names("relay", RELAYS), names("host", HOSTS)];
-        let nodes = [&servers[..], &relays, &hosts].concat();
+        let depot = format!("host-{}", HOSTS + 1);
+        let agents = [&hosts[..], slice::from_ref(&depot)].concat();
+        let nodes = [&servers[..], &relays, &agents].concat();
         let network = Network::build(&[&nodes[..], &[SPARE.to_owned()]].concat())?;
         // Hosts name their cgroups after their folders, so two runs must not share one.
         let dir = PathBuf::from(scratch(&format!("cluster-{}", std::process::id())));
@@ -61,21 +68,25 @@ impl Rig {
         for server in &servers {
             disks.insert(server.clone(), Disk::create(server, &dir.join(server))?);
         }
+        let depot = Depot::create(&depot, &dir.join(&depot))?;
         let cpus = Cpus::choose()?;
         let mut config = Config {
             dir: Some(dir),
             servers: servers.len(),
             relays: RELAYS,
-            hosts: HOSTS,
-            host_cpus: (0..HOSTS).map(|host| cpus.of_host(host).to_string()).collect(),
+            hosts: agents.len(),
+            host_cpus: (0..agents.len()).map(|host| cpus.of_host(host).to_string()).collect(),
             ..Config::new(options.program.clone().map_or_else(env::current_exe, Ok)?)
         };
         for node in &nodes {
             let mut prefix = vec!["nsenter".into(), format!("--net={}", Network::namespace(node))];
-            let allowed = if hosts.contains(node) { cpus.all() } else { cpus.without_hogs() };
+            let allowed = if agents.contains(node) { cpus.all() } else { cpus.without_hogs() };
             prefix.extend(["taskset".into(), "--cpu-list".into(), allowed]);
             let mut args = Vec::new();
-            if hosts[..STEADY_HOSTS].contains(node) {
+            if *node == depot.name {
+                prefix.extend(Depot::prefix());
+                args = Depot::flags();
+            } else if hosts[..STEADY_HOSTS].contains(node) {
                 args.push(format!("--label={}={}", STEADY_CLOCK.0, STEADY_CLOCK.1));
             } else {
                 clocks::set(node, 0.0)?;
@@ -94,7 +105,7 @@ impl Rig {
         execute("taskset", ["--all-tasks", "--pid", "--cpu-list", &clients, &this])?;
         Ok(Self {
             cluster,
-            _witnesses: hosts.iter().map(witness).collect::<Result<_>>()?,
+            _witnesses: agents.iter().map(witness).collect::<Result<_>>()?,
             random: Xoshiro256PlusPlus::seed_from_u64(options.seed),
             cut_off: Vec::new(),
             network,
@@ -102,6 +113,7 @@ impl Rig {
             servers,
             relays,
             hosts,
+            depot,
             journal,
         })
     }

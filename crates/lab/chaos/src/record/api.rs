@@ -30,6 +30,10 @@ impl Request {
         Self { method: Method::Put, key: Some(format!("put{path}")), path, body: spec }
     }
 
+    pub fn post(path: String, key: String) -> Self {
+        Self { method: Method::Post, path, key: Some(key), body: Value::Null }
+    }
+
     pub fn stop(job: &str) -> Self {
         let path = format!("/v1/jobs/{job}");
         Self { method: Method::Delete, key: Some(format!("stop{path}")), path, body: Value::Null }
@@ -74,6 +78,7 @@ impl Api {
         let mut builder = match request.method {
             Method::Get => self.http.get(url),
             Method::Put => self.http.put(url).json(&request.body),
+            Method::Post => self.http.post(url),
             Method::Delete => self.http.delete(url),
         };
         if let Some(key) = &request.key {

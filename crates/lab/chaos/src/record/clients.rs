@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::Api;
 use crate::{
-    history::{Request, SHORT_LIVED},
+    history::{HALF_FAILING, Request, SHORT_LIVED},
     sleep,
 };
 
@@ -47,12 +47,14 @@ pub struct Clients {
     recent: Mutex<VecDeque<String>>,
     /// The last event that was read.
     cursor: AtomicU64,
+    /// The half-failing jobs that were accepted.
+    half_failing: Mutex<Vec<Value>>,
 }
 
 impl Clients {
     pub fn new(api: Api, run: String, arenas: Vec<Arena>) -> Arc<Self> {
-        let (serial, recent, cursor) = Default::default();
-        Arc::new(Self { api, run, arenas, serial, recent, cursor })
+        let (serial, recent, cursor, half_failing) = Default::default();
+        Arc::new(Self { api, run, arenas, serial, recent, cursor, half_failing })
     }
 
     fn new_name(&self) -> String {
@@ -153,6 +155,52 @@ impl Clients {
             "cpu": 0.001, "memory": "16MiB",
         });
         self.api.send_to(&server, &Request { key: None, ..Request::submit(spec) }).await;
+    }
+
+    pub async fn submit_half_failing(self: Arc<Self>, host: String) {
+        let spec = json!({
+            "name": self.new_name(), "command": HALF_FAILING, "tasks": 2,
+            "cpu": 0.001, "memory": "16MiB", "require": { "host": host },
+        });
+        if self.submit(&Request::submit(spec.clone())).await {
+            self.half_failing.lock().push(spec);
+        }
+    }
+
+    /// Reads each half-failing job's record, and applies it again, which must not run it.
+    pub async fn revisit_finished_jobs(&self) {
+        let specs = self.half_failing.lock().clone();
+        for spec in specs {
+            let again = Request { key: Some(self.new_name()), ..Request::submit(spec) };
+            self.api.settle(&Request::get(&again.path)).await;
+            self.api.settle(&again).await;
+        }
+    }
+
+    /// Replaces the store's replica in one of the three ways that an operator has.
+    pub async fn disturb_store(self: Arc<Self>, mut spec: Value) {
+        let stop = Request::stop(spec["name"].as_str().expect("a job has a name"));
+        // From here on only its volume keeps it on its host.
+        spec["require"] = json!({});
+        spec["env"] = json!({ "MARK": self.new_name() });
+        let apply = || Request { key: Some(self.new_name()), ..Request::submit(spec.clone()) };
+        let request = match self.api.draw(3) {
+            0 => apply(),
+            1 => Request::post(format!("{}/restart", stop.path), self.new_name()),
+            _ => {
+                self.api.settle(&Request { key: Some(self.new_name()), ..stop }).await;
+                sleep(self.api.draw(8) as f64).await;
+                while self.api.settle(&apply()).await.success().is_none() {
+                    sleep(0.5).await;
+                }
+                return;
+            }
+        };
+        self.api.settle(&request).await;
+    }
+
+    pub async fn read_endpoints(self: Arc<Self>, job: String) {
+        self.api.send(&Request::get(format!("/v1/jobs/{job}/endpoints"))).await;
     }
 
     /// Reads the hosts, or a job that another client is working on.

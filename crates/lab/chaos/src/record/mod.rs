@@ -2,7 +2,9 @@
 
 mod api;
 mod clients;
+mod paced;
 mod residents;
+mod store;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -10,8 +12,10 @@ use anyhow::Result;
 pub use api::Api;
 use clients::{Arena, Clients, events_path, latency_path};
 pub use residents::STEADY_CLOCK;
-use residents::{Residents, stage_breaches};
+use residents::{Load, Residents, stage_breaches};
 use serde_json::Value;
+pub use store::DEPOT;
+use store::Writer;
 use tailbound_client::Target;
 use tokio::sync::Semaphore;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -28,6 +32,8 @@ const QUIET_SECONDS: f64 = 15.0;
 const LATENCY_READS: [(f64, u64); 2] = [(1.0, 90), (3.0, 480)];
 /// How often a wide job is submitted, and its replicas. Those over 256 are planned one at a time.
 const WIDE_JOBS: [(f64, usize); 2] = [(7.0, 70), (17.0, 260)];
+/// A replacement of the store takes most of this.
+const STORE_CHANGE_SECONDS: f64 = 14.0;
 /// Few enough windows that an answer has one page.
 const LATENCY_PAGE_SECONDS: u64 = 100;
 
@@ -41,6 +47,8 @@ pub struct Options {
 pub struct Recorder {
     pub api: Api,
     residents: Residents,
+    clients: Arc<Clients>,
+    writer: Option<Writer>,
     began: Time,
     stop: CancellationToken,
     running: TaskTracker,
@@ -63,7 +71,10 @@ impl Recorder {
         api.journal.log(Entry::Began(residents.stage.clone()));
 
         let (stop, running) = Default::default();
-        let recorder = Self { began: api.journal.now(), api, residents, stop, running };
+        let writer = residents.store.as_ref().map(|store| store.write(api.clone()));
+        let began = api.journal.now();
+        let recorder =
+            Self { began, api, residents, clients: Arc::clone(&clients), writer, stop, running };
         recorder.repeat(0.04, 24, &clients, Clients::contend);
         recorder.repeat(0.05, 64, &clients, Clients::probe_freshness);
         recorder.repeat(0.025, 64, &clients, Clients::read);
@@ -83,6 +94,20 @@ impl Recorder {
             let counter = counter.clone();
             recorder
                 .repeat(every, 8, &clients, move |it| it.read_latency(counter.clone(), seconds));
+        }
+        for load in recorder.residents.load.iter().filter(|load| load.is_comparable) {
+            let job = load.job.clone();
+            recorder.repeat(1.0, 8, &clients, move |it| it.read_latency(job.clone(), 20));
+        }
+        let listed = recorder.residents.stage.listed_job.clone();
+        recorder.repeat(0.1, 64, &clients, move |it| it.read_endpoints(listed.clone()));
+        if let Some(store) = &recorder.residents.store {
+            let (spec, depot) = (store.spec.clone(), recorder.residents.stage.depot.clone());
+            let depot = depot.expect("the store runs on it");
+            recorder.repeat(1.5, 8, &clients, move |it| it.submit_half_failing(depot.clone()));
+            recorder.repeat(STORE_CHANGE_SECONDS, 1, &clients, move |it| {
+                it.disturb_store(spec.clone())
+            });
         }
         for server in recorder.api.servers() {
             recorder.repeat(0.5, 16, &clients, move |clients| clients.submit_batch(server.clone()));
@@ -144,17 +169,38 @@ impl Recorder {
         // Giving up is logged, and the rest can still be read.
         let _ = api.poll("the last deploy to end", None, &shared, is_deployed).await;
 
-        let windows: Vec<_> = self.residents.load.drain(..).flat_map(|it| it.finish()).collect();
-        let requests: u64 = windows.iter().map(|window| window.count()).sum();
-        let requests_failed = windows.iter().map(|window| window.errors()).sum();
-        let requests_served = requests - requests_failed;
+        if let Some(writer) = &self.writer {
+            let _ = api.in_time("the store to take a write", writer.next_write()).await;
+        }
+        let is_done = |list: &Value| {
+            let is_busy = |job: &Value| job["batch"] == true && job["state"] == "running";
+            (!list["jobs"].as_array()?.iter().any(is_busy)).then_some(())
+        };
+        let _ = api.poll("the batch jobs to end", None, "/v1/jobs?limit=10000", is_done).await;
+
+        let mut measured = vec![self.residents.counter.clone()];
+        let (mut requests_served, mut requests_failed) = (0, 0);
+        for Load { job, from, is_comparable, client } in self.residents.load.drain(..) {
+            let mut seconds = Vec::new();
+            for window in client.finish() {
+                requests_served += window.count() - window.errors();
+                requests_failed += window.errors();
+                seconds.push([window.count(), window.tallies().iter().map(|it| it.missed).sum()]);
+            }
+            if is_comparable {
+                measured.push(job.clone());
+                api.journal.log(Entry::Felt { job, from, seconds });
+            }
+        }
         api.journal.log(Entry::Settled { requests_served, requests_failed });
+        api.in_time("the finished jobs", self.clients.revisit_finished_jobs()).await?;
 
         for server in api.servers() {
-            let windows =
-                (self.began as u64..ended).step_by(LATENCY_PAGE_SECONDS as usize).map(|from| {
+            let windows = (self.began as u64..ended)
+                .step_by(LATENCY_PAGE_SECONDS as usize)
+                .flat_map(|from| {
                     let to = ended.min(from + LATENCY_PAGE_SECONDS);
-                    latency_path(&self.residents.counter, from, to)
+                    measured.iter().map(move |job| latency_path(job, from, to))
                 });
             for path in
                 ["/v1/cluster".to_owned(), "/v1/hosts".to_owned()].into_iter().chain(windows)

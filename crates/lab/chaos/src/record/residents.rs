@@ -4,11 +4,15 @@ use std::{net::SocketAddr, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use tailbound_model::{Quantile, Target};
 use tailbound_workloads::{load, service::set_delay};
 use tokio::net::lookup_host;
 use tokio_util::sync::CancellationToken;
 
-use super::{Api, Options};
+use super::{
+    Api, Options, paced,
+    store::{DEPOT, Store},
+};
 use crate::{
     history::{Entry, Request, Stage},
     sleep,
@@ -20,6 +24,7 @@ pub const STEADY_CLOCK: (&str, &str) = ("clock", "steady");
 
 /// So loose that only a staged breach misses it, even on a busy machine.
 const PROMISE: &str = "p99 under 250 ms at 200 requests per second";
+const TARGET: Duration = Duration::from_millis(250);
 const REQUESTS_PER_SECOND: f64 = 200.0;
 const BREACH_DELAY: Duration = Duration::from_millis(300);
 /// Two windows, the 5 s allowed, and over 2 s in which to see the throttle.
@@ -41,14 +46,26 @@ pub struct Residents {
     pub breached: Vec<(String, SocketAddr)>,
     /// The other hosts. Admission bars new promises from a host after a breach, so clients need these.
     pub contested: Vec<String>,
-    pub load: Vec<load::Client>,
+    pub load: Vec<Load>,
+    pub store: Option<Store>,
+}
+
+/// The client of one service.
+pub struct Load {
+    pub job: String,
+    /// The second at whose start it began.
+    pub from: u64,
+    /// Whether its host's clock is left alone, so that the two can be compared second by second.
+    pub is_comparable: bool,
+    pub client: load::Client,
 }
 
 impl Residents {
-    /// Puts a loaded service on every host, a hog on every other one, two counters across hosts,
-    /// and the shared job.
+    /// Puts a loaded service on every host, a hog on every other one with a paced job beside it, two
+    /// counters and the listed job across hosts, the shared job, and the store on the depot.
     pub async fn admit(api: &Api, run: &str, options: &Options) -> Result<Self> {
-        let hosts = api.hosts().await?;
+        let is_depot = |host: &Value| host["labels"][DEPOT.0] == DEPOT.1;
+        let (depots, hosts): (Vec<_>, Vec<_>) = api.hosts().await?.into_iter().partition(is_depot);
         let name = |host: &Value| host["name"].as_str().unwrap_or_default().to_owned();
         let (label, steady) = STEADY_CLOCK;
         let counted_hosts: Vec<String> =
@@ -63,6 +80,10 @@ impl Residents {
             spans_per_second: SPANS_PER_SECOND * counted_hosts.len() as u64,
             counted_hosts,
             lossy_counter: format!("{run}-lossy"),
+            pace: paced::BYTES_PER_SECOND,
+            listed_job: format!("{run}-listed"),
+            depot: depots.first().map(name),
+            store: format!("{run}-store"),
         };
         let counter = json!({
             "name": format!("{run}-counter"), "replicas": stage.counted_hosts.len(),
@@ -77,8 +98,10 @@ impl Residents {
         lossy["env"] = json!({ "OTEL_BSP_MAX_QUEUE_SIZE": LOSSY_QUEUE.to_string() });
         lossy["ports"]["only"] = (COUNTER_PORT - 1).into();
         let (jobs, shared, breached, contested, load) = Default::default();
+        let store = stage.depot.as_ref().map(|host| Store::new(&stage.store, host));
         let mut residents =
-            Self { jobs, counter: name(&counter), shared, stage, breached, contested, load };
+            Self { jobs, counter: name(&counter), shared, stage, breached, contested, load, store };
+        let targets = vec![Target { quantile: Quantile::P99, latency: TARGET }];
         for (position, host) in hosts.iter().enumerate() {
             let cores = host["budget"]["cpu"].as_f64().unwrap_or(1.0).ceil();
             let host = name(host);
@@ -87,14 +110,21 @@ impl Residents {
                 "promise": PROMISE, "cpu": 0.25, "memory": "256MiB", "require": { "host": host },
                 "env": options.task_env.get(&host).cloned().unwrap_or_default(),
             });
+            let job = name(&service);
             let task = residents.start(api, service).await?;
             let address = task["address"].as_str().context("a ready task has no address")?;
             let address = lookup_host(address).await?.next().context("its host has no address")?;
             let plan = load::Plan {
                 seed: options.seed + position as u64,
-                ..load::Plan::steady(REQUESTS_PER_SECOND, Vec::new())
+                ..load::Plan::steady(REQUESTS_PER_SECOND, targets.clone())
             };
-            residents.load.push(load::Client::start(plan, vec![address]));
+            let is_comparable = residents.stage.counted_hosts.contains(&host);
+            if is_comparable {
+                sleep(1.0 - api.journal.now().fract()).await;
+            }
+            let from = api.journal.now().round() as u64;
+            let client = load::Client::start(plan, vec![address]);
+            residents.load.push(Load { job, from, is_comparable, client });
             if position % 2 == 1 {
                 residents.contested.push(host);
                 continue;
@@ -105,6 +135,9 @@ impl Residents {
                 "cpu": 0.1, "memory": "64MiB", "require": { "host": host },
             });
             residents.start(api, hog).await?;
+            let paced =
+                paced::job(format!("{run}-paced-{host}"), &host, address, api.journal.clone());
+            residents.start(api, paced.await?).await?;
             residents.breached.push((host, address));
         }
         residents.start(api, counter).await?;
@@ -115,6 +148,15 @@ impl Residents {
             "require": { "host": residents.contested.last() },
         });
         residents.start(api, residents.shared.clone()).await?;
+        let listed = json!({
+            "name": residents.stage.listed_job, "command": ["sleep", "100000"],
+            "replicas": hosts.len() + depots.len(), "spread": "host",
+            "class": "reserved", "cpu": 0.001, "memory": "16MiB",
+        });
+        residents.start(api, listed).await?;
+        if let Some(spec) = residents.store.as_ref().map(|store| store.spec.clone()) {
+            residents.start(api, spec).await?;
+        }
         Ok(residents)
     }
 

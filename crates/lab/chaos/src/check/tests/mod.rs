@@ -1,6 +1,8 @@
 //! Each check passes a sound history, and fails one that differs from it by a single wrong.
 
 mod deploys;
+mod depot;
+mod services;
 mod story;
 
 use serde_json::{Value, json};

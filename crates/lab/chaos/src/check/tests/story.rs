@@ -9,6 +9,8 @@ use crate::history::{Condition, Entry, Exchange, Outcome, Process, Record, Reque
 pub const SERVER: &str = "server";
 pub const HOST: &str = "host";
 pub const SHARED: &str = "shared";
+pub const STORE: &str = "store";
+pub const PACE: f64 = 1000.0;
 pub const SPANS: u64 = 100;
 pub const END: Time = 60.0;
 
@@ -46,11 +48,26 @@ impl Story {
             counted_hosts: vec![HOST.into()],
             spans_per_second: SPANS,
             lossy_counter: "lossy".into(),
+            pace: PACE,
+            listed_job: "listed".into(),
+            depot: None,
+            store: STORE.into(),
         };
         story.add(1.0, Entry::Began(stage));
         story.window(END + 1.0, 5, SPANS, 1.0);
         story.add(END, Entry::Settled { requests_served: 1, requests_failed: 0 });
         story
+    }
+
+    /// Makes the host the depot, with a store that runs throughout and takes one write.
+    pub fn add_store(&mut self) {
+        for record in &mut self.records {
+            if let Entry::Began(stage) = &mut record.entry {
+                stage.depot = Some(HOST.into());
+            }
+        }
+        self.kernel = Box::new(|_| vec![process("service", 2), process(STORE, 3)]);
+        self.add(2.0, Entry::Stored { sum: 10 });
     }
 
     pub fn add(&mut self, at: Time, entry: Entry) {
