@@ -92,6 +92,8 @@ pub enum Fault {
     ServersBounce,
     /// The agents of the hosts with breaches are killed and started at once, again and again.
     AgentBounce,
+    /// The keepers of the contested hosts pause again and again, while their agents go on reporting.
+    KeeperStutter,
     /// The agent of the store's host is killed, again and again.
     DepotKill,
     /// The store's host is cut off for long enough to be given up.

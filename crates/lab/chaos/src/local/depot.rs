@@ -2,13 +2,12 @@
 
 use std::{
     fs,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::Path,
     slice,
 };
 
 use anyhow::{Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::{disks::Disk, execute, network::Network, rig::Rig};
@@ -56,15 +55,10 @@ impl Depot {
         ]
     }
 
-    /// Signals every process in its network namespace, which the run made. Gives their number.
+    /// Gives the number of its processes.
     fn signal_all(&self, signal: Signal) -> Result<usize> {
-        let identity = |path: PathBuf| fs::metadata(path).map(|it| (it.dev(), it.ino()));
-        let namespace = identity(Network::namespace(&self.name).into())?;
-        let inside = fs::read_dir("/proc")?
-            .flatten()
-            .filter(|entry| identity(entry.path().join("ns/net")).is_ok_and(|it| it == namespace));
-        let pids = inside.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
-        Ok(pids.filter(|pid| kill_process(*pid, signal).is_ok()).count())
+        let processes = Network::processes(&self.name)?.into_iter();
+        Ok(processes.filter(|pid| kill_process(*pid, signal).is_ok()).count())
     }
 }
 

@@ -1,13 +1,14 @@
 //! How each fault is made. Each is undone before it returns.
 
-use std::{ops::Range, slice};
+use std::{fs, ops::Range, slice};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::RngExt;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use super::{catalogue::Fault, clocks, depot, rig::Rig};
+use super::{catalogue::Fault, clocks, depot, network::Network, rig::Rig};
 use crate::{
     history::{Condition, Journal, Request},
     record::Api,
@@ -125,6 +126,7 @@ impl Fault {
                 let breached = hosts.iter().step_by(2).cycle().take(BLINKS).cloned();
                 bounce(rig, &Vec::from_iter(breached), LAG).await
             }
+            Self::KeeperStutter => stutter_keepers(rig, hosts.iter().skip(1).step_by(2)).await,
             Self::DepotKill => {
                 for _ in 0..BLINKS {
                     in_turn(rig, &store, BLINK, kill).await?;
@@ -184,6 +186,26 @@ async fn bounce(rig: &mut Rig, nodes: &[String], gap: Range<f64>) -> Result<()> 
         rig.kill(node)?;
         rig.restart(node)?;
         rig.wait(gap.clone()).await;
+    }
+    Ok(())
+}
+
+/// Exits then reach the agent late, as they do when it waits for its disk.
+async fn stutter_keepers(rig: &mut Rig, hosts: impl Iterator<Item = &String>) -> Result<()> {
+    let is_keeper = |pid: &Pid| {
+        let words = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero()));
+        words.is_ok_and(|words| words.split('\0').nth(1).is_some_and(|it| it.ends_with("keeper")))
+    };
+    let mut keepers = Vec::new();
+    for host in hosts {
+        let keeper = Network::processes(host)?.into_iter().find(is_keeper);
+        keepers.push(keeper.with_context(|| format!("{host} has no keeper"))?);
+    }
+    for _ in 0..BLINKS {
+        for (signal, seconds) in [(Signal::STOP, HANDOVER), (Signal::CONT, LAG)] {
+            keepers.iter().try_for_each(|keeper| kill_process(*keeper, signal))?;
+            rig.wait(seconds).await;
+        }
     }
     Ok(())
 }

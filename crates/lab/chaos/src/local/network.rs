@@ -2,9 +2,10 @@
 //!
 //! The clients live in the routing namespace, so they reach both sides of any partition.
 
-use std::{collections::BTreeMap, fs, net::Ipv4Addr};
+use std::{collections::BTreeMap, fs, net::Ipv4Addr, os::unix::fs::MetadataExt, path::PathBuf};
 
 use anyhow::Result;
+use rustix::process::Pid;
 
 use super::{execute, scratch};
 
@@ -47,6 +48,16 @@ impl Network {
     /// The file that names a node's namespace.
     pub fn namespace(node: &str) -> String {
         scratch(&format!("{node}.net"))
+    }
+
+    /// The processes in a node's namespace. All of them descend from the run.
+    pub fn processes(node: &str) -> Result<Vec<Pid>> {
+        let identity = |path: PathBuf| fs::metadata(path).map(|it| (it.dev(), it.ino()));
+        let namespace = identity(Self::namespace(node).into())?;
+        let inside = fs::read_dir("/proc")?
+            .flatten()
+            .filter(|entry| identity(entry.path().join("ns/net")).is_ok_and(|it| it == namespace));
+        Ok(inside.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?)).collect())
     }
 
     pub fn address(&self, node: &str) -> Ipv4Addr {
