@@ -1,10 +1,6 @@
 //! The host that holds the store. Its disks can fill, and it can lose power as a whole.
 
-use std::{
-    fs,
-    path::Path,
-    slice,
-};
+use std::{fs, path::Path, slice};
 
 use anyhow::{Result, ensure};
 use rustix::process::{Signal, kill_process};
@@ -43,7 +39,7 @@ impl Depot {
     /// Shows its agent a boot id of its own, which changes when the power fails.
     pub fn prefix() -> [String; 7] {
         let script = format!("mount --bind {FOLDER}/boot {BOOT_ID} && exec \"$@\"");
-        ["unshare", "--mount", "--propagation=unchanged", "sh", "-c", &script, "sh"]
+        ["unshare", "--mount", "--propagation=slave", "sh", "-c", &script, "sh"]
             .map(str::to_owned)
     }
 
