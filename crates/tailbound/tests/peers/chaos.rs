@@ -1,10 +1,11 @@
-//! A short fault run. It needs root, iproute2, nftables, e2fsprogs and libfaketime.
+//! A short fault run. It needs root, iproute2, nftables, e2fsprogs, libfaketime and Redis.
 
 use std::process::Command;
 
 use crate::common::PROGRAM;
 
-const FAULTS: &str = "leader-stutter,split,power-loss-all,old-disk,relay-kill,host-clock";
+const FAULTS: &str =
+    "leader-stutter,split,power-loss-all,old-disk,relay-kill,host-clock,depot-power-loss,full-disk";
 
 #[test]
 fn the_promises_hold_through_a_seeded_run_of_faults() {
@@ -12,5 +13,5 @@ fn the_promises_hold_through_a_seeded_run_of_faults() {
     let output = Command::new(PROGRAM).args(["lab", "chaos"]).args(flags).output().unwrap();
     let [report, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success(), "{report}{errors}");
-    assert!(report.contains("6 faults"), "{report}");
+    assert!(report.contains("8 faults"), "{report}");
 }

@@ -39,8 +39,7 @@ impl Depot {
     /// Shows its agent a boot id of its own, which changes when the power fails.
     pub fn prefix() -> [String; 7] {
         let script = format!("mount --bind {FOLDER}/boot {BOOT_ID} && exec \"$@\"");
-        ["unshare", "--mount", "--propagation=slave", "sh", "-c", &script, "sh"]
-            .map(str::to_owned)
+        ["unshare", "--mount", "--propagation=slave", "sh", "-c", &script, "sh"].map(str::to_owned)
     }
 
     pub fn flags() -> Vec<String> {

@@ -33,7 +33,7 @@ use crate::{
 /// Lets the clients work undisturbed between two faults.
 const REST_SECONDS: f64 = 2.0;
 
-/// The flags of a run on this machine. It needs root, iproute2, nftables, e2fsprogs and libfaketime.
+/// The flags of a run on this machine. It needs root, iproute2, nftables, e2fsprogs, libfaketime and Redis.
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// Chooses the order of the faults, their victims and their lengths.
