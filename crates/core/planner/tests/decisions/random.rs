@@ -140,9 +140,14 @@ fn every_job_comes_to_rest_after_random_requests_and_faults() {
         }
         world.run(50);
         give_up_homes_without_room(&mut world);
-        world.run(100);
-        for job in JOBS.iter().filter_map(|name| world.ledger.job_named(name)) {
-            assert!(unrest(&world, job).is_none(), "seed {seed}: {}", unrest(&world, job).unwrap());
+        // Only a job with volumes may have waited for that order, and so gets more time.
+        for may_have_waited in [false, true] {
+            world.run(50);
+            for job in JOBS.iter().filter_map(|name| world.ledger.job_named(name)) {
+                let is_due = may_have_waited || job.spec().template.volumes.is_empty();
+                let unrest = unrest(&world, job).filter(|_| is_due);
+                assert!(unrest.is_none(), "seed {seed}: {}", unrest.unwrap());
+            }
         }
     }
 }
