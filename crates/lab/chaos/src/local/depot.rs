@@ -114,7 +114,7 @@ pub async fn fill_disk(
         }
     };
     let watch = async {
-        tokio::try_join!(meanwhile(rig), async { Ok(sleep(FULL_SECONDS).await) })?;
+        tokio::join!(meanwhile(rig), sleep(FULL_SECONDS)).0?;
         let has_ended = |job: &Value| (job["state"] == "succeeded").then_some(());
         let is_restarted = |job: &Value| restarts(job).filter(|now| *now > before);
         // Giving up is logged.

@@ -46,6 +46,7 @@ const CLOCK_ERROR_SECONDS: Range<f64> = 120.0..600.0;
 const CLOCK_DRIFT_SECONDS: Range<f64> = 0.3..0.45;
 
 impl Fault {
+    #[expect(clippy::too_many_lines, reason = "one arm for each fault")]
     pub async fn inflict(self, rig: &mut Rig, api: &Api, leader: &str) -> Result<()> {
         let servers = rig.ranked_servers(leader);
         let (leader, followers) = servers.split_at(1);
@@ -123,46 +124,17 @@ impl Fault {
             Self::FleetDrift => drift(rig, &servers).await,
             Self::ServersBounce => bounce(rig, &servers, ONE_REPORT).await,
             Self::AgentBounce => {
-                let breached = hosts.iter().step_by(2).cycle().take(BLINKS).cloned();
-                bounce(rig, &Vec::from_iter(breached), LAG).await
+                bounce(rig, hosts.iter().step_by(2).cycle().take(BLINKS), LAG).await
             }
             Self::KeeperStutter => stutter_keepers(rig, hosts.iter().skip(1).step_by(2)).await,
-            Self::DepotKill => {
-                for _ in 0..BLINKS {
-                    in_turn(rig, &store, BLINK, kill).await?;
-                }
-                Ok(())
-            }
+            Self::DepotKill => in_turn(rig, &vec![store[0].clone(); BLINKS], BLINK, kill).await,
             Self::DepotLost => isolate(rig, &store, OUTAGE).await,
-            Self::DepotDrain => {
-                depot::order(api, &store[0], "drain").await?;
-                rig.wait(LONG).await;
-                rig.isolate(&store)?;
-                kill(rig, &store, RESTART).await?;
-                rig.heal()?;
-                rig.wait(LONG).await;
-                depot::order(api, &store[0], "undrain").await
-            }
-            Self::DepotPowerLoss => {
-                depot::cut_power(rig).await?;
-                rig.restart(&store)
-            }
-            Self::Blackout => {
-                rig.cut_power(&servers)?;
-                depot::cut_power(rig).await?;
-                rig.restart(&[&store[..], &servers].concat())
-            }
+            Self::DepotDrain => drain(rig, api, &store).await,
+            Self::DepotPowerLoss => blackout(rig, &[], &store).await,
+            Self::Blackout => blackout(rig, &servers, &store).await,
             Self::FullDisk => depot::fill_disk(rig, api, async |_| Ok(())).await,
             Self::FullDiskPileUp => {
-                let pile_up = async |rig: &mut Rig| {
-                    rig.wait(BLINK).await;
-                    rig.kill(&store)?;
-                    power_loss(rig, leader, LAG).await?;
-                    rig.restart(&store)?;
-                    rig.wait(LONG).await;
-                    Ok(())
-                };
-                depot::fill_disk(rig, api, pile_up).await
+                depot::fill_disk(rig, api, async |rig| lose_both(rig, &store, leader).await).await
             }
         }
     }
@@ -181,8 +153,12 @@ async fn pause(rig: &mut Rig, nodes: &[String], seconds: Range<f64>) -> Result<(
 }
 
 /// Restarts each node at once, without waiting for the one before to be back.
-async fn bounce(rig: &mut Rig, nodes: &[String], gap: Range<f64>) -> Result<()> {
-    for node in nodes.chunks(1) {
+async fn bounce(
+    rig: &mut Rig,
+    nodes: impl IntoIterator<Item = &String>,
+    gap: Range<f64>,
+) -> Result<()> {
+    for node in nodes.into_iter().map(slice::from_ref) {
         rig.kill(node)?;
         rig.restart(node)?;
         rig.wait(gap.clone()).await;
@@ -356,9 +332,32 @@ async fn pile_up(rig: &mut Rig, leader: &[String]) -> Result<()> {
     rig.restart(&[leader, &relay].concat())
 }
 
-async fn vanish(rig: &mut Rig, leader: &[String]) -> Result<()> {
-    rig.isolate(leader)?;
-    kill(rig, leader, RESTART).await?;
+async fn drain(rig: &mut Rig, api: &Api, host: &[String]) -> Result<()> {
+    depot::order(api, &host[0], "drain").await?;
+    rig.wait(LONG).await;
+    vanish(rig, host).await?;
+    rig.wait(LONG).await;
+    depot::order(api, &host[0], "undrain").await
+}
+
+async fn blackout(rig: &mut Rig, servers: &[String], store: &[String]) -> Result<()> {
+    rig.cut_power(servers)?;
+    depot::cut_power(rig).await?;
+    rig.restart(&[store, servers].concat())
+}
+
+async fn lose_both(rig: &mut Rig, agent: &[String], leader: &[String]) -> Result<()> {
+    rig.wait(BLINK).await;
+    rig.kill(agent)?;
+    power_loss(rig, leader, LAG).await?;
+    rig.restart(agent)?;
+    rig.wait(LONG).await;
+    Ok(())
+}
+
+async fn vanish(rig: &mut Rig, node: &[String]) -> Result<()> {
+    rig.isolate(node)?;
+    kill(rig, node, RESTART).await?;
     rig.heal()
 }
 

@@ -61,12 +61,11 @@ pub struct Load {
 }
 
 impl Residents {
-    /// Puts a loaded service on every host, a hog on every other one with a paced job beside it, two
-    /// counters and the listed job across hosts, the shared job, and the store on the depot.
+    /// Starts each host's own jobs, two counters and the listed job across hosts, the shared job,
+    /// and the store on the depot.
     pub async fn admit(api: &Api, run: &str, options: &Options) -> Result<Self> {
         let is_depot = |host: &Value| host["labels"][DEPOT.0] == DEPOT.1;
         let (depots, hosts): (Vec<_>, Vec<_>) = api.hosts().await?.into_iter().partition(is_depot);
-        let name = |host: &Value| host["name"].as_str().unwrap_or_default().to_owned();
         let (label, steady) = STEADY_CLOCK;
         let counted_hosts: Vec<String> =
             hosts.iter().filter(|host| host["labels"][label] == steady).map(name).collect();
@@ -101,44 +100,8 @@ impl Residents {
         let store = stage.depot.as_ref().map(|host| Store::new(&stage.store, host));
         let mut residents =
             Self { jobs, counter: name(&counter), shared, stage, breached, contested, load, store };
-        let targets = vec![Target { quantile: Quantile::P99, latency: TARGET }];
         for (position, host) in hosts.iter().enumerate() {
-            let cores = host["budget"]["cpu"].as_f64().unwrap_or(1.0).ceil();
-            let host = name(host);
-            let service = json!({
-                "name": format!("{run}-service-{host}"), "command": ["tailbound", "lab", "service"],
-                "promise": PROMISE, "cpu": 0.25, "memory": "256MiB", "require": { "host": host },
-                "env": options.task_env.get(&host).cloned().unwrap_or_default(),
-            });
-            let job = name(&service);
-            let task = residents.start(api, service).await?;
-            let address = task["address"].as_str().context("a ready task has no address")?;
-            let address = lookup_host(address).await?.next().context("its host has no address")?;
-            let plan = load::Plan {
-                seed: options.seed + position as u64,
-                ..load::Plan::steady(REQUESTS_PER_SECOND, targets.clone())
-            };
-            let is_comparable = residents.stage.counted_hosts.contains(&host);
-            if is_comparable {
-                sleep(1.0 - api.journal.now().fract()).await;
-            }
-            let from = api.journal.now().round() as u64;
-            let client = load::Client::start(plan, vec![address]);
-            residents.load.push(Load { job, from, is_comparable, client });
-            if position % 2 == 1 {
-                residents.contested.push(host);
-                continue;
-            }
-            let hog = json!({
-                "name": format!("{}{host}", residents.stage.hog_prefix),
-                "command": ["tailbound", "lab", "batch", "--threads", cores.to_string()],
-                "cpu": 0.1, "memory": "64MiB", "require": { "host": host },
-            });
-            residents.start(api, hog).await?;
-            let paced =
-                paced::job(format!("{run}-paced-{host}"), &host, address, api.journal.clone());
-            residents.start(api, paced.await?).await?;
-            residents.breached.push((host, address));
+            residents.occupy(api, run, options, (position, host)).await?;
         }
         residents.start(api, counter).await?;
         residents.start(api, lossy).await?;
@@ -160,9 +123,56 @@ impl Residents {
         Ok(residents)
     }
 
+    /// Starts one host's service and its client, and on every other host a hog and a paced job.
+    async fn occupy(
+        &mut self,
+        api: &Api,
+        run: &str,
+        options: &Options,
+        (position, host): (usize, &Value),
+    ) -> Result<()> {
+        let targets = vec![Target { quantile: Quantile::P99, latency: TARGET }];
+        let cores = host["budget"]["cpu"].as_f64().unwrap_or(1.0).ceil();
+        let host = name(host);
+        let service = json!({
+            "name": format!("{run}-service-{host}"), "command": ["tailbound", "lab", "service"],
+            "promise": PROMISE, "cpu": 0.25, "memory": "256MiB", "require": { "host": host },
+            "env": options.task_env.get(&host).cloned().unwrap_or_default(),
+        });
+        let job = name(&service);
+        let task = self.start(api, service).await?;
+        let address = task["address"].as_str().context("a ready task has no address")?;
+        let address = lookup_host(address).await?.next().context("its host has no address")?;
+        let plan = load::Plan {
+            seed: options.seed + position as u64,
+            ..load::Plan::steady(REQUESTS_PER_SECOND, targets)
+        };
+        let is_comparable = self.stage.counted_hosts.contains(&host);
+        if is_comparable {
+            sleep(1.0 - api.journal.now().fract()).await;
+        }
+        let from = api.journal.now().round() as u64;
+        let client = load::Client::start(plan, vec![address]);
+        self.load.push(Load { job, from, is_comparable, client });
+        if position % 2 == 1 {
+            self.contested.push(host);
+            return Ok(());
+        }
+        let hog = json!({
+            "name": format!("{}{host}", self.stage.hog_prefix),
+            "command": ["tailbound", "lab", "batch", "--threads", cores.to_string()],
+            "cpu": 0.1, "memory": "64MiB", "require": { "host": host },
+        });
+        self.start(api, hog).await?;
+        let paced = paced::job(format!("{run}-paced-{host}"), &host, address, api.journal.clone());
+        self.start(api, paced.await?).await?;
+        self.breached.push((host, address));
+        Ok(())
+    }
+
     /// Waits until all of a new job's tasks are ready, and gives the first.
     async fn start(&mut self, api: &Api, spec: Value) -> Result<Value> {
-        let name = spec["name"].as_str().unwrap_or_default().to_owned();
+        let name = name(&spec);
         let request = Request::submit(spec);
         let outcome = api.in_time(&name, api.settle(&request)).await?;
         ensure!(outcome.success().is_some(), "{name} was not admitted: {outcome:?}");
@@ -171,6 +181,10 @@ impl Residents {
         self.jobs.push(name);
         task
     }
+}
+
+fn name(of: &Value) -> String {
+    of["name"].as_str().unwrap_or_default().to_owned()
 }
 
 /// Slows each service in turn, as a slow dependency would, until `stop`.
