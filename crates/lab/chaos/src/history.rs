@@ -76,6 +76,8 @@ pub struct Stage {
     pub spans_per_second: u64,
     /// A job that makes as many, but drops those that it cannot export in time.
     pub lossy_counter: String,
+    /// The services whose windows are compared with what their clients felt.
+    pub compared: Vec<String>,
     /// The bytes a second that each paced job sends when it is free.
     pub pace: f64,
     /// A job with a replica on each host, whose endpoints are read.

@@ -37,7 +37,12 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
     let mut covered = BTreeSet::new();
     let lossy_path = format!("/v1/jobs/{}/", facts.stage.lossy_counter);
     for (during, exchange, answer) in facts.answers("/latency") {
-        if exchange.request.path.split('/').any(|part| facts.felt.contains_key(part)) {
+        if exchange
+            .request
+            .path
+            .split('/')
+            .any(|part| facts.stage.compared.iter().any(|job| job == part))
+        {
             continue;
         }
         let is_lossy = exchange.request.path.starts_with(&lossy_path);

@@ -13,6 +13,10 @@ use crate::history::Method;
 const TASKS_KEPT_SECONDS: f64 = 600.0;
 
 pub fn check(facts: &Facts, finding: &mut Finding) {
+    if facts.settled.is_infinite() {
+        finding.evidence = "the run ended before the records were read".to_owned();
+        return;
+    }
     let last = facts.exchanges.iter().filter(|(_, it)| it.sent > facts.settled);
     let answers: BTreeMap<_, _> = last
         .filter_map(|(_, it)| Some(((&*it.request.path, it.request.method), it.outcome.success()?)))

@@ -30,7 +30,7 @@ impl Depot {
     pub fn create(name: &str, data_dir: &Path) -> Result<Self> {
         fs::create_dir_all(FOLDER)?;
         execute("mount", ["-t", "tmpfs", "-o", "mode=755", "--make-shared", "depot", FOLDER])?;
-        new_boot()?;
+        fs::write(format!("{FOLDER}/boot"), fs::read(BOOT_ID)?)?;
         let disk = |part| Disk::create(&format!("{name}-{part}"), &Path::new(FOLDER).join(part));
         let disks = [disk("tasks")?, disk("volumes")?, Disk::create(name, data_dir)?];
         Ok(Self { name: name.to_owned(), disks })
@@ -54,6 +54,14 @@ impl Depot {
     fn signal_all(&self, signal: Signal) -> Result<usize> {
         let processes = Network::processes(&self.name)?.into_iter();
         Ok(processes.filter(|pid| kill_process(*pid, signal).is_ok()).count())
+    }
+}
+
+impl Drop for Depot {
+    /// The cluster's own clean-up sees the machine's boot id, and would take these for strangers.
+    fn drop(&mut self) {
+        // If this fails, so does that clean-up, which says so.
+        let _ = self.signal_all(Signal::KILL);
     }
 }
 

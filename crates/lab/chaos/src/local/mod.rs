@@ -65,6 +65,8 @@ pub fn run(options: &Options) -> Result<Vec<Record>> {
     // From here on, every link, firewall rule and mount is private, and ends with the last process.
     execute("mount", ["--make-rprivate", "/"])?;
     execute("mount", ["-t", "tmpfs", "-o", "mode=755", "chaos", SCRATCH])?;
+    // Or the depot's own mount namespace would hold on to the disks that lose power.
+    execute("mount", ["--make-shared", SCRATCH])?;
     clocks::mount()?;
     let kept = options.keep.as_deref().unwrap_or(SCRATCH.as_ref());
     fs::create_dir_all(kept).with_context(|| format!("creating {}", kept.display()))?;

@@ -40,14 +40,14 @@ const COPY_LOG: &str = "copy.log";
 
 pub struct Rig {
     _witnesses: Vec<Witness>,
+    /// It is not among `hosts`, and is dropped before the cluster.
+    pub depot: Depot,
     pub cluster: Cluster,
     pub network: Network,
     pub disks: BTreeMap<String, Disk>,
     pub servers: Vec<String>,
     pub relays: Vec<String>,
     pub hosts: Vec<String>,
-    /// One more host, which is not among those.
-    pub depot: Depot,
     pub random: Xoshiro256PlusPlus,
     journal: Journal,
     cut_off: Vec<String>,

@@ -95,8 +95,7 @@ impl Recorder {
             recorder
                 .repeat(every, 8, &clients, move |it| it.read_latency(counter.clone(), seconds));
         }
-        for load in recorder.residents.load.iter().filter(|load| load.is_comparable) {
-            let job = load.job.clone();
+        for job in recorder.residents.stage.compared.clone() {
             recorder.repeat(1.0, 8, &clients, move |it| it.read_latency(job.clone(), 20));
         }
         let listed = recorder.residents.stage.listed_job.clone();
@@ -180,14 +179,14 @@ impl Recorder {
 
         let mut measured = vec![self.residents.counter.clone()];
         let (mut requests_served, mut requests_failed) = (0, 0);
-        for Load { job, from, is_comparable, client } in self.residents.load.drain(..) {
+        for Load { job, from, client } in self.residents.load.drain(..) {
             let mut seconds = Vec::new();
             for window in client.finish() {
                 requests_served += window.count() - window.errors();
                 requests_failed += window.errors();
                 seconds.push([window.count(), window.tallies().iter().map(|it| it.missed).sum()]);
             }
-            if is_comparable {
+            if self.residents.stage.compared.contains(&job) {
                 measured.push(job.clone());
                 api.journal.log(Entry::Felt { job, from, seconds });
             }

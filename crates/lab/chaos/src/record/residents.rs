@@ -55,8 +55,6 @@ pub struct Load {
     pub job: String,
     /// The second at whose start it began.
     pub from: u64,
-    /// Whether its host's clock is left alone, so that the two can be compared second by second.
-    pub is_comparable: bool,
     pub client: load::Client,
 }
 
@@ -79,6 +77,7 @@ impl Residents {
             spans_per_second: SPANS_PER_SECOND * counted_hosts.len() as u64,
             counted_hosts,
             lossy_counter: format!("{run}-lossy"),
+            compared: Vec::new(),
             pace: paced::BYTES_PER_SECOND,
             listed_job: format!("{run}-listed"),
             depot: depots.first().map(name),
@@ -147,13 +146,14 @@ impl Residents {
             seed: options.seed + position as u64,
             ..load::Plan::steady(REQUESTS_PER_SECOND, targets)
         };
-        let is_comparable = self.stage.counted_hosts.contains(&host);
-        if is_comparable {
+        // Seconds can be compared only where the host's clock is left alone.
+        if self.stage.counted_hosts.contains(&host) {
+            self.stage.compared.push(job.clone());
             sleep(1.0 - api.journal.now().fract()).await;
         }
         let from = api.journal.now().round() as u64;
         let client = load::Client::start(plan, vec![address]);
-        self.load.push(Load { job, from, is_comparable, client });
+        self.load.push(Load { job, from, client });
         if position % 2 == 1 {
             self.contested.push(host);
             return Ok(());

@@ -48,6 +48,7 @@ impl Story {
             counted_hosts: vec![HOST.into()],
             spans_per_second: SPANS,
             lossy_counter: "lossy".into(),
+            compared: vec!["service".into()],
             pace: PACE,
             listed_job: "listed".into(),
             depot: None,
