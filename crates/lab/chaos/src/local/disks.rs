@@ -5,6 +5,9 @@ use std::{
     io,
     os::fd::AsRawFd,
     path::Path,
+    process::Command,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -13,8 +16,9 @@ use rustix::{
     io::Errno,
 };
 
-use super::{execute, scratch};
+use super::{execute, output, scratch};
 
+const RELEASE_PATIENCE: Duration = Duration::from_secs(30);
 const IMAGE_BYTES: u64 = 1 << 30;
 /// From the kernel's `include/uapi/linux/ext4.h`.
 const EXT4_IOC_SHUTDOWN: u32 = 0x8004_587d;
@@ -47,7 +51,15 @@ impl Disk {
     }
 
     fn unmount(&self) -> Result<()> {
-        execute("umount", [self.folder.as_str()])
+        execute("umount", [self.folder.as_str()])?;
+        // A task that is just ending holds its copy of the mount a little longer, and a new mount
+        // would get that same file system, shut down as it is.
+        let began = Instant::now();
+        while !output(Command::new("losetup").args(["--associated", &self.image]))?.is_empty() {
+            ensure!(began.elapsed() < RELEASE_PATIENCE, "{} is still in use", self.image);
+            thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
     }
 
     fn old_image(&self) -> String {
