@@ -15,8 +15,10 @@ use crate::{
 const SLOW_WINDOWS: u8 = 10;
 /// A replica with this many times the traffic of any peer that holds would be slow on any host.
 const UNEVEN: f32 = 1.5;
-/// A host that is this sure of a best-effort culprit is still dealing with it.
-const BLAMED: f32 = 0.5;
+/// A host that is this sure of a best-effort culprit gets this many windows to deal with it. It has
+/// frozen every job by then, and the cap may be one from an earlier quarrel.
+const SUSPECT: f32 = 0.5;
+const SUSPECT_WINDOWS: u8 = 16;
 
 impl Planner {
     /// Moves one replica that stays in breach while its peers are well, replacement first.
@@ -34,7 +36,7 @@ impl Planner {
         };
         let Some(replica) = roster.filled().find(is_slow) else { return };
         let reason = format!(
-            "{} has turned slow, with no task there to blame and the replicas elsewhere well: {}",
+            "{} has turned slow, which no throttle cures, while the replicas elsewhere are well: {}",
             replica.host.name(),
             describe(replica)
         );
@@ -46,17 +48,18 @@ impl Planner {
 }
 
 fn is_slow_by_itself(survey: &Survey, replica: &Replica) -> bool {
-    let lasting = replica.measured.is_some_and(|(_, usage)| usage.breach.lasted >= SLOW_WINDOWS);
-    let digest = lasting.then(|| survey.digest(replica.host)).flatten();
-    digest.is_some_and(|digest| {
-        let mut restraints = digest.batch.iter().filter_map(|job| job.restraint);
-        let blamed = restraints.any(|it| {
+    let lasted = replica.measured.map_or(0, |(_, usage)| usage.breach.lasted);
+    let has_suspect = || {
+        let batch = survey.digest(replica.host).into_iter().flat_map(|digest| &digest.batch);
+        batch.filter_map(|job| job.restraint).any(|it| {
             it.victim == replica.task.job
                 && it.ground != Ground::Experiment
-                && it.confidence >= BLAMED
-        });
-        !blamed && !survey.is_pressed(replica)
-    })
+                && it.confidence >= SUSPECT
+        })
+    };
+    lasted >= SLOW_WINDOWS
+        && (lasted >= SUSPECT_WINDOWS || !has_suspect())
+        && !survey.is_pressed(replica)
 }
 
 /// A replica that has never done well may have brought its trouble from its last host.

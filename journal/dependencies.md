@@ -1,0 +1,46 @@
+# Protecting what a promise waits for
+
+## The problem
+
+With `dd` on the host of a reserved PostgreSQL, a front end on another host broke its promise. Its own host froze two harmless
+jobs and then said that best-effort work was not the cause, while `dd` ran free.
+
+## Options
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Who judges the dependency? | Its own host, from its ports, against a derived target | An order from the servers when the dependent suffers. It is exact about harm, but takes seconds for each step of a search that needs tenths, and stops with the servers |
+| How are dependencies found? | Open connections, which hosts already listed | Client spans. They need an SDK, name peers by DNS names, and would cost the receiver a decode of attributes that it now skips. They would catch brief connections, which a listing may miss |
+| Where are they kept? | In the ledger, renewed every 10 minutes | In the leader's memory. A new leader would take protection away for 10 s |
+| Does the floor apply? | No | The floor is owed for a promise. A derived target can be wrong for good, as with a database that turns slower by itself, and would then cost half of all batch work there |
+
+## The target
+
+It is the calm p99 plus a share of the dependent's target. A fixed share alone fails a database whose queries take longer than
+that. A calm tail that follows the measurements would adopt lasting harm as the norm, so stretches beside batch work are kept
+apart, and are believed only up to half of the dependent's target.
+
+Express with PostgreSQL and Redis, two hosts of three cores, p99 under 25 ms. `gcc` and `xz` run beside the front end. These
+are single runs of unoptimized builds, on reserved cores of a shared machine with a shared disk, so only large differences
+count. "Disk" is 25 s of 300 updates a second, with `dd` and `fsync` beside the database. "Queries" is 30 s of 150 sums a
+second, with three `psql` jobs that run scans there. Work is in units finished.
+
+| | Disk: late | Bad seconds | `dd` | `gcc`, `xz` | Queries: late | Bad seconds | Scans | `gcc`, `xz` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before, with the earlier controller | 13.6% | 25 | 221 | 0, 2 | 0.31% | 4 | 174 | 23, 22 |
+| A third, every request judged, the earlier controller | 0.04% | 0 | 1 | 18, 17 | 0.60% | 3 | 18 | 19, 18 |
+| A third, pools only (chosen) | 0.00% | 0 | 0 | 19, 18 | 0.13% | 2 | 33 | 23, 25 |
+| A half, pools only | 0.15% | 2 | 0 | 16, 16 | 0.33% | 3 | 109 | 24, 23 |
+
+`dd` was named in an event 1 to 3 s after its submission in each run. In the chosen row the scans were first frozen within
+about 2 s, but were named only after 9 s: a query that is running goes on when its client is frozen, so the first freeze seemed
+not to help. With a half they were never named.
+
+**A wrong guess:** that a dependency's tail is its callers' tail. In the second row the database stood at 3,433% of its
+target, from the scans' own duration. So where most requests come on connections that have had many quick answers, only those
+are judged (`requests/src/join/regulars.rs`). Telling callers apart by address would not work on one machine or behind a pooler.
+
+**A third or a half:** a half kept three times the scans, and did about as well for the front end as no protection. A third
+was kept, since a front end that needs over half of its target for itself has no other defence. It is dear where the front end
+has slack: it stood at a third of its target while `dd` got almost nothing. Passing the dependent's measured slack in place of a
+fixed share is the next thing to try.
