@@ -1,5 +1,7 @@
 # Timing requests at the port
 
+This was a side channel beside the spans. [One record for each request](request-record.md) has replaced it.
+
 ## The problem
 
 [Samples of the kernel's queues](blind-spot.md) left two holes. They count in ticks of 4 ms, so a Node.js service with a 3 ms

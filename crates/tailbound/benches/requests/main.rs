@@ -9,7 +9,6 @@
 //! the cost is the agent's CPU and what the load uses more.
 
 mod crowd;
-mod ebpf;
 mod load;
 mod network;
 
@@ -42,15 +41,6 @@ fn main() -> Result<()> {
 
     let untimed = send(&listen()?)?;
     println!("untimed: {} requests on {:.3} cores", untimed.requests, untimed.cores);
-
-    let probe = ebpf::Probe::attach()?;
-    let load::Sent { requests: sent, cores } = send(&probe.inside(listen)??)?;
-    println!(
-        "ebpf: {} of {sent} counted; {:.3} cores more in the load",
-        probe.count(),
-        cores - untimed.cores
-    );
-    drop(probe);
 
     let runtime = tokio::runtime::Runtime::new()?;
     let cluster = runtime.block_on(start_promise())?;
