@@ -28,7 +28,7 @@ spans that are prompt, 7 s late, 12 s or 30 ms behind, sampled at a tenth, or ab
 
 | Wrong guess | What showed it | Change |
 |---|---|---|
-| Preferring short exchanges would keep long polls from taking other requests' spans | Slow requests that should be left out, and were counted, rose from 8% to 39% | Prefer a kind of path that has been left out before. Without paths, under TLS, 8% remain |
+| Preferring short exchanges would keep long polls from taking other requests' spans | In the model, the slow exchanges that were wrongly counted rose from 8% to 39% | Prefer a kind of path that has been left out before. Without paths, under TLS, 8% remain |
 | One record could serve both the controller and the sketches | An overdue request must count at once, but its length and outcome come later | The controller gets it when overdue, and the sketch when it ends |
 | Every overdue request should be told of again while the task is stuck | A stalled gRPC server was `over_rate`, and another replica showed 6,012 requests a second for 1,000 | Four reminders, and only while nothing new comes (bcba48a) |
 | A reply's clock can stop after 32 KiB, to spare slow readers | Reasoning about nginx, which compresses a large file as it sends it | It stops only at a pause that ends with the client's acknowledgement (ff41ebd). nginx was then 100% late on both sides |
@@ -44,7 +44,7 @@ TLS 1.3's session tickets come after the first request and look like its reply, 
 
 ## The packet ring against eBPF
 
-100,000 requests a second through three stacked devices, beside 400,000 sockets, on an idle 32-core machine. The kernel here has no bond or VLAN, so a bridge and a macvlan with the link's
+100,000 requests a second through three stacked devices, beside 400,000 sockets, on an idle 32-core machine. That machine's kernel has no bond or VLAN, so a bridge and a macvlan with the link's
 own address stand in for them. The eBPF timer (2e9b57d, `crates/tailbound/benches/requests/ebpf.rs`) is two hand-assembled programs on the service's cgroup, which keep two totals and read no protocol. So it
 is a floor on what eBPF would cost. Beyla itself was not run. Every run of both counted every request.
 
