@@ -67,7 +67,8 @@ Three things changed between the ring's rows together, so their gains are not kn
 | 15 services, 10,000 replies of 8 kB a second | 4.8, 5.1 and 7.9% of a core; 51 MiB | 7.2, 8.0 and 8.6%; 61 MiB |
 | 100 tasks, 200,000 spans a second | 11 to 15%; 60 to 70 MiB | 14 to 18%; 68 to 77 MiB |
 
-The first rose by 56% in the median, where we had allowed half. The third run before had 27 s of stolen CPU time.
+The first rose by 56% in the median, where we had allowed half. The third run before had 27 s of stolen CPU time. A profile then showed
+about 6% of the agent passing over exchanges that had their spans already. That was mended, and not measured again on an idle machine.
 
 ## Listing sockets
 

@@ -105,19 +105,23 @@ impl Pairing {
         let middle = self.held.partition_point(|held| held.exchange.answered < span.end);
         let mut best: Option<(Duration, usize)> = None;
         let mut search = |places: &mut dyn Iterator<Item = usize>| {
-            let places = places.take(MAX_PASSED).map(|place| (place, &self.held[place]));
-            for (place, held) in places.filter(|(_, held)| !held.claimed).take(NEIGHBOURS) {
-                let answered = held.exchange.answered;
-                let apart = span.end.since(answered).max(answered.since(span.end));
-                if best.is_some_and(|(least, _)| apart >= least) {
+            let mut tried = 0;
+            for (place, held) in places.take(MAX_PASSED).map(|place| (place, &self.held[place])) {
+                let apart = span.end.0.abs_diff(held.exchange.answered.0);
+                if tried == NEIGHBOURS
+                    || best.is_some_and(|(least, _)| u128::from(apart) >= least.as_nanos())
+                {
                     return;
                 }
-                let found = span.distance(held).map(|distance| (distance, place));
-                best = best.into_iter().chain(found).min();
+                if !held.claimed {
+                    let found = span.distance(held).map(|distance| (distance, place));
+                    (best, tried) = (best.into_iter().chain(found).min(), tried + 1);
+                }
             }
         };
-        search(&mut (middle..self.held.len()));
+        // A span usually ends just after its answer has left.
         search(&mut (0..middle).rev());
+        search(&mut (middle..self.held.len()));
         let held = &mut self.held[best?.1];
         held.claimed = true;
         Some(*held)
