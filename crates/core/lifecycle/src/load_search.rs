@@ -26,8 +26,8 @@ const ROOM_SHARE: f32 = 0.9;
 /// for no longer than the next. The job's warm-up is added to both.
 const LEAST_TIME: Duration = Duration::from_secs(20);
 const MOST_TIME: Duration = Duration::from_secs(50);
-/// The most confirmations, each at a lower rate than the last.
-const CONFIRMATIONS: u8 = 4;
+/// The most confirmations, and how long each lasts.
+const CONFIRMATIONS: u8 = 7;
 const CONFIRMING_SECONDS: f32 = 7.0;
 
 /// Requests to send.
@@ -76,6 +76,7 @@ pub struct LoadSearch {
 #[derive(Clone, Debug)]
 struct Closing {
     confirmations: u8,
+    retreats: u8,
     /// The next is last.
     rates: Vec<f32>,
     points: Vec<Point>,
@@ -221,7 +222,7 @@ impl LoadSearch {
             rates.push(top * OFFERED_SHARE);
             CONFIRMATIONS
         });
-        self.closing = Some(Closing { confirmations, rates, points: Vec::new() });
+        self.closing = Some(Closing { confirmations, retreats: 0, rates, points: Vec::new() });
     }
 
     fn handle_closing(&mut self, StepOutcome { point, spoiled, .. }: StepOutcome) {
@@ -230,14 +231,23 @@ impl LoadSearch {
             return closing.rates.clear();
         };
         // A program whose tail is long at any rate gains nothing by going on down.
-        let is_safe = point.tail <= SAFE_TAIL || closing.confirmations < CONFIRMATIONS - 1;
+        let is_safe =
+            point.tail <= SAFE_TAIL || closing.confirmations == 0 || closing.retreats >= 2;
         if point.held && is_safe {
             closing.confirmations = 0;
             closing.points.push(point);
         } else if closing.confirmations > 0 {
+            // The first outright miss may be a hiccup. After many, small steps would not do.
+            let retreat =
+                match (point.held || closing.confirmations < CONFIRMATIONS, closing.retreats) {
+                    (false, _) => 1.0,
+                    (true, ..3) => RETREAT,
+                    (true, _) => RETREAT.powi(3),
+                };
             closing.confirmations -= 1;
-            closing.rates.retain(|lower| *lower < rate * RETREAT);
-            closing.rates.push(rate * RETREAT);
+            closing.retreats += u8::from(retreat < 1.0);
+            closing.rates.retain(|lower| *lower < rate * retreat);
+            closing.rates.push(rate * retreat);
         }
     }
 

@@ -18,7 +18,7 @@ function summary({ rate: { low, high }, proven_rate, limit }) {
 /** @type {(capacity: Capacity) => HTMLElement} */
 export function capacitySection(capacity) {
   const { curve, promised_rate, target_ms } = capacity;
-  const points = capacity.points.filter((point) => point.origin !== "guess");
+  const points = capacity.points.filter((point) => point.origin === "traffic" || point.origin === "load_test");
   const rates = [...points, ...curve].map(({ rate }) => rate);
   if (rates.length === 0 || target_ms === null) return section("Capacity", note(summary(capacity)));
   const up = plainAxis(2 * target_ms, milliseconds);

@@ -25,6 +25,8 @@ const BUSY_SENDER: f32 = 0.9;
 /// How often a step's CPU and its neighbours are looked at, and over how long CPU is averaged at least.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const CPU_SPAN: Duration = Duration::from_millis(300);
+/// The pause after a miss, so that one bad moment does not spoil several steps.
+const REST: Duration = Duration::from_millis(500);
 /// How long a step waits for its neighbours to recover.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -68,6 +70,9 @@ impl Trial {
             let outcome = self.take(step, request.as_bytes(), &mut senders)?;
             tracing::debug!(task = %self.group.key().task, ?outcome, "a step of a load test");
             workers.sample(&self.group.recent_pids());
+            if !outcome.point.held {
+                thread::sleep(REST);
+            }
             search.handle_step(started.elapsed(), outcome);
         }
         let (points, end) = search.finish();
