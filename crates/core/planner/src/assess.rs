@@ -138,7 +138,8 @@ impl<'a> Survey<'a> {
         let (count, model) = (job.current.replicas, self.model(job));
         let (rate, cores) = (even_rate(promise, count), Self::least_host(replicas.iter()));
         let is_supported = model.is_some_and(|model| model.supports(rate, cores));
-        if is_supported && job.vouched == Some(job.current.version) {
+        let is_vouched = is_supported && job.vouched == Some(job.current.version);
+        if is_vouched && state != PromiseState::Probation {
             return (state, reason);
         }
         let is_ruled_out =
@@ -147,7 +148,7 @@ impl<'a> Survey<'a> {
             return (PromiseState::Broken, self.out_of_reach(job.spec(), model, count, cores));
         }
         let mut reason = format!("{reason}; {}", self.proven_so_far(job, cores));
-        if let Some(blocked) = job.blocked.as_ref().filter(|_| is_supported) {
+        if let Some(blocked) = job.blocked.as_ref().filter(|_| is_supported && !is_vouched) {
             reason += &format!("; it lacks the room for that: {blocked}");
         }
         (if state == PromiseState::Holding { PromiseState::Probation } else { state }, reason)
