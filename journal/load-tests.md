@@ -43,8 +43,11 @@ nginx was tested without its port being timed, which real requests pay for. No o
   some programs' tails are long at any rate.
 - A replica that is alone on its host has its port timed during the test. Beside others it has not, since its packets could overflow the ring that they share.
 
-On a machine that was busy with builds, as a check of function only, the new rule's offers held in 4 runs of 4, and were 1.0, 0.79, 0.75 and 0.44 of the sweep's best. In the
+On a machine that was busy with builds, as a check of function only, the new rule's offers held in 6 runs of 6, and were 1.0, 1.0, 0.89, 0.79, 0.75 and 0.44 of the sweep's best. In the
 last, one bad moment cut four confirmations short within seconds. A miss is now followed by half a second's rest, and the first is tried again at the same rate.
+
+Beside a service that reserved 0.9 of two cores, a test ended at 0.54 cores, and the neighbour's client saw a p99 of 2 to 10 ms in each second of it, against 2 to 14 before
+(one run, on the busy machine).
 
 ## Packing
 
