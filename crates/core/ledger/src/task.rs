@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{Class, JobId, Resources, TaskId, TaskState};
+use tailbound_model::{Class, JobId, Resources, TaskId, TaskState, UnixMillis};
 use tailbound_wire::{Phase, TestResult};
 
 use crate::{Host, HostId, Standing, Steady, TaskRef};
@@ -52,6 +52,8 @@ pub struct Task {
     pub assigned: Steady,
     /// When its phase last changed.
     pub since: Steady,
+    /// When its host reported that phase, by the wall clock, which unlike the cluster's own runs on while there is no leader.
+    pub since_wall: Option<UnixMillis>,
     /// When it was last resized, if ever.
     pub resized: Option<Steady>,
     /// The age of the host's measurements at the grant.

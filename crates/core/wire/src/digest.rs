@@ -18,6 +18,8 @@ pub struct Digest {
     pub awaited_report: u64,
     /// Whether its agent has been unable to start tasks or report exits for 3 s. The feed sets it.
     pub blocked: bool,
+    /// For how long before it was measured a task may have exited unnoticed. The feed sets it.
+    pub unwatched: std::time::Duration,
     /// CPU used by guaranteed and reserved tasks.
     pub committed_cpu: Millicores,
     /// CPU used by best-effort tasks.
@@ -53,6 +55,7 @@ impl Digest {
             reflects,
             awaited_report: 0,
             blocked: false,
+            unwatched: Default::default(),
             committed_cpu: Millicores(0),
             best_effort_cpu: Millicores(0),
             other_cpu: Millicores(0),

@@ -15,7 +15,7 @@ use futures::{
 use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
 use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
-use tailbound_model::{TaskId, Version};
+use tailbound_model::{Mono, TaskId, Version};
 use tailbound_transport::clock;
 use tokio::{sync::mpsc, time::MissedTickBehavior};
 
@@ -92,7 +92,9 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     let mut this = Supervisor { parts, keeper, chores, applied, probes, pulls, pulling, disk };
     this.handle_update(runs);
     this.parts.guard.adopted_all();
-    this.parts.uplink.at_work();
+    let has_room = this.disk.look(clock::now()).is_none();
+    this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
+    this.parts.uplink.watched(Mono(0));
 
     let mut assignments = this.parts.uplink.assignments();
     assignments.mark_changed();
@@ -114,7 +116,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
                 Some(update) => {
                     // A start needs this loop and the keeper, which answers a heartbeat each second.
                     if clear && this.disk.obstacle().is_none() {
-                        this.parts.uplink.at_work();
+                        this.parts.uplink.at_work(clock::now());
                     }
                     this.handle_update(update);
                 }
@@ -139,6 +141,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
             }
         }
         this.advance();
+        this.parts.uplink.watched(this.keeper.told_through);
     }
 }
 

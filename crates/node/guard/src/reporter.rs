@@ -154,6 +154,7 @@ impl Reporter {
             reflects: self.windows.reflects(measured),
             awaited_report: 0,
             blocked: false,
+            unwatched: Default::default(),
             committed_cpu,
             best_effort_cpu,
             other_cpu: all - idle - committed_cpu - best_effort_cpu,

@@ -135,8 +135,13 @@ impl Uplink {
     }
 
     /// See [`HostFeed::handle_at_work`]. Call it every second.
-    pub fn at_work(&self) {
-        self.shared.state.lock().feed.handle_at_work(clock::now());
+    pub fn at_work(&self, at: Mono) {
+        self.shared.state.lock().feed.handle_at_work(at);
+    }
+
+    /// See [`HostFeed::handle_watched`].
+    pub fn watched(&self, through: Mono) {
+        self.shared.state.lock().feed.handle_watched(through);
     }
 
     /// Sends a digest whose oldest ingredient was measured at `oldest`.

@@ -40,7 +40,10 @@ pub fn started(ledger: &Ledger, job: &Job) -> Vec<u64> {
     let stamp = ledger.stamp();
     let running = ledger.tasks_of(job).filter(|(task, _)| is_measured(task) && !task.is_stopping());
     let since = |task: &Task| {
-        stamp.wall.0.saturating_sub(stamp.steady.since(task.since).as_millis() as u64)
+        // An outage makes this one too late, and a leader with a fast clock the other.
+        let by_steady =
+            stamp.wall.0.saturating_sub(stamp.steady.since(task.since).as_millis() as u64);
+        task.since_wall.map_or(by_steady, |wall| wall.0.min(by_steady))
     };
     running.map(|(task, _)| since(task) / 1000 + FIRST_WINDOW_SECONDS).collect()
 }

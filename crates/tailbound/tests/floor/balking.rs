@@ -3,7 +3,7 @@
 //! Each test has a mount namespace of its own, which its cluster inherits, and mounts something
 //! over a job's control files there.
 
-use std::{fs::File, path::PathBuf};
+use std::{collections::BTreeSet, fs::File, path::PathBuf};
 
 use rustix::{
     fs::{CWD, Mode},
@@ -26,7 +26,8 @@ async fn start_with_own_mounts() -> Option<(Rig, u32)> {
 const FREEZERS: [&str; 2] = ["cgroup.freeze", "freezer.state"];
 const QUOTAS: [&str; 2] = ["cpu.max", "cpu.cfs_quota_us"];
 
-fn job_files(pid: u32, names: [&str; 2]) -> Vec<PathBuf> {
+/// Each once, although several hierarchies may lead to it: covers on top of each other come off together.
+fn job_files(pid: u32, names: [&str; 2]) -> BTreeSet<PathBuf> {
     let of_job = |file: &PathBuf| {
         file.parent().unwrap().file_name().unwrap().to_str().unwrap().starts_with("job-")
     };

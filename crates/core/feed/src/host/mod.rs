@@ -57,6 +57,8 @@ pub struct HostFeed {
     holding_at: Mono,
     /// When the agent was last known to be able to start a task.
     at_work: Option<Mono>,
+    /// Up to when it is known to have reported every exit.
+    watched: Option<Mono>,
     interrupted: bool,
     leader: Option<Incarnation>,
     clock: FleetClock,
@@ -78,6 +80,7 @@ impl HostFeed {
             held: None,
             holding_at: Mono(0),
             at_work: None,
+            watched: None,
             interrupted: false,
             leader: None,
             clock: FleetClock::of_host(own),
@@ -128,6 +131,11 @@ impl HostFeed {
         self.at_work = Some(now);
     }
 
+    /// Every task that had exited by `through` has had its status pushed.
+    pub fn handle_watched(&mut self, through: Mono) {
+        self.watched = Some(through);
+    }
+
     /// Takes a digest whose oldest ingredient was measured at `oldest`.
     pub fn push_digest(&mut self, digest: Digest, oldest: Mono) {
         // Batch tasks say nothing about a service, and on a busy host one is always unconfirmed.
@@ -135,7 +143,9 @@ impl HostFeed {
             self.held.as_ref().and_then(|held| held.tasks.get(task)).is_some_and(|it| !it.batch)
         };
         let blocked = self.at_work.is_some_and(|at| oldest.since(at) > MAX_MEASUREMENT_AGE);
-        let digest = Digest { awaited_report: self.reports.awaited(is_replica), blocked, ..digest };
+        let unwatched = self.watched.map_or(Duration::ZERO, |through| oldest.since(through));
+        let awaited_report = self.reports.awaited(is_replica);
+        let digest = Digest { awaited_report, blocked, unwatched, ..digest };
         self.digests += 1;
         let (sequence, echoes) = (self.digests, self.replicas.echoes(oldest));
         self.digest = Some(FromHost::Digest { sequence, echoes, digest: Arc::new(digest) });

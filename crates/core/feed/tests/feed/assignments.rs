@@ -228,3 +228,11 @@ fn a_jobs_secrets_travel_once_however_many_of_its_tasks_a_host_has() {
     assert!(bytes.len() < 130_000, "{} bytes", bytes.len());
     assert!(postcard::from_bytes::<Option<Assignment>>(&bytes).unwrap() == ledger.assignment);
 }
+
+#[test]
+fn digests_tell_for_how_long_an_exit_may_have_gone_unnoticed() {
+    let mut fleet = Fleet::new(1, 1);
+    fleet.hosts[0].feed.handle_watched(fleet.now);
+    fleet.run(2500);
+    assert_eq!(sent_digest(&mut fleet).unwatched.as_millis(), 2500);
+}

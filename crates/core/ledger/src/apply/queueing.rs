@@ -130,6 +130,7 @@ impl Ledger {
             assigned_index: self.version.index,
             assigned: self.stamp.steady,
             since: self.stamp.steady,
+            since_wall: None,
             resized: None,
             trial: None,
             measurement_age_ms: 0,

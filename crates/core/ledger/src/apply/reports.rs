@@ -65,10 +65,15 @@ impl Ledger {
             _ => None,
         };
         let before = task.phase.as_ref().and_then(state).filter(|_| task.restarts == restarts);
-        let now =
-            if before.is_some() && before == state(phase) { task.since } else { self.stamp.steady };
+        let is_same = before.is_some() && before == state(phase);
+        let since = if is_same {
+            (task.since, task.since_wall)
+        } else {
+            (self.stamp.steady, Some(self.stamp.wall))
+        };
         self.edit_task(TaskRef { host, task: task.id }, |task| {
-            (task.phase, task.restarts, task.since) = (Some(phase.clone()), restarts, now);
+            (task.phase, task.restarts) = (Some(phase.clone()), restarts);
+            (task.since, task.since_wall) = since;
         });
     }
 

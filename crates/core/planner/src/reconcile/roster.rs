@@ -84,13 +84,12 @@ impl Surplus {
 }
 
 /// Only the time until its host was last measured counts, or a silent host would prove readiness.
-/// So would a report of its exit that was lost or never made, while digests still come.
+/// So would a report of its exit that was lost, never made or still to come, while digests still come.
 fn stays_ready(survey: &Survey, replica: &Replica) -> bool {
-    let settled = |age| survey.since(replica.task.since) >= SETTLE + age;
     let host = replica.host;
-    let up_to_date = survey
-        .digest(host)
-        .is_some_and(|it| !it.blocked && it.awaited_report <= host.report_sequence);
+    let Some(digest) = survey.digest(host) else { return false };
+    let settled = |age| survey.since(replica.task.since) >= SETTLE + age + digest.unwatched;
+    let up_to_date = !digest.blocked && digest.awaited_report <= host.report_sequence;
     replica.is_ready() && up_to_date && survey.age(host).is_some_and(settled)
 }
 

@@ -176,6 +176,7 @@ impl Guard {
             reflects: self.reporter.reflects(measured),
             awaited_report: 0,
             blocked: false,
+            unwatched: Default::default(),
             committed_cpu,
             best_effort_cpu,
             other_cpu: Millicores(0),

@@ -1,6 +1,7 @@
 //! The agent's side: finds the keeper, or starts one, and replaces it when it fails.
 
 use std::{
+    collections::VecDeque,
     fs::File,
     io,
     os::unix::process::CommandExt,
@@ -10,6 +11,8 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use futures::{SinkExt, StreamExt, stream::BoxStream};
+use tailbound_model::Mono;
+use tailbound_transport::clock;
 use tokio::{net::UnixStream, sync::mpsc, time::timeout};
 
 use super::{Identity, Request, Update, protocol};
@@ -28,6 +31,10 @@ pub struct Client {
     /// Heartbeats sent since the keeper last spoke. Counted, not timed, since the time may have
     /// passed with the agent itself paused.
     unanswered: u32,
+    /// When each heartbeat that is still on its way was sent.
+    sent: VecDeque<Mono>,
+    /// When the latest that has been answered was. Every exit before then has been told.
+    pub told_through: Mono,
 }
 
 impl Client {
@@ -62,7 +69,7 @@ impl Client {
     }
 
     async fn greet(folder: &Folder) -> io::Result<(Self, Update)> {
-        let (_private, path) = folder.keeper_socket()?;
+        let ((_private, path), told_through) = (folder.keeper_socket()?, clock::now());
         let (mut outgoing, mut updates) = protocol::split(UnixStream::connect(path).await?);
         let first = updates.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
         let (requests, mut queue) = mpsc::channel(QUEUE);
@@ -71,13 +78,15 @@ impl Client {
                 && outgoing.send(request).await.is_ok()
             {}
         });
-        Ok((Self { requests, updates: updates.boxed(), unanswered: 0 }, first))
+        let (updates, sent) = (updates.boxed(), VecDeque::new());
+        Ok((Self { requests, updates, unanswered: 0, sent, told_through }, first))
     }
 
     /// Queues a request. If it cannot be, the connection counts as failed.
     pub fn send(&mut self, request: Request) {
         if matches!(request, Request::Heartbeat) {
             self.unanswered = self.unanswered.saturating_add(1);
+            self.sent.push_back(clock::now());
         }
         if self.requests.try_send(request).is_err() {
             self.updates = futures::stream::empty().boxed();
@@ -91,6 +100,9 @@ impl Client {
         }
         let update = self.updates.next().await?.ok()?;
         self.unanswered = 0;
+        if matches!(update, Update::Alive) {
+            self.told_through = self.sent.pop_front().unwrap_or(self.told_through);
+        }
         Some(update)
     }
 }
