@@ -25,8 +25,9 @@ const AFFORDABLE: f32 = 0.02;
 const SAVED_SECONDS: f32 = 600.0;
 /// A task that is held back may overdraw this many core-seconds, or a small cell would never move one.
 const OVERDRAFT: f32 = 3.0;
-/// So may one that has lost this many times its work by waiting: it would never finish.
+/// So may one that has lost this many times its work by waiting, and this many seconds: it would never finish.
 const HOPELESS: f32 = 4.0;
+const HOPELESS_SECONDS: f32 = 180.0;
 /// A job that runs below this share of its speed is slow.
 const SLOW: f32 = 0.75;
 /// For how long it must have been held to blame, or been slow otherwise. Each further move of a task waits twice as long.
@@ -134,7 +135,10 @@ impl Mover {
         let waited = slow.lasted.as_secs_f32() * (1.0 - slow.speed);
         match slow.victim {
             _ if !slow.task.batch => true,
-            Some(_) => spent <= budget + OVERDRAFT || waited >= HOPELESS * slow.done(survey),
+            Some(_) => {
+                spent <= budget + OVERDRAFT
+                    || waited >= (HOPELESS * slow.done(survey)).max(HOPELESS_SECONDS)
+            }
             // Queued tasks have the first claim on idle room.
             None => spent <= budget * 0.5 && survey.ledger.waiting().is_empty(),
         }
@@ -198,8 +202,9 @@ impl<'a> Slow<'a> {
         if self.task.batch { age - slow * (1.0 - self.speed) } else { 0.0 }
     }
 
+    /// In core-seconds. A mean over its life may be far under what it has used so far, so one core is the least.
     fn price(&self, survey: &Survey) -> f32 {
-        self.done(survey) * expected(self.job).cores
+        self.done(survey) * expected(self.job).cores.max(1.0)
     }
 
     /// The best of a sample of other hosts, if it should finish sooner there, and the reason.
