@@ -69,7 +69,8 @@ impl Windows {
     }
 
     pub fn holds(&self, alone: &Self) -> bool {
-        self.bad_share() - alone.bad_share() <= ALLOWED_EXTRA_BAD_SHARE + f64::EPSILON
+        self.requests > 0
+            && self.bad_share() - alone.bad_share() <= ALLOWED_EXTRA_BAD_SHARE + f64::EPSILON
             && !self.quantile.is_some_and(|quantile| quantile.is_over(self.late, self.requests))
     }
 }
@@ -107,6 +108,7 @@ mod tests {
         assert_eq!((alone.count, alone.bad), (200, 1));
         assert!(windows(&[0, 2, 4], 11, &[]).holds(&alone));
         assert!(!windows(&[0, 2, 4, 6], 11, &[]).holds(&alone));
+        assert!(!Windows::default().holds(&alone));
         let swamped = windows(&[0, 1, 2, 3, 4], 500, &[]);
         assert!(swamped.bad == 3 && !swamped.holds(&alone));
     }

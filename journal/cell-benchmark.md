@@ -1,0 +1,72 @@
+# The cell benchmark
+
+## The problem
+
+The [first benchmark](benchmark.md) has at most five hosts and endless jobs, for which a restart is free. It gave a6806c9 a harvest of 0.9 on its
+fleets. With real jobs that end, the same build loses a fifth of its work to its own kills, and finishes less than static priority does.
+[The method and the present figures](../docs/harvest.md#a-cell) are in the manual.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where clients run | A machine for every twelve hosts, across the real network | One on each host, as before. It cannot see a dead host, and would have missed [the network's stalls](stalls.md#the-network-stops) |
+| How a cell grows | By blocks, each with its own services | More replicas of the same services. One client could not send their traffic, and parts of different sizes could not be compared |
+| Who counts work | Each task tells its host of each unit and its result's digest, over UDP | The scheduler's own records, which rivals lack and which would judge themselves |
+| What a rival's hosts are sent | Numbers in a list of tasks that each works out from the seed | Commands |
+| Who causes faults | Anyone. Machines send a pulse, and a fault begins when it stops | The benchmark, which would have to change the routes of real machines |
+| The harvest's divisor | What the same queue finishes in the leftover CPU time | Each kind's share of the offered work. With heavy tails, that is mostly luck in a run of minutes |
+
+The harvest of a kind is still noisy in short runs, since one wide job at the head of the queue can fill it. So the score also gives all kinds together,
+which is what the tables below call "work".
+
+## Fixing the scenarios
+
+They were changed four times, to make the services hold with no batch work, and never after a build with the new placement or controller had run on them.
+
+1. The services cost two to three times what we had planned, and broke alone. Rates fell by 25 to 50%, and targets rose.
+2. The rivals put the two hungriest services on the same three hosts. Declared cores were made truer, and targets rose to 25 to 60 ms.
+3. The cache-bound service collapsed on slow VMs, and the computing one in flash crowds. Both were made 60% cheaper, and the front end's rate fell by a ninth.
+4. `studio` got the same changes unseen, and its jobs' sizes were set from one timing of its programs.
+
+Later the rivals' hottest replicas were put on different hosts, which helps them and the baseline.
+
+**The void rule changed twice.** It began at 5% of stolen time or stalls of 10 ms on the clients' machines, which voided both parts of the first run. Stolen time
+includes the waking of idle vCPUs. It was set at 10% and 20 ms before any comparison. After run 9, whose baseline had 100% bad windows on sick hosts and so let
+anything hold, we added the rule for a baseline's own hosts. It voids that run, and was fixed before the long run was scored.
+The rule is still poor. Clients with 11% stolen did not lag, and a sick host under a policy voids nothing, since a policy can cause stolen time.
+
+## Every run
+
+VMs of two AMD EPYC vCPUs that share physical machines with other tenants. Their speeds differ by up to a factor of two, and their traffic goes through
+tunnels that use their own CPUs. Parts with one number ran at the same time, on 12 hosts each. All are `market`. Bad windows are in percent, of
+the front end, the SQLite service, the computing one, the cache-bound one and nginx. "Time" is the harmless tasks' time to finish over their time alone.
+
+| Run | Load, seconds | Policy | Work | Lost to kills | Time | Bad windows | Note |
+|--:|---|---|--:|--:|--:|---|---|
+| 1 | backlog, 60 | `alone`; a6806c9 | | | | | First scenario. Both void under the first rule |
+| 2 | backlog, 180 | `alone` | | | | 2, 11, 0, 41, 0 | After change 1. The work column is the harvest here and in run 4 |
+| | | `static` | 0.83 | 0 | | 12, 100, 8, 98, 9 | |
+| | | `labels` | 0.78 | 0 | | 27, 67, 24, 60, 12 | |
+| | | a6806c9 | 0.49 | 22.8% | | 15, 58, 33, 49, 33 | 80 evictions |
+| 3 | two thirds, 240 | `alone`; `static`; `labels`; a6806c9 | | | | | After change 2. `alone` was void, so nothing was scored. a6806c9 evicted 95 times |
+| 4 | backlog, 240 | `alone` | | | | 7, 2, 0, 5, 1 | |
+| | | `pools=7` | 0.44 | 0 | | 0, 0, 23, 14, 3 | |
+| | | `pools=8` | 0.38 | 0 | | 22, 0, 88, 0, 0 | `pools=9` was void |
+| 5 | backlog, 300 | `alone` | | | | 4, 0, 0, 22, 0 | After change 3 |
+| | | `static` | 0.74 | 0 | | 21, 17, 6, 8, 13 | |
+| | | `labels` | 0.75 | 0 | | 25, 10, 10, 16, 16 | |
+| | | 7e19e31 | 0.73 | 0.3% | | 25, 17, 14, 9, 36 | New placement, old controller |
+| 6 | backlog, 300 | `alone` | | | | 0, 0, 0, 0, 0 | The baseline of later runs that had none |
+| | | `labels`, no huge pages | 0.79 | 0 | | 4, 2, 7, 13, 2 | Flattered: its speed alone was taken without them too. A second such part was void |
+| | | 9516fd2 | 0.61 | 1.4% | | 39, 18, 23, 4, 28 | With each request timed at its port |
+| 7 | backlog, 240 | Four rivals | | | | | [Cures for the stalls](stalls.md#what-helps). One was void |
+| 8 | backlog, 240 | Placement as in e7de148 | 0.56 | 0.6% | | 12, 8, 100, 2, 8 | One sick host |
+| | | With hosts kept free, as in 154e1de | 0.71 | 0.7% | | 14, 2, 25, 8, 16 | Void |
+| | | The same, with a controller that was dropped | 0.58 | 0 | | 15, 29, 25, 18, 12 | |
+| 9 | two thirds, 240 | `alone` | | | | 100, 28, 36, 100, 0 | Void: four sick hosts |
+| | | `static` | 0.98 | 0 | 1.62 | 14, 2, 10, 10, 12 | |
+| | | `labels` | 1.00 | 0 | 1.64 | 25, 9, 7, 16, 3 | |
+| | | da4966e with the controller of efe197c | 0.93 | 0.7% | 2.72 | 5, 9, 1, 2, 11 | |
+| 10 | intruders, 200 | 9d4f92a | 0.60 | 0 | 2.38 | 2, 12, 4, 6, 8 | |
+| | | a6806c9 | 0.63 | 17.6% | 2.49 | 16, 10, 9, 13, 20 | |
