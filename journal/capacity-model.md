@@ -74,6 +74,8 @@ answers in time, and not answers at all, since a queue that is late for everyone
 - Traffic that was at risk throughout was filed as a guess, and so ruled nothing out: on a noisy machine the request for 5,000 was refused only for want of CPU, with no
   rate to offer. Such points now have an origin of their own, and their CPU counts.
 - A host counted as crowded by others when a service's own two replicas filled it, because the digest's total and its residents are smoothed differently.
+- gunicorn in an overload used 1.8 cores for 7 counted requests a second, since the rest had been given up. That would have passed for its cost and its limit. More CPU for fewer
+  requests than have held now teaches nothing.
 - The hour's peak was first kept as a ratio to the replica's present cost, and applied to the profile, which lags it by 5 s. A rise in cost then shrank the replica.
 - We aimed at half of the 1,671 lines and 59 constants that sizing and admission had. With the report, the load test's verdict and the refusals, they now have about 2,600 and 56.
   The rules for a size went from 13 constants to 5, and the means from 19 to 8, but the model and the profile's upkeep are new.

@@ -262,8 +262,9 @@ pub(crate) fn describe(replica: &Replica) -> String {
     if state == BudgetState::Within {
         return format!("{place} has {tail}, {load}");
     }
+    let or_worse = if resident.doubt == Some(Doubt::Unanswered) { "failed or " } else { "" };
     format!(
-        "{place} has {tail}, was late with {:.2}% of its requests in the last {seconds} s and over \
+        "{place} has {tail}, {or_worse}was late with {:.2}% of its requests in the last {seconds} s and over \
          target in {:.0}% of its last minute, {load}",
         (late_share - failures).max(0.0) * 100.0,
         bad_share * 100.0,

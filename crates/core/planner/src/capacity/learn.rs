@@ -22,9 +22,8 @@ const MAX_POINTS: usize = 24;
 const SHIFT: f32 = 1.3;
 const UPHEAVAL: f32 = 2.0;
 /// A breach tells of capacity if it comes with this many times the traffic that has held, or with
-/// the next share of a core for each worker. Any other may be a slow dependency's.
+/// its workers saturated. Any other may be a slow dependency's.
 const NEW_HEIGHT: f32 = 1.2;
-const SATURATED: f32 = 0.7;
 /// How long a breach is held against a rate that has not come again.
 const KNEE_MEMORY: Duration = Duration::from_secs(24 * 3600);
 /// A profile goes through the log, so it follows only changes of this share, and this far apart.
@@ -101,9 +100,14 @@ impl<'a> Survey<'a> {
         let failing = mean(&|_, usage| usage.breach.outcomes.failed_share()) > NOTABLE;
 
         let proven = known.points.iter().rfind(|point| point.held && point.origin.tells_tail());
+        // In a collapse it works on requests whose clients have gone, and few are counted.
+        let is_collapse = |proven: &Point| rate * NEW_HEIGHT < proven.rate && cores > proven.cores;
+        if most(&|it| it.is_breaching()) && !pressed && proven.is_some_and(is_collapse) {
+            return None;
+        }
         let workers = first.workers.or(known.workers);
         let at_limit = proven.is_some_and(|proven| rate > NEW_HEIGHT * proven.rate)
-            || cores >= SATURATED * workers.map_or(1.0, f32::from);
+            || most(&|it| it.is_saturated());
         let seconds = mean(&|_, usage| usage.samples as f32);
         let is_knee =
             at_limit && !pressed && seconds >= PROOF_SECONDS && most(&|it| it.is_breaching());

@@ -13,6 +13,8 @@ const USUAL_AGE: Duration = Duration::from_millis(1700);
 /// A host whose committed tasks use this share of its CPU is crowded.
 const CROWDED: f64 = 0.7;
 
+/// The share of a core at which a worker is saturated.
+const SATURATED: f32 = 0.7;
 /// Neighbours that use less than this are not to blame.
 const BUSY: Millicores = Millicores(100);
 
@@ -68,6 +70,13 @@ impl Replica<'_> {
     /// Whether it stays over a target.
     pub(crate) fn is_breaching(&self) -> bool {
         self.budget() == BudgetState::Breached
+    }
+
+    /// Whether it uses enough CPU to be limited by its own threads.
+    pub(crate) fn is_saturated(&self) -> bool {
+        self.measured.is_some_and(|(_, usage)| {
+            usage.recent.cores >= SATURATED * usage.workers.map_or(1.0, f32::from)
+        })
     }
 
     /// Whether its misses keep coming, and have not just ended.

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     Planner, Survey,
     admit::resize,
+    assess::describe,
     capacity::{Losses, Model, Range, even_rate},
     measured::Replica,
     placement::{Opening, USE_TOLERANCE, Urgency, grant_openings},
@@ -88,16 +89,17 @@ impl Planner {
             return Err(reason);
         }
         // More cores do not lift these limits, and more replicas do.
-        let Some((most, limit)) = model.ceiling(f32::INFINITY).filter(|_| quiet) else {
-            return Ok(());
-        };
-        let is_at_limit = |replica: &Replica| {
+        let ceiling = model.ceiling(f32::INFINITY);
+        let is_at_limit = |replica: &&Replica| {
             let rate = replica.measured.map_or(0.0, |(_, usage)| usage.recent.rate);
-            replica.is_breaching() && rate * USE_TOLERANCE >= most
+            let is_near = ceiling.is_some_and(|(most, _)| rate * USE_TOLERANCE >= most);
+            replica.is_breaching() && (is_near || replica.is_saturated())
         };
-        if duty > most || roster.filled().any(is_at_limit) {
-            let reason =
-                format!("a replica may have to serve {duty:.0} requests a second, and {limit}");
+        let reason = ceiling.filter(|(most, _)| duty > *most).map(|(_, limit)| {
+            format!("a replica may have to serve {duty:.0} requests a second, and {limit}")
+        });
+        let reason = reason.or_else(|| roster.filled().find(is_at_limit).map(describe));
+        if let Some(reason) = reason.filter(|_| quiet) {
             self.add_replica(survey, transaction, job, job.current.cpu, &reason);
         }
         Ok(())

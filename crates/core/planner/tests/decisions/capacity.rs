@@ -190,3 +190,15 @@ fn a_service_that_has_never_held_is_still_refused_a_rate_that_its_cpu_rules_out(
     let reason = refusal(&mut world, &promising(5000, ""));
     assert!(reason.contains("one thread") && number_after(&reason, "a rate of ") < 450, "{reason}");
 }
+
+#[test]
+fn a_collapse_adds_a_replica_and_teaches_neither_a_cost_nor_a_limit() {
+    let mut world = World::new(2, 8.0);
+    world.programs.insert("web", NODE);
+    world.accept(&promising(300, "max_replicas = 2"));
+    world.run(40);
+    let before = world.job("web").current.profile.clone();
+    world.programs.insert("web", Program { requests: 7, cores: 1.0, tail: 50.0, ..NODE });
+    world.run(40);
+    assert_eq!((&world.job("web").current.profile, world.ready("web").len()), (&before, 2));
+}
