@@ -1,5 +1,7 @@
 # Moving batch work to where it does no harm
 
+This is the design of 0.1.0. [Placing batch work once](placing-once.md) replaced it.
+
 ## The problem
 
 A host's controller can only choose between a promise and the job that hurts it. A disk writer beside an fsync service
