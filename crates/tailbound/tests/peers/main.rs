@@ -5,8 +5,6 @@
 #[path = "../common/mod.rs"]
 mod common;
 
-mod bench;
-mod chaos;
 mod containers;
 mod dashboard;
 mod databases;

@@ -23,7 +23,7 @@ use super::{
     mix,
     writer::{Writer, wait_for},
 };
-use crate::hollow::traffic::Traffic;
+use tailbound_hollow::traffic::Traffic;
 
 const ADMITTED_AT_ONCE: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(180);

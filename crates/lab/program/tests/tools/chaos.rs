@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::common::PROGRAM;
+use crate::PROGRAM;
 
 const FAULTS: &str =
     "leader-stutter,split,power-loss-all,old-disk,relay-kill,host-clock,depot-power-loss,full-disk";

@@ -24,7 +24,7 @@ const MAX_SAMPLES: u64 = 1000;
 
 /// The windows of one service's tasks.
 #[derive(Debug)]
-pub(crate) struct Traffic {
+pub struct Traffic {
     promise: Promise,
     windows: Vec<Summary>,
 }

@@ -1,7 +1,7 @@
 //! Hosts that have their own certificate and connection, but only pretend to run their tasks.
 
 mod tasks;
-pub(crate) mod traffic;
+pub mod traffic;
 
 use std::{collections::BTreeMap, process::ExitCode, sync::Arc, time::Duration};
 
@@ -52,7 +52,10 @@ pub struct Args {
     first: u32,
 }
 
-pub(crate) async fn run(args: Args) -> Result<ExitCode> {
+/// Plays the hosts until it is stopped.
+#[tokio::main]
+pub async fn run(args: Args) -> Result<ExitCode> {
+    tailbound_transport::daemon::raise_file_limit()?;
     let stop = daemon::stop_signal()?;
     tokio::select! {
         result = serve(args) => result?,

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path, process::Command};
 
-use crate::common::PROGRAM;
+use crate::PROGRAM;
 
 /// The target is so loose, and the delay so long, that the verdicts do not depend on the machine.
 const SCENARIO: &str = r#"
