@@ -242,3 +242,40 @@ and several showed only because faults overlapped by accident.
 
 We also misread the permanent freeze at first. The first full run ended with 622 tasks stuck, which we put down to the agent's
 stall in the same run. Only a quiet machine, where nothing else could be starving them, made us look at `cgroup.freeze`.
+
+## A fifth pass
+
+The product had gained volumes, records of finished jobs, rules for a full disk, one figure for each request, a history on disk and
+withdrawn endpoints. For this pass we read the product only to trace what a run had found.
+
+| Promise | Check | Why so |
+|---|---|---|
+| A volume keeps every acknowledged write | One client increments one key of Redis, and the sums must rise | A lost write makes a sum repeat, even beside writes with no answer. No search is needed |
+| Its replica never runs twice, and stays | The kernel's view of every host | Its port is not fixed and its later versions require no host, or those would keep the promise for the product |
+| A full disk wedges nothing | The fault waits for an exit and a restart while the disk stays full. Jobs with no retries write a file | A disk that is freed first would hide a late notice |
+| A paced job is halved | Bytes are counted where they arrive | Its CPU time is too small to judge, and the network was not judged at all |
+| A finished job keeps its record | Each is read and applied again at the end | Only a run of over ten minutes reaches the record alone |
+| The figure is what the client felt | Two services' windows against their clients' seconds | Single windows get slack for requests that cross a second's edge; sums do not |
+| History survives all servers | `latency counts` no longer excuses their death | |
+| A cut-off host loses its endpoints | Lists are judged while one host alone is cut off | The documents promise less for any other silence |
+
+The store has a host of its own. A power loss of one of the four would have needed excuses in every older check.
+
+Each new check fails on a doctored history in the crate's tests. `volumes` also failed for real: with `appendfsync always` taken from the
+store's command, three power losses of three lost 3 to 63 acknowledged writes. So the fault does drop what was not synced.
+
+### What it found
+
+| Finding | Cause |
+|---|---|
+| A job that kept exiting was called rolled out. It had been seen once, unexplained | A fresh digest with no exit in it counted as proof. But the guard makes digests, exits come through the keeper, and a host was `blocked` only after 4 s. The new `keeper-stutter` gave 11 in 36 s, and a load of 90 gave them with no such fault |
+| An agent that restarted on a full disk was shown as not `blocked` for 4 s | It declared itself at work as it started |
+| After an outage of all servers and a power loss, one gave 24 half windows at a coverage of 1 | By our reading, a task's start was dated by a clock that stands still while no server runs. Only a job that began just before the outage had nothing else to speak for it |
+
+### Our own mistakes
+
+- The depot's made-up boot id spread to every host through a shared mount, so their keepers could not be removed.
+- After a power loss, servers sometimes got only I/O errors. A task that is ending holds its copy of a mount a moment longer, and `mount`
+  then reuses the file system that was shut down. The run now waits until the loop device is free.
+- The whole machine stalled for about 3 s, as the witnesses of three runs at once showed. Two of them failed `guaranteed tasks`, with
+  requests that timed out in those seconds, and one `throttling`, for want of samples. We did not find what stalled it, and changed no check.
