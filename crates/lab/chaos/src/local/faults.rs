@@ -37,6 +37,8 @@ const LONG_SPLIT: Range<f64> = 45.0..60.0;
 const LASTING_OUTAGE: Range<f64> = 145.0..155.0;
 /// Long enough that the first windows come as a backlog of minutes.
 const LASTING_SPLIT: Range<f64> = 310.0..330.0;
+/// A process's start time, in proc_pid_stat(5).
+const START_FIELD: usize = 22;
 const BACKLOG_SPEED: f64 = 10.0;
 /// With 60 kB each, these are more than a server's log holds between two snapshots.
 const BULKY_WRITES: usize = 1000;
@@ -172,10 +174,17 @@ async fn stutter_keepers(rig: &mut Rig, hosts: impl Iterator<Item = &String>) ->
         let words = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero()));
         words.is_ok_and(|words| words.split('\0').nth(1).is_some_and(|it| it.ends_with("keeper")))
     };
+    // A task that is being started looks like its keeper for a moment.
+    let started = |pid: &Pid| {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).ok()?;
+        let ticks: u64 = stat.rsplit_once(") ")?.1.split(' ').nth(START_FIELD - 3)?.parse().ok()?;
+        Some((ticks, *pid))
+    };
     let mut keepers = Vec::new();
     for host in hosts {
-        let keeper = Network::processes(host)?.into_iter().find(is_keeper);
-        keepers.push(keeper.with_context(|| format!("{host} has no keeper"))?);
+        let alike = Network::processes(host)?.into_iter().filter(is_keeper);
+        let oldest = alike.filter_map(|pid| started(&pid)).min_by_key(|(ticks, _)| *ticks);
+        keepers.push(oldest.with_context(|| format!("{host} has no keeper"))?.1);
     }
     for _ in 0..BLINKS {
         for (signal, seconds) in [(Signal::STOP, HANDOVER), (Signal::CONT, LAG)] {
