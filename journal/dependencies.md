@@ -32,9 +32,14 @@ second, with three `psql` jobs that run scans there. Work is in units finished.
 | A third, pools only (chosen) | 0.00% | 0 | 0 | 19, 18 | 0.13% | 2 | 33 | 23, 25 |
 | A half, pools only | 0.15% | 2 | 0 | 16, 16 | 0.33% | 3 | 109 | 24, 23 |
 
-`dd` was named in an event 1 to 3 s after its submission in each run. In the chosen row the scans were first frozen within
+`dd` was named in an event 1 to 3 s after its submission in those runs. In the chosen row the scans were first frozen within
 about 2 s, but were named only after 9 s: a query that is running goes on when its client is frozen, so the first freeze seemed
-not to help. With a half they were never named.
+not to help. With a half they were never named. Twice the patience for that freeze did not help: 9 s again.
+
+In a later run `dd` finished nothing and was never named. Its 128 MB had been counted as it wrote them to the page cache, and it
+then sat in `fsync` behind its cap with no visible use, so it passed for free. The controller now counts the bytes that a cap
+has yet to let through (`controller/src/job.rs`). In one run after that, `dd` showed as throttled throughout, was named after
+3 s and was found harmful after 8.
 
 **A wrong guess:** that a dependency's tail is its callers' tail. In the second row the database stood at 3,433% of its
 target, from the scans' own duration. So where most requests come on connections that have had many quick answers, only those

@@ -33,6 +33,8 @@ const WANTS_FADE: f64 = 3.0;
 const SLACK: f64 = 1.3;
 const BURST: f64 = 0.3;
 const MAX_DEBT: f64 = 10.0;
+/// Writes are taken to wait behind a disk cap for at most this many seconds.
+const MAX_BACKLOG: f64 = 60.0;
 /// The share of a tick for which a frozen job runs, to let go of a lock.
 const NUDGE: f64 = 0.1;
 
@@ -76,6 +78,9 @@ pub(crate) struct Job {
     pub halver: Halver,
     /// For each knob: its pacer, and whether the job has been seen to use it with room to spare.
     pacers: [(Pacer, bool); 3],
+    /// Bytes that its disk cap has yet to let through. A buffered write counts when it is made, so a
+    /// job that then waits for it in a sync seems to use nothing.
+    backlog: f64,
     slice: Slice,
     /// The share of this tick for which it runs.
     running: f64,
@@ -99,6 +104,7 @@ impl Job {
             harmed: None,
             halver: Halver::default(),
             pacers: Default::default(),
+            backlog: 0.0,
             slice: Slice::WHOLE,
             running: 1.0,
         }
@@ -114,6 +120,9 @@ impl Job {
         self.used.blend(used, seconds);
         self.mean_tasks += (self.tasks.len() as f64 - self.mean_tasks) * seconds.min(1.0);
         self.halver.observe(seconds, self.running, used);
+        self.backlog = self.knob(Resource::Disk).map_or(0.0, |cap| {
+            (self.backlog + (used.disk - cap) * seconds).clamp(0.0, MAX_BACKLOG * cap)
+        });
         let is_free = self.running == 1.0 && !KNOBS.into_iter().any(|it| self.presses(it));
         let kept = if is_free { 1.0 - seconds / WANTS_FADE } else { 1.0 };
         self.wants = self.wants.zip(self.latest, |wants, latest| latest.max(wants * kept));
@@ -185,6 +194,7 @@ impl Job {
     /// The resource whose cap costs it the most, if any holds it back.
     pub fn tightest(&self) -> Option<Resource> {
         let binds = |&it: &Resource| match it {
+            Resource::Disk if self.backlog > self.caps.disk => true,
             Resource::Disk => self.presses(it) && (self.used.disk >= PRESSING * self.caps.disk || self.running < 1.0),
             _ => self.presses(it) || self.caps.of(it) < self.wants.of(it) * PRESSING,
         } || (self.hold != Hold::None && self.caps.of(it) < self.wants.of(it) * PRESSING);
