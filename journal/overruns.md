@@ -43,7 +43,7 @@ have overrun by, so it kept its weight. With the line at 90% (5ebd24f) the same 
 |---|---|---|
 | Weights never change | 9, 138, 1,002 and 1,002 ms | 31, 36, 54 and 601 ms |
 | The line at 100% | 7 and 7 ms | 57 ms |
-| **The line at 90%** | See [the manual](../docs/admission.md#measured) | 14, 16, 18 and 19 ms |
+| **The line at 90%** | See [0.1.0's figures](measurements-of-0.1.0.md#sizing) | 14, 16, 18 and 19 ms |
 
 The price is that a reserved job which wants all of its reservation is sure of only 90% of it, beside a service that
 overruns its own. Counting only the time in which it waits for a CPU would close that gap, and was not tried.
