@@ -66,7 +66,7 @@ impl Service {
         match earlier.filter(|earlier| earlier.targets == targets) {
             Some(earlier) => Self { ports, added: now, meter: UseMeter::default(), ..earlier },
             None => Self {
-                join: Join::new(now, &targets),
+                join: Join::new(now, watched.started, &targets),
                 targets,
                 ports,
                 has_listened: false,

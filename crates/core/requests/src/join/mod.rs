@@ -28,6 +28,8 @@ use crate::{Clocks, Exchange, Intake, Outcome, Piece, Sight, Traffic, Verdict};
 const EXCHANGE_PATIENCE: Duration = Duration::from_millis(600);
 /// How long a span waits for a reply that has not left, as behind a full link.
 const SPAN_PATIENCE: Duration = Duration::from_secs(1);
+/// Ports are watched for up to this long before their first traffic is taken.
+const FIRST_TICK: Duration = Duration::from_millis(100);
 /// A span that ends this long after an opaque reply seemed to was still sending it.
 const STILL_SENDING: Duration = Duration::from_millis(250);
 /// What a span has shown too late to correct its own exchange is charged to one of the next so many.
@@ -115,6 +117,9 @@ pub struct Join {
     regulars: Option<Regulars>,
     signs: Signs,
     whole_since: Mono,
+    /// When its process started, and when its ports were first watched.
+    started: Mono,
+    watched_since: Option<Mono>,
     found: Found,
 }
 
@@ -122,8 +127,8 @@ impl Join {
     /// What a task with no targets is taken to allow, to tell a client that gave up from one that left.
     pub const UNPROMISED: Duration = Duration::from_secs(1);
 
-    /// For a task that was promised `targets`, which may be none.
-    pub fn new(now: Mono, targets: &[Target]) -> Self {
+    /// For a task that was promised `targets`, which may be none. One that is adopted `started` earlier.
+    pub fn new(now: Mono, started: Mono, targets: &[Target]) -> Self {
         let latencies = || targets.iter().map(|target| target.latency);
         Self {
             tightest: latencies().min().unwrap_or(Self::UNPROMISED),
@@ -137,6 +142,8 @@ impl Join {
             regulars: targets.is_empty().then(Regulars::default),
             signs: Signs::new(now),
             whole_since: Mono(0),
+            started,
+            watched_since: None,
             found: Found::default(),
         }
     }
@@ -144,6 +151,7 @@ impl Join {
     /// Takes what has come since the last call. `traffic` is `None` if the ports are not watched.
     pub fn settle(&mut self, clocks: Clocks, traffic: Option<Traffic>, spans: &[Span]) -> Records {
         let now = clocks.now;
+        self.watched_since = self.watched_since.or(traffic.as_ref().map(|_| now));
         let unwatched = || Traffic { settled: Mono(u64::MAX), ..Traffic::default() };
         let traffic = traffic.unwrap_or_else(unwatched);
         if traffic.whole_since > std::mem::replace(&mut self.whole_since, traffic.whole_since) {
@@ -262,12 +270,20 @@ impl Join {
                 self.release_with(now, held, timed);
             } else if patient && traffic.oldest_waiting.is_some_and(|at| timed.may_follow(at)) {
                 return true;
+            } else if timed.span.role == Role::Served && self.was_unwatched(timed.end) {
+                // It must not use up the credit of a later request, whose own span would then count too.
+                self.found.by_span.push(timed.span);
             } else if timed.span.role == Role::Served {
                 self.release_span(now, timed.span);
             }
             false
         });
         self.spans = waiting;
+    }
+
+    /// Whether the task ran then, with nobody at its ports. An exporter holds such spans until it can send.
+    fn was_unwatched(&self, at: Mono) -> bool {
+        self.watched_since.is_some_and(|watched| (self.started..watched - FIRST_TICK).contains(&at))
     }
 
     fn is_bad(&self, exchange: &Exchange) -> bool {

@@ -120,7 +120,7 @@ fn run(kinds: &[Kind]) -> Outcomes {
     }
     exchanges.sort_by_key(|exchange| exchange.answered);
     spans.sort_by_key(|&(comes, _)| comes);
-    let (mut join, mut found) = (Join::new(START, &[TARGET]), Outcomes::default());
+    let (mut join, mut found) = (Join::new(START, START, &[TARGET]), Outcomes::default());
     let (mut exchanges, mut spans) = (&exchanges[..], &spans[..]);
     for tick in 1..20 * SECONDS + 50 {
         let now: Mono = START + 100 * MS * tick;
@@ -239,4 +239,41 @@ fn errors_that_may_hide_in_encrypted_replies_are_doubted() {
     assert_eq!((healthy.doubt, &healthy.caveats[..]), (None, &[Caveat::Encrypted][..]));
     let error_pages = Kind { rate: 10, from_second: 10, ..untraced }.seen(|it| it.bytes = 180);
     assert_eq!(run(&[&varied[..], &[error_pages]].concat()).doubt, Some(Doubt::RepliesChanged));
+}
+
+#[test]
+fn spans_held_back_while_there_was_no_agent_count_once_and_so_do_those_after_them() {
+    // A request each 10 ms. The agent is back after 4 s, and the exporter after 7 s.
+    let (back, exporting) = (START + 4000 * MS, START + 7000 * MS);
+    let (mut join, mut spans, mut counted) = (Join::new(back, START, &[TARGET]), Vec::new(), 0);
+    for tick in 0..130 {
+        let now: Mono = START + 100 * MS * (tick + 1);
+        let ends =
+            Vec::from_iter((0..10).map(|n| now - 100 * MS + 10 * MS * n).filter(|_| tick < 100));
+        spans.extend(ends.iter().map(|end| Span {
+            end_unix_nanos: (EPOCH + end.since(START)).as_nanos() as u64,
+            duration: 2 * MS,
+            failed: false,
+            role: Role::Served,
+            path: 0,
+        }));
+        if now <= back {
+            continue;
+        }
+        let exchange = plain(1).exchange.unwrap();
+        let exchange =
+            |&at: &Mono| Exchange { opened: at - 2 * MS, answered: at, took: 2 * MS, ..exchange };
+        let traffic = Traffic {
+            exchanges: ends.iter().map(exchange).collect(),
+            settled: now,
+            ..Traffic::default()
+        };
+        let wall = EPOCH + now.since(START);
+        let came = if now >= exporting { std::mem::take(&mut spans) } else { Vec::new() };
+        let records = join.settle(Clocks { now, wall, fleet: wall }, Some(traffic), &came);
+        for piece in records.at_port.iter().chain(&records.by_span) {
+            counted += if piece.at >= back { piece.spans.count() } else { 0 };
+        }
+    }
+    assert_eq!(counted, 600);
 }

@@ -68,7 +68,7 @@ impl Guard {
         let template = &process.assignment.template;
         if let Some(promise) = &template.promise {
             let (targets, warmup) = (promise.targets.clone(), template.warmup);
-            self.joins.insert(id, (job, Join::new(now, &targets)));
+            self.joins.insert(id, (job, Join::new(now, now, &targets)));
             self.reporter.watch(id, started);
             self.controller.add_guaranteed(
                 id,
