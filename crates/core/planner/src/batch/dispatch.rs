@@ -28,7 +28,7 @@ const MAX_PLACEMENTS_AMONG_ADMISSIONS: usize = 200;
 /// In its place while reports wait. Their starts and ends take well under an entry's worth of reports.
 const MAX_PLACEMENTS_IN_CONGESTION: usize = 100;
 /// That applies once this many starts are unconfirmed: under a second of the log's work.
-const MAX_UNCONFIRMED: u64 = 5000;
+const MAX_UNCONFIRMED: u64 = 2000;
 /// More admissions are expected for this long after the last.
 const ADMISSIONS_EXPECTED: Duration = Duration::from_secs(1);
 /// The most hosts looked at in one call.
