@@ -76,8 +76,14 @@ out of turn, and dragged the clock past everyone, so each newcomer joined at the
 each of 4 to 32 waiting tasks.
 
 A job whose search fails rests, and resting jobs search again in turn within a fixed number of looks. Beside 500 jobs that fit nowhere, an array ran at
-0.97 and 1.13 times its rate without them, where it had been 0.003. While 300,000 replicas start, a one-task job took 0.3 to 0.4 s in place of 25: the log
+0.97 to 1.13 times its rate without them in four runs, where it had been 0.003. While 300,000 replicas start, a one-task job took 0.5 to 0.6 s in place of 25: the log
 had been full of their reports, and few tasks are now placed while it is. Those are functional checks on a busy machine.
+
+## Speed
+
+`lab scale burst --hosts 20000 --relays 8` on a quiet 32-core machine, three runs each in turn: 25,000 starts a second (24,600 to 25,600) before this work, and
+18,800 (17,300 to 20,000) with it, at e7de148 and with the other changes of that hour. A job then compared 32 hosts beyond one for each task. It now does so only
+while few tasks are being placed, which has not been timed.
 
 ## What real machines changed
 
