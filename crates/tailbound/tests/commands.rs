@@ -122,6 +122,27 @@ async fn exit_codes_tell_refused_bad_unknown_and_failed_apart() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_slip_is_named() {
+    let cluster = cluster(1).await;
+    let tailbound = |line: &str, input: &str| run(cluster.command(), line, input);
+    tailbound("join-token agent --label zone=a --label zone=b", "")
+        .exits(2)
+        .says("zone two values");
+    tailbound("join-token agent --label zone=a --label zone=a", "").exits(0);
+    tailbound("volume list nope", "").exits(0).says("a job named nope");
+    tailbound("apply - --wait", &format!("{WEB}depends_on = ['rediss']")).exits(0);
+    for line in ["status web", "why web"] {
+        tailbound(line, "").exits(0).says("names rediss, but no such service is running");
+    }
+    common::eventually("a period to report on", async || {
+        tailbound("report web", "").out.contains("web had no promise").then_some(())
+    })
+    .await;
+    tailbound("apply -", &WEB.replace("web", "rediss")).exits(0);
+    assert!(!tailbound("status web", "").says("Waits for").out.contains("no such service"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_new_service_is_not_averaged_over_the_time_before_it_started() {
     let cluster = common::start(Config { hollow: 1, ..common::small_config(0) }).await;
     let submitted = Instant::now();

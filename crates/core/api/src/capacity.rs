@@ -25,7 +25,7 @@ bodies! {
         pub rate: RateRange,
         /// The highest rate at which traffic or a load test has shown it to hold.
         pub proven_rate: Option<f64>,
-        /// What sets the high end, as a clause.
+        /// What sets the high end, as a clause. Null while the range is too wide to tell.
         pub limit: Option<String>,
         /// Its replicas.
         pub replicas: u32,

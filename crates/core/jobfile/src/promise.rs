@@ -90,7 +90,9 @@ pub fn parse_rate(text: &str) -> Result<u64, String> {
         let mut scanner = Scanner::new(text);
         rate(&mut scanner).and_then(|rate| scanner.end("the end").map(|()| rate))
     };
-    whole(&format!("{text} rps")).or_else(|_| whole(text))
+    // A rate that is out of range was read to its end, so its unit is not at fault.
+    whole(&format!("{text} rps"))
+        .or_else(|cause| if cause == out_of_range() { Err(cause) } else { whole(text) })
 }
 
 fn rate(scanner: &mut Scanner) -> Result<u64, String> {
@@ -120,6 +122,10 @@ fn rate(scanner: &mut Scanner) -> Result<u64, String> {
     // Rounding up promises a little more than was asked for, never less.
     match amount.times(factor).div_ceil(period_seconds) {
         rate @ 1..=MAX_RATE => Ok(rate),
-        _ => Err(format!("the rate lies between 1 and {MAX_RATE} requests per second")),
+        _ => Err(out_of_range()),
     }
+}
+
+fn out_of_range() -> String {
+    format!("the rate lies between 1 and {MAX_RATE} requests per second")
 }

@@ -36,7 +36,9 @@ pub(crate) fn job(root: &Node, name_in_url: Option<&JobName>) -> Result<JobSpec,
     };
     Ok(JobSpec {
         replace: job.read("replace", |node| replace(node, &template))?.flatten(),
-        depends_on: job.read("depends_on", |node| depends_on(node, &name))?.unwrap_or_default(),
+        depends_on: job
+            .read("depends_on", |node| depends_on(node, &name, &template))?
+            .unwrap_or_default(),
         load_test: job.read("load_test", load_test)?,
         priority: job.read("priority", |node| node.parse(priority))?.unwrap_or(0),
         timeout: job.read("timeout", |node| node.parse(timeout))?,
@@ -115,10 +117,16 @@ fn replace(node: &Node, template: &Template) -> Result<Option<Replace>, Error> {
     Ok((order != template.default_replace()).then_some(order))
 }
 
-fn depends_on(node: &Node, own: &JobName) -> Result<Vec<JobName>, Error> {
+fn depends_on(node: &Node, own: &JobName, template: &Template) -> Result<Vec<JobName>, Error> {
     let jobs = set(node, |text| text.parse::<JobName>().map_err(|cause| cause.to_string()))?;
     if jobs.contains(own) {
         return Err(node.error(format!("names this job itself; remove \"{own}\"")));
+    }
+    if !jobs.is_empty() && !template.class.is_committed() {
+        return Err(node.error(
+            "does not order starts: it extends a promise to the services that requests wait for, \
+             so it is for guaranteed and reserved services; remove it",
+        ));
     }
     Ok(jobs)
 }

@@ -94,11 +94,22 @@ fn fields_that_cannot_work_say_why() {
         ("tasks = 1\npriority = 'high'", "a whole number"),
         ("tasks = 1\ntimeout = 0", "leave it out"),
         ("depends_on = ['job']", "this job itself"),
+        ("depends_on = ['db']", "does not order starts"),
+        ("tasks = 1\ndepends_on = ['db']", "does not order starts"),
         ("load_test = '/item/1'", "{ http = "),
         ("max_processes = 0", "from 1 to"),
     ] {
         let error = with(lines).unwrap_err().to_string();
         assert!(error.contains(cause), "{lines}: {error}");
+    }
+}
+
+#[test]
+fn a_rate_is_refused_for_its_real_fault() {
+    assert_eq!(["12k", "12k rps"].map(tailbound_jobfile::parse_rate), [Ok(12_000), Ok(12_000)]);
+    for (text, cause) in [("0", "between 1"), ("0 rps", "between 1"), ("5 apples", "\"rps\"")] {
+        let error = tailbound_jobfile::parse_rate(text).unwrap_err();
+        assert!(error.contains(cause), "{text}: {error}");
     }
 }
 

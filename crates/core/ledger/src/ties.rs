@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::JobId;
+use tailbound_model::{JobId, JobName};
 use tailbound_wire::Reliance;
 
 use crate::{Job, Ledger, Steady};
@@ -26,6 +26,10 @@ impl Job {
     pub fn reliance(&self) -> Option<Reliance> {
         self.ties.as_ref()?.reliance
     }
+
+    fn serves(&self) -> bool {
+        !self.stopped && !self.spec().shape.is_batch()
+    }
 }
 
 impl Ledger {
@@ -38,14 +42,19 @@ impl Ledger {
             let seen = from.ties.iter().flat_map(|ties| ties.calls.keys()).map(|id| self.job(*id));
             for to in declared.chain(seen).flatten() {
                 let is_new = to.id != job.id && found.iter().all(|(known, _)| known.id != to.id);
-                let serves = !to.stopped && !to.spec().shape.is_batch();
-                if is_new && serves && found.len() < MAX_DEPENDENCIES {
+                if is_new && to.serves() && found.len() < MAX_DEPENDENCIES {
                     found.push((to, depth + 1));
                 }
             }
             (caller, visited) = (found.get(visited).copied(), visited + 1);
         }
         found.into_iter().map(|(job, _)| job).collect()
+    }
+
+    /// The names in the `depends_on` of `job` that are no running service.
+    pub fn absent_dependencies<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a JobName> {
+        let declared = job.spec().depends_on.iter();
+        declared.filter(|name| !self.job_named(name.as_str()).is_some_and(Job::serves))
     }
 
     pub(crate) fn tie(&mut self, id: JobId, ties: &Ties) {

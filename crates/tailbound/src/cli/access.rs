@@ -6,10 +6,11 @@ use clap::ValueEnum;
 use tailbound_client::api::{IssuedToken, NewJoinToken, NewRevocation, NewToken, NodeRole, Role};
 use tailbound_jobfile::parse_duration;
 use tailbound_model::JobName;
+use tailbound_transport::Labels;
 
 use super::{Reading, Session, Writing};
 use crate::{
-    failure::Outcome,
+    failure::{Failure, Outcome},
     row,
     terminal::{BOLD, Table, Text, note, say, words},
 };
@@ -122,10 +123,9 @@ pub struct JoinToken {
 
 impl JoinToken {
     pub async fn run(self) -> Outcome {
-        let role = self.role.into();
+        let (role, labels) = (self.role.into(), distinct(self.labels)?);
         let session = self.writing.connect()?;
         let holder = self.name.clone().unwrap_or_else(|| format!("new {}s", words::name(role)));
-        let labels = self.labels.into_iter().collect();
         let token = NewJoinToken { role, name: self.name, labels, ttl_seconds: seconds(self.ttl) };
         let issued = session.client.create_join_token(&token).await?;
         hand_over(&session, issued, &format!("a join token for {holder}"));
@@ -152,6 +152,19 @@ impl Revoke {
         session.confirm(&committed, Text::styled(BOLD, done));
         Ok(())
     }
+}
+
+fn distinct(pairs: Vec<(String, String)>) -> Result<Labels, Failure> {
+    let mut labels = Labels::new();
+    for (key, value) in pairs {
+        if let Some(first) = labels.get(&key).filter(|first| **first != value) {
+            return Err(Failure::bad_input(format!(
+                "--label gives {key} two values, {first:?} and {value:?}; keep one"
+            )));
+        }
+        labels.insert(key, value);
+    }
+    Ok(labels)
 }
 
 fn seconds(ttl: Option<Duration>) -> Option<u64> {

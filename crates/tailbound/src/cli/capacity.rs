@@ -63,9 +63,8 @@ fn print(capacity: Capacity) {
         "Proven",
         proven_rate.map_or("no rate yet".into(), |rate| format!("up to {}", whole(rate))),
     );
-    if let Some(limit) = &capacity.limit {
-        fact("Limit", limit.clone());
-    }
+    let unknown = "not known yet; more traffic, or a `load_test`, narrows the range";
+    fact("Limit", capacity.limit.as_deref().unwrap_or(unknown).into());
     if let Some(ReplicasNeeded { rate, least, enough: Some(enough) }) = capacity.needed {
         let fewer = least.filter(|least| *least < enough).map(|it| format!(", and {it} may do"));
         let count = counted(enough, "replica");

@@ -41,7 +41,7 @@ impl Report {
         }
         let session = self.reading.connect()?;
         let shown = if self.job.is_some() { usize::MAX } else { INCIDENTS_SHOWN };
-        let query = ReportQuery { from: Some(self.since), to: self.until, job: self.job };
+        let query = ReportQuery { from: Some(self.since), to: self.until, job: self.job.clone() };
         session.show(session.client.report(query).await?, |report| {
             if report.from == report.to {
                 return say("Nothing was measured in that period, or it is no longer kept.");
@@ -50,7 +50,7 @@ impl Report {
             let late = report.from as f64 > self.since + 60.0;
             let kept = if late { "  (nothing earlier is on record)" } else { "" };
             say(Text::styled(BOLD, period.join(" to ")).then(Text::styled(DIM, kept)));
-            print_promises(&report.promises);
+            print_promises(&report.promises, self.job.as_ref());
             print_incidents(&report.promises, shown);
             print_batch(report.batch);
         });
@@ -64,7 +64,7 @@ fn percent(share: f64, decimals: i32) -> String {
     format!("{}%", (share * 100.0 * scale + 1e-6).floor() / scale)
 }
 
-fn print_promises(promises: &[PromiseReport]) {
+fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
     const HEADINGS: &[&str] = &[
         "JOB",
         "VERDICT",
@@ -103,7 +103,9 @@ fn print_promises(promises: &[PromiseReport]) {
     };
     say("");
     if promises.is_empty() {
-        return say("No promise ran.");
+        return say(only.map_or("No promise ran.".into(), |job| {
+            format!("{job} had no promise in that period.")
+        }));
     }
     Table::new(HEADINGS, promises.iter().map(row)).print();
 }

@@ -73,7 +73,8 @@ impl Command {
         match self {
             Self::List { job, reading } => {
                 let session = reading.connect()?;
-                session.show(session.client.volumes(job).await?, print);
+                let list = session.client.volumes(job.clone()).await?;
+                session.show(list, |list| print(list, job));
             }
             Self::Remove { job, replica, unused, writing } => {
                 let session = writing.connect()?;
@@ -104,9 +105,12 @@ impl Command {
     }
 }
 
-fn print(VolumeList { volumes, .. }: VolumeList) {
+fn print(VolumeList { volumes, .. }: VolumeList, only: Option<JobName>) {
     if volumes.is_empty() {
-        return say("No volumes. A job file asks for one with volumes = [\"data\"].");
+        let whose = words::or_blank(only.map(|job| format!(" belong to a job named {job}")));
+        return say(format!(
+            "No volumes{whose}. A job file asks for one with volumes = [\"data\"]."
+        ));
     }
     let rows = volumes.iter().map(|volume: &Volume| {
         let silent = Text::styled(BAD, if volume.reachable { "" } else { " (silent)" });

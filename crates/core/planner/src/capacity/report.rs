@@ -10,6 +10,8 @@ use crate::Survey;
 
 /// The points at which a curve is given.
 const CURVE_POINTS: u32 = 48;
+/// With a high end of over this many times the low end, something unseen may well give out first.
+const TOO_WIDE: f32 = 10.0;
 
 /// The rate that a service can be promised at its targets.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,7 +22,7 @@ pub struct Capacity {
     pub proven: Option<f32>,
     /// The replicas that serve at the worst: all, or with three or more, those left by a lost host.
     pub serving: u32,
-    /// What sets the high end.
+    /// What sets the high end, once a miss has shown it or the range is narrow.
     pub limit: Option<Limit>,
     /// What was measured of one replica.
     pub points: Vec<Point>,
@@ -74,11 +76,13 @@ impl<'a> Survey<'a> {
         let top = model.points().last()?.rate.max(each.low * 1.5);
         let top = if each.high.is_finite() { (each.high * 1.05).min(2.0 * top) } else { top };
         let rates = (1..=CURVE_POINTS).map(|at| top * at as f32 / CURVE_POINTS as f32);
+        let is_known =
+            |limit: &Limit| matches!(limit, Limit::Missed(_)) || each.high <= TOO_WIDE * each.low;
         Some(Capacity {
             each,
             proven: model.proof(room.low).map(|point| point.rate),
             serving: Losses::of(job).survivors(job.current.replicas),
-            limit: model.ceiling(room.high).map(|(_, limit)| limit),
+            limit: model.ceiling(room.high).map(|(_, limit)| limit).filter(is_known),
             points: model.points().to_vec(),
             curve: rates.filter_map(|rate| Some((rate, model.tail(rate, room.low)?))).collect(),
         })

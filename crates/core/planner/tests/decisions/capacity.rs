@@ -115,16 +115,27 @@ fn an_accepted_rate_that_turns_out_to_be_beyond_it_is_broken_and_can_still_be_de
 #[test]
 fn a_pool_that_broke_at_a_new_height_limits_the_rate_and_a_slow_spell_does_not() {
     let pool = Program { cores: 0.1, requests: 280, in_spans: 20.0, ..HEALTHY };
-    for (requests, limit) in [(500, Limit::Missed(500.0)), (280, Limit::Cpu)] {
+    for (requests, limit) in [(500, Some(Limit::Missed(500.0))), (280, None)] {
         let mut world = measured(1, 8.0, pool);
         world.programs.insert("web", Program { requests, tail: 4.0, ..pool });
         world.run(15);
         world.programs.insert("web", Program { requests: 150, cores: 0.06, ..pool });
         world.run(15);
-        assert_eq!(world.survey().capacity(world.job("web")).unwrap().limit, Some(limit));
+        assert_eq!(world.survey().capacity(world.job("web")).unwrap().limit, limit);
         assert_eq!(state(&world), PromiseState::Holding);
         let outcome = world.request(submit(&promising(600, "")));
-        assert_eq!(matches!(outcome, Outcome::Accepted(_)), limit == Limit::Cpu);
+        assert_eq!(matches!(outcome, Outcome::Accepted(_)), limit.is_none());
+    }
+}
+
+#[test]
+fn a_limit_is_named_only_once_the_range_is_narrow() {
+    let light = Program { cores: 0.01, requests: 100, in_spans: 0.01, workers: None, ..NODE };
+    for (program, limit) in [(light, None), (NODE, Some(Limit::Workers(1)))] {
+        let world = measured(1, 32.0, program);
+        let capacity = world.survey().capacity(world.job("web")).unwrap();
+        assert!(capacity.each.high.is_finite(), "{capacity:?}");
+        assert_eq!(capacity.limit, limit, "{:?}", capacity.each);
     }
 }
 

@@ -60,7 +60,8 @@ pub async fn read(
         let etag = [(header::ETAG, format!("\"{}\"", job.current.version))];
         let (summary, promise_reason, notes) = replica.measurements.survey(&ledger, |survey| {
             let assessment = survey.assess(job);
-            let notes = Hearsay::about(&survey, job).notes(job);
+            let mut notes = Hearsay::about(&survey, job).notes(job);
+            notes.extend(super::why::dependencies::absent(&ledger, job));
             let summary = views::assessed_summary(&survey, job, &assessment);
             (summary, assessment.state.map(|_| assessment.reason), notes)
         });

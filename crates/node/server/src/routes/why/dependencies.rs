@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tailbound_api::Finding;
+use tailbound_api::{Finding, Note};
 use tailbound_hierarchy::Excerpt;
-use tailbound_ledger::{Host, Job};
+use tailbound_ledger::{Host, Job, Ledger};
 use tailbound_model::Class;
 use tailbound_planner::Survey;
 use tailbound_wire::Ground;
@@ -15,7 +15,10 @@ use crate::{figures, views};
 const MAX_TOLD: usize = 8;
 
 pub fn findings(survey: &Survey, recent: &Excerpt, job: &Job) -> Vec<Finding> {
-    let mut findings = Vec::new();
+    let mut findings = Vec::from_iter(
+        absent(survey.ledger, job)
+            .map(|note| Finding { host: None, message: format!("{}: {}", note.cause, note.cure) }),
+    );
     if let Some(reliance) = job.reliance()
         && let Some(dependent) = survey.ledger.job(reliance.dependent)
     {
@@ -39,6 +42,19 @@ pub fn findings(survey: &Survey, recent: &Excerpt, job: &Job) -> Vec<Finding> {
         findings.extend(cuts.take(MAX_TOLD));
     }
     findings
+}
+
+/// Tells of the names in `depends_on` that have no effect.
+pub fn absent(ledger: &Ledger, job: &Job) -> Option<Note> {
+    let names: Vec<_> = ledger.absent_dependencies(job).map(|name| name.as_str()).collect();
+    (!names.is_empty() && !job.stopped).then(|| Note {
+        doubt: false,
+        cause: format!(
+            "`depends_on` names {}, but no such service is running",
+            names.join(" and ")
+        ),
+        cure: "check the spelling, or start it".into(),
+    })
 }
 
 /// The best-effort jobs that `host` holds back for the sake of `victim`.

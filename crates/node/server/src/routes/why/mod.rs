@@ -1,6 +1,6 @@
 //! `GET /v1/jobs/NAME/why`: a job's standing, with the measurements and decisions behind it.
 
-mod dependencies;
+pub(super) mod dependencies;
 mod findings;
 mod history;
 mod restraints;
