@@ -82,7 +82,7 @@ had been full of their reports, and few tasks are now placed while it is. Those 
 ## Speed
 
 `lab scale burst --hosts 20000 --relays 8` on a quiet 32-core machine, three runs each in turn: 25,000 starts a second (24,600 to 25,600) before this work, and
-18,800 (17,300 to 20,000) with it, at e7de148 and with the other changes of that hour. A job then compared 32 hosts beyond one for each task. It now does so only
+18,800 (17,300 to 20,000) with it, with the batch planner of e7de148 and other changes made meanwhile. A job then compared 32 hosts beyond one for each task. It now does so only
 while few tasks are being placed, which has not been timed.
 
 ## What real machines changed
@@ -93,6 +93,10 @@ while few tasks are being placed, which has not been timed.
 - **A reserved database showed no sign of its disk.** A backup ran beside it for 230 of 300 s. Digests now carry reserved tasks' disk use.
 - **A cap on all batch work shows only while it binds.** An emptied host looked idle, and drew tasks that then ran 4 to 12 times slower. The cap is now
   remembered, and a task that crawls under any cap may move.
+
+On 12 VMs at two thirds load, in single runs of 240 s, kills now take 0 to 1.8% of batch CPU time. **Harmless tasks are still too slow:** 2.23 times their time alone before
+that last change and 2.05 after it, against 1.48 to 1.62 under static priority. Hosts capped all their batch work 69 times in that run, and tasks ran 1.9 to 2.8
+times slower than alone on seven of the nine hosts with promises. Placement cannot avoid that many hosts. The model's controller has no such caps, and so missed this.
 
 ## What gained nothing
 
