@@ -45,6 +45,8 @@ nginx was tested without its port being timed, which real requests pay for. No o
 
 On a machine that was busy with builds, as a check of function only, the new rule's offers held in 6 runs of 6, and were 1.0, 1.0, 0.89, 0.79, 0.75 and 0.44 of the sweep's best. In the
 last, one bad moment cut four confirmations short within seconds. A miss is now followed by half a second's rest, and the first is tried again at the same rate.
+After that Go was offered 1.0 and Node.js 0.94, and both held. nginx was offered 1.12 and did not, where the run before had given 0.75: its best rate was 31,000 both times, and its
+test's highest step 27,000 and 47,000. We could not tell the rule from the machine there. **The new rule has not been run on a quiet machine.**
 
 Beside a service that reserved 0.9 of two cores, a test ended at 0.54 cores, and the neighbour's client saw a p99 of 2 to 10 ms in each second of it, against 2 to 14 before
 (one run, on the busy machine).
