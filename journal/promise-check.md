@@ -171,7 +171,7 @@ Hosts had begun to vouch for late seconds, the feed had new rules for an overloa
 
 Only 9 to 19 breaches in a run used to meet a hog at full speed. With the servers, relays and clients kept off the hogs' CPUs, 75 and 98 did.
 
-[The results](../docs/fault-runs.md#results) have the four runs of 5870183. Of four trials before them, two passed and two stopped on our own mistakes:
+[The results](measurements-of-0.1.0.md#fault-runs) have the four runs of 5870183. Of four trials before them, two passed and two stopped on our own mistakes:
 a clash of flags, and bulky writes sent one at a time. The report's count of short lossy windows includes those that a split hid until
 the reader had moved on. In the two full runs, 35 and 42 were short by dropped spans.
 
@@ -268,9 +268,25 @@ store's command, three power losses of three lost 3 to 63 acknowledged writes. S
 
 | Finding | Cause |
 |---|---|
-| A job that kept exiting was called rolled out. It had been seen once, unexplained | A fresh digest with no exit in it counted as proof. But the guard makes digests, exits come through the keeper, and a host was `blocked` only after 4 s. The new `keeper-stutter` gave 11 in 36 s, and a load of 90 gave them with no such fault |
-| An agent that restarted on a full disk was shown as not `blocked` for 4 s | It declared itself at work as it started |
-| After an outage of all servers and a power loss, one gave 24 half windows at a coverage of 1 | By our reading, a task's start was dated by a clock that stands still while no server runs. Only a job that began just before the outage had nothing else to speak for it |
+| A job that kept exiting was called rolled out. It had been seen once, unexplained | A fresh digest with no exit in it counted as proof. But the guard makes digests, exits come through the keeper, and a host was `blocked` only after 4 s. The new `keeper-stutter` gave 11 in 36 s, and a load of 90 gave them with no such fault. Fixed in b64f502 |
+| An agent that restarted on a full disk was shown as not `blocked` for 4 s | It declared itself at work as it started. Fixed in b64f502 |
+| After an outage of all servers and a power loss, one gave 24 half windows at a coverage of 1 | By our reading, a task's start was dated by a clock that stands still while no server runs. Only a job that began just before the outage had nothing else to speak for it. Fixed in b64f502; the one failure needed a timing that a seed does not repeat |
+| After an agent's restart, a window had 374 requests where the client sent 187 | Spans that the exporter had held back were counted beside the port's count. Eased in dc9cb4a: the worst since was 252 for 211, which is within the check's slack |
+| After an agent's pause of 2.8 s, a window had 323 for 185 | The same, by our reading, with requests that the port had already counted |
+| A batch task that failed on a full disk while its agent was down used up its attempt | By our reading, the keeper told what it had written only once, to the dead agent |
+
+### The runs of the fifth pass
+
+Development builds, several at once, at a load of 15 to 100. Trials that stopped on our own mistakes are left out.
+
+| Program | Runs, by seed | Result |
+|---|---|---|
+| 9d4f92a | 21, 31, the suite's short run, and 22 with the lasting faults | **All failed**: false rollouts in three, overstated coverage in 22, and the machine's stall in 22 and 31 |
+| 2deb6ce | 41, 42, 43 | **All failed**: false rollouts, the double count in 43, and one failed request of 232,093 in 41, which we did not trace |
+| b64f502 | The short run, and `outage,cold-start` | Passed |
+| f86fe18 | 22, 51, 52, with 32 kinds of fault | Passed |
+| | 11: `keeper-stutter,full-disk-pile-up`, twice | No false rollout. **Failed**: two attempts used up |
+| 6be118b | 43, 61: agents' faults | **Both failed**: the double count after a pause |
 
 ### Our own mistakes
 
