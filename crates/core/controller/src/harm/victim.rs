@@ -168,7 +168,7 @@ impl Victim {
             (self.level, self.noise) = ((tail.min(1.0), loads.clone()), policy.gain as f32);
         }
         self.observed = (now, self.observed.1 + 1);
-        let is_old = now.since(self.alarmed).as_secs_f64() > policy.change;
+        let is_old = self.is_long_calm(policy);
         let untried =
             |cause| is_old && of(&loads, cause) < model::load(model::harmless_steps(cause) + 8);
         self.belief.age(policy, seconds, self.counts[0][0], untried);
@@ -216,6 +216,10 @@ impl Victim {
         }
     }
 
+    fn is_long_calm(&self, policy: &Policy) -> bool {
+        self.observed.0.since(self.alarmed).as_secs_f64() > policy.change
+    }
+
     fn update(&mut self, policy: &Policy, (tail, rate): (f32, f32), loads: &Loads) -> f32 {
         // Its own alarms would fit any evidence, so only those that it has alone can raise their limit.
         let guess = policy.own_weight as f32;
@@ -224,6 +228,7 @@ impl Victim {
         let [[_, samples], alone] = self.counts;
         let most = (policy.own_most as f32 * (guess + alone[0]) / (trials + alone[1])).min(0.9);
         let ((level, before), noise) = (&self.level, self.noise);
+        let is_old = self.is_long_calm(policy);
         // A change of traffic moves the tail too.
         let noise = noise.max(2.0 * gap(rate, self.rate).abs() - 0.3);
         let effect = |cause: Cause, it: usize| {
@@ -231,7 +236,8 @@ impl Victim {
             [model::ratio(it, of(before, cause), used), model::hazard(cause, it, used)]
         };
         self.belief.learn(effect, |[factor, hazard], alarms| {
-            let own = ((guess + alarms) / (trials + samples)).min(most);
+            // A long calm may as well mean that its own trouble has ended.
+            let own = ((guess + if is_old { 0.0 } else { alarms }) / (trials + samples)).min(most);
             // Student's t. An alarm is raised before the tail has reached its full height.
             let scale = if tail > 1.0 && level * factor > 1.0 { 0.5 } else { noise };
             let spread = 1.0 + (gap(tail, level * factor) / scale).powi(2) / 2.0;
