@@ -1,0 +1,46 @@
+# One estimator in place of the search's rules
+
+**Decision.** A Bayesian filter holds what may harm each service, and one function turns that into caps (`controller/src/harm`).
+
+## Two designs
+
+- **A** (3543e4a) explained the level of the tail, with a histogram of the service's own tail for each hypothesis. That histogram and
+  a moving baseline absorbed real harm or invented it: with two culprits it finished 0.03 of the work.
+- **B** (efe197c, kept) takes as evidence only how the tail changes when use changes, and alarms out of the blue.
+
+Each step, on about 100 of [the judge's](judge.md) tuning cases:
+
+| | Held | Extra bad windows | Harvest where 0.1.0 holds too |
+|---|--:|--:|--:|
+| 0.1.0 | 65 of 104 | 3.86% | about 0.73 |
+| A | 71 of 100 | 1.06% | 0.718 |
+| B | 83 of 104 | 1.01% | 0.717 |
+| A cap that rises slowly after harm | 83 | 0.89% | 0.736 |
+| Less risk taken on graded harm | 84 | 0.67% | 0.733 |
+| One count of own alarms, and a prior against harm from a trickle | 86 | 0.69% | 0.731 |
+| Weak suspicions fade fast, which the simulator needed | 82 | 0.84% | |
+
+On the 76 cases that were kept back, B held 60 and 0.1.0 held 52, with 1.16% and 3.80% extra bad windows, and harvests of 0.802
+and 0.780. Where static priority holds, B finished 0.992 of its work (least 0.924). It finished 0.966 of the best fixed caps' work.
+Its worst case, a quiet service, broke 31% of windows. The aim was nine in ten held, and that is missed.
+
+Doubling each of the 29 tunables in turn, on half of the tuning cases, gave 53 to 62 held of 76 (default 59), and harvests of 0.81 to 0.84.
+`sample_requests`, `own_alarms` and `steepness` matter most. Five changed nothing there.
+
+## Real programs
+
+Python and Node services on four cores of a quiet EPYC VM, under an open-loop client: three alternating runs of 45 s, of a6806c9 and 4879963.
+A window here pools 1,000 requests. Work is the sum over the jobs, in each run. `mixed` and `lookups` had not been tuned to.
+
+| Scenario | Bad windows: 0.1.0 | Estimator | Work: 0.1.0 | Estimator |
+|---|--:|--:|---|---|
+| `real-tight` | 8 of 45 | 3 of 45 | 329, 268, 244 | 312, 11, 368 |
+| `real-bursts` | 73 of 81 | 56 of 81 | 239, 112, 104 | 244, 16, 6 |
+| `real-commits` | 12 of 52 | 26 of 52 | 244, 298, 272 | 93, 86, 294 |
+| `real-mixed` | 5 of 140 | 1 of 140 | 315, 297, 289 | 312, 318, 356 |
+| `real-lookups` | 44 of 48 | 44 of 48 | 105, 223, 58 | 11, 11, 72 |
+| `real-roomy`, work as a share of static priority's | 0 | 0 | 0.99, 1.00, 0.92 | 0.94, 0.94, 0.97 |
+
+So it is **not better on real programs as a whole**: better on `mixed`, worse on `commits`, and neither holds `bursts` or `lookups`, whose services
+also missed their targets in some runs alone. There the estimator held jobs to 0.01 cores on suspicions of 4 to 24%.
+Letting no weak suspicion take a job below a quarter of its speed was tried, and dropped: the judge then held 104 cases of 152, and not 122.
