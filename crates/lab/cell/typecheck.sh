@@ -5,6 +5,7 @@ programs=$(dirname "$(realpath "$0")")/programs
 mkdir -p "$1" && cd "$1"
 python3 -m pip install --quiet --upgrade --root-user-action ignore --target python 'mypy==1.18.*' flask 'numpy<2.4'
 PYTHONPATH=python python3 -m mypy --strict "$programs"/*.py
+PYTHONPATH=python python3 -m mypy --strict "$programs"/../../bench/programs/*.py
 npm install --silent --prefix . typescript@5.9 @types/node@20 @types/express@4 @types/pg ioredis@5
-cp "$programs"/*.js .
+cp "$programs"/*.js "$programs"/../../bench/programs/*.js .
 npx tsc --allowJs --checkJs --noEmit --strict --skipLibCheck --module node16 --target es2022 ./*.js

@@ -236,8 +236,6 @@ impl Service {
             requests: self.windows.get(0).map_or(0, |window| window.spans.count() as u32),
             work: self.work,
 
-            bad_windows: 0,
-            recurring: None,
             budget: budget::judge(&self.windows, self.warm(now), self.recurring),
             tail,
             doubt: None,

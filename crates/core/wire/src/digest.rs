@@ -99,14 +99,10 @@ pub struct Resident {
     pub requests: u32,
     /// The latest window whose spans have all come, unless it is old or was sent before.
     pub work: Option<Work>,
-    /// Bit `n` is set if the window `n` seconds before the latest was over a target.
-    pub bad_windows: u64,
     /// How it is doing against its promise.
     pub budget: ErrorBudget,
     /// Its recent tail.
     pub tail: Tail,
-    /// Present while its misses keep coming, and are near or past what its promise allows.
-    pub recurring: Option<Recurring>,
     /// Present while its host cannot tell whether more requests are late or failed.
     pub doubt: Option<Doubt>,
     /// Whether most of its requests go to the disk.
@@ -130,19 +126,6 @@ pub struct Work {
     pub mean_span_us: u32,
     /// Bytes sent from its port.
     pub sent_bytes: u64,
-}
-
-/// A task's misses, pooled over enough windows to judge even a quiet service by.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Recurring {
-    /// The share of its requests that missed a target, or of the time that they queued too long.
-    pub late_share: f32,
-    /// Over how long.
-    pub seconds: u8,
-    /// Whether that is over the target beyond chance.
-    pub sure: bool,
-    /// Whether most of them began on time, and then waited for the client's acknowledgement.
-    pub stalled: bool,
 }
 
 /// A task's tail as a share of its tightest target: above 1 is a breach.

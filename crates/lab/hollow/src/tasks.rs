@@ -221,10 +221,8 @@ impl Tasks {
                     // Its CPU follows its reservation and not its requests, so it must not size it.
                     ..Work::default()
                 }),
-                bad_windows: 0,
                 budget: tailbound_wire::ErrorBudget::UNSPENT,
                 tail: Tail::Measured { recent: TAIL, worst: TAIL },
-                recurring: None,
                 doubt: None,
                 waits_for_disk: false,
             });

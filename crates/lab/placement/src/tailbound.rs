@@ -190,10 +190,8 @@ impl Tailbound {
                 cpu,
                 requests: 1000,
                 work: None,
-                bad_windows: 0,
                 budget: ErrorBudget::UNSPENT,
                 tail: Tail::Measured { recent: service.tail, worst: service.tail },
-                recurring: None,
                 doubt: None,
                 waits_for_disk: service.syncs,
             });

@@ -395,10 +395,8 @@ impl World {
                     mean_span_us,
                     sent_bytes: reply_bytes * u64::from(requests),
                 }),
-                bad_windows: 0,
                 budget,
                 tail,
-                recurring: None,
                 doubt: self.program(&task).doubt,
                 waits_for_disk: syncs,
             };
