@@ -15,7 +15,7 @@ use crate::tree;
 const SHARE: u64 = 20;
 
 /// What a disk can run out of.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 enum Unit {
     Bytes,
     Files,
@@ -56,7 +56,7 @@ impl Unit {
 }
 
 /// A disk that is nearly full.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Shortage {
     device: u64,
     unit: Unit,

@@ -66,10 +66,11 @@ impl DiskWatch {
         }
         self.look(now);
         let full = self.last_full.filter(|(seen, _)| now.since(*seen) <= AFTERMATH);
-        let is_spared = |(_, shortage): (_, Shortage)| {
-            residents.footprint(task).is_some_and(|(held, written)| shortage.spares(&held, written))
-        };
-        match full.is_some_and(is_spared) {
+        let is_spared = residents.footprint(task).is_some_and(|(held, seen)| {
+            let shortage = seen.full.or(full.map(|(_, shortage)| shortage));
+            shortage.is_some_and(|shortage| shortage.spares(&held, seen.written))
+        });
+        match is_spared {
             true => Exit::Hindered(format!("{exit} while the host's disk was full")),
             false => exit,
         }

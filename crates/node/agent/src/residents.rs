@@ -20,6 +20,7 @@ use crate::{
     container,
     disk::{Holder, Shortage},
     folder::{self, Folder},
+    keeper::Aftermath,
     keeper::Launch,
     launch::{self, Launcher},
     logs::Retention,
@@ -41,8 +42,8 @@ struct Resident {
     /// The CPU weight that its group is known to have.
     weight: Option<Millicores>,
     weight_failing: bool,
-    /// The bytes that its latest launch wrote, if its keeper could tell at its exit.
-    written: Option<u64>,
+    /// Of its latest launch, if its keeper saw that end.
+    aftermath: Option<Aftermath>,
     /// Whether it is being ended for what it holds on the disk.
     overflowing: bool,
     /// The most CPU time that was seen of it, where that goes with its processes.
@@ -125,10 +126,10 @@ impl Residents {
         (holders, leaving)
     }
 
-    /// What a best-effort task that has exited holds, and the bytes that it wrote, if they are known.
-    pub fn footprint(&self, task: TaskId) -> Option<(Holder, u64)> {
+    /// What a best-effort task that has exited holds, and what its keeper saw then.
+    pub fn footprint(&self, task: TaskId) -> Option<(Holder, Aftermath)> {
         let resident = self.residents.get(&task).filter(|it| !it.group.key().committed)?;
-        Some((self.holder(resident), resident.written?))
+        Some((self.holder(resident), resident.aftermath?))
     }
 
     fn holder(&self, resident: &Resident) -> Holder {
@@ -138,8 +139,8 @@ impl Residents {
         Holder { task, job, folders: folders.collect(), processes: resident.group.recent_pids() }
     }
 
-    pub fn note_written(&mut self, task: TaskId, bytes: u64) {
-        self.residents.entry(task).and_modify(|resident| resident.written = Some(bytes));
+    pub fn note_end(&mut self, task: TaskId, seen: Aftermath) {
+        self.residents.entry(task).and_modify(|resident| resident.aftermath = Some(seen));
     }
 
     pub fn note_overflow(&mut self, task: TaskId) {
@@ -239,7 +240,7 @@ impl Residents {
         let job_is_new = !resident.group.job_exists();
         resident.group.create(Resources { cpu: assignment.cpu, memory: template.memory })?;
         resident.group.limit_processes(template.max_processes)?;
-        (resident.weight, resident.written) = (None, None);
+        (resident.weight, resident.aftermath) = (None, None);
         let tracing = resident.watch(&self.guard, clock::now(), job_is_new);
         let launch =
             self.launcher.launch((task, attempt), &assignment, &ports, (&work, &volumes), tracing);
@@ -343,7 +344,7 @@ impl Residents {
 
 impl Resident {
     fn new(record: Record, group: TaskGroup, claims: Vec<Claim>) -> Self {
-        let (watched, overrun, weight, weight_failing, written, overflowing) = Default::default();
+        let (watched, overrun, weight, weight_failing, aftermath, overflowing) = Default::default();
         Self {
             record,
             group,
@@ -352,7 +353,7 @@ impl Resident {
             overrun,
             weight,
             weight_failing,
-            written,
+            aftermath,
             overflowing,
             cpu_seen: Duration::ZERO,
         }

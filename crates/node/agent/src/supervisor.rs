@@ -179,7 +179,10 @@ impl Supervisor {
 
     fn handle_update(&mut self, update: Update) {
         match update {
-            Update::Runs(runs) => {
+            Update::Runs(runs, aftermaths) => {
+                aftermaths
+                    .into_iter()
+                    .for_each(|(task, seen)| self.parts.residents.note_end(task, seen));
                 let mut launched: Vec<_> = self.parts.lifecycle.launched().collect();
                 launched.retain(|(task, _)| !self.pulling.contains_key(task));
                 for (task, attempt) in launched {
@@ -203,7 +206,7 @@ impl Supervisor {
                     "the keeper held best-effort work to the floor while we were silent"
                 );
             }
-            Update::Wrote(task, bytes) => self.parts.residents.note_written(task, bytes),
+            Update::Ended(task, seen) => self.parts.residents.note_end(task, seen),
             Update::Alive => {}
         }
     }

@@ -6,6 +6,7 @@
 //! however late the spans come, whatever their clock says, and whether or not they are sampled.
 
 mod credit;
+mod gaps;
 mod pairing;
 mod polls;
 mod regulars;
@@ -15,6 +16,7 @@ mod sizes;
 use std::{collections::VecDeque, time::Duration};
 
 use credit::Credit;
+use gaps::Gaps;
 use pairing::{Held, Pairing, Timed};
 use polls::Polls;
 use regulars::Regulars;
@@ -28,8 +30,6 @@ use crate::{Clocks, Exchange, Intake, Outcome, Piece, Sight, Traffic, Verdict};
 const EXCHANGE_PATIENCE: Duration = Duration::from_millis(600);
 /// How long a span waits for a reply that has not left, as behind a full link.
 const SPAN_PATIENCE: Duration = Duration::from_secs(1);
-/// Ports are watched for up to this long before their first traffic is taken.
-const FIRST_TICK: Duration = Duration::from_millis(100);
 /// A span that ends this long after an opaque reply seemed to was still sending it.
 const STILL_SENDING: Duration = Duration::from_millis(250);
 /// What a span has shown too late to correct its own exchange is charged to one of the next so many.
@@ -116,10 +116,7 @@ pub struct Join {
     /// Present if it has no promise.
     regulars: Option<Regulars>,
     signs: Signs,
-    whole_since: Mono,
-    /// When its process started, and when its ports were first watched.
-    started: Mono,
-    watched_since: Option<Mono>,
+    gaps: Gaps,
     found: Found,
 }
 
@@ -141,9 +138,7 @@ impl Join {
             polls: Polls::default(),
             regulars: targets.is_empty().then(Regulars::default),
             signs: Signs::new(now),
-            whole_since: Mono(0),
-            started,
-            watched_since: None,
+            gaps: Gaps::new(started),
             found: Found::default(),
         }
     }
@@ -151,13 +146,9 @@ impl Join {
     /// Takes what has come since the last call. `traffic` is `None` if the ports are not watched.
     pub fn settle(&mut self, clocks: Clocks, traffic: Option<Traffic>, spans: &[Span]) -> Records {
         let now = clocks.now;
-        self.watched_since = self.watched_since.or(traffic.as_ref().map(|_| now));
         let unwatched = || Traffic { settled: Mono(u64::MAX), ..Traffic::default() };
         let traffic = traffic.unwrap_or_else(unwatched);
-        if traffic.whole_since > std::mem::replace(&mut self.whole_since, traffic.whole_since) {
-            // Spans will stand in for the exchanges that were missed.
-            self.credit = Credit::default();
-        }
+        self.gaps.follow(&traffic);
         self.signs.begin(clocks, &traffic, spans);
         self.take_exchanges(now, &traffic);
         self.take_spans(clocks, &traffic, spans);
@@ -270,7 +261,7 @@ impl Join {
                 self.release_with(now, held, timed);
             } else if patient && traffic.oldest_waiting.is_some_and(|at| timed.may_follow(at)) {
                 return true;
-            } else if timed.span.role == Role::Served && self.was_unwatched(timed.end) {
+            } else if timed.span.role == Role::Served && self.gaps.contain(timed.end) {
                 // It must not use up the credit of a later request, whose own span would then count too.
                 self.found.by_span.push(timed.span);
             } else if timed.span.role == Role::Served {
@@ -279,11 +270,6 @@ impl Join {
             false
         });
         self.spans = waiting;
-    }
-
-    /// Whether the task ran then, with nobody at its ports. An exporter holds such spans until it can send.
-    fn was_unwatched(&self, at: Mono) -> bool {
-        self.watched_since.is_some_and(|watched| (self.started..watched - FIRST_TICK).contains(&at))
     }
 
     fn is_bad(&self, exchange: &Exchange) -> bool {

@@ -241,39 +241,49 @@ fn errors_that_may_hide_in_encrypted_replies_are_doubted() {
     assert_eq!(run(&[&varied[..], &[error_pages]].concat()).doubt, Some(Doubt::RepliesChanged));
 }
 
-#[test]
-fn spans_held_back_while_there_was_no_agent_count_once_and_so_do_those_after_them() {
-    // A request each 10 ms. The agent is back after 4 s, and the exporter after 7 s.
+/// A request comes each 10 ms for 10 s, and the port sees those for which `seen` holds. The agent does
+/// nothing from `stops` to 4 s, and the exporter until 7 s. Gives the count of each second.
+fn through_an_absence(stops: Mono, seen: impl Fn(Mono) -> bool) -> Vec<u64> {
     let (back, exporting) = (START + 4000 * MS, START + 7000 * MS);
-    let (mut join, mut spans, mut counted) = (Join::new(back, START, &[TARGET]), Vec::new(), 0);
+    let mut join = Join::new(START, START, &[TARGET]);
+    let (mut exchanges, mut spans, mut counts) = (Vec::new(), Vec::new(), vec![0; 10]);
     for tick in 0..130 {
         let now: Mono = START + 100 * MS * (tick + 1);
-        let ends =
-            Vec::from_iter((0..10).map(|n| now - 100 * MS + 10 * MS * n).filter(|_| tick < 100));
-        spans.extend(ends.iter().map(|end| Span {
-            end_unix_nanos: (EPOCH + end.since(START)).as_nanos() as u64,
-            duration: 2 * MS,
-            failed: false,
-            role: Role::Served,
-            path: 0,
-        }));
-        if now <= back {
+        for end in (0..10).map(|n| now - 95 * MS + 10 * MS * n).filter(|_| tick < 100) {
+            let end_unix_nanos = (EPOCH + end.since(START)).as_nanos() as u64;
+            let (opened, took) = (end - 2 * MS, 2 * MS);
+            spans.push(Span {
+                end_unix_nanos,
+                duration: took,
+                failed: false,
+                role: Role::Served,
+                path: 0,
+            });
+            let exchange = plain(1).exchange.filter(|_| seen(end));
+            exchanges.extend(exchange.map(|it| Exchange { opened, answered: end, took, ..it }));
+        }
+        if (stops..=back).contains(&now) {
             continue;
         }
-        let exchange = plain(1).exchange.unwrap();
-        let exchange =
-            |&at: &Mono| Exchange { opened: at - 2 * MS, answered: at, took: 2 * MS, ..exchange };
-        let traffic = Traffic {
-            exchanges: ends.iter().map(exchange).collect(),
-            settled: now,
-            ..Traffic::default()
-        };
+        let whole_since = if now > back { back + 50 * MS } else { Mono(0) };
+        let exchanges = std::mem::take(&mut exchanges);
+        let traffic = Traffic { exchanges, settled: now, whole_since, ..Traffic::default() };
         let wall = EPOCH + now.since(START);
-        let came = if now >= exporting { std::mem::take(&mut spans) } else { Vec::new() };
+        let held = (stops..exporting).contains(&now);
+        let came = if held { Vec::new() } else { std::mem::take(&mut spans) };
         let records = join.settle(Clocks { now, wall, fleet: wall }, Some(traffic), &came);
         for piece in records.at_port.iter().chain(&records.by_span) {
-            counted += if piece.at >= back { piece.spans.count() } else { 0 };
+            counts[(piece.second - EPOCH.as_secs()) as usize] += piece.spans.count();
         }
     }
-    assert_eq!(counted, 600);
+    counts
+}
+
+#[test]
+fn each_request_counts_once_in_its_own_second_although_its_exporter_outwaits_the_agent() {
+    let after = |at: Mono, millis| at >= START + millis * MS;
+    let adopted = through_an_absence(START, |at| after(at, 4000));
+    // The ring of a paused agent holds a second's packets.
+    let paused = through_an_absence(START + 1000 * MS, |at| !after(at, 2200) || after(at, 4000));
+    assert_eq!((adopted, paused), (vec![100; 10], vec![100; 10]));
 }

@@ -22,7 +22,7 @@ use floor::{Floor, LEASE, Leases};
 use futures::{SinkExt, StreamExt, stream::LocalBoxStream};
 pub use namespaces::are_available as has_namespaces;
 use process::Identity;
-pub use protocol::{Launch, Request, Run, RunState, Update};
+pub use protocol::{Aftermath, Launch, Request, Run, RunState, Update};
 use runs::Runs;
 pub use runs::kill_stored;
 use rustix::process::{Resource, Rlimit};

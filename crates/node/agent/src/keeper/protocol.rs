@@ -13,10 +13,13 @@ use tokio_util::{
     codec::{FramedRead, FramedWrite, LengthDelimitedCodec},
 };
 
-use crate::folder::{decode_as, encode_as};
+use crate::{
+    disk::Shortage,
+    folder::{decode_as, encode_as},
+};
 
 /// Leads every message. Raise it whenever an agent must not go on with an older keeper.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,10 +37,10 @@ pub enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Update {
     /// The first message: every task's latest launch. Any launch that is missing never happened.
-    Runs(BTreeMap<TaskId, Run>),
+    Runs(BTreeMap<TaskId, Run>, BTreeMap<TaskId, Aftermath>),
     Run(TaskId, Run),
-    /// Comes just before an exit: the bytes that the process and the children it awaited wrote.
-    Wrote(TaskId, u64),
+    /// Comes just before an exit.
+    Ended(TaskId, Aftermath),
     Alive,
     /// The keeper applied the floor, and has lifted it now that the guard is at work again.
     LiftedFloor,
@@ -70,6 +73,15 @@ pub struct Launch {
 pub struct Run {
     pub attempt: u32,
     pub state: RunState,
+}
+
+/// What the keeper saw as a process ended, which an agent that was away could not.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Aftermath {
+    /// The bytes that it and the children it awaited wrote.
+    pub written: u64,
+    /// How short the disk was, if it had no room for new tasks.
+    pub full: Option<Shortage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -23,10 +23,11 @@ use tokio::{
 use super::{
     output::{self, Copier, Pace},
     process::{self, Identity},
-    protocol::{Launch, Run, RunState, Update},
+    protocol::{Aftermath, Launch, Run, RunState, Update},
     spawn,
 };
 use crate::{
+    disk::Shortage,
     folder::{self, Folder},
     logs::Writer,
 };
@@ -51,6 +52,7 @@ struct Shared {
     folder: Folder,
     isolation: Isolation,
     runs: RefCell<BTreeMap<TaskId, Stored>>,
+    aftermaths: RefCell<BTreeMap<TaskId, Aftermath>>,
     copiers: RefCell<BTreeMap<TaskId, Copying>>,
     pace: Pace,
     /// Each launch sends three updates at most, and the agent awaits them before it launches more.
@@ -60,8 +62,9 @@ struct Shared {
 impl Runs {
     /// Takes over whatever an earlier keeper left.
     pub fn recover(folder: Folder, isolation: Isolation) -> Self {
-        let (runs, copiers, pace, agent) = Default::default();
-        let this = Self(Rc::new(Shared { folder, isolation, runs, copiers, pace, agent }));
+        let (runs, aftermaths, copiers, pace, agent) = Default::default();
+        let this =
+            Self(Rc::new(Shared { folder, isolation, runs, aftermaths, copiers, pace, agent }));
         for task in folder::numbered(&this.0.folder.tasks()).into_iter().map(TaskId) {
             let Ok(mut stored) = folder::load::<Stored>(&this.0.folder.run(task)) else { continue };
             if !matches!(stored.run.state, RunState::Exited(_)) {
@@ -86,7 +89,7 @@ impl Runs {
     pub fn subscribe(&self, agent: mpsc::UnboundedSender<Update>) {
         let runs = self.0.runs.borrow();
         let runs = runs.iter().map(|(task, stored)| (*task, stored.run.clone())).collect();
-        let _ = agent.send(Update::Runs(runs));
+        let _ = agent.send(Update::Runs(runs, self.0.aftermaths.borrow().clone()));
         self.0.agent.replace(Some(agent));
     }
 
@@ -109,6 +112,7 @@ impl Runs {
             committed: launch.key.committed,
         };
         self.0.runs.borrow_mut().insert(task, stored);
+        self.0.aftermaths.borrow_mut().remove(&task);
         // SAFETY: passed on to the caller.
         if let Err(error) = unsafe { self.fork(launch) } {
             let exit = crate::launch::failure(&anyhow::Error::from(error).context("no process"));
@@ -131,6 +135,7 @@ impl Runs {
     pub fn forget(&self, task: TaskId) {
         self.kill(task);
         self.0.runs.borrow_mut().remove(&task);
+        self.0.aftermaths.borrow_mut().remove(&task);
         // The copier is left to finish: it ends with the task's last byte.
         self.0.copiers.borrow_mut().remove(&task);
     }
@@ -208,7 +213,11 @@ impl Runs {
         if let Some(copier) = self.0.copiers.borrow().get(&task).and_then(|it| it.0.upgrade()) {
             copier.drain();
         }
-        written.inspect(|bytes| self.tell(Update::Wrote(task, *bytes)));
+        if let Some(written) = written.filter(|_| self.0.runs.borrow().contains_key(&task)) {
+            let full = Shortage::at(self.0.folder.root()).filter(|it| it.obstacle().is_some());
+            self.0.aftermaths.borrow_mut().insert(task, Aftermath { written, full });
+            self.tell(Update::Ended(task, Aftermath { written, full }));
+        }
         let exit = if reason.is_empty() { exit } else { Exit::NotStarted(reason) };
         self.update(task, attempt, RunState::Exited(exit));
     }
