@@ -39,7 +39,7 @@ The rule is still poor. Clients with 11% stolen did not lag, and a sick host und
 ## Every run
 
 VMs of two AMD EPYC vCPUs that share physical machines with other tenants. Their speeds differ by up to a factor of two, and their traffic goes through
-tunnels that use their own CPUs. Parts with one number ran at the same time, on 12 hosts each. All are `market`. Bad windows are in percent, of
+tunnels that use their own CPUs. Parts with one number ran at the same time, on 12 hosts each. All in this table are `market`. Bad windows are in percent, of
 the front end, the SQLite service, the computing one, the cache-bound one and nginx. "Time" is the harmless tasks' time to finish over their time alone.
 
 | Run | Load, seconds | Policy | Work | Lost to kills | Time | Bad windows | Note |
@@ -70,3 +70,44 @@ the front end, the SQLite service, the computing one, the cache-bound one and ng
 | | | da4966e with the controller of efe197c | 0.93 | 0.7% | 2.72 | 5, 9, 1, 2, 11 | |
 | 10 | intruders, 200 | 9d4f92a | 0.60 | 0 | 2.38 | 2, 12, 4, 6, 8 | |
 | | | a6806c9 | 0.63 | 17.6% | 2.49 | 16, 10, 9, 13, 20 | |
+| 11 | two thirds, 240 | 9d4f92a | 0.76 | 0 | 2.23 | 0, 8, 3, 0, 1 | |
+| | | `static` | 0.93 | 0 | 1.57 | 14, 4, 3, 8, 8 | Void, just. That does not touch its batch work |
+| 12 | run 11, swapped | 9cdf24d | 0.77 | 1.8% | 2.05 | 3, 2, 27, 6, 0 | With shallower caps, and moves of tasks that crawl |
+| | | `static` | 0.91 | 0 | 1.48 | 97, 94, 100, 98, 100 | Void: half of its client's time was stolen |
+| 13 | two thirds, 200 | 9cdf24d | 0.78 | 1.1% | 2.38 | 36, 41, 70, 45, 80 | Void: its client lagged. One host was cut off |
+
+One more run never began, since copying the programs outlasted its start time. Rehearsing on one machine, with eleven loopback addresses and three servers, showed only that it works.
+
+- **Intruders** (run 10). With nothing declared, three were named 2.6 to 2.8 s after their start, and the fourth started 2 s before the end. They kept 0 to 2% of their speed,
+  on likelihoods of harm of 8 to 16%. One `dd` finished no unit in 185 s, though an event said that its cap was lifted after one. We do not know why.
+- **A slow host.** In run 10 other tenants slowed one, and its replica left the endpoints 21 s after the first bad second. In run 13 we capped a host's disk, which did not
+  slow its replica enough to show anything.
+- **A host cut off by itself** (run 13). The client dropped its endpoint after 2.3 s, and had a replacement after 17 s.
+
+## The long run
+
+`studio`, seed 11, at 9d4f92a: 108 hosts, three servers and three relays, for 30 minutes. [Its table](../docs/harvest.md#results) is in the manual. The hosts lost 1.5 to 4.3% of
+their time to stealing, and the clients 0.7 to 7.1%. The machine with the leader and a relay was cut off, together with 11 hosts, from second 893 to 1,194. It predates 27833e0 and 793fb61, which
+run 12 has. `pack` and `index` took twice as long as planned, so the longest tasks took about 6 minutes and the backlog was 1.7 times the room.
+
+| Bad windows, percent | Before the fault | During it, after its first 20 s | After it |
+|---|---|---|---|
+| `alone`, which had no fault | 5, 4, 8, 9, 10 | 4, 0, 2, 5, 0 | 1, 0, 0, 2, 0 |
+| 9d4f92a | 10, 3, 10, 12, 10 | 4, 1, 6, 5, 3 | 6, 1, 5, 4, 5 |
+| `labels` | 16, 9, 7, 12, 13 | 15, 7, 8, 10, 3 | 9, 1, 4, 3, 3 |
+| `pools=9` | 0, 0, 3, 0, 0 | 4, 0, 32, 1, 0 | 4, 1, 5, 0, 1 |
+| a6806c9 | 13, 8, 12, 5, 13 | 29, 7, 35, 5, 23 | 17, 17, 7, 9, 20 |
+
+- **The noise is as large as the effects.** One service had from 2 to 30% bad windows in Tailbound's nine blocks, and `pools=9` beat `alone` before the fault. The comparison
+  of windows says little beyond "better than a6806c9, and no worse than `labels`". The comparison of work is firm.
+- **Caps take the work.** There were 5,165 caps on the CPU of all batch work together. A running task went 3.9 times slower than alone, against 1.5 under `labels`, and the hosts were 72% busy.
+- **The harvest flatters Tailbound.** The two disk-writing kinds got ahead in the queue and scored 1, and the four harmless ones 0.25 to 0.52. All kinds together make 0.43.
+- **Few hosts stayed free of services:** 10 of 108 at the start, and 3 after five minutes. Over the run, 49 replicas were moved to other hosts.
+- **The failover was quick, and the clients missed it.** A new leader stood within 2 s, and both remaining servers had withdrawn all 11 hosts within 3 s. The clients dropped the 17 endpoints after 6.9 to 16.5 s,
+  and 24,079 requests failed in the run. That spread is a long poll of 10 s plus the client's 7 s of patience, so we infer that all were watching the server that was cut off. A watcher needs to ask a second server
+  sooner. Not mended.
+
+## Not done
+
+The long run was not repeated or swapped, and had one seed. The best split for `pools` was not found: 7 and 8 broke before change 3, and only 9 was run after it. A try at 1,000 machines did not fit
+the time or the budget. No test in CI runs the benchmark from end to end, since a run takes over 75 s.
