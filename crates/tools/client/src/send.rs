@@ -119,7 +119,12 @@ impl Client {
             let request = self.http.request(method.clone(), url).timeout(ANSWER_TIMEOUT);
             let request =
                 complete(request).build().map_err(|cause| Error::Invalid(root_cause(&cause)))?;
-            let outcome = self.attempt(request).await.and_then(|body| {
+            let is_held = request.url().query_pairs().any(|(name, _)| name == "wait");
+            let answer = tokio::select! {
+                answer = self.attempt(request) => answer,
+                silence = self.falls_silent(position), if is_held && self.servers.len() > 1 => Err(silence),
+            };
+            let outcome = answer.and_then(|body| {
                 decode(body).map_err(|cause| Failure::Unanswered(format!("bad answer: {cause}")))
             });
             let server = origin(&self.servers[position]);
@@ -139,6 +144,17 @@ impl Client {
         let mut url = self.servers[position].clone();
         url.path_segments_mut().expect("an HTTP URL").pop_if_empty().push("v1").extend(path);
         url
+    }
+
+    /// Returns once this server has stopped answering. A read that it holds would not show that.
+    async fn falls_silent(&self, position: usize) -> Failure {
+        loop {
+            tokio::time::sleep(SCOUT_TIMEOUT).await;
+            let request = self.http.get(self.url(position, &["health"])).timeout(SCOUT_TIMEOUT);
+            if let Err(cause) = request.send().await {
+                return Failure::Unanswered(root_cause(&cause));
+            }
+        }
     }
 
     /// Prefers the first server to say that it knows a leader. A frozen server still accepts

@@ -1,13 +1,16 @@
 //! The client against scripted servers.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use axum::{
     Json, Router,
     http::{HeaderMap, StatusCode, Uri},
 };
 use serde_json::{Value, json};
-use tailbound_client::{Client, Error, Target};
+use tailbound_client::{Client, Error, Target, api::WatchQuery};
 use tailbound_model::Secret;
 
 /// The idempotency key of each request that any server got.
@@ -85,4 +88,15 @@ async fn a_list_is_read_to_its_last_page() {
     .await;
     let windows = client(vec![server]).latency("a", Default::default()).await.unwrap();
     assert_eq!(windows.iter().map(|window| window.start).collect::<Vec<_>>(), [1, 2]);
+}
+
+#[tokio::test]
+async fn a_held_read_leaves_a_server_that_has_fallen_silent() {
+    // It accepts connections, as a paused server does.
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let answering = serve(&Keys::default(), |_| error(404)).await;
+    let client = client(vec![silent.local_addr().unwrap().to_string(), answering]);
+    let query = WatchQuery { tag: Some("old".into()), wait: Some(300) };
+    let answer = tokio::time::timeout(Duration::from_secs(60), client.endpoints("a", query)).await;
+    assert_eq!(answer.unwrap().unwrap_err().status(), Some(404));
 }
