@@ -20,6 +20,7 @@ use crate::{
 
 const TARGET_NANOS: u64 = 25_000_000;
 const REPLICAS: usize = 3;
+const TRANSPORTS: [&str; 2] = ["http", "grpc"];
 
 /// A request's length in nanoseconds, and whether it failed.
 type Request = (u64, bool);
@@ -103,7 +104,8 @@ async fn the_python_sdk_is_measured_exactly_and_bad_exports_count_for_nothing() 
     let cluster = common::start(Config { agent_args, ..common::config() }).await;
     let http = https::client(None).unwrap().build().unwrap();
     let mut random = StdRng::seed_from_u64(1);
-    for transport in ["http", "grpc"] {
+    // Both are placed before any traffic, whose slow requests would keep newcomers off their hosts.
+    for transport in TRANSPORTS {
         let script = service.path().join("otel_service.py");
         let job = format!(
             r#"
@@ -118,6 +120,11 @@ async fn the_python_sdk_is_measured_exactly_and_bad_exports_count_for_nothing() 
             "#
         );
         common::submit(&cluster, &job).await;
+    }
+    for transport in TRANSPORTS {
+        common::ready_tasks(&cluster, transport, REPLICAS).await;
+    }
+    for transport in TRANSPORTS {
         let tasks = common::ready_tasks(&cluster, transport, REPLICAS).await;
         assert!(tasks.iter().map(|task| &task.host).collect::<BTreeSet<_>>().len() > 1);
         send_bad_exports(&http, &tasks[0]).await;
