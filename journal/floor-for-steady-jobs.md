@@ -28,6 +28,9 @@ A job that does its backlog in one call cannot be sliced, and pays afterwards. I
 backlog: 0.1, 0.3, 1.0 and 2.0 s of work. In the model, charging a lump's excess twice left 66% in the worst 5 s for a job that catches up on
 2 s; three times keeps every 5 s under half. The price is that such a job keeps only about a tenth during a breach.
 
+The independent fault check then found a job at 56% under repeated pauses of its agent: agent and keeper each began with no debt, and each let one lump
+through. Handing the debt over in the file would be up to a second stale, which is as long as a lump. So whoever takes over first makes a job that moves bytes wait 2 s.
+
 ## Counting what a job uses
 
 The floor is only as good as its meters.

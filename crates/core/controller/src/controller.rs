@@ -181,6 +181,7 @@ impl Controller {
         let elapsed = now.since(std::mem::replace(&mut self.last_tick, now));
         let paused = elapsed > PAUSE;
         if paused {
+            self.jobs.values_mut().for_each(|job| job.halver.take_over());
             self.watching_since = now;
             self.search.disregard_until(now + WINDOW);
             if !self.services.is_empty() {

@@ -29,6 +29,10 @@ const MAX_DEBT: f64 = 10.0;
 /// apart that a stretch which holds two of them is still under half.
 const LUMP: f64 = 0.4;
 
+/// Whoever held the floor before may just have let such a lump through, and its debt is not handed over.
+/// So a job that moves bytes first waits for this many seconds.
+const HANDOVER_WAIT: f64 = 2.0;
+
 /// A job's unthrottled use is the least of its means over these numbers of ticks, so that it is
 /// halved by any reasonable account of how fast it was.
 const BASELINES: [usize; 3] = [20, 30, 50];
@@ -48,6 +52,8 @@ pub struct Halver {
     history: VecDeque<Use>,
     /// For how many ticks it has run without a break.
     unbroken: u32,
+    /// Whether another has held it to the floor since it was last observed.
+    handed_over: bool,
     /// Present while the floor is on.
     hold: Option<Hold>,
 }
@@ -74,7 +80,16 @@ struct Trial {
 impl Halver {
     /// For a job whose unthrottled use an earlier agent measured.
     pub fn knowing(unthrottled: Use) -> Self {
-        Self { history: vec![unthrottled; BASELINES[0]].into(), ..Self::default() }
+        Self {
+            history: vec![unthrottled; BASELINES[0]].into(),
+            handed_over: true,
+            ..Self::default()
+        }
+    }
+
+    /// Takes note that the keeper has stood in.
+    pub fn take_over(&mut self) {
+        self.handed_over = true;
     }
 
     /// Whether the floor is on.
@@ -84,9 +99,18 @@ impl Halver {
 
     /// Applies or lifts the floor.
     pub fn set(&mut self, on: bool) {
-        if on == self.is_on() {
-            return;
+        if on != self.is_on() {
+            self.switch(on);
         }
+        if std::mem::take(&mut self.handed_over)
+            && let Some(hold) = &mut self.hold
+            && hold.baseline.disk + hold.baseline.network > 0.0
+        {
+            hold.time = Pacer::owing(hold.time.debt().max(HANDOVER_WAIT));
+        }
+    }
+
+    fn switch(&mut self, on: bool) {
         let known = self.unthrottled();
         self.unbroken = 0;
         self.hold = on.then(|| Hold {
@@ -285,6 +309,21 @@ mod tests {
             job.backlog = 1.0;
             job.run(&mut halver, 10);
             assert_halved(&mut job, &mut halver);
+        }
+    }
+
+    #[test]
+    fn no_handover_lets_it_through_sooner() {
+        for mut job in jobs() {
+            let mut halver = Halver::default();
+            job.run(&mut halver, 60);
+            let mut work = 0.0;
+            for _ in 0..10 {
+                halver = Halver::knowing(halver.unthrottled().unwrap());
+                halver.set(true);
+                work += job.run(&mut halver, 15).iter().sum::<f64>();
+            }
+            assert!(work <= 7.5, "{job:?} did {work} of 15 s");
         }
     }
 
