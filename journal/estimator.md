@@ -44,3 +44,45 @@ A window here pools 1,000 requests. Work is the sum over the jobs, in each run. 
 So it is **not better on real programs as a whole**: better on `mixed`, worse on `commits`, and neither holds `bursts` or `lookups`, whose services
 also missed their targets in some runs alone. There the estimator held jobs to 0.01 cores on suspicions of 4 to 24%.
 Letting no weak suspicion take a job below a quarter of its speed was tried, and dropped: the judge then held 104 cases of 152, and not 122.
+
+## Starved batch work
+
+### A suspicion that was never tried again
+
+Four of 8,000 simulator seeds (517, 5754, 7170, 7734) left a harmless job unfinished at 0.01 to 0.08 cores. Seeds 783, 1589 and 1884 had been
+reported too, but already passed. A slow dependency had spent the budget, which a service of 50 requests a second takes hours to earn back.
+The calm under the cap then counted as evidence against the job. Its ceiling took 320 s to double, and outlasted the suspicion.
+
+Now, after a minute's calm, a cause that is not certain fades fast below 0.1 cores, and a ceiling below that lapses once harm is less likely than not.
+Seeds 0 to 8,299 pass. The rows below include the change to parking, except the first two.
+
+| | Held, of 152 | Extra bad windows |
+|---|--:|--:|
+| Before | 122 | 0.76% |
+| The debt also fades with time | 118 | 0.90% |
+| Any ceiling lapses (two seeds still fail) | 121 | 0.73% |
+| That, and any cause fades fast below 0.1 cores | 120 | 1.50%, and 70% beside one quiet service |
+| That, but any cause in doubt, at any cap | 115 | 0.78% |
+| Only causes in doubt below 0.19 cores, and only low ceilings | 118 | 0.74% |
+| **The same below 0.1 cores** | 123 | 0.71% |
+
+The bound was chosen on these cases, and a few cases either way is noise. Of the 76 that were kept back, 58 hold, where the figure above is 60.
+
+### A service that misses its target alone
+
+The guess was that its own bad windows are charged to batch work. That is a small part: with `thrift` at 0, `swamped` went from 0.311 to 0.315.
+The traces showed a loop. Under the floor, jobs were parked, the service fell ill anyway, and they were parked again at once. Those alarms were never
+counted as its own. Now they are, and parking that has failed is not repeated for `retry` seconds. Mean harvests:
+
+| | `swamped` | `restless` | `no-room` | Held, of 152 |
+|---|--:|--:|--:|--:|
+| Static priority with the floor | 0.60 | 0.95 | 0.93 | |
+| Before | 0.311 | 0.871 | 0.817 | 122 |
+| Failed parking is not repeated | 0.404 | 0.871 | 0.817 | |
+| Alarms while parked are its own | 0.372 | 0.887 | 0.818 | |
+| **Both** | 0.463 | 0.887 | 0.818 | 122 |
+| Both, and caps resume where they were after a freeze | 0.468 | 0.891 | 0.804 | 118 |
+| Both, a trickle counts as alone, and its own alarms raise the risk allowed | 0.477 | 0.907 | 0.872 | 123 |
+
+The last was dropped, since `cache-restless` then held 0 of 4 and not 1, with 4.3% extra bad windows and not 2.9%.
+

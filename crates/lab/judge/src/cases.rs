@@ -74,6 +74,10 @@ const FAMILIES: &[(&str, Family)] = &[
     ("short-jobs", |d| d.host(Draw::busy, |_, _| Harm::None).streamed(d.between(1.0, 5.0))),
     ("short-jobs-quiet", |d| d.host(Draw::quiet, |_, _| Harm::None).streamed(d.between(2.0, 10.0))),
     ("short-writers", |d| d.writer(|_, _| Harm::None).streamed(d.between(2.0, 10.0))),
+    ("restless", |d| d.host(Draw::restless, |_, _| Harm::None)),
+    ("no-room", |d| d.host(Draw::roomless, |_, _| Harm::None)),
+    ("swamped", |d| d.host(Draw::swamped, |_, _| Harm::None)),
+    ("cache-restless", |d| d.host(Draw::restless, Draw::strong)),
 ];
 
 /// The variants in `range` of every family. Each `seed` gives other draws.
@@ -152,6 +156,22 @@ impl Draw {
 
     fn noisy(&mut self) -> Service {
         Service { drift: self.between(0.1, 0.2), room: self.between(1.3, 2.0), ..self.busy() }
+    }
+
+    /// It breaks windows by itself every few seconds, as on a noisy machine.
+    fn restless(&mut self) -> Service {
+        let pauses = Some((self.between(1.5, 8.0), self.between(0.01, 0.04)));
+        Service { pauses, rate: self.between(400.0, 1500.0), ..self.pausing() }
+    }
+
+    /// Its target is about its own tail.
+    fn roomless(&mut self) -> Service {
+        Service { room: self.between(0.85, 1.15), ..self.noisy() }
+    }
+
+    /// It misses its target at its own peaks.
+    fn swamped(&mut self) -> Service {
+        Service { room: self.between(0.6, 1.0), drift: 0.1, ..self.bursty() }
     }
 
     fn dependent(&mut self) -> Service {

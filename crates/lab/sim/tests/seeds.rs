@@ -29,3 +29,11 @@ fn a_seed_replays_exactly() {
     assert_eq!(simulate(1000..1010, false), first);
     assert_ne!(simulate(1010..1020, false).tally.fingerprint, first.tally.fingerprint);
 }
+
+/// In each of these, a harmless job was suspected while a quiet service's dependency was slow.
+#[test]
+fn a_starved_job_is_tried_again_once_the_service_is_calm() {
+    for seed in [517, 5754, 7170, 7734] {
+        assert_eq!(simulate(seed..seed + 1, false).failures, []);
+    }
+}

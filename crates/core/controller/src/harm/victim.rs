@@ -17,6 +17,9 @@ use crate::{TICK, job::KNOBS, service::Service};
 
 /// How many records are kept.
 const RECORDS: usize = 64;
+/// A cause is all but stopped below the first of these steps, and starved below the second.
+const TRICKLE: usize = 8;
+const STARVED: usize = 12;
 
 pub(super) type Loads = BTreeMap<Cause, f32>;
 
@@ -169,8 +172,12 @@ impl Victim {
         }
         self.observed = (now, self.observed.1 + 1);
         let is_old = self.is_long_calm(policy);
-        let untried =
-            |cause| is_old && of(&loads, cause) < model::load(model::harmless_steps(cause) + 8);
+        let untried = |cause| {
+            let risks = self.risks.get(&cause);
+            let in_doubt = risks.is_some_and(|it| f64::from(it[STEPS - 1][0]) < policy.certain);
+            let step = model::harmless_steps(cause) + if in_doubt { STARVED } else { TRICKLE };
+            is_old && of(&loads, cause) < model::load(step)
+        };
         self.belief.age(policy, seconds, self.counts[0][0], untried);
         self.counts =
             self.counts.map(|it| it.map(|count| count * (1.0 - seconds / policy.memory) as f32));
@@ -203,7 +210,11 @@ impl Victim {
         self.assess(policy);
         let rise = 4.0 * seconds / policy.probation / self.spent.exp2();
         self.ceilings.retain(|it, step| {
-            (*step += rise, *step < STEPS as f64 && self.risks.contains_key(it)).1
+            *step += rise;
+            // One that starves a job does not outlast the suspicion that set it.
+            let may_lapse = is_old && *step < STARVED as f64;
+            let stands = |risks: &Risks| !may_lapse || risks[*step as usize + 16][0] >= 0.5;
+            *step < STEPS as f64 && self.risks.get(it).is_some_and(stands)
         });
         for (&cause, risks) in &self.risks {
             let step = risks.partition_point(|it| it[1] <= self.limit);

@@ -1,5 +1,7 @@
 //! Watching one task: its samples, and the freeze that follows an alarm.
 
+use std::time::Duration;
+
 use tailbound_model::Mono;
 
 use super::{Host, Policy, victim::Victim};
@@ -48,6 +50,8 @@ pub(super) struct Watch {
     unwell: Option<(Mono, f64)>,
     /// When frozen jobs last ran for a moment, so that one could let go of a lock.
     pub nudged: Mono,
+    /// Until when it is not parked again, since it last fell ill with every job parked.
+    unparked_until: Mono,
     sample: Sample,
     /// The misses since the last observation.
     missed: u64,
@@ -85,6 +89,12 @@ impl Watch {
         let calm =
             calm.map(|sample| (sample.span, sample.tail(policy, service), sample.requests.count()));
         let mut seen = Vec::new();
+        // Jobs are parked while the task is well, so an alarm after that is its own.
+        if let Some(own) = sample.as_ref().filter(|_| alarm && matches!(self.phase, Phase::Parked))
+        {
+            let own = (None, own.tail(policy, service), own.requests.count());
+            seen.push(self.observe(service, own, true));
+        }
         match sample {
             Some(sample) if running && alarm => {
                 let (frozen, under_floor) = (now >= victim.pauses_until, host.floor_on);
@@ -122,8 +132,9 @@ impl Watch {
         let failed =
             self.unwell.is_some_and(|(since, _)| now.since(since).as_secs_f64() > patience);
         let over = (well && !floor_on) || now.since(self.since).as_secs_f64() > policy.retry;
+        let may_park = floor_on && now >= self.unparked_until;
         let (next, topic) = match &mut self.phase {
-            Phase::Alarmed { under_floor: true, .. } if well && floor_on && !host.excused => {
+            Phase::Alarmed { under_floor: true, .. } if well && may_park && !host.excused => {
                 (Phase::Parked, None)
             }
             Phase::Alarmed { frozen, .. } if well => {
@@ -132,8 +143,11 @@ impl Watch {
             Phase::Alarmed { .. } if failed => {
                 (Phase::NotBatch { was_well: false }, Some(Topic::NotBatch))
             }
-            Phase::Parked if failed => (Phase::NotBatch { was_well: false }, None),
-            Phase::NotBatch { was_well: true } if alarm && floor_on => (Phase::Parked, None),
+            Phase::Parked if failed => {
+                self.unparked_until = now + Duration::from_secs_f64(policy.retry);
+                (Phase::NotBatch { was_well: false }, None)
+            }
+            Phase::NotBatch { was_well: true } if alarm && may_park => (Phase::Parked, None),
             Phase::NotBatch { .. } | Phase::Parked if over => (Phase::Running, None),
             Phase::Alarmed { frozen: flag, .. } if alarm => return (*flag = true, None).1,
             Phase::NotBatch { was_well: flag } if well => return (*flag = true, None).1,
