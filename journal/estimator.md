@@ -86,3 +86,10 @@ counted as its own. Now they are, and parking that has failed is not repeated fo
 
 The last was dropped, since `cache-restless` then held 0 of 4 and not 1, with 4.3% extra bad windows and not 2.9%.
 
+On real programs, with fixed targets that the service misses alone, old and new ran once each, side by side on a busy machine. That is only a
+functional check. `real-bursts` at 1.2 ms harvested 0.08 before and 0.29 after, and `real-lookups` at 2.6 ms 0.12 and 0.09. Every window was bad in all four.
+With their calibrated targets neither starved here, so the long holds on suspicions of 4 to 24% were not reproduced on real programs.
+
+**Still open.** In those runs jobs with no cap and no freeze often got 0 to 0.3 cores under the floor, where 44% is about 0.55. They had started under it.
+The halver takes its baseline from the least of four trial ticks, and counts ticks under a cap as free. Either may set it too low for as long as the floor
+stays on. That is read from the code, and not tested. Caps on the whole class on virtual machines were not looked at.
