@@ -33,5 +33,5 @@ pub fn hand_over(arguments: &[OsString]) -> Result<std::convert::Infallible> {
         );
         Command::new(beside)
     };
-    Err(command.args(arguments).exec()).with_context(|| format!("cannot run {PROGRAM}"))
+    Err(command.arg("lab").args(arguments).exec()).with_context(|| format!("cannot run {PROGRAM}"))
 }

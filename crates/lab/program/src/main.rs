@@ -1,6 +1,7 @@
 //! The `tailbound-lab` program: benchmarks, fault runs and the simulator.
 //!
 //! It runs the clusters that it judges from its own file, so it takes every command of `tailbound` too.
+//! Its own come after `lab`, as they do there: `scale` and `capacity` are both.
 
 use std::{env, process::ExitCode};
 
@@ -8,7 +9,7 @@ use clap::{Parser, Subcommand};
 
 /// Benchmarks, fault runs and the simulator of Tailbound.
 #[derive(Parser)]
-#[command(name = "tailbound-lab", version)]
+#[command(name = "tailbound-lab", bin_name = "tailbound lab", version)]
 enum Tool {
     /// Measure how much batch work Tailbound and its rivals harvest while promises hold.
     #[command(subcommand)]
@@ -38,7 +39,7 @@ fn main() -> ExitCode {
     };
     if is(1, |word| word == "lab") && !is(2, tailbound::is_built_into_lab) {
         words.remove(1);
-    } else if is(1, tailbound::has_command) && !is(1, Tool::has_subcommand) {
+    } else if is(1, tailbound::has_command) {
         return tailbound::main();
     }
     tailbound::start_logging();

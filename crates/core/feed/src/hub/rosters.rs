@@ -12,6 +12,8 @@ use tailbound_model::{HostName, Incarnation, JobId};
 const TRUSTED_SECONDS: u64 = 300;
 /// A sound host's last closed second is at most this far back.
 const OVERDUE_SECONDS: u64 = 2;
+/// The bits of a roster's latest seconds, which may not be settled yet.
+const RECENT: u64 = 0xff;
 /// A start of an agent is remembered for as long as windows are kept.
 const MEMORY_SECONDS: u64 = 24 * 3600;
 
@@ -68,6 +70,10 @@ pub(super) struct Rosters {
     hosts: BTreeMap<HostName, Roster>,
     /// Each job's tasks over all rosters.
     tasks: BTreeMap<JobId, u64>,
+    /// Tasks that a host has stopped listing, and the second in which it did, until that is settled. A host
+    /// that returns sends its new seconds first, and they say nothing of who ran in those it has skipped.
+    #[serde(skip)]
+    dropped: Vec<(HostName, u64, JobId)>,
 }
 
 impl Rosters {
@@ -96,6 +102,10 @@ impl Rosters {
             roster.jobs.clear();
         }
         if roster.jobs != jobs {
+            let gone = beyond(&roster.jobs, &jobs).into_iter();
+            let has_skipped = roster.closed & RECENT != RECENT;
+            self.dropped
+                .extend(gone.filter(|_| has_skipped).map(|job| (host.clone(), second, job)));
             jobs.iter().for_each(|job| *self.tasks.entry(*job).or_default() += 1);
             Self::release(&mut self.tasks, &mem::replace(&mut roster.jobs, jobs));
         }
@@ -151,17 +161,21 @@ impl Rosters {
         self.tasks.get(&job).copied().unwrap_or(0)
     }
 
-    /// The job of each `running` task that no roster expects, on a host that has not closed `second`.
+    /// The job of each `running` or dropped task that no roster expects, on a host that has not closed `second`.
     pub fn unlisted<'a>(
-        &self,
+        &'a self,
         second: u64,
         running: &'a Running,
     ) -> impl Iterator<Item = (&'a HostName, JobId)> {
-        running.iter().flat_map(move |(host, jobs)| {
+        let owes =
+            move |host| self.hosts.get(host).is_some_and(|it: &Roster| !it.has_closed(second));
+        let dropped = self.dropped.iter().filter(move |(host, at, _)| second < *at && owes(host));
+        let by_ledger = running.iter().flat_map(move |(host, jobs)| {
             let roster = self.hosts.get(host).unwrap_or(&STRANGER);
             let jobs = if roster.has_closed(second) { &[] } else { &jobs[..] };
             beyond(jobs, roster.jobs_in(second)).into_iter().map(move |job| (host, job))
-        })
+        });
+        by_ledger.chain(dropped.map(|(host, _, job)| (host, *job)))
     }
 
     /// Each host that has not closed `second`, with the job of each task that it is taken to run.
@@ -188,6 +202,7 @@ impl Rosters {
     }
 
     pub fn sweep(&mut self, settled: u64) {
+        self.dropped.retain(|(_, at, _)| *at > settled);
         self.hosts.retain(|_, roster| {
             let silence = settled.saturating_sub(roster.latest);
             if silence > TRUSTED_SECONDS && !mem::replace(&mut roster.written_off, true) {
@@ -196,4 +211,15 @@ impl Rosters {
             silence <= MEMORY_SECONDS
         });
     }
+}
+
+#[test]
+fn a_second_that_a_returning_host_skips_is_owed_by_the_tasks_that_it_had_before() {
+    let (mut rosters, host) = (Rosters::default(), "h".parse().unwrap());
+    let mut owing_after = |second, tasks| {
+        rosters.handle_closed((&host, Incarnation(1)), second, vec![JobId(1); tasks]);
+        rosters.absent(149, &Running::new()).into_values().flatten().count()
+    };
+    let closes = [(100, 3), (150, 3), (151, 1), (149, 3)];
+    assert_eq!(closes.map(|(second, tasks)| owing_after(second, tasks)), [3, 3, 3, 0]);
 }
