@@ -54,12 +54,12 @@ impl Standby {
         self.0.values_mut().map(thaw).fold(Ok(()), Result::and)
     }
 
-    /// Lets every job run, also one that the guard left frozen or stopped.
-    pub fn release(&self) -> Result<()> {
-        let release = |job: &Job| {
+    /// Freezes every job, in place of any signal by which the guard has stopped it.
+    pub fn take_over(&self) -> Result<()> {
+        let take_over = |job: &Job| {
             let tasks = job.tasks.iter().map(|task| task.key().task);
-            job.group.set_frozen(false).and(job.group.set_stopped(tasks, false))
+            job.group.set_stopped(tasks, false).and(job.group.set_frozen(true))
         };
-        self.0.values().map(release).fold(Ok(()), Result::and)
+        self.0.values().map(take_over).fold(Ok(()), Result::and)
     }
 }

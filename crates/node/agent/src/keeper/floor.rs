@@ -88,22 +88,25 @@ impl Floor {
             };
             let stands = |time| lifted.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
             note(isolation.set_batch_frozen(true));
-            let mut jobs = stands(FROZEN).then(|| Standby::new(&isolation, &speeds));
-            if let Some(jobs) = &mut jobs {
-                note(jobs.thaw(FROZEN, Duration::ZERO));
-                // The guard may have left a job frozen or stopped, which would then never finish.
-                note(jobs.release());
+            if !stands(FROZEN) {
+                return note(isolation.set_batch_frozen(false));
             }
+            // From here on each job is frozen by itself. One that still is when the floor is lifted is
+            // the guard's to thaw: a moment's thaw would be enough for it to catch up.
+            let mut jobs = Standby::new(&isolation, &speeds);
+            note(jobs.take_over());
             note(isolation.set_batch_frozen(false));
-            if let Some(jobs) = &mut jobs {
-                while stands(THAWED) {
-                    note(jobs.freeze());
-                    if !stands(FROZEN) {
-                        break;
-                    }
-                    note(jobs.thaw(FROZEN + THAWED, THAWED));
+            let mut cycle = (FROZEN, Duration::ZERO);
+            loop {
+                note(jobs.thaw(cycle.0, cycle.1));
+                if !stands(THAWED) {
+                    return;
                 }
-                note(jobs.release());
+                note(jobs.freeze());
+                if !stands(FROZEN) {
+                    return;
+                }
+                cycle = (FROZEN + THAWED, THAWED);
             }
         })?;
         Ok(Self { lift, thread: Some(thread) })
