@@ -207,7 +207,7 @@ impl Supervisor {
                 );
             }
             Update::Ended(task, seen) => self.parts.residents.note_end(task, seen),
-            Update::Alive => {}
+            Update::Alive { .. } => {}
         }
     }
 

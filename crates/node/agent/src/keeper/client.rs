@@ -100,8 +100,9 @@ impl Client {
         }
         let update = self.updates.next().await?.ok()?;
         self.unanswered = 0;
-        if matches!(update, Update::Alive) {
-            self.told_through = self.sent.pop_front().unwrap_or(self.told_through);
+        if let Update::Alive { all_told } = update {
+            self.told_through =
+                self.sent.pop_front().filter(|_| all_told).unwrap_or(self.told_through);
         }
         Some(update)
     }

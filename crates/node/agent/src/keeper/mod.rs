@@ -171,7 +171,7 @@ impl Keeper {
         match request {
             Request::Heartbeat => {
                 self.heard = clock::now();
-                agent.tell(Update::Alive);
+                agent.tell(Update::Alive { all_told: !self.runs.owes_an_exit() });
             }
             Request::Launch(launch) => {
                 let floored = self.floor.take().is_some();

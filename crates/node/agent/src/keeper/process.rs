@@ -10,7 +10,10 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
+use rustix::{
+    event::{PollFd, PollFlags},
+    process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions},
+};
 use serde::{Deserialize, Serialize};
 use tailbound_lifecycle::Exit;
 use tokio::io::unix::AsyncFd;
@@ -44,6 +47,14 @@ impl Identity {
         let pid = Pid::from_raw(self.pid as i32)?;
         let handle = rustix::process::pidfd_open(pid, PidfdFlags::empty()).ok()?;
         (Self::of(pid).ok()? == *self).then_some(handle)
+    }
+
+    /// Whether it has ended, reaped or not.
+    pub fn has_ended(&self) -> bool {
+        self.open().is_none_or(|handle| {
+            let mut asked = [PollFd::new(&handle, PollFlags::IN)];
+            rustix::event::poll(&mut asked, Some(&Default::default())) == Ok(1)
+        })
     }
 
     pub fn kill(&self) {

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Leads every message. Raise it whenever an agent must not go on with an older keeper.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,7 +41,10 @@ pub enum Update {
     Run(TaskId, Run),
     /// Comes just before an exit.
     Ended(TaskId, Aftermath),
-    Alive,
+    Alive {
+        /// Whether every replica's exit so far has been told.
+        all_told: bool,
+    },
     /// The keeper applied the floor, and has lifted it now that the guard is at work again.
     LiftedFloor,
 }

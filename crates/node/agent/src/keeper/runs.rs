@@ -93,6 +93,13 @@ impl Runs {
         self.0.agent.replace(Some(agent));
     }
 
+    /// Whether a replica has ended, and the agent has yet to be told. After a pause, requests come first.
+    pub fn owes_an_exit(&self) -> bool {
+        let runs = self.0.runs.borrow();
+        let replicas = runs.values().filter(|stored| stored.committed && !stored.has_exited());
+        replicas.filter_map(|stored| stored.process.as_ref()).any(Identity::has_ended)
+    }
+
     pub fn is_any_alive(&self) -> bool {
         self.0.runs.borrow().values().any(|stored| stored.process.is_some() && !stored.has_exited())
     }
