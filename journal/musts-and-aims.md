@@ -54,6 +54,9 @@ The figures come from several builds between a6806c9 and this entry, and each li
 Three tests of the old search were removed because the estimator fails them (`one_unlucky_verdict`, `innocent_writers_keep_their_speed` at 0.55
 against 0.87, and `one_disk_culprit_teaches`), and four were loosened. They mark real losses, and belong in the judge.
 
+In the simulator no guarantee broke, but 4 of 45,000 seeds leave a batch job unfinished, where 0.1.0 had 1 of 100,000 ([the runs](measurements-after-0.1.0.md)).
+A burst of batch work at 4,000 hosts is placed 38% slower than by 0.1.0.
+
 ## Capacity
 
 | Goal | Result |
