@@ -76,10 +76,14 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
     let config =
         tailbound_isolation::Config { key: folder.key(), cpus: options.cpus.clone(), link };
     let own = Home::own().with_batch(options.batch_cgroup.as_deref());
+    let stored = earlier.as_ref().map(folder::encode);
     let (isolation, home) = open_groups(&folder, &config, own, earlier)?;
     let data_dir = dir.path().to_owned();
     let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port: otlp.port };
-    folder::store(&folder.setup(), &setup).context("cannot write to the task folder")?;
+    // An agent must be able to return to its tasks on a full disk.
+    if stored != Some(folder::encode(&setup)) {
+        folder::store(&folder.setup(), &setup).context("cannot write to the task folder")?;
+    }
 
     let address = match &options.advertise {
         Some(address) => address.clone(),
