@@ -271,9 +271,12 @@ store's command, three power losses of three lost 3 to 63 acknowledged writes. S
 | A job that kept exiting was called rolled out. It had been seen once, unexplained | A fresh digest with no exit in it counted as proof. But the guard makes digests, exits come through the keeper, and a host was `blocked` only after 4 s. The new `keeper-stutter` gave 11 in 36 s, and a load of 90 gave them with no such fault. Fixed in b64f502 |
 | An agent that restarted on a full disk was shown as not `blocked` for 4 s | It declared itself at work as it started. Fixed in b64f502 |
 | After an outage of all servers and a power loss, one gave 24 half windows at a coverage of 1 | By our reading, a task's start was dated by a clock that stands still while no server runs. Only a job that began just before the outage had nothing else to speak for it. Fixed in b64f502; the one failure needed a timing that a seed does not repeat |
-| After an agent's restart, a window had 374 requests where the client sent 187 | Spans that the exporter had held back were counted beside the port's count. Eased in dc9cb4a: the worst since was 252 for 211, which is within the check's slack |
-| After an agent's pause of 2.8 s, a window had 323 for 185 | The same, by our reading, with requests that the port had already counted |
-| A batch task that failed on a full disk while its agent was down used up its attempt | By our reading, the keeper told what it had written only once, to the dead agent |
+| After an agent's restart, a window had 374 requests where the client sent 187 | Spans that the exporter had held back were counted beside the port's count. Eased in dc9cb4a, and fixed with the next |
+| After an agent's pause of 2.8 s, a window had 323 for 185 | The same, by our reading, with requests that the port had already counted. Fixed in 2ae87a4 |
+| A batch task that failed on a full disk while its agent was down used up its attempt | By our reading, the keeper told what it had written only once, to the dead agent. Fixed in 2ae87a4 |
+| With its agent pausing again and again, a paced job kept 56% of its rate in a breach | A second's backlog passed at each change between agent and keeper. 861e804 had the one that takes over wait, but the lumps still came within 0.2 s of the agent's waking and 0.8 s of its pausing, and the job kept 63 and 66%. 7615843 ends a brief thaw in the handover, and the seed that had failed twice then kept 28% at most |
+| An agent that restarted on a full disk exited, since it could not rewrite its set-up | 9f9f195 skips an unchanged set-up; no run has tried it. The host had lost power earlier. Our guess is that this left the spare file, which is not synced, without its blocks. Other spare files would share that |
+| An agent lost its keeper 18 s into `keeper-stutter` | **Not traced.** The keeper's own log was not kept. An earlier run of this fault stopped with the same error, but no agent logged a lost keeper there |
 
 ### The runs of the fifth pass
 
@@ -287,6 +290,12 @@ Development builds, several at once, at a load of 15 to 100. Trials that stopped
 | f86fe18 | 22, 51, 52, with 32 kinds of fault | Passed |
 | | 11: `keeper-stutter,full-disk-pile-up`, twice | No false rollout. **Failed**: two attempts used up |
 | 6be118b | 43, 61: agents' faults | **Both failed**: the double count after a pause |
+| b95b91d | All faults but `host-busy`: 71, 72, 73 | **72 failed** `paced jobs`, in one breach of 29 |
+| 66ce5ec | 72 again, and 74 with five rounds of `agent-stutter` | **Both failed** `paced jobs`, in one breach each |
+| 7dbf979 | 81: 13 faults, with the lasting ones | Passed |
+| | 82: the other 37 | **Failed** at the 23rd, by the agent's exit |
+| With 7615843 and e18e5a8 | 72 again. 83: the 14 faults that 82 never reached | Passed |
+| | 74: `agent-stutter`, `keeper-stutter` and `agent-kill` | **Stopped** in its first fault, by the lost keeper |
 
 ### Our own mistakes
 
