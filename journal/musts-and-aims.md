@@ -9,10 +9,11 @@ The figures come from several builds between a6806c9 and this entry, and each li
 |---|---|
 | PostgreSQL and Redis, bare and as images, keep every acknowledged write | Met, under load ([volumes](volumes.md)). The fault check adds power loss for Redis |
 | Outcomes are true and kept for 7 days | Met: 250,000 jobs or 512 MiB ([records](job-records.md)) |
-| No task or full disk wedges a host | Met ([full disks](full-disks.md)). Images may not restart until there is room |
+| No task or full disk wedges a host | Met in the known cases ([full disks](full-disks.md)). Images may not restart until there is room. An agent that restarted on a full disk once exited; its fix has no test |
 | The floor holds for every job | Met for jobs that catch up, after three rounds ([steady jobs](floor-for-steady-jobs.md)) |
 | Programs get what Docker gives them | Met. A launch costs 16% more ([what programs expect](what-programs-expect.md)) |
 | No one gets in, or holds others up | Met ([signing and labels](keeping-others-out.md), [secrets](erasing-secrets.md)) |
+| The independent fault check passes | **Not on the last build.** Two of three runs on the one before passed, and in the third an agent lost its paused keeper, untraced ([the check](promise-check.md)) |
 | Folders and backups of a6806c9 open whole | Met ([disk format 2](disk-format-2.md)) |
 
 ## One latency figure
