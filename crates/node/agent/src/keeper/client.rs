@@ -49,8 +49,12 @@ impl Client {
         }
         let dismissed = folder.clone();
         tokio::task::spawn_blocking(move || dismiss(&dismissed)).await??;
-        let mut keeper = start(folder).context("cannot start the keeper")?;
         let log = folder.keeper_log();
+        // The next keeper's log takes its place.
+        for line in std::fs::read_to_string(&log).unwrap_or_default().lines() {
+            tracing::warn!("the last keeper said: {line}");
+        }
+        let mut keeper = start(folder).context("cannot start the keeper")?;
         let greeting = async {
             loop {
                 if let Ok(greeted) = Self::greet(folder).await {
@@ -64,7 +68,9 @@ impl Client {
             }
         };
         let greeted = timeout(PATIENCE, greeting).await.context("the keeper does not answer")?;
-        tokio::spawn(async move { keeper.wait().await });
+        tokio::spawn(async move {
+            keeper.wait().await.inspect(|status| tracing::warn!("the keeper ended with {status}"))
+        });
         greeted
     }
 
