@@ -272,11 +272,15 @@ pub fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
 /// the cut has ended anyway.
 ///
 /// Only the first time needs room on the disk. It sets a spare file aside, which on a full disk is
-/// overwritten and swapped in. Both are padded, since a later value may be a little longer.
+/// overwritten and swapped in. Both are padded, since a later value may be a little longer. A spare that
+/// a power cut has emptied is filled again.
 pub fn replace(path: &Path, mut bytes: Vec<u8>) -> io::Result<()> {
     bytes.resize((bytes.len() + BLOCK_BYTES / 2).next_multiple_of(BLOCK_BYTES), 0);
     let (draft, spare) = (path.with_extension("new"), path.with_extension("spare"));
-    let kept = if spare.exists() { Ok(()) } else { overwrite(&spare, &bytes) };
+    let kept = match spare.metadata() {
+        Ok(found) if found.len() >= bytes.len() as u64 => Ok(()),
+        _ => overwrite(&spare, &bytes),
+    };
     let replaced = fs::write(&draft, &bytes).and_then(|()| fs::rename(&draft, path));
     if replaced.is_err() && path.exists() {
         overwrite(&spare, &bytes)?;

@@ -80,9 +80,10 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
     let (isolation, home) = open_groups(&folder, &config, own, earlier)?;
     let data_dir = dir.path().to_owned();
     let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port: otlp.port };
+    let written = folder::store(&folder.setup(), &setup);
     // An agent must be able to return to its tasks on a full disk.
     if stored != Some(folder::encode(&setup)) {
-        folder::store(&folder.setup(), &setup).context("cannot write to the task folder")?;
+        written.context("cannot write to the task folder")?;
     }
 
     let address = match &options.advertise {

@@ -1,6 +1,10 @@
 //! A host whose task folder is on a small disk that fills up. These need root.
 
-use std::{fs, io::Write, path::PathBuf};
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+};
 
 use rustix::mount::{self, MountFlags, UnmountFlags};
 use tailbound_devcluster::Cluster;
@@ -91,6 +95,38 @@ async fn on_a_full_disk_exits_are_seen_replicas_restart_and_new_work_waits_at_no
     let all =
         async || Some(cluster.client().cluster().await.ok()?.tasks).filter(|it| it.succeeded == 5);
     assert_eq!(eventually("every task to succeed", all).await.failed, 0);
+}
+
+/// Empties every spare file, as a power cut does before they have reached the disk.
+fn empty_spares(folder: &Path) {
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            empty_spares(&path);
+        } else if path.extension().is_some_and(|it| it == "spare") {
+            fs::write(path, "").unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_that_lost_power_earlier_still_restarts_on_a_full_disk() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let mut cluster = disk.host().await;
+    scratch.submit(&cluster, "service", "exec sleep 600", "class = 'reserved'").await;
+    let mut service = ready_task(&cluster, "service").await;
+    for restarts in 1..=2 {
+        cluster.kill("host-1").unwrap();
+        kill(keeper_of(&service)).await;
+        kill(service.pid.unwrap()).await;
+        if restarts == 1 {
+            empty_spares(&disk.0)
+        } else {
+            disk.fill()
+        }
+        cluster.restart("host-1").unwrap();
+        service = task_where(&cluster, "service", |it| it.ready && it.restarts == restarts).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
