@@ -16,10 +16,7 @@ use super::{
     round::Round,
     spread::Spread,
 };
-use crate::{
-    Survey,
-    placement::{eligible_hosts, shuffled},
-};
+use crate::{Survey, placement::eligible_hosts};
 
 /// The most placements in one log entry, which bounds how long it can hold up an admission.
 const MAX_PLACEMENTS: usize = 1000;
@@ -51,11 +48,13 @@ impl Dispatcher {
         let Survey { ledger, now, .. } = *survey;
         claims.retain(|claim| claim.stands(survey));
         if ledger.waiting().is_empty() {
+            openings.behind = false;
             return Vec::new();
         }
         openings.follow(ledger, now);
         let (mut round, most) =
             (Round::new(*survey, rng, claims), most_placements(survey, *congested));
+        openings.focus(ledger.counts().queued, most);
         for job in mover.moving().filter_map(|id| ledger.job(id)) {
             place_moved(&mut round, job);
         }
@@ -84,6 +83,7 @@ impl Dispatcher {
                 count => line.serve(job, count, now),
             }
         }
+        openings.behind = round.placed >= most;
         // The search may have to stop short of some, and those must not be the same each time.
         let mut reviewed: Vec<_> = reviewed.into_iter().filter_map(|id| ledger.job(id)).collect();
         reviewed.shuffle(round.rng);
@@ -158,11 +158,11 @@ fn place_in_room<'a>(
 ) -> usize {
     let (survey, need) = (round.survey, Need::of(job));
     let named = job.spec().require.get("host").and_then(|name| survey.ledger.host_named(name));
-    let named = named.map(|host| [host.id]);
-    let listed = named.as_ref().map_or(openings.hosts(), |it| it);
-    let wanted = if round.placed < HURRY { count + SAMPLE } else { count.max(HURRIED_SAMPLE) };
+    let listed = openings.search(round.rng).take_while(|_| named.is_none());
+    let needed = openings.needed_for(count);
+    let wanted = if round.placed < HURRY { needed + SAMPLE } else { needed.max(HURRIED_SAMPLE) };
     let (mut hosts, mut full, mut least) = (Vec::<HostId>::new(), Vec::new(), None);
-    for id in shuffled(listed.len(), round.rng).map(|position| listed[position]) {
+    for id in named.map(|host| host.id).into_iter().chain(listed) {
         let host = survey.ledger.host(id);
         if !round.suits(host, job) || need.memory > host.spare_memory() {
             full.extend((!host.is_open()).then_some(id));

@@ -1,14 +1,21 @@
 //! The hosts that may have idle CPU, so that a full cell costs nothing to search.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
+use rand::rngs::SmallRng;
 use tailbound_ledger::{HostId, Ledger};
 use tailbound_model::Mono;
+
+use crate::placement::shuffled;
 
 /// Room also comes without a change in the ledger, as when a service calms down. So full hosts are
 /// listed again in turn: all within this time, or this many in that time if there are more.
 const RELIST_ALL: Duration = Duration::from_millis(500);
 const MAX_RELISTED: u32 = 2500;
+/// The most tasks that a host should get from one call.
+const MAX_DEPTH: usize = 16;
+/// Up to this many hosts, a call gives each of them several tasks without being made to.
+const MIN_FOCUS: usize = 128;
 
 /// A host is listed when its assignment changes, and dropped when it is found full.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +27,11 @@ pub(super) struct Openings {
     unseen: u64,
     relisted: Option<Mono>,
     next_host: u32,
+    /// The positions that are searched first, if any, and how many tasks each of those hosts should get.
+    focus: Range<usize>,
+    depth: usize,
+    /// Whether the last call placed all that it might.
+    pub(super) behind: bool,
 }
 
 impl Openings {
@@ -40,6 +52,37 @@ impl Openings {
 
     pub(super) fn hosts(&self) -> &[HostId] {
         &self.hosts
+    }
+
+    /// Chooses the hosts for a call that may place `most` of the `queued` tasks.
+    ///
+    /// Each host in an entry costs a measurement, a signed assignment and a report, however many tasks it
+    /// gets. So when every host is going to get several anyway, they take turns and get them together.
+    pub(super) fn focus(&mut self, queued: u64, most: usize) {
+        let all = self.hosts.len();
+        let depth = (queued as usize / all.max(1)).min(MAX_DEPTH);
+        if !self.behind || depth < 2 || all <= MIN_FOCUS {
+            return (self.focus, self.depth) = (0..0, 1);
+        }
+        let first = if self.focus.end < all { self.focus.end } else { 0 };
+        (self.focus, self.depth) = (first..first + most.div_ceil(depth), depth);
+    }
+
+    /// The hosts that are wanted for `tasks`.
+    pub(super) fn needed_for(&self, tasks: usize) -> usize {
+        tasks.div_ceil(self.depth)
+    }
+
+    /// Every host once, in a random order but for those in focus, which come first.
+    pub(super) fn search<'a>(
+        &'a self,
+        rng: &mut SmallRng,
+    ) -> impl Iterator<Item = HostId> + use<'a> {
+        let focus = self.focus.start..self.focus.end.min(self.hosts.len());
+        let first = (!focus.is_empty()).then(|| shuffled(focus.len(), rng)).into_iter().flatten();
+        let first = first.map(move |offset| focus.start + offset);
+        let others = shuffled(self.hosts.len(), rng).filter(|it| !self.focus.contains(it));
+        first.chain(others).map(|position| self.hosts[position])
     }
 
     fn list(&mut self, host: HostId) {

@@ -71,6 +71,21 @@ fn batch_fills_measured_idle_cpu_and_a_latecomer_is_not_starved() {
 }
 
 #[test]
+fn hosts_get_a_deep_backlog_in_few_entries_and_end_up_equally_full() {
+    let mut world = World::new(1000, 8.0);
+    world.programs.insert("hog", HOG);
+    world.run(2);
+    (0..40).for_each(|job| drop(world.accept(&format!("job-{job} hog; tasks = 500"))));
+    let mut assignments = 0;
+    for _ in 0..12 {
+        world.run_batch_lane();
+        assignments += world.ledger.assignments_changed_from(world.ledger.version().index).count();
+    }
+    assert!(world.ledger.hosts_after("").all(|host| host.tasks.len() == 8));
+    assert!(assignments < 2500, "{assignments} assignments for 8,000 tasks");
+}
+
+#[test]
 fn a_task_that_a_saturated_host_never_started_goes_elsewhere() {
     let mut world = World::new(1, 2.0);
     world.programs.extend([
