@@ -54,7 +54,7 @@ fn main() {
     let (slices, blocks, length) =
         (rig.archive.bytes() >> 20, (file.blocks() * 512) >> 20, file.len() >> 20);
     println!("slices {slices} MiB, blocks in use {blocks} MiB, file length {length} MiB");
-    {
+    let summed = {
         let view = rig.archive.view();
         let all = |tier| {
             view.starts(tier, 0..u64::MAX)
@@ -74,11 +74,20 @@ fn main() {
             each(&second),
             each(&hour)
         );
-    }
+        hour
+    };
     timed("a start", || rig.restart());
     let hour = rig.now.saturating_sub(3600).max(EPOCH)..rig.now;
     let windows =
         timed("one service's hour, by seconds", || rig.windows(services / 2, hour.clone(), 1));
     assert_eq!(windows.len() as u64, hour.end - hour.start);
     timed("a report on all services", || rig.account(0..u64::MAX));
+    for back in 1..=30 * 24 {
+        let start = Tier::Hour.start(EPOCH) - back * 3600;
+        rig.archive.adopt(&[(Tier::Hour, start, summed.clone())]).expect("there is room");
+    }
+    let all = timed("the same for 30 days more", || rig.account(0..u64::MAX));
+    let (one, seconds) = (&all.services[all.services.len() / 2], 0..u64::MAX);
+    let alone = timed("that report on one service", || rig.account_of(seconds, Some(&one.1.name)));
+    assert!(alone.services == [one.clone()] && one.2.seconds > 30 * 24 * 3600);
 }

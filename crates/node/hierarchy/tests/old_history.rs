@@ -58,7 +58,7 @@ async fn an_empty_disk_is_filled_from_a_peer() {
 
     // The last day or so is still in the peer's memory, and would come with a copy.
     let finished =
-        |hub: &Hub| hub.account(0..now - 4 * DAY - 7200, &BTreeMap::new()).attempts.finished;
+        |hub: &Hub| hub.account(0..now - 4 * DAY - 7200, None, &BTreeMap::new()).attempts.finished;
     assert_eq!((finished(&hubs[0]), finished(&hubs[1])), (DAYS - 2, 0));
     let filled = async {
         while finished(&hubs[1]) != DAYS - 2 {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::JobId;
+use tailbound_model::{JobId, JobName};
 use tailbound_sketch::{Summary, Which};
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     slice::{Slice, Tier},
     stored::{Spell, Stored, Sum, Verdicts},
 };
-use crate::{Attempts, WindowQuery};
+use crate::{ALL_BATCH, Attempts, WindowQuery};
 
 /// A job's silent seconds are listed, as unmeasured windows, for this long.
 const SILENCE_LISTED_SECONDS: u64 = 3600;
@@ -154,6 +154,24 @@ impl<S: Shelf> Walk<'_, S> {
 
     /// Visits each job's cells, oldest first.
     fn all(&self, reading: &Reading, visit: &mut Visit) {
+        self.coarsest(reading)
+            .for_each(|(tier, start, cells)| self.slice(tier, start, cells, visit));
+    }
+
+    /// The start of the first cell that [`Walk::all`] would visit. It reads no further.
+    fn first(&self, reading: &Reading) -> Option<u64> {
+        self.coarsest(reading).find_map(|(tier, start, cells)| {
+            let mut first = None;
+            self.slice(tier, start, cells, &mut |_, _, start, _| first = first.or(Some(start)));
+            first
+        })
+    }
+
+    /// The slices that together cover the range, oldest first.
+    fn coarsest(
+        &self,
+        reading: &Reading,
+    ) -> impl Iterator<Item = (Tier, u64, Vec<(JobId, Stored)>)> {
         let shelved = |tier: Tier| {
             let end = self.range.end.min((reading.live_from + 1).saturating_sub(tier.length()));
             self.shelf.starts(tier, tier.start(self.range.start).min(end)..end)
@@ -164,12 +182,10 @@ impl<S: Shelf> Walk<'_, S> {
         let mut old: Vec<_> =
             hours.chain(minutes.into_iter().map(|at| (at, Tier::Minute))).collect();
         old.sort_unstable();
-        for (start, tier) in old {
-            self.slice(tier, start, self.shelf.cells(tier, start, self.job), visit);
-        }
-        for (tier, start, slice) in &reading.slices {
-            self.slice(*tier, *start, slice.owned_cells(self.job), visit);
-        }
+        let old =
+            old.into_iter().map(|(at, tier)| (tier, at, self.shelf.cells(tier, at, self.job)));
+        let live = reading.slices.iter();
+        old.chain(live.map(|(tier, at, slice)| (*tier, *at, slice.owned_cells(self.job))))
     }
 }
 
@@ -280,18 +296,20 @@ impl Reading {
         all.into_iter().map(|building| self.finish(building, &expected, which)).collect()
     }
 
-    /// Adds up `range` for every job. `started` is as in [`WindowQuery::started`].
+    /// Adds up `range` for every job, or `only` those of one name. `started` is as in [`WindowQuery::started`].
     pub fn account(
         &self,
         range: Range<u64>,
+        only: Option<&JobName>,
         started: &BTreeMap<JobId, Vec<u64>>,
         shelf: &impl Shelf,
     ) -> Account {
         let end = range.end.min(self.settled + 1).max(range.start);
         let walk = Walk { shelf, range, step: u64::MAX, job: None };
         let (mut jobs, mut attempts) = (BTreeMap::new(), Attempts::default());
-        let (mut first, mut last) = (None, end);
-        walk.all(self, &mut |job, tier, start, stored| {
+        // The period begins with any job's first cell, so that a job which was silent then lacks coverage.
+        let (mut first, mut last) = (only.and_then(|_| walk.first(self)), end);
+        let mut add = |job, tier: Tier, start, stored: &Stored| {
             // An attempt is whole as it arrives, so the newest count too.
             attempts.merge(stored.cell.attempts);
             let from = *first.get_or_insert(start);
@@ -306,7 +324,15 @@ impl Reading {
                 });
                 building.add(tier, start, stored, (expected, self.settled));
             }
-        });
+        };
+        if let Some(name) = only {
+            let namesakes = self.names.0.iter().filter(|(_, named)| named.name == *name);
+            for job in namesakes.map(|(job, _)| *job).chain([ALL_BATCH]) {
+                Walk { job: Some(job), range: walk.range.clone(), ..walk }.all(self, &mut add);
+            }
+        } else {
+            walk.all(self, &mut add);
+        }
         let service = |(job, (building, expected)): (JobId, (Building, Expected))| {
             (job, self.names.0[&job].clone(), self.finish(building, &expected, Which::Requests))
         };

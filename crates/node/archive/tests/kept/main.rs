@@ -116,6 +116,21 @@ fn five_weeks_keep_exact_counts() {
 }
 
 #[test]
+fn a_report_on_one_job_is_its_part_of_the_report_on_all() {
+    let mut rig = Rig::new(3, u64::MAX);
+    run_days(&mut rig, 0..5);
+    rig.restart();
+    for from in [0, EPOCH + 17, EPOCH + DAY - 5, EPOCH + 4 * DAY + 61, rig.now - 30] {
+        let all = rig.account(from..u64::MAX);
+        assert_eq!(all.services.len(), 3);
+        for service in &all.services {
+            let part = tailbound_feed::Account { services: vec![service.clone()], ..all.clone() };
+            assert_eq!(rig.account_of(from..u64::MAX, Some(&service.1.name)), part);
+        }
+    }
+}
+
+#[test]
 fn hours_expire_once_five_weeks_of_them_are_kept() {
     let mut rig = Rig::new(1, u64::MAX);
     rig.writes = false;

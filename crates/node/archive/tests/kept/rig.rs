@@ -151,7 +151,11 @@ impl Rig {
     }
 
     pub fn account(&self, range: Range<u64>) -> Account {
+        self.account_of(range, None)
+    }
+
+    pub fn account_of(&self, range: Range<u64>, only: Option<&JobName>) -> Account {
         let reading = self.history.read(self.now, range.clone(), None);
-        reading.account(range, &BTreeMap::new(), &self.archive.view())
+        reading.account(range, only, &BTreeMap::new(), &self.archive.view())
     }
 }

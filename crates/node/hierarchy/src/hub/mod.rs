@@ -25,7 +25,7 @@ use tailbound_feed::{
     LogChunk, LogQuery, Measured, Member, Named, Progress, Reading, Request, Service, Spell,
     ToHost, Window, WindowQuery,
 };
-use tailbound_model::{HostName, Incarnation, JobId, UnixMillis};
+use tailbound_model::{HostName, Incarnation, JobId, JobName, UnixMillis};
 use tailbound_transport::{Identity, Listener, Role, clock};
 use tailbound_wire::{Absences, Assignment};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -233,10 +233,16 @@ impl Hub {
         self.shared.fullest_windows(query).await
     }
 
-    /// Every promise and all batch work over `seconds`, as this server has them. It waits for the disk.
-    pub fn account(&self, seconds: Range<u64>, started: &BTreeMap<JobId, Vec<u64>>) -> Account {
+    /// Every promise, or `only` one, and all batch work over `seconds`, as this server has them. It waits for the disk.
+    pub fn account(
+        &self,
+        seconds: Range<u64>,
+        only: Option<&JobName>,
+        started: &BTreeMap<JobId, Vec<u64>>,
+    ) -> Account {
         self.shared.read(seconds.clone(), None).account(
             seconds,
+            only,
             started,
             &self.shared.archive.view(),
         )

@@ -35,12 +35,12 @@ pub async fn read(
     let to = to.unwrap_or(u64::MAX).min(replica.hub.now().0 / 1000 + 1);
     let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS)).min(to);
     json_aside(move || {
-        let started = views::services(&ledger).map(|job| (job.id, expected::started(&ledger, job)));
-        let account = replica.hub.account(from..to, &started.collect());
-        let services = account.services.iter();
-        let wanted = services
-            .filter(|(_, named, _)| query.job.as_ref().is_none_or(|job| *job == named.name));
-        let mut promises: Vec<_> = wanted.map(|(_, named, all)| promise(named, all)).collect();
+        let only = query.job.as_ref();
+        let wanted = views::services(&ledger).filter(|job| only.is_none_or(|it| it == job.name()));
+        let started = wanted.map(|job| (job.id, expected::started(&ledger, job)));
+        let account = replica.hub.account(from..to, only, &started.collect());
+        let mut promises: Vec<_> =
+            account.services.iter().map(|(_, named, all)| promise(named, all)).collect();
         if let Some(name) = query.job.filter(|_| promises.is_empty())
             && with_record(ledger, &name).job_named(name.as_str()).is_none()
         {
