@@ -196,6 +196,22 @@ mod tests {
     }
 
     #[test]
+    fn a_search_by_time_opens_only_the_blocks_that_reach_it() {
+        let (mut log, since) = (log_of(10 * BLOCK_EVENTS), event(20 * BLOCK_EVENTS).time);
+        log.push(Event { time: since, ..event(0) });
+        (1..=15 * BLOCK_EVENTS).for_each(|sequence| log.push(event(sequence)));
+        let seen = std::cell::Cell::new(0);
+        let recent = |event: &EventRef| {
+            seen.set(seen.get() + 1);
+            event.time >= since
+        };
+        let topics = [Topic::Since(since.0)];
+        let found = log.read(&topics, 0, recent).map(|event| event.sequence);
+        assert_eq!(Vec::from_iter(found), [10 * BLOCK_EVENTS + 1]);
+        assert_eq!(seen.get(), BLOCK_EVENTS + 1);
+    }
+
+    #[test]
     fn the_newest_are_kept_in_a_few_bytes_each() {
         let last = KEPT_EVENTS + 5 * BLOCK_EVENTS;
         let stored = postcard::to_stdvec(&log_of(last)).unwrap();

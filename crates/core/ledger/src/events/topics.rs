@@ -13,6 +13,8 @@ pub enum Topic<'a> {
     Host(&'a str),
     /// Any event of this kind.
     Kind(EventKind),
+    /// Any event from this Unix millisecond on.
+    Since(u64),
 }
 
 impl Topic<'_> {
@@ -23,22 +25,32 @@ impl Topic<'_> {
     }
 }
 
-/// The sorted fingerprints of some events' topics.
+/// The topics of some events.
 #[derive(Clone, Debug)]
-pub(super) struct Topics(Box<[u32]>);
+pub(super) struct Topics {
+    /// Sorted.
+    fingerprints: Box<[u32]>,
+    /// Not always the last event's time, since leaders' clocks differ.
+    latest: Option<u64>,
+}
 
 impl Topics {
     pub(super) fn of<'a>(events: impl Iterator<Item = EventRef<'a>>) -> Self {
-        let topics = events.flat_map(|EventRef { kind, job, host, .. }| {
+        let mut latest = None;
+        let topics = events.flat_map(|EventRef { kind, job, host, time, .. }| {
+            latest = latest.max(Some(time.0));
             [Some(Topic::Kind(kind)), job.map(Topic::Job), host.map(Topic::Host)]
         });
         let mut fingerprints: Vec<_> = topics.flatten().map(Topic::fingerprint).collect();
         fingerprints.sort_unstable();
         fingerprints.dedup();
-        Self(fingerprints.as_slice().into())
+        Self { fingerprints: fingerprints.as_slice().into(), latest }
     }
 
     pub(super) fn may_include(&self, topic: Topic) -> bool {
-        self.0.binary_search(&topic.fingerprint()).is_ok()
+        match topic {
+            Topic::Since(time) => self.latest >= Some(time),
+            _ => self.fingerprints.binary_search(&topic.fingerprint()).is_ok(),
+        }
     }
 }

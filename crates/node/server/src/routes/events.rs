@@ -48,7 +48,8 @@ fn is_wanted(query: &EventQuery, event: &EventRef) -> bool {
 /// What every wanted event is about. A host has fewer events than a large job.
 fn topic(query: &EventQuery) -> Option<Topic<'_>> {
     let host = query.host.as_ref().map(|host| Topic::Host(host.as_str()));
-    host.or(query.job.as_ref().map(|job| Topic::Job(job.as_str())))
+    let since = query.since.map(|since| Topic::Since((since * 1000.0) as u64));
+    host.or(query.job.as_ref().map(|job| Topic::Job(job.as_str()))).or(since)
 }
 
 fn newest(ledger: &Ledger, query: &EventQuery) -> ApiResult<EventList> {
