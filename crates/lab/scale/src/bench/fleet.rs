@@ -34,9 +34,14 @@ pub(super) struct FleetArgs {
 
 impl FleetArgs {
     pub async fn start(&self) -> Result<Cluster> {
+        self.start_with(&[]).await
+    }
+
+    /// Gives each server more flags.
+    pub async fn start_with(&self, server_args: &[String]) -> Result<Cluster> {
         let program = self.program.clone().map_or_else(std::env::current_exe, Ok)?;
         let (relays, top_relays, dir) = (self.relays, self.top_relays, self.dir.clone());
-        let config = Config {
+        let mut config = Config {
             relays,
             top_relays,
             dir,
@@ -44,6 +49,9 @@ impl FleetArgs {
             hollow: self.hosts,
             ..Config::new(program)
         };
+        for number in 1..=config.servers {
+            config.nodes.entry(format!("server-{number}")).or_default().args = server_args.into();
+        }
         let cluster = Cluster::start(config).await?;
         if let Some(count) = self.server_cpus {
             super::cpus::set_apart(&cluster, count)?;

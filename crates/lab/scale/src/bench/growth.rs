@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use serde_json::json;
+use tailbound_model::Memory;
 
 use super::{Findings, usage::Usage};
 
@@ -14,11 +15,18 @@ const LEVEL: Duration = Duration::from_secs(5 * 60);
 /// A level is flat if it rises by no more than this share, or this amount where that is more.
 const FLAT_PERCENT: u64 = 5;
 const FLAT_MIB: u64 = 10;
+/// A relay has taken over from another once it carries this many times the hosts that it began with.
+const TAKEN_OVER: f64 = 1.2;
+/// The history's file may take this share more than the size that its server was given.
+const HISTORY_SLACK_PERCENT: u64 = 10;
 
-/// One process in one role. A leader needs more memory than a follower, and a restart would hide a leak.
+/// One process in one role. A leader needs more memory than a follower, and a relay more once it has
+/// carried another's hosts. A restart would hide a leak.
 struct Stint {
     pid: u32,
     leads: bool,
+    /// The hosts that a relay carried at first. It keeps its role when it has fewer again.
+    hosts: u64,
     readings: Vec<(Duration, Usage)>,
 }
 
@@ -42,27 +50,47 @@ impl Stint {
 pub(super) struct Growth(BTreeMap<String, Vec<Stint>>);
 
 impl Growth {
-    pub fn record(&mut self, at: Duration, leader: &str, nodes: BTreeMap<String, Usage>) {
+    /// `carried` has the hosts of each relay that said.
+    pub fn record(
+        &mut self,
+        at: Duration,
+        (leader, carried): (&str, &BTreeMap<String, u64>),
+        nodes: BTreeMap<String, Usage>,
+    ) {
         for (name, usage) in nodes {
             let (pid, leads) = (usage.pid, name == leader);
+            let hosts = carried.get(&name).copied().unwrap_or(0);
+            let goes_on = |last: &&mut Stint| {
+                (last.pid, last.leads) == (pid, leads)
+                    && hosts as f64 <= TAKEN_OVER * last.hosts as f64
+            };
             let stints = self.0.entry(name).or_default();
-            match stints.last_mut().filter(|last| (last.pid, last.leads) == (pid, leads)) {
+            match stints.last_mut().filter(goes_on) {
                 Some(stint) => stint.readings.push((at, usage)),
-                None => stints.push(Stint { pid, leads, readings: vec![(at, usage)] }),
+                None => stints.push(Stint { pid, leads, hosts, readings: vec![(at, usage)] }),
             }
         }
     }
 
-    /// Compares the first and last level of every stint that is long enough.
-    pub fn judge(&self, findings: &Findings) {
-        let mut judged = Vec::new();
+    /// Compares the first and last level of every stint that is long enough, and every reading of a
+    /// history's file with the size that it was given.
+    pub fn judge(&self, history_size: Memory, findings: &Findings) {
+        let (mut judged, mut histories) = (Vec::new(), serde_json::Map::new());
+        let most_mib = (history_size.0 >> 20) * (100 + HISTORY_SLACK_PERCENT) / 100;
         for (node, stints) in &self.0 {
+            let readings = stints.iter().flat_map(|stint| &stint.readings);
+            if let Some(largest) = readings.filter_map(|(_, usage)| usage.history_mib).max() {
+                if largest > most_mib {
+                    findings.wrong("history_too_large", format_args!("{node}: {largest} MiB"));
+                }
+                histories.insert(node.clone(), largest.into());
+            }
             for (stint, (from, to)) in stints.iter().filter_map(|it| Some((it, it.settled()?))) {
                 let levels = |of| stint.level(from, of).zip(stint.level(to - LEVEL, of));
                 let (memory, disk) = (levels(|it| Some(it.rss_mib)), levels(|it| it.disk_mib));
                 let minutes = [from, to].map(|at| at.as_secs() / 60);
                 let line = json!({
-                    "node": node, "leads": stint.leads, "minutes": minutes,
+                    "node": node, "leads": stint.leads, "hosts": stint.hosts, "minutes": minutes,
                     "rss_mib": memory, "disk_mib": disk,
                 });
                 for (what, levels) in [("memory_grows", memory), ("disk_grows", disk)] {
@@ -74,6 +102,7 @@ impl Growth {
             }
         }
         findings.figure("growth", judged);
+        findings.figure("largest_history_mib", histories);
     }
 }
 
@@ -87,22 +116,56 @@ mod tests {
 
     use super::*;
 
+    const QUIET: Usage =
+        Usage { pid: 1, cores: 0.0, rss_mib: 0, disk_mib: None, history_mib: None };
+
     /// Judges an hour of one server, given its pid, memory and disk in each minute.
     fn passes(server: impl Fn(u64) -> (u32, u64, u64)) -> bool {
+        node_passes(|minute| {
+            let (pid, rss_mib, disk_mib) = server(minute);
+            (0, Usage { pid, rss_mib, disk_mib: Some(disk_mib), ..QUIET })
+        })
+    }
+
+    /// The same for any node, given the hosts that it carries and its use.
+    fn node_passes(node: impl Fn(u64) -> (u64, Usage)) -> bool {
         let (mut growth, findings) = (Growth::default(), Findings::default());
         for minute in 0..=60 {
-            let (pid, rss_mib, disk_mib) = server(minute);
-            let usage =
-                Usage { pid, cores: 0.0, rss_mib, disk_mib: Some(disk_mib), history_mib: None };
-            growth.record(Duration::from_secs(minute * 60), "", [("server".into(), usage)].into());
+            let (at, (hosts, usage)) = (Duration::from_secs(minute * 60), node(minute));
+            let carried = [("node".into(), hosts)].into();
+            growth.record(at, ("", &carried), [("node".into(), usage)].into());
         }
-        growth.judge(&findings);
+        growth.judge(Memory::mib(200), &findings);
         findings.conclude() == ExitCode::SUCCESS
     }
 
     #[test]
     fn filling_up_and_brief_peaks_are_not_growth() {
         assert!(passes(|minute| (1, minute.min(14) * 50, if minute % 4 == 0 { 150 } else { 90 })));
+    }
+
+    #[test]
+    fn a_relay_may_grow_when_it_takes_over_and_at_no_other_time() {
+        let relay = |takeovers: &'static [u64], rss_mib: fn(u64) -> u64| {
+            node_passes(|minute| {
+                let hosts = if takeovers.contains(&minute) { 4000 } else { 1000 };
+                (hosts, Usage { rss_mib: rss_mib(minute), ..QUIET })
+            })
+        };
+        let step = |minute| if minute < 31 { 25 } else { 39 };
+        assert!(relay(&[31], step));
+        assert!(!relay(&[], step) && !relay(&[10, 31], step));
+        assert!(!relay(&[31], |minute| 25 + minute.min(31) * 3 / 2));
+        assert!(!relay(&[31], |minute| 25 + minute.saturating_sub(31)));
+    }
+
+    #[test]
+    fn the_history_may_grow_up_to_its_size_and_never_past_it() {
+        let history = |mib: fn(u64) -> u64| {
+            node_passes(|minute| (0, Usage { history_mib: Some(mib(minute)), ..QUIET }))
+        };
+        assert!(history(|minute| (minute * 5).min(210)));
+        assert!(!history(|minute| if minute == 7 { 221 } else { 100 }));
     }
 
     #[test]

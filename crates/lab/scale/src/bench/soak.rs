@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeMap,
     time::Duration,
 };
 
@@ -10,8 +11,9 @@ use futures::{StreamExt, stream};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use serde_json::json;
 use tailbound_client::{Client, api::TaskCounts};
-use tailbound_devcluster::{Cluster, Role};
-use tailbound_model::Millicores;
+use tailbound_devcluster::{Cluster, Node, Role};
+use tailbound_model::{Memory, Millicores};
+use tailbound_transport::https;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
@@ -55,6 +57,10 @@ pub struct Args {
     /// Seconds between progress lines
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..))]
     every: u64,
+    /// The servers' --history-size, which the default load fills in about 20 minutes
+    #[arg(long, value_name = "SIZE", default_value = "256MiB",
+          value_parser = tailbound_jobfile::parse_memory)]
+    history_size: Memory,
     /// Leave out the deaths of relays and leaders
     #[arg(long)]
     no_faults: bool,
@@ -62,7 +68,7 @@ pub struct Args {
 
 pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let (fleet, length) = (&args.fleet, Duration::from_secs(args.seconds));
-    let cluster = fleet.start().await?;
+    let cluster = fleet.start_with(&[format!("--history-size={}", args.history_size)]).await?;
     let (writer, servers) =
         (Writer::new(cluster.target(), findings)?, Servers::new(cluster.target())?);
     let (client, cluster, fault) =
@@ -102,12 +108,12 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     tokio::select! {
         (churned, (), faulted) = async { tokio::join!(churn, storms, faults) } => churned.and(faulted)?,
         () = report(&cluster, &client, Duration::from_secs(args.every), findings) => {}
-        () = watch_growth(&cluster, &client, &mut growth) => {}
+        failed = watch_growth(&cluster, &client, &mut growth) => failed?,
         () = watch_ages(&servers, &fault, findings) => {}
         () = windows => {}
     }
 
-    growth.judge(findings);
+    growth.judge(args.history_size, findings);
     check_batch(&client, findings).await;
     services.check_tasks(&client, findings).await?;
     for server in servers.0.iter().cycle().take(60) {
@@ -179,17 +185,32 @@ async fn watch_ages(servers: &Servers, fault: &Cell<Option<Fault>>, findings: &F
     }
 }
 
-async fn watch_growth(cluster: &RefCell<Cluster>, client: &Client, growth: &mut Growth) {
+async fn watch_growth(
+    cluster: &RefCell<Cluster>,
+    client: &Client,
+    growth: &mut Growth,
+) -> Result<()> {
     let (began, mut meter) = (Instant::now(), Meter::default());
+    let http = https::client(None)?.timeout(Duration::from_secs(1)).build()?;
     loop {
         sleep(GROWTH_INTERVAL).await;
         if let Ok(state) = client.cluster().await {
             // The hollow hosts are the load, and one process stands for thousands of machines.
             let mut nodes = cluster.borrow().nodes().to_vec();
             nodes.retain(|node| matches!(node.role, Role::Server | Role::Relay));
-            growth.record(began.elapsed(), &state.leader, meter.read(&nodes));
+            let mut carried = BTreeMap::new();
+            for relay in nodes.iter().filter(|node| node.role == Role::Relay) {
+                carried.extend(hosts_of(relay, &http).await.map(|it| (relay.name.clone(), it)));
+            }
+            growth.record(began.elapsed(), (&state.leader, &carried), meter.read(&nodes));
         }
     }
+}
+
+/// The hosts that a relay has carried in the last minute, unless it is down.
+async fn hosts_of(relay: &Node, http: &reqwest::Client) -> Option<u64> {
+    let metrics = http.get(relay.metrics.as_ref()?).send().await.ok()?.text().await.ok()?;
+    metrics.lines().find_map(|line| line.strip_prefix("tailbound_relay_hosts ")?.parse().ok())
 }
 
 async fn report(cluster: &RefCell<Cluster>, client: &Client, every: Duration, findings: &Findings) {
