@@ -40,3 +40,13 @@ pub(crate) fn repeated(unit: &str, copies: u32, name: &str, meter: SocketAddr) -
     );
     ["bash".to_owned(), "-c".to_owned(), script].into()
 }
+
+/// Runs `unit` once, as the job with this number in a stream.
+pub(crate) fn once(unit: &str, number: u64, name: &str, meter: SocketAddr) -> Vec<String> {
+    let (ip, port) = (meter.ip(), meter.port());
+    let script = format!(
+        "set -o pipefail; copy={number}; {{ {unit}; }} && \
+         printf '%s' \"$SRANDOM 1 {name}\" >/dev/udp/{ip}/{port}"
+    );
+    ["bash".to_owned(), "-c".to_owned(), script].into()
+}

@@ -99,7 +99,10 @@ pub(crate) struct Batch {
     /// In its place, a shell command that does one unit of work, and how many run at a time.
     unit: Option<String>,
     #[serde(default = "one")]
-    copies: u32,
+    pub copies: u32,
+    /// Whether each unit is a job of its own under a new name, submitted when an earlier one ends.
+    #[serde(default)]
+    pub stream: bool,
     /// Seconds in each phase, if it has several.
     phase: Option<u64>,
     /// Seconds from its arrival to its first spike, and between spikes.
@@ -133,6 +136,10 @@ impl Scenario {
         let scenario: Self = toml::from_str(text).context("reading the scenario")?;
         ensure!(scenario.hosts > 0, "a scenario needs at least one host");
         ensure!(!scenario.jobs.is_empty(), "a scenario needs at least one batch job");
+        ensure!(
+            scenario.jobs.iter().all(|it| !it.stream || (it.unit.is_some() && scenario.hosts == 1)),
+            "a stream needs a unit, and a scenario of one host"
+        );
         for service in &scenario.services {
             service.shape()?;
             service.spec(Path::new("tailbound"), Path::new("."))?;
@@ -219,6 +226,14 @@ impl Batch {
     /// The job with phases so short that a few seconds show its average speed.
     pub fn reference_spec(&self, wiring: Wiring) -> Result<JobSpec> {
         self.spec_with(wiring, "--phase 1s --epoch 0")
+    }
+
+    /// The job with this number in a stream.
+    pub fn streamed_spec(&self, wiring: Wiring, number: u64) -> Result<JobSpec> {
+        let unit = self.unit.as_ref().context("a stream needs a unit")?;
+        let command = programs::once(unit, number, self.name.as_str(), wiring.meter);
+        let name = format!("{}-{number}", self.name);
+        spec(&json!({ "name": name, "command": command, "tasks": 1 }))
     }
 
     fn spec_with(&self, wiring: Wiring, timing: &str) -> Result<JobSpec> {

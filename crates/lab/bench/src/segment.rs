@@ -10,7 +10,7 @@ use crate::{
     record::{Measured, Part},
     rig::{Clock, Rig},
     rivals::placement::arrivals,
-    scenario::{Scenario, Service, Wiring},
+    scenario::{Scenario, Service},
     scheduler::Scheduler,
 };
 
@@ -34,8 +34,23 @@ pub(crate) struct Segment<'a> {
     pub rig: &'a Rig,
     pub scenario: &'a Scenario,
     pub part: &'a Part,
+    /// A batch job to leave out.
+    pub without: Option<usize>,
     pub seed: u64,
     pub times: Times,
+}
+
+struct Progress {
+    /// How many of each client's windows the scheduler has been shown.
+    seen: Vec<usize>,
+    streams: Vec<Stream>,
+}
+
+/// Short jobs that keep arriving.
+struct Stream {
+    job: usize,
+    /// Counted on from the meter's total at its start.
+    submitted: u64,
 }
 
 impl Segment<'_> {
@@ -50,21 +65,20 @@ impl Segment<'_> {
         rig.clock.meet(times.settle)?;
         let clients = self.start_clients(services, &specs, scheduler)?;
         refusals.keys().for_each(|&service| clients[service].end_after(Duration::ZERO));
-        let jobs = self.jobs(rig.wiring())?;
+        let mut progress = Progress { seen: vec![0; clients.len()], streams: Vec::new() };
         if *self.part == Part::Reference {
-            scheduler.start_batch(&jobs)?;
+            progress.streams = self.start_batch(scheduler)?;
         }
-        let mut seen = vec![0; clients.len()];
-        self.drive(scheduler, &clients, &mut seen, times.settle..times.measure)?;
+        self.drive(scheduler, &clients, &mut progress, times.settle..times.measure)?;
 
         let (mut totals, cpu_before) = (self.totals(), scheduler.service_cpu_time()?);
         let stolen_before = stolen_time();
         if matches!(self.part, Part::Shared(_)) {
-            scheduler.start_batch(&jobs)?;
+            progress.streams = self.start_batch(scheduler)?;
         }
         let mut work = vec![Vec::new(); totals.len()];
         for second in times.measure..times.end {
-            self.drive(scheduler, &clients, &mut seen, second..second + 1)?;
+            self.drive(scheduler, &clients, &mut progress, second..second + 1)?;
             let before = std::mem::replace(&mut totals, self.totals());
             work.iter_mut()
                 .enumerate()
@@ -88,14 +102,28 @@ impl Segment<'_> {
         })
     }
 
-    /// The batch jobs, in the order in which they arrive.
-    fn jobs(&self, wiring: Wiring) -> Result<Vec<JobSpec>> {
-        let jobs = &self.scenario.jobs;
+    /// Submits the batch jobs that never end, and returns the streams.
+    fn start_batch(&self, scheduler: &mut dyn Scheduler) -> Result<Vec<Stream>> {
+        let (jobs, wiring, totals) = (&self.scenario.jobs, self.rig.wiring(), self.totals());
         let spec = |job: usize| match self.part {
             Part::Reference => jobs[job].reference_spec(wiring),
             _ => jobs[job].spec(wiring, self.times.measure),
         };
-        arrivals(jobs.len(), self.seed).into_iter().map(spec).collect()
+        let order = arrivals(jobs.len(), self.seed).into_iter();
+        let (streams, endless): (Vec<_>, Vec<_>) =
+            order.filter(|&job| Some(job) != self.without).partition(|&job| jobs[job].stream);
+        scheduler.start_batch(&endless.into_iter().map(spec).collect::<Result<Vec<_>>>()?)?;
+        Ok(streams.into_iter().map(|job| Stream { job, submitted: totals[job] }).collect())
+    }
+
+    /// Submits a job in place of each of the stream's that has ended.
+    fn top_up(&self, scheduler: &mut dyn Scheduler, stream: &mut Stream) -> Result<()> {
+        let job = &self.scenario.jobs[stream.job];
+        while stream.submitted < self.rig.meter.total(job.name.as_str()) + u64::from(job.copies) {
+            stream.submitted += 1;
+            scheduler.start_batch(&[job.streamed_spec(self.rig.wiring(), stream.submitted)?])?;
+        }
+        Ok(())
     }
 
     fn totals(&self) -> Vec<u64> {
@@ -132,7 +160,7 @@ impl Segment<'_> {
         &self,
         scheduler: &mut dyn Scheduler,
         clients: &[Client],
-        seen: &mut [usize],
+        Progress { seen, streams }: &mut Progress,
         seconds: std::ops::Range<u64>,
     ) -> Result<()> {
         for second in seconds.map(Duration::from_secs) {
@@ -148,6 +176,7 @@ impl Segment<'_> {
                     });
                     scheduler.observe(fresh.collect())?;
                 }
+                streams.iter_mut().try_for_each(|stream| self.top_up(scheduler, stream))?;
                 scheduler.tick(now)?;
                 clients
                     .iter()

@@ -10,6 +10,7 @@ use std::{
     fs,
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -18,7 +19,7 @@ use tailbound_model::{Quantile, Secret};
 use tailbound_sketch::Summary;
 
 use crate::{
-    policy::{OTHER, Policy},
+    policy::Policy,
     record::{Part, Record, TrialKey},
     rig::{Clock, Rig},
     rivals::{Rival, placement::Placer},
@@ -44,18 +45,16 @@ const MIN_SECRET_BYTES: usize = 16;
 pub struct Options {
     /// A built-in scenario, or a file like one.
     scenario: String,
-    /// What to compare: tailbound, kubernetes, static, floor, koordinator, heracles, caps.
-    /// A rival takes settings, as in `heracles/cooldown=60`.
+    /// What to compare: tailbound, alone, kubernetes, static, floor, koordinator, heracles, caps.
+    /// A rival takes settings, as in `heracles/cooldown=60`, and `static/without=0` leaves out the
+    /// first batch job. `LABEL=PROGRAM` is another build of Tailbound.
     #[arg(long = "policy", value_delimiter = ',', default_value = "tailbound")]
     policies: Vec<Policy>,
-    /// Another build of Tailbound, to run as the policy `other`.
-    #[arg(long, required_if_eq("policies", OTHER))]
-    other_program: Option<PathBuf>,
     /// How long each policy runs. Traffic and phases repeat every 60 s.
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
-    /// How long the services run alone, before and after the policies.
-    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    /// How long the services run alone, before and after the policies. With 0 nothing is scored.
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(0..=86_400))]
     alone_seconds: u64,
     /// Also run them alone after every so many policies.
     #[arg(long, default_value = "2")]
@@ -73,7 +72,8 @@ pub struct Options {
     /// A folder on the disk to test, which any user can reach.
     #[arg(long, default_value = "/var/tmp")]
     scratch: PathBuf,
-    /// The host's CPUs and, last, the client's. The scenarios are sized for four in all.
+    /// The host's CPUs and, last, the client's. The scenarios are sized for four in all,
+    /// and the `real-*` ones for five, unless they say otherwise.
     #[arg(long, default_value = "0-3")]
     cpus: CpuSet,
     /// Keeps the addresses of runs on one machine apart.
@@ -99,16 +99,18 @@ fn resolve(text: &str) -> Result<SocketAddr> {
 
 struct Slot {
     part: Part,
-    /// `None` for Tailbound.
-    rival: Option<Rival>,
+    policy: Policy,
     rotation: usize,
     times: Times,
 }
 
 fn timetable(options: &Options, hosts: usize, mut next: u64) -> Vec<Slot> {
     let mut slots = Vec::new();
-    let mut add = |(part, rival, rotation, settling, seconds): (_, Option<Rival>, _, u64, u64)| {
-        let settle = next + rival.map_or(Tailbound::SETUP_SECONDS, |_| PLAIN_SETUP_SECONDS);
+    let mut add = |(part, policy, rotation, settling, seconds): (_, Policy, _, u64, u64)| {
+        if seconds == 0 {
+            return;
+        }
+        let settle = next + policy.rival.map_or(Tailbound::SETUP_SECONDS, |_| PLAIN_SETUP_SECONDS);
         let times = Times {
             setup: next,
             settle,
@@ -116,25 +118,33 @@ fn timetable(options: &Options, hosts: usize, mut next: u64) -> Vec<Slot> {
             end: settle + settling + seconds,
         };
         next = times.end + TEARDOWN_SECONDS;
-        slots.push(Slot { part, rival, rotation, times });
+        slots.push(Slot { part, policy, rotation, times });
     };
     let rounds = options.reference_rounds.next_multiple_of(hosts);
     let reference = |round| {
         let rotation = round % hosts;
-        (Part::Reference, Some(Rival::Static), rotation, BATCH_SETTLE_SECONDS, REFERENCE_SECONDS)
+        (Part::Reference, Policy::plain(), rotation, BATCH_SETTLE_SECONDS, REFERENCE_SECONDS)
     };
-    let alone = (Part::Alone, Some(Rival::Static), 0, SETTLE_SECONDS, options.alone_seconds);
+    let alone = (Part::Alone, Policy::plain(), 0, SETTLE_SECONDS, options.alone_seconds);
     (0..rounds).map(reference).for_each(&mut add);
     add(alone.clone());
     for group in options.policies.chunks(options.alone_every.get()) {
         for policy in group {
-            let part = Part::Shared(policy.label.clone());
-            add((part, policy.rival, 0, SETTLE_SECONDS, options.seconds));
+            add((policy.part(), policy.clone(), 0, SETTLE_SECONDS, options.seconds));
         }
         add(alone.clone());
     }
     (0..rounds).map(reference).for_each(&mut add);
     slots
+}
+
+/// The p99 that nine seconds in ten stay within. A promise is judged second by second and at the
+/// peak rate, so a multiple of the p99 over all requests is often missed with no batch work.
+/// The worst tenth is left out so that a stall of the machine does not loosen the target.
+fn own_tail(seconds: &[Summary]) -> Option<Duration> {
+    let mut tails: Vec<_> = seconds.iter().filter_map(|it| it.quantile(Quantile::P99)).collect();
+    tails.sort();
+    tails.get((tails.len() * 9).div_ceil(10).checked_sub(1)?).copied()
 }
 
 struct Trial<'a> {
@@ -174,7 +184,7 @@ pub(crate) fn run(options: &Options) -> Result<()> {
         }
     }
     ensure!(failures == 0, "{failures} of {} segments failed", slots.len());
-    if trial.scenario.hosts == 1 && options.reference_rounds > 0 {
+    if trial.scenario.hosts == 1 && options.reference_rounds > 0 && options.alone_seconds > 0 {
         score::print(records)?;
     }
     Ok(())
@@ -221,36 +231,29 @@ impl<'a> Trial<'a> {
         let times = Times { setup, settle, measure, end: measure + CALIBRATION_SECONDS };
         rig.link.reset()?;
         let mut plain = Plain::new(rig, Rival::Static, Placer { hosts: 1, seed, rotation: 0 })?;
-        let alone = Segment { rig, scenario, part: &Part::Alone, seed, times }.run(&mut plain)?;
+        let segment = Segment { rig, scenario, part: &Part::Alone, without: None, seed, times };
+        let alone = segment.run(&mut plain)?;
         drop(plain);
-        let own = alone.windows.iter().map(|seconds| {
-            // One stall of the machine must not loosen the target.
-            let mut seconds: Vec<_> = seconds.iter().collect();
-            seconds.sort_by_key(|second| second.quantile(Quantile::P99));
-            let all: Summary = seconds[..seconds.len() * 9 / 10].iter().copied().collect();
-            all.quantile(Quantile::P99).context("a service had no requests")
-        });
+        let own = alone.windows.iter().map(|it| own_tail(it).context("a service had no requests"));
         let text = Scenario::calibrated(&self.key.scenario, &own.collect::<Result<Vec<_>>>()?)?;
         self.scenario = Scenario::parse(&text)?;
         (self.key.scenario, self.key.start) = (text, times.end + TEARDOWN_SECONDS);
         Ok(())
     }
 
-    fn run_slot(&self, Slot { part, rival, rotation, times }: &Slot) -> Result<Record> {
+    fn run_slot(&self, Slot { part, policy, rotation, times }: &Slot) -> Result<Record> {
         let (Self { rig, scenario, .. }, seed) = (self, self.key.seed);
         let stem = format!("{}-seed{seed}-{}-host{}", scenario.name, times.measure, rig.host);
-        rig.clock.wait_until(std::time::Duration::from_secs(times.setup))?;
+        rig.clock.wait_until(Duration::from_secs(times.setup))?;
         rig.link.reset()?;
-        let mut scheduler: Box<dyn Scheduler> = match *rival {
+        let mut scheduler: Box<dyn Scheduler> = match policy.rival {
             Some(rival) => {
                 let placer = Placer { hosts: scenario.hosts, seed, rotation: *rotation };
                 Box::new(Plain::new(rig, rival, placer)?)
             }
             None => {
                 let logs = self.options.out.join(&stem);
-                let is_other = *part == Part::Shared(OTHER.into());
-                let other = self.options.other_program.as_ref().filter(|_| is_other);
-                let program = other.unwrap_or(&rig.program);
+                let program = policy.program.as_ref().unwrap_or(&rig.program);
                 Box::new(Tailbound::new(
                     rig,
                     program,
@@ -260,11 +263,25 @@ impl<'a> Trial<'a> {
                 )?)
             }
         };
-        let measured = Segment { rig, scenario, part, seed, times: *times }.run(&mut *scheduler)?;
+        let segment = Segment { rig, scenario, part, without: policy.without, seed, times: *times };
+        let measured = segment.run(&mut *scheduler)?;
         let (trial, part, host_cpus) = (self.key.clone(), part.clone(), rig.cpus.count());
         let record =
             Record { trial, part, host: rig.host, host_cpus, start: times.measure, measured };
         record.write(&self.options.out, &stem)?;
         Ok(record)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rivals::tests::window;
+
+    #[test]
+    fn a_services_own_tail_is_that_of_its_bursts_and_not_of_a_stall() {
+        let seconds = [vec![window(5000, 1); 24], vec![window(100, 4); 5], vec![window(100, 90)]];
+        let own = own_tail(&seconds.concat()).unwrap();
+        assert!((3900..4100).contains(&own.as_micros()), "{own:?}");
     }
 }

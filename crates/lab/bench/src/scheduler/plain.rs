@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tailbound_isolation::{Config, Isolation, TaskKey};
 use tailbound_model::{JobId, JobSpec, Millicores, TaskId};
 use tailbound_sketch::Summary;
@@ -29,7 +29,9 @@ pub(crate) struct Plain<'a> {
     placer: Placer,
     isolation: Isolation,
     controller: Option<Box<dyn Controller>>,
-    tasks: Vec<Child>,
+    tasks: Vec<(TaskKey, Child)>,
+    /// How many tasks it has started.
+    started: u64,
     replicas: Vec<Vec<Option<SocketAddr>>>,
     limit: Limit,
     frozen: bool,
@@ -71,6 +73,7 @@ impl<'a> Plain<'a> {
             isolation,
             controller: rival.controller(),
             tasks: Vec::new(),
+            started: 0,
             replicas: Vec::new(),
             limit: Limit::NONE,
             frozen: false,
@@ -84,12 +87,10 @@ impl<'a> Plain<'a> {
     }
 
     fn spawn(&mut self, job: JobId, spec: &JobSpec, address: Option<SocketAddr>) -> Result<()> {
-        let task = TaskId(self.tasks.len() as u64);
-        let group = self.isolation.task(TaskKey {
-            task,
-            job,
-            committed: spec.template.class.is_committed(),
-        });
+        let task = TaskId(self.started);
+        self.started += 1;
+        let key = TaskKey { task, job, committed: spec.template.class.is_committed() };
+        let group = self.isolation.task(key);
         group.create(spec.size())?;
         let joiner = group.joiner()?;
         let mut command = Command::new(&spec.template.command[0]);
@@ -101,7 +102,8 @@ impl<'a> Plain<'a> {
         command.current_dir(dir).stdin(Stdio::null()).stdout(Stdio::null());
         // SAFETY: both calls are async-signal-safe.
         unsafe { command.pre_exec(move || set_huge_pages(true).and_then(|()| joiner.join())) };
-        self.tasks.push(command.spawn().with_context(|| format!("starting {}", spec.name))?);
+        let child = command.spawn().with_context(|| format!("starting {}", spec.name))?;
+        self.tasks.push((key, child));
         Ok(())
     }
 
@@ -141,7 +143,7 @@ impl Scheduler for Plain<'_> {
         // A process that joins a frozen group would never get as far as starting.
         self.set_frozen(false)?;
         self.isolation.set_batch_cpu_quota(None)?;
-        for (job, (spec, hosts)) in (0..).zip(jobs.iter().zip(self.placer.place(jobs))) {
+        for (job, (spec, hosts)) in (self.started..).zip(jobs.iter().zip(self.placer.place(jobs))) {
             if !hosts.contains(&self.rig.host) {
                 continue;
             }
@@ -161,10 +163,12 @@ impl Scheduler for Plain<'_> {
     }
 
     fn observe(&mut self, windows: Vec<Vec<Summary>>) -> Result<()> {
-        for task in &mut self.tasks {
-            if let Some(status) = task.try_wait()? {
-                bail!("a task ended ({status})");
-            }
+        for index in (0..self.tasks.len()).rev() {
+            let (key, task) = &mut self.tasks[index];
+            let Some(status) = task.try_wait()? else { continue };
+            ensure!(status.success() && !key.committed, "a task ended ({status})");
+            self.isolation.task(*key).remove()?;
+            self.tasks.remove(index);
         }
         let Some(controller) = &mut self.controller else { return Ok(()) };
         let before = std::mem::replace(&mut self.usage, Usage::read(&self.isolation)?);
@@ -201,7 +205,7 @@ impl Drop for Plain<'_> {
             let _ = knobs.set_cpu_quota(None).and(knobs.set_disk_rate(None));
         }
         match self.isolation.teardown() {
-            Ok(()) => self.tasks.iter_mut().for_each(|task| drop(task.wait())),
+            Ok(()) => self.tasks.iter_mut().for_each(|(_, task)| drop(task.wait())),
             Err(error) => tracing::warn!("could not remove the tasks: {error}"),
         }
     }
