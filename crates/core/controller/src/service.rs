@@ -99,7 +99,7 @@ impl Service {
         let earlier = self.waited_for_link.filter(|at| now.since(*at) < LINK_WAIT.1);
         self.waited_for_link = link.then_some(now).or(earlier);
         if let Some(unused) = unused.filter(|_| self.rate() > 0.0) {
-            self.steal.observe(now, unused, self.tightest());
+            self.steal.observe(now, unused, self.tightest().saturating_sub(self.median));
         }
         let waits = if reading.sampled { reading.waits } else { Waits::default() };
         let waited = self.waited(waits);

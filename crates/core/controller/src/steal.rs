@@ -2,53 +2,140 @@
 //!
 //! One that is held to a CPU quota runs out of it when every core is busy, idle priority or not.
 //! Requests that arrive meanwhile are not even stamped until it resumes, so no latency shows it.
+//! Other tenants stop it too, however idle it is. So stalls are counted by how full it was, and
+//! cores are left idle only while that makes them much rarer.
 
 use std::time::Duration;
 
-use tailbound_model::Mono;
+use tailbound_model::{Mono, WINDOW};
 
 use crate::{TICK, Unused};
 
-/// The share of the cores that best-effort work then leaves idle, and if that is not enough.
-const HEADROOM: [f64; 2] = [0.125, 0.2];
-/// The kernel counts stolen time in steps of 10 ms, so a shorter stall cannot be told.
-const LEAST_STALL: Duration = Duration::from_millis(10);
-/// Two stalls this close together are more than a promise can afford.
-const CLOSE: Duration = Duration::from_secs(20);
-/// Each try without the headroom costs two windows.
-const HOLD: Duration = Duration::from_secs(600);
+/// The shares of the cores that best-effort work may leave idle.
+const HEADROOM: [f64; 3] = [0.0, 0.125, 0.2];
+/// The seconds with one headroom over which its stalls are counted.
+const COUNTED_OVER: f64 = 60.0;
+/// More stalls than this in that time are more than a promise can afford.
+const AFFORDABLE: f64 = 1.5;
+/// How many times rarer more headroom must make them. Against a quota it is over ten.
+const GAIN: f64 = 3.0;
+/// Seconds over which counts fade, so that less headroom is tried again after ten minutes or so.
+const FADE: f64 = 2000.0;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Count {
+    stalls: f64,
+    seconds: f64,
+}
+
+impl Count {
+    fn fade(&mut self, share: f64) {
+        *self = Self { stalls: self.stalls * (1.0 - share), seconds: self.seconds * (1.0 - share) };
+    }
+
+    /// Whether these stalls are too many, and clearly more frequent than those in `roomier`.
+    fn is_worse_than(self, roomier: &[Self]) -> bool {
+        let sum = |part: fn(&Self) -> f64| roomier.iter().map(part).sum::<f64>();
+        self.stalls > AFFORDABLE
+            && (self.stalls - 1.0) * sum(|it| it.seconds)
+                >= GAIN * sum(|it| it.stalls) * self.seconds
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Steal {
+    /// For each headroom, the stalls that were long enough to break a window.
+    counts: [Count; 3],
+    /// The share of the cores that was idle in the last few ticks.
+    idle: Option<f64>,
+    /// The last stall that was long enough to make a request late, and the last that was counted.
     stalled: Option<Mono>,
-    until: Mono,
-    headroom: f64,
+    counted: Option<Mono>,
+    observed: Mono,
 }
 
 impl Steal {
-    /// Takes a tick of a host on which a task has this `target`.
-    pub fn observe(&mut self, now: Mono, unused: Unused, target: Duration) {
-        let stall = TICK.mul_f64((unused.stolen / unused.cores).clamp(0.0, 1.0));
-        if stall < LEAST_STALL.max(target / 2) {
-            return;
+    /// Takes a tick of a host on which a task's usual request ends `slack` before its target.
+    pub fn observe(&mut self, now: Mono, unused: Unused, slack: Duration) {
+        let seconds = TICK.as_secs_f64();
+        let elapsed = now.since(std::mem::replace(&mut self.observed, now)).as_secs_f64();
+        self.counts.iter_mut().for_each(|count| count.fade((elapsed / FADE).min(1.0)));
+        // A stalled tick has no idle time, so those before it tell how full the machine was.
+        let idle = self.idle.get_or_insert(unused.idle / unused.cores);
+        let level = HEADROOM.windows(2).filter(|pair| *idle > pair[0].midpoint(pair[1])).count();
+        *idle = idle.midpoint(unused.idle / unused.cores);
+        let count = &mut self.counts[level];
+        count.fade(seconds / COUNTED_OVER);
+        count.seconds += seconds;
+
+        // A window breaks if a hundredth of its requests wait for longer than the slack. The kernel
+        // counts stolen time in steps of that length.
+        let (stall, step) =
+            (TICK.mul_f64((unused.stolen / unused.cores).clamp(0.0, 1.0)), WINDOW / 100);
+        if stall >= slack.max(step) {
+            self.stalled = Some(now);
         }
-        // A stall may lie across two ticks.
-        let gap = self.stalled.replace(now).map(|before| now.since(before));
-        let is_full =
-            unused.idle < HEADROOM[0] * unused.cores * if now < self.until { 1.5 } else { 0.5 };
-        if is_full && gap.is_some_and(|gap| (2 * TICK..CLOSE).contains(&gap)) {
-            self.headroom = HEADROOM[usize::from(now < self.until)];
-            self.until = now + HOLD;
+        if stall >= slack + step && self.counted.is_none_or(|at| now.since(at) >= WINDOW / 2) {
+            (count.stalls, self.counted) = (count.stalls + 1.0, Some(now));
         }
     }
 
     /// The share of the cores to leave idle.
     pub fn headroom(&self, now: Mono) -> Option<f64> {
-        (now < self.until).then_some(self.headroom)
+        let is_bad = |&level: &usize| self.counts[level].is_worse_than(&self.counts[level + 1..]);
+        let level = (0..HEADROOM.len() - 1).take_while(is_bad).count();
+        // A task with no requests is not observed, and needs none.
+        (level > 0 && now.since(self.observed).as_secs_f64() < COUNTED_OVER)
+            .then(|| HEADROOM[level])
     }
 
     /// Whether the machine was stopped during these requests, or just before.
     pub fn explains(&self, (first, _): (Mono, Mono)) -> bool {
         self.stalled.is_some_and(|at| at + TICK >= first)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    /// The mean headroom and the stalls a minute over ten hours, with a slack of 20 ms. `rates` are the
+    /// stalls a minute with each headroom.
+    fn run(millis: f64, rates: [f64; 3]) -> (f64, f64) {
+        let (mut steal, mut random) = (Steal::default(), SmallRng::seed_from_u64(1));
+        let (mut now, mut kept, mut stalls) = (Mono(0), 0.0, 0.0);
+        for _ in 0..360_000 {
+            now = now + TICK;
+            let headroom = steal.headroom(now).unwrap_or(0.0);
+            let level = HEADROOM.iter().position(|&it| it == headroom).unwrap();
+            let stalled = f64::from(random.random_bool(rates[level] / 600.0));
+            let (idle, stolen) = (2.0 * headroom * (1.0 - stalled), stalled * millis / 50.0);
+            steal.observe(now, Unused { cores: 2.0, idle, stolen }, Duration::from_millis(20));
+            (kept, stalls) = (kept + headroom, stalls + stalled);
+        }
+        (kept / 360_000.0, stalls / 600.0)
+    }
+
+    #[test]
+    fn it_keeps_the_least_headroom_that_ends_the_stalls() {
+        let (kept, stalls) = run(40.0, [27.0, 0.1, 0.0]);
+        assert!(kept < 0.15 && stalls < 0.3, "{kept} {stalls}");
+        let (kept, stalls) = run(40.0, [60.0, 10.0, 0.1]);
+        assert!(kept > 0.18 && stalls < 0.6, "{kept} {stalls}");
+    }
+
+    #[test]
+    fn it_keeps_none_for_stalls_that_break_no_window() {
+        assert_eq!(run(20.0, [86.0, 5.0, 2.0]).0, 0.0);
+    }
+
+    #[test]
+    fn it_keeps_little_for_stalls_that_come_anyway() {
+        for rate in [0.5, 2.0, 6.0, 30.0] {
+            let (kept, _) = run(40.0, [rate; 3]);
+            assert!(kept < 0.02, "{rate} {kept}");
+        }
     }
 }
