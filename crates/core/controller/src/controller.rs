@@ -152,7 +152,6 @@ impl Controller {
         let job = self.jobs.iter_mut().find(|(_, job)| job.tasks.contains_key(&task));
         let Some((&id, job)) = job else { return };
         job.tasks.remove(&task);
-        job.halver.shrink(job.tasks.len() as f64 / (job.tasks.len() + 1) as f64);
         if job.is_present() {
             return;
         }

@@ -119,6 +119,7 @@ impl Job {
         self.latest.blend(used, seconds / LATEST);
         self.used.blend(used, seconds);
         self.mean_tasks += (self.tasks.len() as f64 - self.mean_tasks) * seconds.min(1.0);
+        self.halver.set_context(self.tasks.len(), used, self.caps);
         self.halver.observe(seconds, self.running, used);
         self.backlog = self.knob(Resource::Disk).map_or(0.0, |cap| {
             (self.backlog + (used.disk - cap) * seconds).clamp(0.0, MAX_BACKLOG * cap)

@@ -1,0 +1,159 @@
+use super::*;
+
+const RATE: Use = Use { cpu: 0.0, disk: 6.5e6, network: 0.0 };
+
+/// A job that keeps to a rate, in seconds of its work.
+#[derive(Clone, Copy, Debug)]
+struct Steady {
+    /// How much it makes up for after a delay, and how many times faster than its rate.
+    catches_up: f64,
+    speed: f64,
+    /// It works once in this many ticks.
+    every: u32,
+    backlog: f64,
+    ticks: u32,
+}
+
+impl Steady {
+    /// The work that it does in each tick.
+    fn run(&mut self, halver: &mut Halver, ticks: usize) -> Vec<f64> {
+        let tick = |_| {
+            self.ticks += 1;
+            let due = if self.ticks.is_multiple_of(self.every) { self.every } else { 0 };
+            self.backlog = (self.backlog + 0.1 * f64::from(due)).min(self.catches_up);
+            let ran = halver.share();
+            let done = self.backlog.min(ran * 0.1 * self.speed);
+            self.backlog -= done;
+            halver.observe(0.1, ran, RATE.map(|rate| rate * done / 0.1));
+            done
+        };
+        (0..ticks).map(tick).collect()
+    }
+}
+
+fn jobs() -> impl Iterator<Item = Steady> {
+    [(1.0, 30.0, 1), (1.0, 1e6, 1), (2.0, 1e6, 1), (1e3, 100.0, 1), (1.0, 1e6, 10), (0.1, 3.0, 1)]
+        .into_iter()
+        .map(|(catches_up, speed, every)| Steady {
+            catches_up,
+            speed,
+            every,
+            backlog: 0.0,
+            ticks: 0,
+        })
+}
+
+#[track_caller]
+fn assert_halved(job: &mut Steady, halver: &mut Halver) {
+    let work = job.run(halver, 600);
+    let most = work.windows(50).map(|ticks| ticks.iter().sum::<f64>() / 5.0).fold(0.0, f64::max);
+    let kept = work.iter().sum::<f64>() / 60.0;
+    assert!(most <= 0.5 && kept > 0.05, "{job:?} kept {kept}, and {most} of some 5 s");
+}
+
+#[test]
+fn a_job_that_catches_up_is_halved_in_breach_after_breach() {
+    for mut job in jobs() {
+        let mut halver = Halver::default();
+        for _ in 0..3 {
+            job.run(&mut halver, 60);
+            halver.set(true);
+            assert_halved(&mut job, &mut halver);
+            halver.set(false);
+        }
+    }
+}
+
+#[test]
+fn so_it_is_by_the_next_agent_although_it_has_a_backlog() {
+    for mut job in jobs() {
+        let mut earlier = Halver::default();
+        job.run(&mut earlier, 60);
+        let mut halver = Halver::knowing(earlier.unthrottled().unwrap());
+        halver.set(true);
+        job.backlog = 1.0;
+        job.run(&mut halver, 10);
+        assert_halved(&mut job, &mut halver);
+    }
+}
+
+#[test]
+fn no_handover_lets_it_through_sooner() {
+    for mut job in jobs() {
+        let mut halver = Halver::default();
+        job.run(&mut halver, 60);
+        let mut work = 0.0;
+        for _ in 0..10 {
+            halver = Halver::knowing(halver.unthrottled().unwrap());
+            halver.set(true);
+            work += job.run(&mut halver, 15).iter().sum::<f64>();
+        }
+        assert!(work <= 7.5, "{job:?} did {work} of 15 s");
+    }
+}
+
+#[test]
+fn so_is_one_that_comes_or_begins_its_work_under_the_floor() {
+    for (mut job, idle_ticks) in jobs().flat_map(|job| [(job, 0), (job, 40)]) {
+        let mut halver = Halver::default();
+        halver.set(true);
+        (0..idle_ticks).for_each(|_| halver.observe(0.1, halver.share(), Use::default()));
+        job.run(&mut halver, 40);
+        assert_halved(&mut job, &mut halver);
+    }
+}
+
+const NO_CAPS: Use = Use { cpu: f64::INFINITY, disk: f64::INFINITY, network: f64::INFINITY };
+
+/// The mean cores that a job which runs flat out gets. `each` gives a tick's tasks, the cores that
+/// they want, and their cap.
+fn flat_out(halver: &mut Halver, ticks: u32, each: impl Fn(u32) -> (usize, f64, f64)) -> f64 {
+    let tick = |tick| {
+        let ((tasks, wants, cap), ran) = (each(tick), halver.share());
+        let used = Use { cpu: wants.min(cap) * ran, ..Use::default() };
+        halver.set_context(tasks, used, Use { cpu: cap, ..NO_CAPS });
+        halver.observe(0.1, ran, used);
+        used.cpu
+    };
+    (0..ticks).map(tick).sum::<f64>() / f64::from(ticks)
+}
+
+#[track_caller]
+fn assert_keeps_its_share(halver: &mut Halver, tasks: usize, cores: f64) {
+    let kept = flat_out(halver, 300, |_| (tasks, cores, NO_CAPS.cpu)) / cores;
+    assert!((0.4..=0.46).contains(&kept), "{kept}");
+}
+
+#[test]
+fn a_slow_start_under_the_floor_is_not_taken_for_its_speed() {
+    for (ticks, cores) in (0..22).flat_map(|ticks| [(ticks, 0.0), (ticks, 0.05)]) {
+        let mut halver = Halver::default();
+        halver.set(true);
+        flat_out(&mut halver, ticks, |_| (1, cores, NO_CAPS.cpu));
+        assert_keeps_its_share(&mut halver, 1, 2.0);
+    }
+}
+
+#[test]
+fn nor_is_a_cap_though_it_is_halved_under_that_too() {
+    for (free, capped) in [(50, 100), (0, 100), (0, 0)] {
+        let mut halver = Halver::default();
+        flat_out(&mut halver, free, |_| (1, 2.0, NO_CAPS.cpu));
+        flat_out(&mut halver, capped, |_| (1, 2.0, 0.1));
+        halver.set(true);
+        assert!(flat_out(&mut halver, 100, |_| (1, 2.0, 0.1)) <= 0.05);
+        assert_keeps_its_share(&mut halver, 1, 2.0);
+    }
+}
+
+#[test]
+fn tasks_that_end_lower_its_share_only_until_they_are_replaced() {
+    let churn = |tick| if tick % 10 == 9 { (1, 1.0, NO_CAPS.cpu) } else { (2, 2.0, NO_CAPS.cpu) };
+    let mut halver = Halver::default();
+    flat_out(&mut halver, 100, churn);
+    halver.set(true);
+    flat_out(&mut halver, 100, churn);
+    assert_keeps_its_share(&mut halver, 2, 2.0);
+    // One task that catches up gets a share of what one used.
+    assert!(flat_out(&mut halver, 300, |_| (1, 2.0, NO_CAPS.cpu)) <= 0.5);
+}
