@@ -13,6 +13,8 @@ use crate::{TICK, Unused};
 
 /// The shares of the cores that best-effort work may leave idle.
 const HEADROOM: [f64; 3] = [0.0, 0.125, 0.2];
+/// A machine that is this idle by itself shows what the most headroom would do.
+const ROOMY: f64 = 0.3;
 /// The seconds with one headroom over which its stalls are counted.
 const COUNTED_OVER: f64 = 60.0;
 /// More stalls than this in that time are more than a promise can afford.
@@ -46,8 +48,8 @@ impl Count {
 pub(crate) struct Steal {
     /// For each headroom, the stalls that were long enough to break a window.
     counts: [Count; 3],
-    /// The share of the cores that was idle in the last few ticks.
-    idle: Option<f64>,
+    /// The share of the last tick's unstolen time that was idle.
+    idle: f64,
     /// The last stall that was long enough to make a request late, and the last that was counted.
     stalled: Option<Mono>,
     counted: Option<Mono>,
@@ -60,10 +62,10 @@ impl Steal {
         let seconds = TICK.as_secs_f64();
         let elapsed = now.since(std::mem::replace(&mut self.observed, now)).as_secs_f64();
         self.counts.iter_mut().for_each(|count| count.fade((elapsed / FADE).min(1.0)));
-        // A stalled tick has no idle time, so those before it tell how full the machine was.
-        let idle = self.idle.get_or_insert(unused.idle / unused.cores);
-        let level = HEADROOM.windows(2).filter(|pair| *idle > pair[0].midpoint(pair[1])).count();
-        *idle = idle.midpoint(unused.idle / unused.cores);
+        // A quota that runs out in this tick may have been spent in the one before.
+        let idle = unused.idle / (unused.cores - unused.stolen).max(f64::MIN_POSITIVE);
+        let idle = idle.min(std::mem::replace(&mut self.idle, idle));
+        let level = if idle > ROOMY { HEADROOM.len() - 1 } else { self.level() };
         let count = &mut self.counts[level];
         count.fade(seconds / COUNTED_OVER);
         count.seconds += seconds;
@@ -80,10 +82,14 @@ impl Steal {
         }
     }
 
+    fn level(&self) -> usize {
+        let is_bad = |&level: &usize| self.counts[level].is_worse_than(&self.counts[level + 1..]);
+        (0..HEADROOM.len() - 1).take_while(is_bad).count()
+    }
+
     /// The share of the cores to leave idle.
     pub fn headroom(&self, now: Mono) -> Option<f64> {
-        let is_bad = |&level: &usize| self.counts[level].is_worse_than(&self.counts[level + 1..]);
-        let level = (0..HEADROOM.len() - 1).take_while(is_bad).count();
+        let level = self.level();
         // A task with no requests is not observed, and needs none.
         (level > 0 && now.since(self.observed).as_secs_f64() < COUNTED_OVER)
             .then(|| HEADROOM[level])
@@ -111,7 +117,8 @@ mod tests {
             let headroom = steal.headroom(now).unwrap_or(0.0);
             let level = HEADROOM.iter().position(|&it| it == headroom).unwrap();
             let stalled = f64::from(random.random_bool(rates[level] / 600.0));
-            let (idle, stolen) = (2.0 * headroom * (1.0 - stalled), stalled * millis / 50.0);
+            let (idle, stolen) =
+                (headroom * (2.0 - stalled * millis / 50.0), stalled * millis / 50.0);
             steal.observe(now, Unused { cores: 2.0, idle, stolen }, Duration::from_millis(20));
             (kept, stalls) = (kept + headroom, stalls + stalled);
         }
