@@ -17,8 +17,9 @@ const HEADROOM: [f64; 3] = [0.0, 0.125, 0.2];
 const ROOMY: f64 = 0.3;
 /// The seconds with one headroom over which its stalls are counted.
 const COUNTED_OVER: f64 = 60.0;
-/// More stalls than this in that time are more than a promise can afford.
-const AFFORDABLE: f64 = 1.5;
+/// It takes two stalls that have not faded, and more than this many a second.
+const ENOUGH: f64 = 1.5;
+const AFFORDABLE: f64 = 0.025;
 /// How many times rarer more headroom must make them. Against a quota it is over ten.
 const GAIN: f64 = 3.0;
 /// Seconds over which counts fade, so that less headroom is tried again after ten minutes or so.
@@ -36,11 +37,12 @@ impl Count {
     }
 
     /// Whether these stalls are too many, and clearly more frequent than those in `roomier`.
-    fn is_worse_than(self, roomier: &[Self]) -> bool {
-        let sum = |part: fn(&Self) -> f64| roomier.iter().map(part).sum::<f64>();
-        self.stalls > AFFORDABLE
-            && (self.stalls - 1.0) * sum(|it| it.seconds)
-                >= GAIN * sum(|it| it.stalls) * self.seconds
+    fn is_worse_than(self, roomier: Self) -> bool {
+        // Some of each count is chance.
+        let rate = (self.stalls - 1.0) / self.seconds;
+        self.stalls > ENOUGH
+            && rate > AFFORDABLE
+            && rate * roomier.seconds >= GAIN * (roomier.stalls - 0.5)
     }
 }
 
@@ -83,8 +85,10 @@ impl Steal {
     }
 
     fn level(&self) -> usize {
-        let is_bad = |&level: &usize| self.counts[level].is_worse_than(&self.counts[level + 1..]);
-        (0..HEADROOM.len() - 1).take_while(is_bad).count()
+        let better = |best: usize, next: usize| {
+            if self.counts[best].is_worse_than(self.counts[next]) { next } else { best }
+        };
+        (1..HEADROOM.len()).fold(0, better)
     }
 
     /// The share of the cores to leave idle.
