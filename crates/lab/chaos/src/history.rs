@@ -23,6 +23,13 @@ pub const SHORT_LIVED: [&str; 2] = ["sleep", "1"];
 pub const HALF_FAILING: [&str; 3] =
     ["sh", "-c", "sleep 1; echo done > result && exit $TAILBOUND_TASK_INDEX"];
 
+/// Another. The second task's pipeline loses a stage at the memory limit, and still exits with 0.
+pub const HALF_KILLED: [&str; 3] = [
+    "sh",
+    "-c",
+    "sleep 1; head -c $((TAILBOUND_TASK_INDEX * 64))M /dev/zero | tail -c 64M | wc -c > result",
+];
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub at: Time,
@@ -37,8 +44,8 @@ pub enum Entry {
     Began(Stage),
     /// One request, logged when it ended.
     Exchange(Exchange),
-    /// Every request that the host's service starts from now until `until` misses its target.
-    Breach { host: String, until: Time },
+    /// Every request that a service on the host starts from now until `until` misses its target.
+    Breach { host: String, job: String, until: Time },
     /// The tasks that the kernel showed on a host.
     Sample { host: String, tasks: Vec<Process> },
     /// A fault is about to start.
@@ -80,6 +87,10 @@ pub struct Stage {
     pub compared: Vec<String>,
     /// The bytes a second that each paced job sends when it is free.
     pub pace: f64,
+    /// The best-effort job that writes to the disk at a fixed rate beside each hog.
+    pub writer_prefix: String,
+    /// Its bytes a second when it is free.
+    pub write_pace: f64,
     /// A job with a replica on each host, whose endpoints are read.
     pub listed_job: String,
     /// A further host, whose disks may fill and lose power. Without one, the store does not run.
@@ -164,6 +175,8 @@ pub struct Process {
     pub pid: u32,
     /// The CPU time that it has used, in seconds.
     pub used: f64,
+    /// The bytes that it has written.
+    pub written: u64,
     /// The kernel setting that holds it back, if any does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restraint: Option<String>,

@@ -86,11 +86,13 @@ fn examine(folder: &Path) -> Option<Process> {
         (_, SCHED_IDLE) => Some("SCHED_IDLE".to_owned()),
         _ => cgroup_restraint(&fs::read_to_string(folder.join("cgroup")).ok()?),
     };
+    let io = fs::read_to_string(folder.join("io")).ok()?;
     Some(Process {
         job: (*variables.get("TAILBOUND_JOB")?).to_owned(),
         task: variables.get("TAILBOUND_TASK_ID")?.parse().ok()?,
         pid: stat.split_once(' ')?.0.parse().ok()?,
         used: ticks / rustix::param::clock_ticks_per_second() as f64,
+        written: io.lines().find_map(|line| line.strip_prefix("wchar: "))?.parse().ok()?,
         restraint,
     })
 }

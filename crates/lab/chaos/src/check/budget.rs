@@ -15,14 +15,14 @@ fn exceeds(committed: Amount, budget: Amount) -> bool {
 pub fn check(facts: &Facts, finding: &mut Finding) {
     let bookings = facts.log.bookings();
     let mut books = BTreeMap::new();
-    let mut fullest = 0.0f64;
+    let mut fullest = [0.0f64; 2];
     for booking in &bookings {
         let (host, budget, committed) = (booking.host, booking.budget, booking.committed);
         if exceeds(committed, budget) {
             let said = format!("{host} has {committed:?} of {budget:?} after {}", booking.event);
             finding.fail(facts.log.time_of(booking.event), said);
         }
-        fullest = fullest.max(committed[0] as f64 / budget[0] as f64);
+        fullest = [0, 1].map(|of| fullest[of].max(committed[of] as f64 / budget[of] as f64));
         books.insert((host, booking.index), (budget, committed));
     }
     let answers = facts.answers("/v1/hosts");
@@ -40,10 +40,11 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
     }
     check_releases(facts, finding);
     finding.evidence = format!(
-        "{} bookings replayed and compared with {} answers; the fullest host was at {:.1}%",
+        "{} bookings replayed and compared with {} answers; at most {:.1}% of CPU and {:.1}% of memory",
         bookings.len(),
         answers.len(),
-        fullest * 100.0
+        fullest[0] * 100.0,
+        fullest[1] * 100.0
     );
 }
 

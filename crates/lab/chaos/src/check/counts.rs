@@ -15,13 +15,13 @@ use super::{
 use crate::history::{Condition, Time};
 
 /// The counter starts on a whole second, after it is ready.
-const START_SECONDS: f64 = 2.0;
+pub const START_SECONDS: f64 = 2.0;
 /// "An agent crashes: its last unconfirmed windows, about 2 s, may be lost."
 const CRASH_SECONDS: f64 = 4.0;
 /// Coverage comes back after an agent's pause of up to 5 s. The rest is for a slow wake.
 const BRIEF_SECONDS: f64 = 4.0;
 /// A second waits about this long to be vouched for, and worse trouble meanwhile may end its chance.
-const VOUCH_SECONDS: f64 = 15.0;
+pub const VOUCH_SECONDS: f64 = 15.0;
 
 pub fn check(facts: &Facts, finding: &mut Finding) {
     let due = facts.stage.spans_per_second;
@@ -34,7 +34,7 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
 
     // The highest count that each window was ever read with.
     let [mut best, mut lossy_best]: [BTreeMap<u64, u64>; 2] = Default::default();
-    let mut covered = BTreeSet::new();
+    let (mut covered, mut wide) = (BTreeSet::new(), 0);
     let lossy_path = format!("/v1/jobs/{}/", facts.stage.lossy_counter);
     for (during, exchange, answer) in facts.answers("/latency") {
         if exchange
@@ -52,10 +52,20 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             if start < facts.began + START_SECONDS {
                 continue;
             }
+            let coverage = window["coverage"].as_f64().unwrap_or(1.0);
+            if let Some(seconds @ 2..) = window["seconds"].as_u64() {
+                wide += 1;
+                if count > due * seconds
+                    || (count as f64) < (coverage * (due * seconds) as f64).floor()
+                {
+                    let said = format!("{count} spans in {seconds} s, at a coverage of {coverage}");
+                    finding.fail(start, format!("{} gives {said}", exchange.server));
+                }
+                continue;
+            }
             let most =
                 if is_lossy { &mut lossy_best } else { &mut best }.entry(second).or_default();
             *most = count.max(*most);
-            let coverage = window["coverage"].as_f64().unwrap_or(1.0);
             covered.extend((!is_lossy && coverage == 1.0).then_some(second));
             let is_kept = !is_lossy && during.start > facts.settled;
             let flaw = match count.cmp(&due) {
@@ -89,7 +99,7 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
     let dropped = lossy_best.values().filter(|count| **count < due).count();
     finding.evidence = format!(
         "{windows} windows of {due} spans; {short} never exact; {} held up by a brief pause; \
-         {dropped} of the lossy counter were short",
+         {dropped} of the lossy counter were short; {wide} wider ones",
         delayed.len()
     );
 }

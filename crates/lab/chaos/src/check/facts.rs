@@ -7,8 +7,8 @@ use serde_json::Value;
 
 use super::log::{Log, Sighting};
 use crate::history::{
-    Condition, Entry, Exchange, HALF_FAILING, Method, Outcome, Process, Record, SHORT_LIVED, Stage,
-    Time,
+    Condition, Entry, Exchange, HALF_FAILING, HALF_KILLED, Method, Outcome, Process, Record,
+    SHORT_LIVED, Stage, Time,
 };
 
 /// An exchange, and when it ended.
@@ -79,7 +79,7 @@ impl<'a> Job<'a> {
     }
 
     pub fn is_half_failing(&self) -> bool {
-        list(&self.spec["command"]) == HALF_FAILING
+        [HALF_FAILING, HALF_KILLED].iter().any(|command| list(&self.spec["command"]) == command)
     }
 
     pub fn replicas(&self) -> usize {
@@ -116,6 +116,8 @@ pub struct Facts<'a> {
     pub faults: Vec<(Time, &'a str)>,
     pub spells: Vec<Spell<'a>>,
     pub breaches: Vec<(&'a str, Range<Time>)>,
+    /// The same breaches, by job.
+    pub slowed: BTreeMap<&'a str, Vec<Range<Time>>>,
     pub samples: BTreeMap<&'a str, Vec<(Time, &'a [Process])>>,
     pub stuck: Vec<(Time, &'a str)>,
     /// The sums that the store acknowledged.
@@ -136,7 +138,10 @@ impl<'a> Facts<'a> {
             match entry {
                 Entry::Began(stage) => (began, facts.stage) = (Some(at), stage.clone()),
                 Entry::Exchange(exchange) => facts.exchanges.push((at, exchange)),
-                Entry::Breach { host, until } => facts.breaches.push((host, at..*until)),
+                Entry::Breach { host, job, until } => {
+                    facts.breaches.push((host, at..*until));
+                    facts.slowed.entry(job).or_default().push(at..*until);
+                }
                 Entry::Sample { host, tasks } if at < facts.settled => {
                     facts.samples.entry(host).or_default().push((at, tasks));
                 }

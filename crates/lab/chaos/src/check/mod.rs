@@ -9,11 +9,14 @@ mod facts;
 mod figures;
 mod freshness;
 mod full_disks;
+mod kept;
 mod linearizable;
 mod log;
 mod outcomes;
 mod paced;
 mod quorum;
+mod reports;
+mod states;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -34,7 +37,7 @@ const CLOCK_SLACK: f64 = 0.1;
 
 type Check = fn(&Facts, &mut Finding);
 
-const CHECKS: [(&str, Check); 16] = [
+const CHECKS: [(&str, Check); 19] = [
     ("durability", durability::check),
     ("refusals", quorum::check_refusals),
     ("recovery", quorum::check_recovery),
@@ -46,6 +49,9 @@ const CHECKS: [(&str, Check); 16] = [
     ("deploys", deploys::check),
     ("latency counts", counts::check),
     ("latency figures", figures::check),
+    ("history", kept::check),
+    ("reports", reports::check),
+    ("promise states", states::check),
     ("paced jobs", paced::check),
     ("volumes", volumes::check),
     ("outcomes", outcomes::check),

@@ -58,6 +58,8 @@ pub enum Fault {
     RollingRestart,
     /// An agent pauses, a relay dies and the leader loses power, each before the last is mended.
     PileUp,
+    /// For a minute, servers, relays and agents die, pause and are cut off at random, several at a time.
+    Storm,
     /// Each relay is killed in turn.
     RelayKill,
     /// Each relay is paused in turn.
@@ -94,6 +96,8 @@ pub enum Fault {
     AgentBounce,
     /// The keepers of the contested hosts pause again and again, while their agents go on reporting.
     KeeperStutter,
+    /// Each keeper is killed in turn. On hosts with no hog, agent and keeper then die together.
+    KeeperKill,
     /// The agent of the store's host is killed, again and again.
     DepotKill,
     /// The store's host is cut off for long enough to be given up.

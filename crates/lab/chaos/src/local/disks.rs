@@ -24,6 +24,14 @@ const IMAGE_BYTES: u64 = 1 << 30;
 const EXT4_IOC_SHUTDOWN: u32 = 0x8004_587d;
 const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
 
+/// Gives a host a task folder on a disk of its own, so that its writer does not sync the machine's.
+pub fn for_tasks(host: &str) -> Result<String> {
+    // Not under `/dev/shm`, of which each task has its own.
+    let folder = format!("/run/tailbound-{host}");
+    Disk::create(&format!("{host}-tasks"), folder.as_ref())?;
+    Ok(folder)
+}
+
 pub struct Disk {
     image: String,
     folder: String,

@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use super::{catalogue::Fault, clocks, depot, network::Network, rig::Rig};
+use super::{catalogue::Fault, clocks, depot, network::Network, rig::Rig, storm};
 use crate::{
     history::{Condition, Journal, Request},
     record::Api,
@@ -98,6 +98,7 @@ impl Fault {
             Self::Namesake => namesake(rig, leader).await,
             Self::RollingRestart => roll(rig, api, &[servers, relays, agents].concat()).await,
             Self::PileUp => pile_up(rig, leader).await,
+            Self::Storm => storm::rage(rig).await,
             Self::RelayKill => in_turn(rig, &relays, RESTART, kill).await,
             Self::RelayPause => in_turn(rig, &relays, RESTART, pause).await,
             Self::RelayDeaf => {
@@ -129,6 +130,7 @@ impl Fault {
                 bounce(rig, hosts.iter().step_by(2).cycle().take(BLINKS), LAG).await
             }
             Self::KeeperStutter => stutter_keepers(rig, hosts.iter().skip(1).step_by(2)).await,
+            Self::KeeperKill => kill_keepers(rig, &hosts, &store).await,
             Self::DepotKill => in_turn(rig, &vec![store[0].clone(); BLINKS], BLINK, kill).await,
             Self::DepotLost => isolate(rig, &store, OUTAGE).await,
             Self::DepotDrain => drain(rig, api, &store).await,
@@ -168,8 +170,7 @@ async fn bounce(
     Ok(())
 }
 
-/// Exits then reach the agent late, as they do when it waits for its disk.
-async fn stutter_keepers(rig: &mut Rig, hosts: impl Iterator<Item = &String>) -> Result<()> {
+fn keeper(host: &str) -> Result<Pid> {
     let is_keeper = |pid: &Pid| {
         let words = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_nonzero()));
         words.is_ok_and(|words| words.split('\0').nth(1).is_some_and(|it| it.ends_with("keeper")))
@@ -180,12 +181,31 @@ async fn stutter_keepers(rig: &mut Rig, hosts: impl Iterator<Item = &String>) ->
         let ticks: u64 = stat.rsplit_once(") ")?.1.split(' ').nth(START_FIELD - 3)?.parse().ok()?;
         Some((ticks, *pid))
     };
-    let mut keepers = Vec::new();
-    for host in hosts {
-        let alike = Network::processes(host)?.into_iter().filter(is_keeper);
-        let oldest = alike.filter_map(|pid| started(&pid)).min_by_key(|(ticks, _)| *ticks);
-        keepers.push(oldest.with_context(|| format!("{host} has no keeper"))?.1);
+    let alike = Network::processes(host)?.into_iter().filter(is_keeper);
+    let oldest = alike.filter_map(|pid| started(&pid)).min_by_key(|(ticks, _)| *ticks);
+    Ok(oldest.with_context(|| format!("{host} has no keeper"))?.1)
+}
+
+/// With both dead nothing throttles, so that is for the hosts with no hog.
+async fn kill_keepers(rig: &mut Rig, hosts: &[String], store: &[String]) -> Result<()> {
+    for host in hosts.iter().chain(store) {
+        kill_process(keeper(host)?, Signal::KILL)?;
+        rig.wait(BLINK).await;
     }
+    rig.wait(RESTART).await;
+    for host in hosts.iter().skip(1).step_by(2).chain(store) {
+        let keeper = keeper(host)?;
+        rig.kill(slice::from_ref(host))?;
+        kill_process(keeper, Signal::KILL)?;
+        rig.wait(LAG).await;
+        rig.restart(slice::from_ref(host))?;
+    }
+    Ok(())
+}
+
+/// Exits then reach the agent late, as they do when it waits for its disk.
+async fn stutter_keepers(rig: &mut Rig, hosts: impl Iterator<Item = &String>) -> Result<()> {
+    let keepers = hosts.map(|host| keeper(host)).collect::<Result<Vec<_>>>()?;
     for _ in 0..BLINKS {
         for (signal, seconds) in [(Signal::STOP, HANDOVER), (Signal::CONT, LAG)] {
             keepers.iter().try_for_each(|keeper| kill_process(*keeper, signal))?;

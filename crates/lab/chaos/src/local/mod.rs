@@ -8,6 +8,7 @@ mod disks;
 mod faults;
 mod network;
 mod rig;
+mod storm;
 
 use std::{
     fs,

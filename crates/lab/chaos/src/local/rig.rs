@@ -19,8 +19,13 @@ use tailbound_devcluster::{Cluster, Config, NodeOptions};
 use tokio::process::{Child, Command};
 
 use super::{
-    Options, clocks, cpus::Cpus, depot::Depot, disks::Disk, execute, network::Network, output,
-    scratch,
+    Options, clocks,
+    cpus::Cpus,
+    depot::Depot,
+    disks::{self, Disk},
+    execute,
+    network::Network,
+    output, scratch,
 };
 use crate::{
     history::{Condition, Entry, Journal},
@@ -93,6 +98,9 @@ impl Rig {
                 prefix.push("env".into());
                 let variables = clocks::environment(node).into_iter();
                 prefix.extend(variables.map(|(name, value)| format!("{name}={value}")));
+            }
+            if hosts.contains(node) {
+                args.push(format!("--task-dir={}", disks::for_tasks(node)?));
             }
             let ip = Some(network.address(node).into());
             config.nodes.insert(node.clone(), NodeOptions { prefix, args, ip });
@@ -252,6 +260,7 @@ impl Rig {
 
     /// Replaces the cuts in the network. They leave `cut_off` with no way to a majority.
     pub fn cut(&mut self, links: &[(&[String], &[String])], cut_off: &[String]) -> Result<()> {
+        self.cut_off.retain(|node| !cut_off.contains(node));
         self.note(&self.cut_off, Condition::CutOff, false);
         self.network.cut(links)?;
         self.cut_off = cut_off.to_vec();
@@ -263,6 +272,13 @@ impl Rig {
     pub fn isolate(&mut self, group: &[String]) -> Result<()> {
         let others = self.network.others(group);
         self.cut(&[(group, &others), (&others, group)], group)
+    }
+
+    /// Parts each of the nodes from every other node.
+    pub fn isolate_each(&mut self, nodes: &[String]) -> Result<()> {
+        let all = self.network.others(&[]);
+        let links = [(nodes, &all[..]), (&all[..], nodes)];
+        self.cut(if nodes.is_empty() { &[] } else { &links }, nodes)
     }
 
     pub fn heal(&mut self) -> Result<()> {
@@ -279,6 +295,13 @@ impl Rig {
     pub fn save_logs(&self, folder: &Path) -> Result<()> {
         for node in self.cluster.nodes() {
             fs::copy(&node.log, folder.join(format!("{}.log", node.name)))?;
+            let tasks = node.argv.iter().find_map(|word| word.strip_prefix("--task-dir="));
+            for host in tasks.into_iter().flat_map(fs::read_dir).flatten() {
+                let log = host?.path().join("private/keeper.log");
+                if log.exists() {
+                    fs::copy(log, folder.join(format!("{}-keeper.log", node.name)))?;
+                }
+            }
         }
         if fs::exists(scratch(COPY_LOG))? {
             fs::copy(scratch(COPY_LOG), folder.join(COPY_LOG))?;

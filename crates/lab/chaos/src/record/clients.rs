@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -13,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::Api;
 use crate::{
-    history::{HALF_FAILING, Request, SHORT_LIVED},
+    history::{HALF_FAILING, HALF_KILLED, Request, SHORT_LIVED},
     sleep,
 };
 
@@ -21,6 +22,10 @@ use crate::{
 const SHARES: u64 = 5;
 /// Millicores that the shares leave over, so that a 1-millicore job fits even a full host.
 const SLIVER: u64 = 100;
+/// Two hoarders fit on a host, and leave room for the other clients.
+const HOARDED_SHARE: f64 = 0.34;
+/// One in so many half-failing jobs fails by its memory.
+const KILLED_EVERY: usize = 4;
 const RECENT_JOBS: usize = 24;
 const EVENTS_PER_PAGE: usize = 1000;
 const SHORT_LIVED_SECONDS: f64 = 8.0;
@@ -31,11 +36,14 @@ pub struct Arena {
     host: String,
     /// In millicores.
     share: u64,
+    /// In bytes.
+    hoard: u64,
 }
 
 impl Arena {
-    pub fn new(host: String, free_cores: f64) -> Self {
-        Self { host, share: ((free_cores * 1e3) as u64).saturating_sub(SLIVER) / SHARES }
+    pub fn new(host: String, free_cores: f64, free_bytes: f64) -> Self {
+        let share = ((free_cores * 1e3) as u64).saturating_sub(SLIVER) / SHARES;
+        Self { host, share, hoard: (free_bytes * HOARDED_SHARE) as u64 }
     }
 }
 
@@ -77,6 +85,14 @@ impl Clients {
         let arena = self.any_arena();
         let millicores = (2 * arena.share / replicas as u64).max(1);
         self.borrow(self.job(Some(arena), millicores, replicas, false)).await;
+    }
+
+    /// Asks for a large part of a host's memory.
+    pub async fn hoard(self: Arc<Self>) {
+        let arena = self.any_arena();
+        let mut spec = self.job(Some(arena), 1, 1, self.api.draw(2) == 0);
+        spec["memory"] = format!("{}MiB", arena.hoard >> 20).into();
+        self.borrow(spec).await;
     }
 
     /// Asks for so little that only stale measurements, or the want of a leader, can refuse it.
@@ -158,8 +174,9 @@ impl Clients {
     }
 
     pub async fn submit_half_failing(self: Arc<Self>, host: String) {
+        let command = if self.api.draw(KILLED_EVERY) == 0 { HALF_KILLED } else { HALF_FAILING };
         let spec = json!({
-            "name": self.new_name(), "command": HALF_FAILING, "tasks": 2,
+            "name": self.new_name(), "command": command, "tasks": 2,
             "cpu": 0.001, "memory": "16MiB", "require": { "host": host },
         });
         if self.submit(&Request::submit(spec.clone())).await {
@@ -223,9 +240,16 @@ impl Clients {
         self.api.send(&Request::get(format!("/v1/jobs/{job}?limit=1"))).await;
     }
 
-    pub async fn read_latency(self: Arc<Self>, job: String, seconds: u64) {
+    pub async fn read_latency(self: Arc<Self>, job: String, seconds: u64, step: u64) {
         let now = self.api.journal.now() as u64;
-        self.api.send(&Request::get(latency_path(&job, now - seconds, now))).await;
+        self.api.send(&Request::get(latency_path(&job, now - seconds..now, step))).await;
+    }
+
+    /// Reads the state of one of these promises, or of all.
+    pub async fn read_state(self: Arc<Self>, jobs: Vec<String>) {
+        let job = jobs.get(self.api.draw(jobs.len() + 1));
+        let path = job.map_or("/v1/fleet".to_owned(), |job| format!("/v1/jobs/{job}"));
+        self.api.send(&Request::get(path)).await;
     }
 }
 
@@ -235,6 +259,6 @@ pub fn events_path(after: Option<u64>) -> String {
     format!("/v1/events?limit={EVENTS_PER_PAGE}{after}")
 }
 
-pub fn latency_path(job: &str, from: u64, to: u64) -> String {
-    format!("/v1/jobs/{job}/latency?from={from}&to={to}&step=1")
+pub fn latency_path(job: &str, Range { start, end }: Range<u64>, step: u64) -> String {
+    format!("/v1/jobs/{job}/latency?from={start}&to={end}&step={step}")
 }

@@ -27,9 +27,10 @@ use crate::{
 
 /// A restarted server may take 10 s to copy the latency history of a peer.
 const QUIET_SECONDS: f64 = 15.0;
-/// How often the counter's windows are read, and how far back. The second goes past the longest split,
-/// whose windows are complete only after it, and may not last until the end.
-const LATENCY_READS: [(f64, u64); 2] = [(1.0, 90), (3.0, 480)];
+/// How often the counter's windows are read, how far back and in what steps. The second goes past the
+/// longest split, whose windows are complete only after it, and may not last until the end.
+const LATENCY_READS: [(f64, u64, u64); 4] =
+    [(1.0, 90, 1), (3.0, 480, 1), (0.3, 5, 5), (1.0, 480, 60)];
 /// How often a wide job is submitted, and its replicas. Those over 256 are planned one at a time.
 const WIDE_JOBS: [(f64, usize); 2] = [(7.0, 70), (17.0, 260)];
 /// A replacement of the store takes most of this.
@@ -63,8 +64,8 @@ impl Recorder {
         let residents = Residents::admit(&api, &run, &options).await?;
         let arena = |host: &Value| {
             let name = residents.contested.iter().find(|name| host["name"] == **name)?;
-            let free = host["budget"]["cpu"].as_f64()? - host["committed"]["cpu"].as_f64()?;
-            Some(Arena::new(name.clone(), free))
+            let free = |of| Some(host["budget"][of].as_f64()? - host["committed"][of].as_f64()?);
+            Some(Arena::new(name.clone(), free("cpu")?, free("memory")?))
         };
         let arenas = api.hosts().await?.iter().filter_map(arena).collect();
         let clients = Clients::new(api.clone(), run, arenas);
@@ -76,6 +77,7 @@ impl Recorder {
         let recorder =
             Self { began, api, residents, clients: Arc::clone(&clients), writer, stop, running };
         recorder.repeat(0.04, 24, &clients, Clients::contend);
+        recorder.repeat(0.15, 8, &clients, Clients::hoard);
         recorder.repeat(0.05, 64, &clients, Clients::probe_freshness);
         recorder.repeat(0.025, 64, &clients, Clients::read);
         recorder.repeat(0.5, 4, &clients, Clients::follow_events);
@@ -90,14 +92,17 @@ impl Recorder {
         recorder.repeat(0.1, 16, &clients, move |clients| clients.read_version(shared.clone()));
         let reads = LATENCY_READS.map(|read| (&recorder.residents.counter, read));
         let lossy = (&recorder.residents.stage.lossy_counter, LATENCY_READS[0]);
-        for (counter, (every, seconds)) in reads.into_iter().chain([lossy]) {
+        for (counter, (every, seconds, step)) in reads.into_iter().chain([lossy]) {
             let counter = counter.clone();
-            recorder
-                .repeat(every, 8, &clients, move |it| it.read_latency(counter.clone(), seconds));
+            recorder.repeat(every, 8, &clients, move |it| {
+                it.read_latency(counter.clone(), seconds, step)
+            });
         }
         for job in recorder.residents.stage.compared.clone() {
-            recorder.repeat(1.0, 8, &clients, move |it| it.read_latency(job.clone(), 20));
+            recorder.repeat(1.0, 8, &clients, move |it| it.read_latency(job.clone(), 20, 1));
         }
+        let services = Vec::from_iter(recorder.residents.load.iter().map(|it| it.job.clone()));
+        recorder.repeat(0.05, 64, &clients, move |it| it.read_state(services.clone()));
         let listed = recorder.residents.stage.listed_job.clone();
         recorder.repeat(0.1, 64, &clients, move |it| it.read_endpoints(listed.clone()));
         if let Some(store) = &recorder.residents.store {
@@ -199,11 +204,12 @@ impl Recorder {
                 .step_by(LATENCY_PAGE_SECONDS as usize)
                 .flat_map(|from| {
                     let to = ended.min(from + LATENCY_PAGE_SECONDS);
-                    measured.iter().map(move |job| latency_path(job, from, to))
+                    measured.iter().map(move |job| latency_path(job, from..to, 1))
                 });
-            for path in
-                ["/v1/cluster".to_owned(), "/v1/hosts".to_owned()].into_iter().chain(windows)
-            {
+            let period = format!("from={}&to={ended}", self.began as u64);
+            let reports = measured.iter().map(|job| format!("/v1/report?job={job}&{period}"));
+            let books = ["/v1/cluster", "/v1/hosts"].map(str::to_owned);
+            for path in books.into_iter().chain(windows).chain(reports) {
                 api.poll(&path, Some(&server), &path, |_| Some(())).await?;
             }
         }

@@ -1,4 +1,6 @@
-//! A best-effort job that sends at a fixed rate and catches up after a delay, metered where it arrives.
+//! Best-effort jobs that keep to a rate and catch up after a delay.
+//!
+//! One sends, and is metered where its bytes arrive. One writes, and is metered by the kernel.
 
 use std::net::SocketAddr;
 
@@ -15,9 +17,21 @@ const SENDS_PER_SECOND: usize = 25;
 /// What `lab batch` sends at a time.
 const SEND_BYTES: usize = 64 << 10;
 pub const BYTES_PER_SECOND: f64 = (SENDS_PER_SECOND * SEND_BYTES) as f64;
+const WRITES_PER_SECOND: usize = 6;
+/// What it writes at a time.
+const WRITE_BYTES: usize = 1 << 20;
+pub const WRITTEN_PER_SECOND: f64 = (WRITES_PER_SECOND * WRITE_BYTES) as f64;
+
+pub fn writer(name: String, host: &str) -> Value {
+    let command = format!("tailbound lab batch --kind buffered --rate {WRITES_PER_SECOND}");
+    json!({
+        "name": name, "command": Vec::from_iter(command.split(' ')),
+        "cpu": 0.01, "memory": "128MiB", "require": { "host": host },
+    })
+}
 
 /// Starts a meter that the machine of `neighbour` can reach, and gives the job that sends to it.
-pub async fn job(
+pub async fn sender(
     name: String,
     host: &str,
     neighbour: SocketAddr,

@@ -1,6 +1,6 @@
 //! The jobs that stay for the whole run, their load, and the breaches staged in them.
 
-use std::{net::SocketAddr, thread, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -42,12 +42,19 @@ pub struct Residents {
     /// The first version of the job that is deployed again and again.
     pub shared: Value,
     pub stage: Stage,
-    /// The hosts that have a hog, with their services' addresses.
-    pub breached: Vec<(String, SocketAddr)>,
+    /// For each host that has a hog, its service with spans and the one without.
+    pub breached: Vec<[Service; 2]>,
     /// The other hosts. Admission bars new promises from a host after a breach, so clients need these.
     pub contested: Vec<String>,
     pub load: Vec<Load>,
     pub store: Option<Store>,
+}
+
+#[derive(Clone)]
+pub struct Service {
+    job: String,
+    host: String,
+    address: SocketAddr,
 }
 
 /// The client of one service.
@@ -79,6 +86,8 @@ impl Residents {
             lossy_counter: format!("{run}-lossy"),
             compared: Vec::new(),
             pace: paced::BYTES_PER_SECOND,
+            writer_prefix: format!("{run}-writer-"),
+            write_pace: paced::WRITTEN_PER_SECOND,
             listed_job: format!("{run}-listed"),
             depot: depots.first().map(name),
             store: format!("{run}-store"),
@@ -122,7 +131,7 @@ impl Residents {
         Ok(residents)
     }
 
-    /// Starts one host's service and its client, and on every other host a hog and a paced job.
+    /// Starts one host's service. Every other host also gets one with no spans, and batch work.
     async fn occupy(
         &mut self,
         api: &Api,
@@ -130,44 +139,62 @@ impl Residents {
         options: &Options,
         (position, host): (usize, &Value),
     ) -> Result<()> {
-        let targets = vec![Target { quantile: Quantile::P99, latency: TARGET }];
         let cores = host["budget"]["cpu"].as_f64().unwrap_or(1.0).ceil();
         let host = name(host);
-        let service = json!({
-            "name": format!("{run}-service-{host}"), "command": ["tailbound", "lab", "service"],
-            "promise": PROMISE, "cpu": 0.25, "memory": "256MiB", "require": { "host": host },
-            "env": options.task_env.get(&host).cloned().unwrap_or_default(),
-        });
-        let job = name(&service);
-        let task = self.start(api, service).await?;
-        let address = task["address"].as_str().context("a ready task has no address")?;
-        let address = lookup_host(address).await?.next().context("its host has no address")?;
-        let plan = load::Plan {
-            seed: options.seed + position as u64,
-            ..load::Plan::steady(REQUESTS_PER_SECOND, targets)
-        };
-        // Seconds can be compared only where the host's clock is left alone.
-        if self.stage.counted_hosts.contains(&host) {
-            self.stage.compared.push(job.clone());
-            sleep(1.0 - api.journal.now().fract()).await;
-        }
-        let from = api.journal.now().round() as u64;
-        let client = load::Client::start(plan, vec![address]);
-        self.load.push(Load { job, from, client });
+        let mut env = options.task_env.get(&host).cloned().unwrap_or_default();
+        let job = format!("{run}-service-{host}");
+        let traced = self.serve(api, options, job, &host, &env).await?;
         if position % 2 == 1 {
             self.contested.push(host);
             return Ok(());
         }
+        env.insert("OTEL_SDK_DISABLED".into(), "true".into());
+        let untraced = self.serve(api, options, format!("{run}-untraced-{host}"), &host, &env);
+        let untraced = untraced.await?;
         let hog = json!({
             "name": format!("{}{host}", self.stage.hog_prefix),
             "command": ["tailbound", "lab", "batch", "--threads", cores.to_string()],
             "cpu": 0.1, "memory": "64MiB", "require": { "host": host },
         });
         self.start(api, hog).await?;
-        let paced = paced::job(format!("{run}-paced-{host}"), &host, address, api.journal.clone());
-        self.start(api, paced.await?).await?;
-        self.breached.push((host, address));
+        let (job, journal) = (format!("{run}-paced-{host}"), api.journal.clone());
+        self.start(api, paced::sender(job, &host, traced.address, journal).await?).await?;
+        self.start(api, paced::writer(format!("{}{host}", self.stage.writer_prefix), &host))
+            .await?;
+        self.breached.push([traced, untraced]);
         Ok(())
+    }
+
+    /// Starts a service and its client.
+    async fn serve(
+        &mut self,
+        api: &Api,
+        options: &Options,
+        job: String,
+        host: &String,
+        env: &BTreeMap<String, String>,
+    ) -> Result<Service> {
+        let spec = json!({
+            "name": job, "command": ["tailbound", "lab", "service"], "env": env,
+            "promise": PROMISE, "cpu": 0.25, "memory": "256MiB", "require": { "host": host },
+        });
+        let task = self.start(api, spec).await?;
+        let address = task["address"].as_str().context("a ready task has no address")?;
+        let address = lookup_host(address).await?.next().context("its host has no address")?;
+        let targets = vec![Target { quantile: Quantile::P99, latency: TARGET }];
+        let plan = load::Plan {
+            seed: options.seed + self.load.len() as u64,
+            ..load::Plan::steady(REQUESTS_PER_SECOND, targets)
+        };
+        // Seconds can be compared only where the host's clock is left alone.
+        if self.stage.counted_hosts.contains(host) {
+            self.stage.compared.push(job.clone());
+            sleep(1.0 - api.journal.now().fract()).await;
+        }
+        let from = api.journal.now().round() as u64;
+        let client = load::Client::start(plan, vec![address]);
+        self.load.push(Load { job: job.clone(), from, client });
+        Ok(Service { job, host: host.clone(), address })
     }
 
     /// Waits until all of a new job's tasks are ready, and gives the first.
@@ -187,13 +214,12 @@ fn name(of: &Value) -> String {
     of["name"].as_str().unwrap_or_default().to_owned()
 }
 
-/// Slows each service in turn, as a slow dependency would, until `stop`.
-pub async fn stage_breaches(
-    api: Api,
-    services: Vec<(String, SocketAddr)>,
-    stop: CancellationToken,
-) {
-    for (host, address) in services.into_iter().cycle() {
+/// Slows a service on each host in turn, as a slow dependency would, until `stop`.
+///
+/// Each kind has two turns in a row, so that the other has time to be `holding` again.
+pub async fn stage_breaches(api: Api, hosts: Vec<[Service; 2]>, stop: CancellationToken) {
+    let turns = [0, 0, 1, 1].into_iter().flat_map(|kind| hosts.iter().map(move |it| &it[kind]));
+    for Service { job, host, address } in Vec::from_iter(turns.cloned()).into_iter().cycle() {
         if stop.run_until_cancelled(sleep(BREACH_GAP_SECONDS)).await.is_none() {
             return;
         }
@@ -202,7 +228,7 @@ pub async fn stage_breaches(
         let breach = move || {
             set_delay(address, BREACH_DELAY, None)?;
             let until = journal.now() + BREACH_LENGTH.as_secs_f64();
-            journal.log(Entry::Breach { host: breached, until });
+            journal.log(Entry::Breach { host: breached, job, until });
             thread::sleep(BREACH_LENGTH);
             set_delay(address, Duration::ZERO, None)
         };

@@ -33,6 +33,9 @@ pub(crate) struct Exporter {
 impl Exporter {
     /// `None` if no endpoint is set.
     pub(crate) fn from_env() -> anyhow::Result<Option<Self>> {
+        if env::var("OTEL_SDK_DISABLED").is_ok_and(|value| value.eq_ignore_ascii_case("true")) {
+            return Ok(None);
+        }
         let base = env::var("OTEL_EXPORTER_OTLP_ENDPOINT");
         let Ok(url) = env::var("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")
             .or(base.map(|base| format!("{}/v1/traces", base.trim_end_matches('/'))))

@@ -2,6 +2,7 @@
 
 mod deploys;
 mod depot;
+mod records;
 mod services;
 mod story;
 
@@ -167,7 +168,8 @@ fn a_stated_age_must_cover_the_hosts_silence() {
 fn a_throttle_must_be_timely_and_deep() {
     let slowed = |from: Time, speed: f64| {
         broken(|story| {
-            story.add(10.0, Entry::Breach { host: HOST.into(), until: 20.0 });
+            story
+                .add(10.0, Entry::Breach { host: HOST.into(), job: "service".into(), until: 20.0 });
             story.kernel = Box::new(move |at| {
                 let used = at.min(from) + (at - from).max(0.0) * speed;
                 vec![process("service", 2), Process { used, ..process("hog", 9) }]
@@ -183,7 +185,8 @@ fn a_throttle_must_be_timely_and_deep() {
 fn a_throttle_must_outlast_its_agent() {
     let loose_for = |condition, seconds: f64| {
         broken(|story| {
-            story.add(10.0, Entry::Breach { host: HOST.into(), until: 20.0 });
+            story
+                .add(10.0, Entry::Breach { host: HOST.into(), job: "service".into(), until: 20.0 });
             story.spell(HOST, condition, 14.0..22.0);
             story.kernel = Box::new(move |at| {
                 let used = at.min(11.0) + (at - 14.0).clamp(0.0, seconds);

@@ -4,9 +4,9 @@ use serde_json::{Value, json};
 
 use super::{
     NONE, broken,
-    story::{END, HOST, PACE},
+    story::{END, HOST, PACE, process},
 };
-use crate::history::{Condition, Entry, Request};
+use crate::history::{Condition, Entry, Process, Request};
 
 #[test]
 fn windows_must_hold_what_the_client_felt() {
@@ -42,7 +42,8 @@ fn windows_must_hold_what_the_client_felt() {
 fn a_paced_job_must_be_halved_in_a_breach() {
     let is_caught = |share: f64| {
         let failed = broken(|story| {
-            story.add(10.0, Entry::Breach { host: HOST.into(), until: 20.0 });
+            story
+                .add(10.0, Entry::Breach { host: HOST.into(), job: "service".into(), until: 20.0 });
             for at in (20..300).map(|tenth| f64::from(tenth) / 10.0) {
                 let bytes = (PACE * (at.min(13.0) + share * (at - 13.0).max(0.0))) as u64;
                 story.add(at, Entry::Received { host: HOST.into(), bytes });
@@ -52,6 +53,46 @@ fn a_paced_job_must_be_halved_in_a_breach() {
     };
     assert!(!is_caught(0.44));
     assert!(is_caught(0.56));
+}
+
+#[test]
+fn a_paced_writer_must_be_halved_too() {
+    let is_caught = |share: f64| {
+        let failed = broken(|story| {
+            story
+                .add(10.0, Entry::Breach { host: HOST.into(), job: "service".into(), until: 20.0 });
+            story.kernel = Box::new(move |at| {
+                let written = (PACE * (at.min(13.0) + share * (at - 13.0).max(0.0))) as u64;
+                vec![process("service", 2), Process { written, ..process("writer", 3) }]
+            });
+        });
+        failed.contains(&"paced jobs")
+    };
+    assert!(!is_caught(0.44));
+    assert!(is_caught(0.56));
+}
+
+#[test]
+fn no_promise_may_be_holding_through_a_breach_or_a_silence() {
+    let is_caught = |at: f64, state: &str| {
+        let alone = ("/v1/jobs/service", json!({ "name": "service", "promise_state": state }));
+        let listed = ("/v1/fleet", json!({ "promises": [{ "job": "service", "state": state }] }));
+        [alone, listed].map(|(path, body)| {
+            let failed = broken(|story| {
+                story.add(
+                    10.0,
+                    Entry::Breach { host: HOST.into(), job: "service".into(), until: 20.0 },
+                );
+                story.spell(HOST, Condition::CutOff, 30.0..38.0);
+                story.answer(at, Request::get(path), 200, body);
+            });
+            failed.contains(&"promise states")
+        })
+    };
+    for (at, due) in [(15.0, false), (15.5, true), (21.0, false), (32.9, false), (33.2, true)] {
+        assert_eq!(is_caught(at, "holding"), [due; 2], "{at}");
+        assert_eq!(is_caught(at, "at_risk"), [false; 2], "{at}");
+    }
 }
 
 #[test]

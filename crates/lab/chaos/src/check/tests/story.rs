@@ -50,6 +50,8 @@ impl Story {
             lossy_counter: "lossy".into(),
             compared: vec!["service".into()],
             pace: PACE,
+            writer_prefix: "writer".into(),
+            write_pace: PACE,
             listed_job: "listed".into(),
             depot: None,
             store: STORE.into(),

@@ -1,0 +1,82 @@
+//! A report adds up the same server's seconds, and has an incident for each staged breach.
+
+use std::ops::Range;
+
+use serde_json::{Value, json};
+
+use super::{
+    Finding,
+    facts::{Facts, list, text},
+};
+use crate::history::Time;
+
+/// Every promise of the run is a p99.
+const ALLOWED_SHARE: f64 = 0.01;
+
+pub fn check(facts: &Facts, finding: &mut Finding) {
+    let (reports, mut breaches) = (facts.answers("/v1/report"), 0);
+    for (during, exchange, report) in &reports {
+        let (server, period) = (&exchange.server, number(&report["from"])..number(&report["to"]));
+        let [promise] = list(&report["promises"]) else {
+            finding.fail(
+                during.end,
+                format!("{server} answers {} with {report}", exchange.request.path),
+            );
+            continue;
+        };
+        let job = text(&promise["job"]);
+        let windows = last_windows(facts, server, job, &period);
+        let sum = |of: &str| windows.iter().filter_map(|it| it.pointer(of)?.as_u64()).sum::<u64>();
+        let (requests, missed) = (sum("/count"), sum("/targets/0/missed"));
+        let kept = missed as f64 <= ALLOWED_SHARE * requests as f64;
+        let due = json!([requests, missed, sum("/bad_seconds"), kept]);
+        let shown = json!([
+            promise["requests"],
+            promise["targets"][0]["missed"],
+            promise["bad_windows"],
+            promise["kept"],
+        ]);
+        if shown != due {
+            finding.fail(during.end, format!("{server} reports {job} as {shown}, for {due}"));
+        }
+        let incidents = list(&promise["incidents"]);
+        for breach in witnessed(facts, job).filter(|it| it.end < period.end) {
+            breaches += 1;
+            let middle = breach.start.midpoint(breach.end);
+            if !incidents
+                .iter()
+                .any(|it| (number(&it["start"])..number(&it["end"])).contains(&middle))
+            {
+                finding.fail(middle, format!("{server} reports no incident of {job}"));
+            }
+        }
+    }
+    finding.evidence = format!("{} reports, which had to list {breaches} breaches", reports.len());
+}
+
+fn number(value: &Value) -> Time {
+    value.as_f64().unwrap_or(0.0)
+}
+
+fn last_windows<'a>(
+    facts: &Facts<'a>,
+    server: &str,
+    job: &str,
+    period: &Range<Time>,
+) -> Vec<&'a Value> {
+    let answers = facts.answers(&format!("/{job}/latency")).into_iter();
+    let last =
+        answers.filter(|(during, it, _)| during.start > facts.settled && it.server == server);
+    let windows = last.flat_map(|(_, _, answer)| list(&answer["windows"]));
+    windows.filter(|window| period.contains(&number(&window["start"]))).collect()
+}
+
+/// The job's breaches in which nothing befell its host.
+fn witnessed<'a>(facts: &'a Facts, job: &str) -> impl Iterator<Item = &'a Range<Time>> {
+    let host = facts.jobs.get(job).and_then(|job| job.host()).unwrap_or_default();
+    facts.slowed.get(job).into_iter().flatten().filter(move |breach| {
+        !facts
+            .spells_of(host)
+            .any(|it| it.during.start < breach.end && breach.start < it.during.end)
+    })
+}
