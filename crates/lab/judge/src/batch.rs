@@ -20,6 +20,9 @@ pub(crate) enum Harm {
     /// Stalls that outlast the target by `length` come `per_second` at full speed. The tail then
     /// jumps to a plateau.
     Stalls { per_second: f64, length: f64 },
+    /// A stall that outlasts the target by `length` comes whenever it has written another `bytes`,
+    /// however slowly. So does a real writer's sync.
+    Flushes { bytes: f64, length: f64 },
 }
 
 #[derive(Clone, Debug, Default)]
@@ -55,6 +58,7 @@ pub(crate) struct Runner<'a> {
     pub speed: f64,
     /// The speed that its victims feel.
     felt: f64,
+    unflushed: f64,
     pub holds_lock: bool,
     /// The length of a stall that begins in this step.
     stall: Option<f64>,
@@ -70,6 +74,7 @@ impl<'a> Runner<'a> {
             used,
             speed: 0.0,
             felt: 0.0,
+            unflushed: 0.0,
             holds_lock: false,
             stall: None,
         }
@@ -108,10 +113,15 @@ impl<'a> Runner<'a> {
         let stops = speed == 0.0 && self.speed > 0.0;
         self.holds_lock = if stops { random.random_bool(spec.lock) } else { self.holds_lock };
         (self.holds_lock, self.speed) = (self.holds_lock && speed == 0.0, speed);
+        self.unflushed += appetite.disk * self.felt * STEP;
         self.stall = match spec.harm {
             Harm::Stalls { per_second, length }
                 if random.random::<f64>() < per_second * self.felt * STEP =>
             {
+                Some(length)
+            }
+            Harm::Flushes { bytes, length } if self.unflushed >= bytes => {
+                self.unflushed -= bytes;
                 Some(length)
             }
             _ => None,

@@ -78,6 +78,13 @@ const FAMILIES: &[(&str, Family)] = &[
     ("no-room", |d| d.host(Draw::roomless, |_, _| Harm::None)),
     ("swamped", |d| d.host(Draw::swamped, |_, _| Harm::None)),
     ("cache-restless", |d| d.host(Draw::restless, Draw::strong)),
+    ("jittery", |d| d.host(Draw::jittery, |_, _| Harm::None)),
+    ("jittery-stream", |d| d.host(Draw::jittery, |_, _| Harm::None).streamed(d.between(2.0, 20.0))),
+    ("jittery-writer", |d| d.jittery_writer(|_, _| Harm::None)),
+    ("jittery-cache", |d| d.host(Draw::jittery, |d, _| Harm::Slows(d.between(1.0, 3.0)))),
+    ("flushes", |d| d.writer(Draw::flushes).leaking()),
+    ("flushes-jittery", |d| d.jittery_writer(Draw::flushes).leaking()),
+    ("flushes-stream", |d| d.writer(Draw::flushes).leaking().streamed(d.between(5.0, 30.0))),
 ];
 
 /// The variants in `range` of every family. Each `seed` gives other draws.
@@ -104,6 +111,12 @@ impl Case {
             Batch { arrives: f64::from(number) * gap, stays: Some(3.0 * gap), ..job.clone() }
         });
         Self { jobs: jobs.collect(), ..self }
+    }
+
+    /// The first job writes through the page cache, where no knob holds it.
+    fn leaking(mut self) -> Self {
+        (self.jobs[0].leaks, self.jobs[0].lag) = (true, 0.15);
+        self
     }
 
     /// The first job on a large host, among `count` harmless ones like it.
@@ -174,6 +187,13 @@ impl Draw {
         Service { room: self.between(0.6, 1.0), drift: 0.1, ..self.bursty() }
     }
 
+    /// One thread on a virtual machine whose speed wanders, so that its trouble comes in spells.
+    fn jittery(&mut self) -> Service {
+        let (rate, drift) = (self.between(400.0, 2000.0), self.between(0.2, 0.35));
+        let (work, room) = (self.between(0.2, 0.35) / rate, self.between(1.0, 2.5));
+        Service { rate, drift, work, room, ..self.queueing() }
+    }
+
     fn dependent(&mut self) -> Service {
         Service { outages: Some(self.cycle((40.0, 120.0), (0.04, 0.15))), ..self.busy() }
     }
@@ -216,6 +236,10 @@ impl Draw {
         Harm::Stalls { per_second: self.between(low, high), length: self.between(0.005, 0.06) }
     }
 
+    fn flushes(&mut self, _: &Service) -> Harm {
+        Harm::Flushes { bytes: self.between(3e7, 3e8), length: self.between(0.03, 0.15) }
+    }
+
     /// Four cores, with one service, a job that does `harm` and two that do none.
     fn host(
         &mut self,
@@ -232,6 +256,11 @@ impl Draw {
         let mut case = self.host(Self::syncing, harm);
         case.jobs[0].appetite = Use { cpu: 0.4, disk: self.between(2e8, 2e9), network: 0.0 };
         case
+    }
+
+    fn jittery_writer(&mut self, harm: fn(&mut Self, &Service) -> Harm) -> Case {
+        let service = Service { syncs: 4096.0, ..self.jittery() };
+        Case { services: vec![service], ..self.writer(harm) }
     }
 
     fn buffered(&mut self) -> Case {
