@@ -48,6 +48,9 @@ pub use volumes::*;
 /// The header that makes a write safe to repeat.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
+/// The most tasks whose output one answer holds.
+pub const MAX_LOG_TASKS: usize = 32;
+
 inputs! {
     /// The query of a paged list.
     #[derive(Default)]

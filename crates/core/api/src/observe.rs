@@ -25,6 +25,8 @@ inputs! {
     pub struct LogQuery {
         /// Only this task; by default the job's newest tasks.
         pub task: Option<TaskId>,
+        /// Or only these, up to 32 ids between commas. Any that the job has on no host is left out.
+        pub tasks: Option<String>,
         /// The `cursor` of the previous answer, to get what follows it, or `start` for the oldest
         /// output kept. By default, the end of each task's output.
         pub cursor: Option<String>,

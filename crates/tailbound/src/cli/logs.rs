@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use futures::{StreamExt, stream};
 use tailbound_client::{
     Client, Error,
     api::{self, LogQuery, TaskLog},
 };
 use tailbound_model::{HostName, JobName, TaskId, TaskState, counted};
-use tokio::task::JoinSet;
 
 use super::{
     Reading,
@@ -20,8 +20,8 @@ use crate::{
 
 /// A task that never ends its line must not fill our memory.
 const MAX_LINE_BYTES: usize = 64 << 10;
-/// Tasks that are read at once, of those that the first answer has no room for.
-const READS_AT_ONCE: usize = 16;
+/// Requests in flight for the tasks that the first answer has no room for. One host may have them all.
+const READS_AT_ONCE: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Logs {
@@ -46,7 +46,8 @@ impl Logs {
         let (job, task) = (self.job.as_str(), self.task.map(TaskId));
         let cursor = self.all.then(|| "start".to_owned());
         let client = &session.client;
-        let mut newest = client.logs(job, LogQuery { task, cursor: cursor.clone() }).await?;
+        let query = LogQuery { task, tasks: None, cursor: cursor.clone() };
+        let mut newest = client.logs(job, query.clone()).await?;
         let older = match task.is_none() && !self.follow {
             true => left_out(client, job, &newest).await?,
             false => Vec::new(),
@@ -55,12 +56,14 @@ impl Logs {
         let mut printer =
             LogPrinter { prefixed: task.is_none(), json: session.json, ..LogPrinter::default() };
         let one_document = session.json && !self.follow && !self.all;
-        for tasks in older.chunks(READS_AT_ONCE).take_while(|_| !terminal::is_closed()) {
-            for (task, answer) in self.read_each(client, tasks, cursor.as_ref()).await {
-                match one_document {
-                    true => newest.logs.extend(answer.logs),
-                    false => self.print_from(client, Some(task), answer, &mut printer).await?,
-                }
+        let reads = stream::iter(older.chunks(api::MAX_LOG_TASKS));
+        let mut reads = reads
+            .map(|tasks| self.read_some(client, tasks, cursor.clone()))
+            .buffered(READS_AT_ONCE);
+        while let Some((query, answer)) = reads.next().await.filter(|_| !terminal::is_closed()) {
+            match one_document {
+                true => newest.logs.extend(answer.logs),
+                false => self.print_from(client, query, answer, &mut printer).await?,
             }
         }
         if one_document {
@@ -68,7 +71,7 @@ impl Logs {
             newest.logs.iter().for_each(|log| printer.note_error(log));
             say_json(&newest);
         } else {
-            self.print_from(client, task, newest, &mut printer).await?;
+            self.print_from(client, query, newest, &mut printer).await?;
         }
         match printer.errors.len() {
             0 => Ok(()),
@@ -79,33 +82,37 @@ impl Logs {
         }
     }
 
-    /// Asks for these tasks all at once. A request that fails becomes that task's error.
-    async fn read_each(
+    /// Asks for these tasks, and gives an error to each that the answer lacks.
+    async fn read_some(
         &self,
         client: &Client,
         tasks: &[(TaskId, HostName)],
-        cursor: Option<&String>,
-    ) -> BTreeMap<TaskId, api::Logs> {
-        let reads = tasks.iter().cloned().map(|(task, host)| {
-            let (client, job) = (client.clone(), self.job.clone());
-            let query = LogQuery { task: Some(task), cursor: cursor.cloned() };
-            async move {
-                let answer = client.logs(job.as_str(), query).await.unwrap_or_else(|error| {
-                    let (text, error) = (String::new(), Some(error.to_string()));
-                    let logs = vec![TaskLog { task, host, text, error }];
-                    api::Logs { logs, cursor: String::new(), more_tasks: false }
-                });
-                (task, answer)
+        cursor: Option<String>,
+    ) -> (LogQuery, api::Logs) {
+        let ids = Vec::from_iter(tasks.iter().map(|(task, _)| task.to_string())).join(",");
+        let query = LogQuery { task: None, tasks: Some(ids), cursor };
+        let (mut answer, error) = match client.logs(self.job.as_str(), query.clone()).await {
+            Ok(answer) => (answer, "it ended too long ago".to_owned()),
+            Err(error) => {
+                let nothing =
+                    api::Logs { logs: Vec::new(), cursor: String::new(), more_tasks: false };
+                (nothing, error.to_string())
             }
-        });
-        JoinSet::from_iter(reads).join_all().await.into_iter().collect()
+        };
+        for (task, host) in tasks.iter().cloned() {
+            if answer.logs.iter().all(|log| log.task != task) {
+                let (text, error) = (String::new(), Some(error.clone()));
+                answer.logs.push(TaskLog { task, host, text, error });
+            }
+        }
+        (query, answer)
     }
 
     /// Prints an answer, and with `--all` or `--follow` what comes after it.
     async fn print_from(
         &self,
         client: &Client,
-        task: Option<TaskId>,
+        query: LogQuery,
         mut answer: api::Logs,
         printer: &mut LogPrinter,
     ) -> Outcome {
@@ -124,7 +131,7 @@ impl Logs {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             let cursor = Some(answer.cursor).filter(|cursor| !cursor.is_empty());
-            let (job, query) = (self.job.as_str(), LogQuery { task, cursor });
+            let (job, query) = (self.job.as_str(), LogQuery { cursor, ..query.clone() });
             answer = outlast_outages(async || client.logs(job, query.clone()).await).await?;
         }
     }

@@ -104,7 +104,7 @@ pub async fn ready_task(cluster: &Cluster, job: &str) -> Task {
 /// Waits for `text` in a job's logs, and returns them.
 pub async fn logs_with(cluster: &Cluster, job: &str, text: &str) -> String {
     eventually(&format!("{text:?} in the logs of {job}"), async || {
-        let logs = cluster.client().logs(job, LogQuery { task: None, cursor: None }).await.ok()?;
+        let logs = cluster.client().logs(job, LogQuery::default()).await.ok()?;
         let all: String = logs.logs.into_iter().map(|log| log.text).collect();
         all.contains(text).then_some(all)
     })

@@ -193,8 +193,9 @@ async fn logs_hide_secrets_and_can_be_followed_across_a_rotation() {
     scratch.submit(&cluster, "talker", script, "tasks = 1\nsecrets = { WORD = 'password' }").await;
     assert_eq!(logs_with(&cluster, "talker", "13").await, "got [secret] 13\n");
 
-    let logs =
-        async |cursor| cluster.client().logs("talker", LogQuery { task: None, cursor }).await;
+    let logs = async |cursor| {
+        cluster.client().logs("talker", LogQuery { cursor, ..LogQuery::default() }).await
+    };
     let (mut cursor, mut text) = (logs(None).await.unwrap().cursor, String::new());
     scratch.touch("go");
     task_in(&cluster, "talker", TaskState::Succeeded).await;

@@ -1,11 +1,14 @@
 //! `GET /v1/jobs/NAME/logs`: asking hosts, through the relays, for their tasks' output.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use axum::{Extension, Json, extract::State};
-use tailbound_api::{LogQuery, Logs, TaskLog};
-use tailbound_ledger::{Job, Ledger};
-use tailbound_model::{HostName, JobName, TaskId};
+use tailbound_api::{LogQuery, Logs, MAX_LOG_TASKS as MAX_TASKS, TaskLog};
+use tailbound_ledger::{HostId, Job, Ledger, Listed};
+use tailbound_model::{JobName, TaskId};
 
 use super::{find_job, with_record};
 use crate::{
@@ -13,8 +16,7 @@ use crate::{
     replica::Replica,
 };
 
-/// The most tasks asked at once, and the most bytes from each, which bound an answer at 2 MiB.
-const MAX_TASKS: usize = 32;
+/// The most bytes from each task, which bounds an answer at 2 MiB.
 const MAX_BYTES: u32 = 64 << 10;
 
 /// The cursor that has read nothing.
@@ -31,8 +33,9 @@ pub async fn read(
 ) -> ApiResult<Json<Logs>> {
     let cursor = query.cursor.as_deref().map(parse_cursor).transpose()?;
     let ledger = with_record(ledger, &name);
-    let (tasks, more_tasks) = choose(&ledger, find_job(&ledger, &name)?, query.task)?;
-    let ask = async |(task, host): (TaskId, HostName)| {
+    let (tasks, more_tasks) = choose(&ledger, find_job(&ledger, &name)?, &query)?;
+    let ask = async |(task, host): (TaskId, HostId)| {
+        let host = ledger.host(host).name().clone();
         let from = cursor.as_ref().map(|cursor| cursor.get(&task).copied().unwrap_or(0));
         let query = tailbound_hierarchy::LogQuery { task, from, limit: MAX_BYTES };
         let chunk = replica.hub.logs(&host, query).await;
@@ -52,28 +55,57 @@ pub async fn read(
     Ok(Json(Logs { logs: answers.into_iter().map(|(log, _)| log).collect(), cursor, more_tasks }))
 }
 
-/// The one task asked for, or else the newest live ones and then those that ended last;
+/// The tasks asked for, or else the newest live ones and then those that ended last;
 /// and whether that leaves any out.
 fn choose(
     ledger: &Ledger,
     job: &Job,
-    only: Option<TaskId>,
-) -> ApiResult<(Vec<(TaskId, HostName)>, bool)> {
-    let live = job.live.iter().rev().map(|(task, host)| (*task, *host));
-    let mut all = live.chain(ledger.finished_of(job).map(|task| (task.id, task.host)));
-    let mut chosen: Vec<_> = match only {
-        None => all.by_ref().take(MAX_TASKS).collect(),
-        Some(only) => vec![all.find(|(task, _)| *task == only).ok_or_else(|| {
-            let name = job.name();
-            let message = format!(
-                "{name} has no task {only} on a host; `tailbound status {name} --all` lists its tasks"
-            );
-            ApiError::not_found(message).at("task")
-        })?],
-    };
-    chosen.sort_unstable();
-    let named = chosen.into_iter().map(|(task, host)| (task, ledger.host(host).name().clone()));
-    Ok((named.collect(), only.is_none() && all.next().is_some()))
+    query: &LogQuery,
+) -> ApiResult<(Vec<(TaskId, HostId)>, bool)> {
+    match (query.task, &query.tasks) {
+        (None, None) => {
+            let live = job.live.iter().rev().map(|(task, host)| (*task, *host));
+            let mut all = live.chain(ledger.finished_of(job).map(|task| (task.id, task.host)));
+            let mut chosen: Vec<_> = all.by_ref().take(MAX_TASKS).collect();
+            chosen.sort_unstable();
+            Ok((chosen, all.next().is_some()))
+        }
+        (Some(only), None) => match find(ledger, job, [only].into()) {
+            found if found.is_empty() => {
+                let name = job.name();
+                let message = format!(
+                    "{name} has no task {only} on a host; `tailbound status {name} --all` lists its tasks"
+                );
+                Err(ApiError::not_found(message).at("task"))
+            }
+            found => Ok((found, false)),
+        },
+        (None, Some(list)) => Ok((find(ledger, job, parse_tasks(list)?), false)),
+        (Some(_), Some(_)) => Err(ApiError::invalid("tasks", "give `task` or `tasks`, not both")),
+    }
+}
+
+/// Those of `wanted` that have or had a host. Neighbours share one search.
+fn find(ledger: &Ledger, job: &Job, mut wanted: BTreeSet<TaskId>) -> Vec<(TaskId, HostId)> {
+    let mut found = Vec::new();
+    while let Some(&first) = wanted.first() {
+        for task in ledger.list_tasks(job, TaskId(first.0.saturating_sub(1)), MAX_TASKS) {
+            match (wanted.remove(&task.id()), task) {
+                (true, Listed::Live(task)) => found.push((task.id, task.host)),
+                (true, Listed::Finished(task)) => found.push((task.id, task.host)),
+                _ => {}
+            }
+        }
+        wanted.remove(&first);
+    }
+    found
+}
+
+fn parse_tasks(list: &str) -> ApiResult<BTreeSet<TaskId>> {
+    let ids = list.split(',').map(|id| id.trim().parse().ok().map(TaskId));
+    ids.collect::<Option<BTreeSet<_>>>().filter(|ids| ids.len() <= MAX_TASKS).ok_or_else(|| {
+        ApiError::invalid("tasks", format!("give 1 to {MAX_TASKS} task ids, such as 7,8,12"))
+    })
 }
 
 fn parse_cursor(text: &str) -> ApiResult<Cursor> {

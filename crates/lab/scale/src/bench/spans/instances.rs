@@ -88,7 +88,7 @@ impl Instances {
         let all = self.services.iter_mut();
         let all = all.flat_map(|(job, tasks)| tasks.iter_mut().map(move |task| (job, task)));
         let read = async |(job, (&task, instance)): (&JobName, (&TaskId, &mut Instance))| {
-            let query = LogQuery { task: Some(task), cursor: None };
+            let query = LogQuery { task: Some(task), ..LogQuery::default() };
             let log = client.logs(job.as_str(), query).await.ok().and_then(|mut it| it.logs.pop());
             let Some(log) = log.filter(|log| log.error.is_none()) else {
                 return findings.count("logs_unanswered", 1);
