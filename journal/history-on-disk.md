@@ -79,3 +79,14 @@ A restart used to cure whatever was wrong with a history. Three things would now
   The header now lists its slices, and a missing one is noted as a hole.
 - A clock a year ahead would have expired every hour, and once put right would have found the present older than all that it keeps. Hours now expire by their number, and the store rewinds.
 - A history that filled its disk up to the reserve would have stopped being written, and so stopped being pruned. It now stops growing first.
+
+## The tail of a dead agent
+
+The fault check found one server's `report` short for good, by 7,000 requests and two bad windows. An agent had died while that server was away, so nobody
+sent its last deltas again. They left no hole, and were too few to look like falling behind, so the server never copied a peer. `/latency` hid it by asking the peers.
+
+| Option | Verdict |
+|---|---|
+| `report` asks the peers too | It mends one reader, and the loss becomes permanent when those peers are replaced |
+| Beacons carry each dead incarnation's last sequence | Their size would grow with the fleet |
+| **Beacons carry the count of deltas made before a common second, 15 to 30 s back** | Two numbers. A server copies when both counts have stood still for 3 s and the peer's is higher, so resends that are under way cause no copy |

@@ -13,6 +13,8 @@ const OLDEST_SECONDS: u64 = RETENTION.as_secs() + 3600;
 const MEMORY_SECONDS: u64 = OLDEST_SECONDS + 3600;
 /// Nine hours of deltas beyond a gap. Any more are refused until it closes, and are then sent again.
 const MAX_OUT_OF_ORDER: usize = 32_768;
+/// Replicas compare their counts of the deltas that are one to two such periods old, or more.
+const PERIOD_SECONDS: u64 = 15;
 
 /// The deltas of one start of one host that are counted, or never will be.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,6 +63,9 @@ pub(super) struct Admission {
     seen: BTreeMap<(Incarnation, HostName), Seen>,
     pub admitted: u64,
     pub skipped: u64,
+    /// How many of those admitted were made in each period from `young_from` on.
+    young: BTreeMap<u64, u64>,
+    young_from: u64,
 }
 
 impl Admission {
@@ -88,6 +93,9 @@ impl Admission {
             let vouches = one.vouches.iter().map(|vouch| (first(vouch.second), vouch.clone()));
             seen.beyond.insert(one.sequence, vouches.collect());
             seen.last_made = now_second.max(seen.last_made);
+            if (self.young_from..now_second + PERIOD_SECONDS).contains(&one.made) {
+                *self.young.entry(one.made - one.made % PERIOD_SECONDS).or_default() += 1;
+            }
         }
         let mut due = Vec::new();
         for one in contributors {
@@ -101,6 +109,11 @@ impl Admission {
     /// The sequence up to which nothing more is wanted from the delta's host.
     pub fn through(&self, one: &Contributor) -> u64 {
         self.seen.get(&(one.incarnation, one.host.clone())).map_or(0, |seen| seen.through)
+    }
+
+    /// See [`crate::Progress::aged`].
+    pub fn aged(&self) -> (u64, u64) {
+        (self.young_from, self.admitted.saturating_sub(self.young.values().sum()))
     }
 
     /// Whether every host that has been heard is counted from its first delta on, with no gap.
@@ -127,6 +140,8 @@ impl Admission {
 
     pub fn sweep(&mut self, now_second: u64) {
         self.seen.retain(|_, seen| now_second.saturating_sub(seen.last_made) < MEMORY_SECONDS);
+        self.young_from = (now_second / PERIOD_SECONDS).saturating_sub(1) * PERIOD_SECONDS;
+        self.young = self.young.split_off(&self.young_from);
     }
 }
 

@@ -399,8 +399,13 @@ impl History {
 
     /// For this replica's beacons.
     pub fn progress(&self) -> Progress {
-        let Admission { admitted, skipped, .. } = self.state.books.admission;
-        Progress { admitted, skipped, filling: self.is_filling() }
+        let admission @ Admission { admitted, skipped, .. } = &self.state.books.admission;
+        Progress {
+            admitted: *admitted,
+            skipped: *skipped,
+            aged: admission.aged(),
+            filling: self.is_filling(),
+        }
     }
 
     /// From the choice of a peer until its history has been given all that came meanwhile.

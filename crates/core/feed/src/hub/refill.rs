@@ -51,7 +51,12 @@ impl Comparison {
             let far_ahead = theirs_before.get(name).is_some_and(|old| old.admitted > ours.admitted);
             let fewer_holes =
                 theirs.skipped < ours_before.skipped && theirs.admitted >= ours_before.admitted;
-            !theirs.filling && (far_ahead && theirs.admitted > ours.admitted || fewer_holes)
+            // The last deltas of an agent that died are never sent again, and leave no hole.
+            let at_rest = ours.aged == ours_before.aged
+                && theirs_before.get(name).is_some_and(|old| old.aged == theirs.aged);
+            let longer_tails = at_rest && theirs.aged.0 == ours.aged.0 && theirs.aged > ours.aged;
+            !theirs.filling
+                && (far_ahead && theirs.admitted > ours.admitted || fewer_holes || longer_tails)
         };
         heard.into_iter().filter(is_better).max_by_key(|(_, theirs)| theirs.admitted)
     }
@@ -116,7 +121,7 @@ pub struct HistoryPiece(Piece);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Piece {
     Slice(u64, Arc<Slice>),
-    Last(Header),
+    Last(Box<Header>),
 }
 
 impl Snapshot {
@@ -133,7 +138,7 @@ impl Snapshot {
 
     /// Cuts it into frames.
     pub fn into_pieces(self) -> impl Iterator<Item = HistoryPiece> {
-        let last = Piece::Last(self.header());
+        let last = Piece::Last(Box::new(self.header()));
         let slices = self.store.slices.into_iter().map(|(at, slice)| Piece::Slice(at, slice));
         slices.chain([last]).map(HistoryPiece)
     }

@@ -8,7 +8,7 @@ use tailbound_model::JobId;
 use tailbound_sketch::{Recorder, Summary};
 
 use crate::{
-    fleet::{Fleet, TARGET},
+    fleet::{EPOCH, Fleet, JOB, TARGET},
     windows::{HOSTS, PER_HOST, assert_exact, seconds, steady},
 };
 
@@ -198,4 +198,24 @@ fn a_replica_that_keeps_falling_behind_spends_little_of_its_time_on_slow_copies(
     fleet.replicas[2].swamped = None;
     heal(&mut fleet);
     assert_exact(&fleet, fleet.second() - 2, "once it keeps up");
+}
+
+#[test]
+fn a_replica_that_was_away_as_an_agent_died_gets_its_last_seconds_from_a_peer() {
+    for away in [1, 2, 4] {
+        let mut fleet = Fleet::new(1, HOSTS);
+        steady(&mut fleet, 10);
+        fleet.replicas[2].reachable = false;
+        steady(&mut fleet, away + 1);
+        fleet.hosts[0] = fleet.new_host(0);
+        fleet.replicas[2].reachable = true;
+        steady(&mut fleet, 90);
+        let counted = |replica: usize| {
+            let whole = fleet.replicas[replica].history.latency(JOB, EPOCH..EPOCH + 60, 3600);
+            whole.iter().map(|window| window.sketch.count()).sum::<u64>()
+        };
+        assert_eq!(counted(2), counted(0), "{away} s away");
+        let refills = fleet.replicas.iter().map(|replica| replica.history.counts().refills);
+        assert_eq!(refills.collect::<Vec<_>>(), [0, 0, 1], "{away} s away");
+    }
 }
