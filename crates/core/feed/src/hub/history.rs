@@ -348,10 +348,10 @@ impl History {
         let began = (*settled..last).find(|second| store.get(*second, job).is_some());
         let began = began.unwrap_or(*settled);
         let run = |second: u64| {
-            let unlisted = rosters.unlisted(second, running_in(&self.running, second));
+            let more = rosters.more_tasks(job, second, running_in(&self.running, second));
             let listed = if second >= began { rosters.tasks(job) } else { 0 };
             let end = if second == last { u64::MAX } else { second + 1 };
-            (second..end, listed + unlisted.filter(|(_, other)| *other == job).count() as u64)
+            (second..end, listed + more)
         };
         (first..=last).map(run).collect()
     }

@@ -12,8 +12,6 @@ use tailbound_model::{HostName, Incarnation, JobId};
 const TRUSTED_SECONDS: u64 = 300;
 /// A sound host's last closed second is at most this far back.
 const OVERDUE_SECONDS: u64 = 2;
-/// The bits of a roster's latest seconds, which may not be settled yet.
-const RECENT: u64 = 0xff;
 /// A start of an agent is remembered for as long as windows are kept.
 const MEMORY_SECONDS: u64 = 24 * 3600;
 
@@ -70,9 +68,8 @@ pub(super) struct Rosters {
     hosts: BTreeMap<HostName, Roster>,
     /// Each job's tasks over all rosters.
     tasks: BTreeMap<JobId, u64>,
-    /// Tasks that a host has stopped listing, and the second in which it did, until that is settled. A host
-    /// that returns sends its new seconds first, and they say nothing of who ran in those it has skipped.
-    #[serde(skip)]
+    /// Tasks that a host has stopped listing, and the second in which it did, until that is settled. They
+    /// still ran in the seconds before it, which a host that returns delivers after its new ones.
     dropped: Vec<(HostName, u64, JobId)>,
 }
 
@@ -103,9 +100,7 @@ impl Rosters {
         }
         if roster.jobs != jobs {
             let gone = beyond(&roster.jobs, &jobs).into_iter();
-            let has_skipped = roster.closed & RECENT != RECENT;
-            self.dropped
-                .extend(gone.filter(|_| has_skipped).map(|job| (host.clone(), second, job)));
+            self.dropped.extend(gone.map(|job| (host.clone(), second, job)));
             jobs.iter().for_each(|job| *self.tasks.entry(*job).or_default() += 1);
             Self::release(&mut self.tasks, &mem::replace(&mut roster.jobs, jobs));
         }
@@ -161,21 +156,28 @@ impl Rosters {
         self.tasks.get(&job).copied().unwrap_or(0)
     }
 
-    /// The job of each `running` or dropped task that no roster expects, on a host that has not closed `second`.
-    pub fn unlisted<'a>(
+    /// How many tasks the job is taken to have in `second`, beyond those that [`Self::tasks`] counts.
+    pub fn more_tasks(&self, job: JobId, second: u64, running: &Running) -> u64 {
+        let all = self.unlisted(second, running).chain(self.dropped_after(second));
+        all.filter(|(_, other)| *other == job).count() as u64
+    }
+
+    fn dropped_after(&self, second: u64) -> impl Iterator<Item = (&HostName, JobId)> {
+        let later = self.dropped.iter().filter(move |(_, at, _)| second < *at);
+        later.map(|(host, _, job)| (host, *job))
+    }
+
+    /// The job of each `running` task that no roster expects, on a host that has not closed `second`.
+    fn unlisted<'a>(
         &'a self,
         second: u64,
         running: &'a Running,
     ) -> impl Iterator<Item = (&'a HostName, JobId)> {
-        let owes =
-            move |host| self.hosts.get(host).is_some_and(|it: &Roster| !it.has_closed(second));
-        let dropped = self.dropped.iter().filter(move |(host, at, _)| second < *at && owes(host));
-        let by_ledger = running.iter().flat_map(move |(host, jobs)| {
+        running.iter().flat_map(move |(host, jobs)| {
             let roster = self.hosts.get(host).unwrap_or(&STRANGER);
             let jobs = if roster.has_closed(second) { &[] } else { &jobs[..] };
             beyond(jobs, roster.jobs_in(second)).into_iter().map(move |job| (host, job))
-        });
-        by_ledger.chain(dropped.map(|(host, _, job)| (host, *job)))
+        })
     }
 
     /// Each host that has not closed `second`, with the job of each task that it is taken to run.
@@ -184,7 +186,9 @@ impl Rosters {
         let busy = silent.filter(|(_, roster)| !roster.jobs_in(second).is_empty());
         let mut absent: Running =
             busy.map(|(host, roster)| (host.clone(), roster.jobs_in(second).to_vec())).collect();
-        for (host, job) in self.unlisted(second, running) {
+        let owes = |host| self.hosts.get(host).is_some_and(|it: &Roster| !it.has_closed(second));
+        let dropped = self.dropped_after(second).filter(|(host, _)| owes(*host));
+        for (host, job) in self.unlisted(second, running).chain(dropped) {
             absent.entry(host.clone()).or_default().push(job);
         }
         absent

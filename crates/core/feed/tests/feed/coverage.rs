@@ -171,3 +171,18 @@ fn a_server_that_rejoins_misses_the_tasks_that_started_while_it_was_away() {
         "{windows:?}"
     );
 }
+
+#[test]
+fn a_task_that_ends_on_one_host_does_not_stand_in_for_that_of_a_silent_one() {
+    let mut fleet = Fleet::new(1, 2);
+    steady(&mut fleet, 10);
+    (fleet.in_ledger, fleet.hosts[1].reachable) = (2, false);
+    steady(&mut fleet, 10);
+    let last = fleet.second() - 1;
+    fleet.run(1000);
+    fleet.hosts[0].feed.push_sketches(fleet.now, Some(last + 1), Vec::new());
+    fleet.run(500);
+    let query = WindowQuery::requests(JOB, last..last + 1, 1);
+    let window = asked_now(&fleet, 0, &query, fleet.second()).remove(0);
+    assert_eq!((window.sketch.count(), window.coverage), (PER_HOST, 0.5));
+}

@@ -96,6 +96,11 @@ impl Audit {
         Ok(())
     }
 
+    /// How many spans the service at `position` sent in a second that has been audited.
+    pub fn sent(&self, position: usize, second: u64) -> Option<u64> {
+        self.sent.get(&(position, second)).map(|truth| truth.count)
+    }
+
     /// Whether `window` holds what the service at `position` sent in a second that has been audited.
     pub fn is_exact(&mut self, position: usize, window: &Window) -> bool {
         let truth = self.sent.get(&(position, window.start)).copied();

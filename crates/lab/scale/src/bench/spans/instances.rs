@@ -19,6 +19,8 @@ use crate::bench::Findings;
 const LOGS_AT_ONCE: usize = 32;
 /// A replica that moves runs twice until the new one has warmed up and shown good windows.
 const MOVE_SECONDS: f64 = 60.0;
+/// A host lists its tasks just after each second, and a source exits just after its last.
+const EDGE_SECONDS: u64 = 2;
 
 /// Why a task was placed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,6 +142,16 @@ impl Instances {
         let mut seeds: Vec<_> = tasks.filter_map(|instance| instance.sends(second)).collect();
         seeds.sort_unstable();
         seeds
+    }
+
+    /// How many tasks of `job` its hosts may have counted in `second`, whether or not they sent in it.
+    pub fn most_running(&self, job: &JobName, second: u64) -> usize {
+        let may_run = |instance: &&Instance| {
+            let ended = instance.sent.and_then(|sent| sent.to);
+            instance.placed.time < (second + EDGE_SECONDS) as f64
+                && ended.is_none_or(|ended| second < ended + EDGE_SECONDS)
+        };
+        self.services.get(job).into_iter().flat_map(BTreeMap::values).filter(may_run).count()
     }
 
     /// No task was placed or stopped without a good reason, and none before its successor ran.

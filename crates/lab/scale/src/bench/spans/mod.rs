@@ -1,6 +1,7 @@
 //! `lab scale spans`.
 
 mod audit;
+mod fresh;
 mod instances;
 mod local;
 mod recovery;
@@ -199,6 +200,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
 
     let (outage, acknowledged) = (RefCell::new(Outage::default()), RefCell::new(Vec::new()));
     let (mut audit, recovery) = (Audit::default(), RefCell::default());
+    let readings = RefCell::default();
     let audits = async {
         let end = first + args.seconds;
         for from in (first..end).step_by(AUDIT_SECONDS as usize) {
@@ -224,6 +226,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         () = report(cluster.as_ref(), first, findings) => {}
         () = watch::hosts(&servers, (&client, &services), &outage, findings) => {}
         () = recovery::watch((&servers, &services), (&outage, args.faults), &recovery) => {}
+        () = fresh::watch(&servers, &services, &readings) => {}
         () = watch::admissions(&writer, &acknowledged), if args.probe => {}
         () = watch::throttles(&writer, &program, &outage, findings), if args.probe => {}
     }
@@ -234,6 +237,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     outage.into_inner().conclude(cut_off.len(), findings);
 
     instances.follow(&client, &services, findings).await?;
+    readings.into_inner().conclude((&services, &instances), &audit, findings);
     instances.check_history(findings);
     instances.check_places(&client, findings).await?;
     let listed = client.jobs().await?;
