@@ -15,6 +15,9 @@ bodies! {
         pub late: u64,
         /// Those that got an error, or were refused, reset or never answered.
         pub failed: u64,
+        /// Those that count as good although their answers could not be read, and may have been errors.
+        #[serde(default)]
+        pub unread: u64,
         /// What timed them.
         pub source: Source,
         /// The share of the replicas' measurements that has arrived, from 0 to 1.

@@ -121,6 +121,9 @@ bodies! {
         pub count: u64,
         /// The failed ones.
         pub errors: u64,
+        /// Those that count as good although their answers could not be read, and may have been errors.
+        #[serde(default)]
+        pub unread: u64,
         /// What timed them; absent if there were none.
         pub source: Option<Source>,
         /// The median.

@@ -37,12 +37,16 @@ bodies! {
         pub job: JobName,
         /// Its latest promise, as a sentence.
         pub promise: String,
-        /// Whether the requests that were counted, taken together, met every target.
+        /// Whether the requests that were counted, taken together, met every target. It is absent
+        /// if that turns on the `unread` ones.
         pub kept: Option<bool>,
         /// All requests.
         pub requests: u64,
         /// The failed ones.
         pub failed: u64,
+        /// Those that count as good although their answers could not be read, and may have been errors.
+        #[serde(default)]
+        pub unread: u64,
         /// The share that was neither late nor failed, by the target with the least error budget.
         pub good_share: Option<f64>,
         /// That target's error budget: 1 if no request missed, and below 0 if it was overspent.

@@ -80,6 +80,9 @@ impl Deltas {
         for piece in &records.at_port {
             self.window(piece.second, job).series.add_requests(&piece.spans, Source::Port);
         }
+        for &(second, count) in &records.unread {
+            self.window(second, job).series.add_unread(count);
+        }
     }
 
     /// The task has a new process, whose spans say nothing of those that an earlier one held.

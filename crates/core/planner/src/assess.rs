@@ -67,7 +67,7 @@ fn rate_of_breach(replicas: &[Replica]) -> f64 {
 }
 
 /// Traffic above the promised rate excuses a breach only while the promised rate is still served in
-/// time, and not if the breach began without it. Both are told.
+/// time, and not if the breach began without it, or if that cannot be seen. Both are told.
 fn allow_for_rate(
     (state, reason): (PromiseState, String),
     promise: &Promise,
@@ -81,7 +81,11 @@ fn allow_for_rate(
     }
     let traffic = format!("{rate:.0} requests a second arrive, and {promised} were promised");
     let good: f64 = replicas.iter().map(|replica| f64::from(outcomes(replica).good)).sum();
+    let may_fail_unseen = replicas.iter().any(|it| it.doubt().is_some_and(Doubt::hides_errors));
     match state {
+        _ if may_fail_unseen || state == PromiseState::Unmeasured => {
+            (state, format!("{reason}; {traffic}"))
+        }
         PromiseState::Broken if good * RATE_TOLERANCE < promised => {
             (state, format!("{reason}; {traffic}, but only {good:.0} are answered in time"))
         }
@@ -225,14 +229,18 @@ impl<'a> Survey<'a> {
         let Some((worst, tail)) = tails.max_by(|a, b| a.1.total_cmp(&b.1)) else {
             return (PromiseState::Unmeasured, "no requests arrive".into());
         };
-        let shaky =
-            replicas.iter().find(|it| it.budget() != BudgetState::Within || it.doubt().is_some());
+        let is_suspect = |it: &Replica| it.doubt().is_some_and(|doubt| doubt != Doubt::Unread);
+        let shaky = replicas.iter().find(|it| it.budget() != BudgetState::Within || is_suspect(it));
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
         match (shaky, (ready < wanted).then(|| self.hindrance(job)).flatten()) {
             (Some(replica), _) => (PromiseState::AtRisk, describe(replica)),
             _ if tail > RISKY_TAIL => (PromiseState::AtRisk, describe(worst)),
             (_, Some(cause)) => {
                 (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
+            }
+            _ if replicas.iter().any(|it| it.doubt().is_some()) => {
+                let reason = format!("it answers in time, but may be failing; {}", describe(worst));
+                (PromiseState::Unmeasured, reason)
             }
             _ => (PromiseState::Holding, describe(worst)),
         }

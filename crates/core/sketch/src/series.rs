@@ -30,6 +30,7 @@ pub enum Which {
 pub struct Series {
     requests: Summary,
     at_port: u64,
+    unread: u64,
     /// `None` while they are the requests.
     spans: Option<Box<Summary>>,
 }
@@ -37,7 +38,7 @@ pub struct Series {
 impl Series {
     /// Spans that are also the requests.
     pub fn of_spans(spans: Summary) -> Self {
-        Self { requests: spans, at_port: 0, spans: None }
+        Self { requests: spans, ..Self::default() }
     }
 
     /// Adds spans that are also the requests. This costs half of adding them to each series.
@@ -60,6 +61,11 @@ impl Series {
         }
     }
 
+    /// Says of so many requests that they were on time, and that whether they failed is not known.
+    pub fn add_unread(&mut self, count: u64) {
+        self.unread = self.unread.saturating_add(count);
+    }
+
     /// Adds to the spans alone, since their requests are counted otherwise.
     pub fn add_spans(&mut self, spans: &Summary) {
         if !spans.is_empty() {
@@ -74,6 +80,7 @@ impl Series {
         }
         self.requests.merge(&other.requests);
         self.at_port = self.at_port.saturating_add(other.at_port);
+        self.add_unread(other.unread);
     }
 
     /// Gives the spans a summary of their own.
@@ -89,6 +96,11 @@ impl Series {
     /// How many of the requests were timed at the port. The rest were timed by their spans.
     pub fn at_port(&self) -> u64 {
         self.at_port.min(self.requests.count())
+    }
+
+    /// How many of the requests count as good although their answers could not be read.
+    pub fn unread(&self) -> u64 {
+        self.unread.min(self.requests.count())
     }
 
     /// Each counted span once.
@@ -107,6 +119,7 @@ impl Series {
 pub struct SeriesSum {
     requests: Recorder,
     at_port: u64,
+    unread: u64,
     spans: Option<Recorder>,
 }
 
@@ -118,12 +131,18 @@ impl SeriesSum {
         }
         self.requests.merge(&series.requests);
         self.at_port = self.at_port.saturating_add(series.at_port);
+        self.unread = self.unread.saturating_add(series.unread);
     }
 
     /// Packs the sum.
     pub fn series(&self) -> Series {
         let spans = self.spans.as_ref().map(|spans| Box::new(spans.summary()));
-        Series { requests: self.requests.summary(), at_port: self.at_port, spans }
+        Series {
+            requests: self.requests.summary(),
+            at_port: self.at_port,
+            unread: self.unread,
+            spans,
+        }
     }
 }
 
@@ -156,14 +175,14 @@ mod tests {
                     }
                     if kind != 1 { requests.merge(&some); }
                     if kind <= 1 { spans.merge(&some); }
-                    if kind == 3 { at_port += millis; }
+                    if kind == 3 { at_port += millis; series.add_unread(millis); }
                 }
                 merged.merge(&series);
                 sum.add(&series);
             }
             prop_assert_eq!(&sum.series(), &merged);
             prop_assert_eq!((merged.requests(), merged.spans()), (&requests, &spans));
-            prop_assert_eq!(merged.at_port(), at_port);
+            prop_assert_eq!((merged.at_port(), merged.unread()), (at_port, at_port));
             let all_the_same = hosts.iter().flatten().all(|(kind, _)| *kind == 0);
             prop_assert_eq!(merged.spans.is_none(), all_the_same);
         }

@@ -29,12 +29,23 @@ pub enum Doubt {
     Untraced,
     /// Its replies are encrypted, and many now have one small size that they did not have before.
     RepliesChanged,
+    /// Its replies cannot be read and it sends no spans, so its times are known and its errors are not.
+    Unread,
 }
+
+const UNREAD: &str = "its replies are encrypted or of an unknown protocol, so Tailbound cannot tell \
+                      which are errors, and counts only refusals, resets and silence as failures";
+const READ_THEM: &str = "have it send OpenTelemetry spans, or end TLS in front of it";
 
 impl Doubt {
     /// Whether nothing trustworthy is measured, and not just a breach suspected.
     pub fn is_blind(self) -> bool {
         matches!(self, Self::Shared | Self::LostPackets | Self::NoPackets | Self::Unseen)
+    }
+
+    /// Whether requests that count as good may have been errors.
+    pub fn hides_errors(self) -> bool {
+        matches!(self, Self::Shared | Self::Untraced | Self::RepliesChanged | Self::Unread)
     }
 
     /// What was seen, as a clause about the task.
@@ -65,6 +76,7 @@ impl Doubt {
             Self::RepliesChanged => {
                 "many of its encrypted replies now have one new, small size, as error pages do"
             }
+            Self::Unread => UNREAD,
         }
     }
 
@@ -74,9 +86,7 @@ impl Doubt {
             Self::Unanswered => "look for a hang in its logs, or give it a `live` check",
             Self::Saturated => "give it more workers or replicas",
             Self::Overdue | Self::TooClose => "run the agent as root or with CAP_NET_RAW",
-            Self::Shared | Self::RepliesChanged => {
-                "have it send OpenTelemetry spans, or end TLS in front of it"
-            }
+            Self::Shared | Self::RepliesChanged | Self::Unread => READ_THEM,
             Self::LostPackets => "give the agent more CPU, or spread the traffic over more hosts",
             Self::NoPackets => {
                 "run the agent as root or with CAP_NET_RAW, or have it send OpenTelemetry spans"
@@ -100,7 +110,7 @@ impl fmt::Display for Doubt {
 /// What a reader of a task's figures should know. It does not change a promise's state.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Caveat {
-    /// Its replies cannot be read and it sends no spans.
+    /// As [`Doubt::Unread`], for a task that has no promise or a graver doubt.
     Encrypted,
     /// Its requests share connections that cannot be read, so its spans time them.
     SharedConnections,
@@ -122,10 +132,7 @@ impl Caveat {
     /// What was seen, as a clause about the task.
     pub fn cause(&self) -> String {
         match self {
-            Self::Encrypted => {
-                "its replies are encrypted or of an unknown protocol, so Tailbound cannot tell \
-                 which are errors, and counts only refusals, resets and silence as failures"
-            }
+            Self::Encrypted => UNREAD,
             Self::SharedConnections => {
                 "its requests share encrypted connections, so they are timed by their spans, and \
                  Tailbound cannot see every wait before the handler"
@@ -158,7 +165,7 @@ impl Caveat {
     /// What its owner can do.
     pub fn cure(&self) -> &'static str {
         match self {
-            Self::Encrypted => "have it send OpenTelemetry spans, or end TLS in front of it",
+            Self::Encrypted => READ_THEM,
             Self::SharedConnections => "end TLS in front of it",
             Self::NoPackets => "run the agent as root or with CAP_NET_RAW",
             Self::Nagle => "set TCP_NODELAY on its sockets, or send headers and body in one write",

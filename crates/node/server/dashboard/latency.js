@@ -71,7 +71,9 @@ function missChart({ windows, from, to }) {
   const total = (/** @type {(window: LatencyWindow) => number} */ of) =>
     busy.reduce((sum, window) => sum + of(window), 0);
   const [count, failed, all] = [total((window) => window.count), total((window) => window.errors), total(missed)];
-  if (all === 0) return [note(`None of these ${number(count)} was late or failed.`)];
+  const unread = total((window) => window.unread);
+  const doubt = `The answers to ${number(unread)} of these ${number(count)} could not be read, and may have been errors.`;
+  if (all === 0) return [note(unread > 0 ? `None was late. ${doubt}` : `None of these ${number(count)} was late or failed.`)];
   const most = Math.max(...busy.map((window) => missed(window) / window.count));
   const frame = new Frame(
     timeAxis(from, to),
@@ -91,6 +93,7 @@ function missChart({ windows, from, to }) {
       [`late: ${share(all - failed, count)} of ${number(count)}`, "warn"],
       [`failed: ${share(failed, count)}`, "bad"],
     ]),
+    ...(unread > 0 ? [note(doubt)] : []),
   ];
 }
 

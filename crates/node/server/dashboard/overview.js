@@ -131,7 +131,8 @@ const promiseTable = (promises, empty) =>
           `${quantile(which)} ${milliseconds(tail_ms)} of ${milliseconds(target_ms)}`,
         ),
       Late: ({ measured }) => (measured?.late ? share(measured.late, measured.count) : ""),
-      Failed: ({ measured }) => (measured?.failed ? share(measured.failed, measured.count) : ""),
+      Failed: ({ measured }) =>
+        measured?.failed ? share(measured.failed, measured.count) : measured?.unread ? "unknown" : "",
       Source: ({ measured }) => measured?.source ?? "",
       Rate: (promise) => `${number(promise.rate)} of ${number(promise.promised_rate)}/s`,
       Ready: (promise) => `${promise.ready} of ${promise.wanted}`,

@@ -20,6 +20,7 @@ type Measured = {
   count: number;
   late: number;
   failed: number;
+  unread: number;
   source: Source;
   coverage: number;
   tails: { quantile: number; target_ms: number | null; measured_ms: number }[];
@@ -134,6 +135,7 @@ type LatencyWindow = {
   seconds: number;
   count: number;
   errors: number;
+  unread: number;
   source: Source | null;
   p99_ms: number | null;
   p50_ms: number | null;

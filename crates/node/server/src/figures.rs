@@ -45,13 +45,14 @@ pub fn measured(job: &Job, recent: &Excerpt) -> Option<Measured> {
     };
     let missed = requests.tallies().iter().map(|tally| tally.missed).max();
     let late = missed.unwrap_or(0).saturating_sub(failed);
+    let (unread, summary) = (series.unread(), String::new());
     let measured =
-        Measured { seconds, count, late, failed, source, coverage, tails, summary: String::new() };
-    Some(Measured { summary: summary(&measured), ..measured })
+        Measured { seconds, count, late, failed, unread, source, coverage, tails, summary };
+    Some(Measured { summary: summarise(&measured), ..measured })
 }
 
-fn summary(measured: &Measured) -> String {
-    let Measured { seconds, count, late, failed, source, coverage, .. } = *measured;
+fn summarise(measured: &Measured) -> String {
+    let Measured { seconds, count, late, failed, unread, source, coverage, .. } = *measured;
     let tail = |tail: &MeasuredTail| {
         format!(
             "{} {}",
@@ -60,9 +61,8 @@ fn summary(measured: &Measured) -> String {
         )
     };
     let mut parts: Vec<_> = measured.tails.iter().map(tail).collect();
-    for (part, what) in
-        [(late, "late"), (failed, "failed")].into_iter().filter(|(part, _)| *part > 0)
-    {
+    let outcomes = [(late, "late"), (failed, "failed"), (unread, "unread and perhaps failed")];
+    for (part, what) in outcomes.into_iter().filter(|(part, _)| *part > 0) {
         let percent = 100.0 * part as f64 / count as f64;
         let decimals = (1.0 - percent.log10().floor()).clamp(1.0, 6.0) as usize;
         parts.push(format!("{} {what} ({percent:.decimals$}%)", grouped(part)));

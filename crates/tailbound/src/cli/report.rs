@@ -84,17 +84,22 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
             Some(true) if is_short => Text::styled(WARN, "kept where measured"),
             Some(true) => Text::styled(GOOD, "kept"),
             Some(false) => Text::styled(BAD, "missed"),
+            None if promise.unread > 0 => Text::styled(WARN, "on time, errors unseen"),
             None if is_short => Text::styled(WARN, "unmeasured"),
             None => Text::styled(DIM, "no requests"),
+        };
+        let bound = if promise.unread > 0 { "at most " } else { "" };
+        let at_most = |share: Option<f64>, decimals| {
+            or_blank(share.map(|share| format!("{bound}{}", percent(share, decimals))))
         };
         row![
             &promise.job,
             verdict,
             grouped(promise.requests),
-            or_blank(promise.good_share.map(|share| percent(share, 3))),
+            at_most(promise.good_share, 3),
             grouped(promise.failed),
-            or_blank(promise.good_window_share.map(|share| percent(share, 2))),
-            or_blank(promise.error_budget_left.map(|left| percent(left, 0))),
+            at_most(promise.good_window_share, 2),
+            at_most(promise.error_budget_left, 0),
             promise.incident_count,
             percent(promise.coverage, 1),
             or_blank(promise.source.map(words::name)),
@@ -108,6 +113,13 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
         }));
     }
     Table::new(HEADINGS, promises.iter().map(row)).print();
+    for PromiseReport { job, unread, .. } in promises.iter().filter(|promise| promise.unread > 0) {
+        say(format!(
+            "{} of {job} could not be read, and may have failed: give every request an OpenTelemetry \
+             span, or end TLS in front of it.",
+            counted(*unread, "answer")
+        ));
+    }
 }
 
 fn print_incidents(promises: &[PromiseReport], shown: usize) {

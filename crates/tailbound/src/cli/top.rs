@@ -127,7 +127,10 @@ fn promise_row(promise: &PromiseStatus) -> Vec<Text> {
         promise.tail_ms.map_or("no requests".into(), words::millis),
         format!("{} < {} ms", words::quantile(promise.quantile), promise.target_ms),
         share(|measured| measured.late),
-        Text::styled(BAD, share(|measured| measured.failed)),
+        match measured {
+            Some(Measured { failed: 0, unread: 1.., .. }) => "unknown".into(),
+            _ => Text::styled(BAD, share(|measured| measured.failed)),
+        },
         or_blank(measured.map(|measured| words::name(measured.source))),
         format!("{} of {}/s", grouped(promise.rate.round() as u64), grouped(promise.promised_rate)),
         format!("{} of {}", promise.ready, promise.wanted),

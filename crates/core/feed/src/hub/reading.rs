@@ -50,6 +50,8 @@ pub struct Window {
     pub sketch: Summary,
     /// How many of them were timed at the port.
     pub at_port: u64,
+    /// How many count as good although their answers could not be read.
+    pub unread: u64,
     /// The share of the job's task-seconds that was measured, from 0 to 1.
     pub coverage: f64,
     /// How many task-seconds were measured.
@@ -243,9 +245,11 @@ impl Reading {
         building.skip_to(building.seconds.end, (expected, self.settled));
         let all = building.sum.finish();
         let (measured, Stored { cell, verdicts, .. }) = (all.measured(which), all);
-        let (sketch, at_port) = match which {
-            Which::Requests => (cell.series.requests(), cell.series.at_port()),
-            Which::Spans => (cell.series.spans(), 0),
+        let (sketch, at_port, unread) = match which {
+            Which::Requests => {
+                (cell.series.requests(), cell.series.at_port(), cell.series.unread())
+            }
+            Which::Spans => (cell.series.spans(), 0, 0),
         };
         let Range { start, end } = building.seconds;
         let seen = end.saturating_sub(self.blind_until.max(start)) as f64 / (end - start) as f64;
@@ -254,6 +258,7 @@ impl Reading {
             seconds: end - start,
             sketch: sketch.clone(),
             at_port,
+            unread,
             coverage: (measured / building.expected.max(1) as f64).min(1.0) * seen,
             measured,
             verdicts,

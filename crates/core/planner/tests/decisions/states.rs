@@ -2,7 +2,7 @@
 
 use tailbound_model::PromiseState;
 use tailbound_planner::Assessment;
-use tailbound_wire::ErrorBudget;
+use tailbound_wire::{Doubt, ErrorBudget};
 
 use crate::world::{BREACHED, HEALTHY, Program, World};
 
@@ -30,6 +30,21 @@ fn a_breach_that_came_with_too_much_traffic_is_over_rate_and_says_both() {
     assert!(crowded.state == Some(PromiseState::OverRate) && tells_both(&crowded), "{crowded:?}");
     let coping = after(&[(Program { requests: 300, ..HEALTHY }, 10)]);
     assert_eq!((coping.state, coping.over_target), (Some(PromiseState::OverRate), false));
+}
+
+#[test]
+fn answers_that_cannot_be_read_may_break_a_promise_but_never_hold_or_excuse_it() {
+    let unread = Program { doubt: Some(Doubt::Unread), ..HEALTHY };
+    for (program, state) in [
+        (unread, PromiseState::Unmeasured),
+        (Program { requests: 300, ..unread }, PromiseState::Unmeasured),
+        (Program { tail: 0.95, ..unread }, PromiseState::AtRisk),
+        (Program { tail: 3.0, ..unread }, PromiseState::Broken),
+        (Program { tail: 3.0, requests: 300, ..unread }, PromiseState::Broken),
+    ] {
+        let found = after(&[(program, 10)]);
+        assert!(found.state == Some(state) && found.reason.contains("end TLS"), "{found:?}");
+    }
 }
 
 #[test]

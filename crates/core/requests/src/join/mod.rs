@@ -74,6 +74,8 @@ impl Span {
 pub struct Records {
     /// Requests that were timed at a port.
     pub at_port: Vec<Piece>,
+    /// How many of those, by second, were on time and may have been errors that could not be seen.
+    pub unread: Vec<(u64, u64)>,
     /// Spans that are requests by themselves.
     pub by_span: Vec<Piece>,
     /// The other spans, whose requests were timed at a port.
@@ -92,6 +94,8 @@ type Record = (Mono, Duration, bool);
 #[derive(Debug, Default)]
 struct Found {
     at_port: Vec<Record>,
+    /// Those that were on time, and whose answers could not be read.
+    unread: Vec<Record>,
     /// Those that get no verdict now: they were told of as overdue, or are set aside.
     alerted: Vec<Record>,
     /// Those that are told of as overdue.
@@ -137,7 +141,7 @@ impl Join {
             debts: VecDeque::new(),
             polls: Polls::default(),
             regulars: targets.is_empty().then(Regulars::default),
-            signs: Signs::new(now),
+            signs: Signs::new(now, targets),
             gaps: Gaps::new(started),
             found: Found::default(),
         }
@@ -201,9 +205,10 @@ impl Join {
 
     /// What may be wrong with its records. It takes some work, and is meant for once a second.
     pub fn review(&mut self, clocks: Clocks) -> (Option<Doubt>, Vec<Caveat>) {
-        let mut caveats = self.signs.caveats(clocks.now);
+        let doubt = self.signs.doubt(clocks, self.tightest);
+        let mut caveats = self.signs.caveats(clocks.now, doubt);
         caveats.extend(self.polls.were_seen(clocks.now).then_some(Caveat::LongPolls));
-        (self.signs.doubt(clocks, self.tightest), caveats)
+        (doubt, caveats)
     }
 
     fn take_exchanges(&mut self, now: Mono, traffic: &Traffic) {
@@ -313,7 +318,7 @@ impl Join {
             exchange.outcome = Outcome::Failed;
         }
         if !held.released || exchange.verdict == Verdict::Unlisted {
-            self.record(&exchange);
+            self.record(&exchange, false);
         } else if self.is_bad(&exchange) && !was_bad {
             self.owe(now, exchange.took, span.failed);
         }
@@ -347,7 +352,8 @@ impl Join {
             exchange.outcome = if failed { Outcome::Failed } else { exchange.outcome };
         }
         self.signs.count_alone(&exchange);
-        self.record(&exchange);
+        let unread = exchange.sight != Sight::Plain && self.signs.lacks_spans(now);
+        self.record(&exchange, unread && !self.is_bad(&exchange));
         true
     }
 
@@ -372,13 +378,16 @@ impl Join {
         }
     }
 
-    fn record(&mut self, exchange: &Exchange) {
+    fn record(&mut self, exchange: &Exchange, is_unread: bool) {
         self.signs.count_record(exchange, exchange.took > self.tightest);
         let record = (exchange.answered, exchange.took, exchange.outcome != Outcome::Answered);
         let told = exchange.alerted && self.polls.was_news(exchange);
         self.regulars.iter_mut().for_each(|regulars| regulars.add(exchange));
-        let unjudged = told || self.sets_aside(exchange);
-        if unjudged { self.found.alerted.push(record) } else { self.found.at_port.push(record) }
+        match (told || self.sets_aside(exchange), is_unread) {
+            (true, _) => self.found.alerted.push(record),
+            (_, true) => self.found.unread.push(record),
+            _ => self.found.at_port.push(record),
+        }
     }
 
     fn sets_aside(&self, exchange: &Exchange) -> bool {
@@ -392,16 +401,20 @@ impl Join {
         let on_wall = |(end, took, failed): Record| {
             (clocks.wall.saturating_sub(clocks.now.since(end)), took, failed)
         };
-        let [at_port, alerted, overdue] =
-            [&mut found.at_port, &mut found.alerted, &mut found.overdue].map(|records| {
+        let Found { at_port, unread, alerted, overdue, .. } = found;
+        let [mut at_port, unread, alerted, overdue] =
+            [at_port, unread, alerted, overdue].map(|records| {
                 intake.record(clocks, records.drain(..).map(on_wall));
                 intake.take()
             });
+        let counts = unread.iter().map(|piece| (piece.second, piece.spans.count())).collect();
+        at_port.extend(unread);
         let [by_span, other_spans] = [&mut found.by_span, &mut found.other_spans].map(|spans| {
             intake.record(clocks, std::mem::take(spans).iter().map(Span::record));
             intake.take()
         });
         let verdicts = [&at_port[..], &by_span, &overdue].concat();
-        Records { at_port: [at_port, alerted].concat(), by_span, other_spans, verdicts, settled }
+        at_port.extend(alerted);
+        Records { at_port, unread: counts, by_span, other_spans, verdicts, settled }
     }
 }

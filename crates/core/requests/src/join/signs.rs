@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_model::Mono;
+use tailbound_model::{Mono, Target};
 use tailbound_wire::{Caveat, Doubt};
 
 use super::{Role, Span, sizes::Sizes};
@@ -24,6 +24,9 @@ const DOMINANCE: f64 = 4.0;
 const MANY: f64 = 0.05;
 /// The health checks of a balancer or two, over the time that counts take to fade.
 const HEALTH_CHECKS: f64 = 10.0;
+/// The weight of each review in the lasting counts, and the requests by which those may be off.
+const LASTING: f64 = 1.0 / 30.0;
+const STRAYS: f64 = 2.0;
 /// Samples catch about one in this many of the requests that are just late.
 const CAUGHT_ONE_IN: f64 = 5.0;
 
@@ -42,11 +45,16 @@ pub(super) struct Signs {
     /// Served spans, and those that found no exchange.
     spans: f64,
     orphans: f64,
-    /// Answered exchanges that could not be read, and those that shared a connection too.
+    /// All exchanges, the answered ones that could not be read, and those that shared a connection too.
+    exchanges: f64,
     opaque: f64,
     shared: f64,
     pub sampled_overdue: f64,
 
+    /// The exchanges that could not be read and had no span, and all, as means over many reviews.
+    lasting: (f64, f64),
+    /// The share of its requests that may miss, if it has a promise.
+    allowance: Option<f64>,
     /// Whether anything has come to its ports, and whether any request has.
     pub has_traffic: bool,
     pub has_requests: bool,
@@ -62,8 +70,9 @@ pub(super) struct Signs {
 }
 
 impl Signs {
-    pub fn new(now: Mono) -> Self {
-        Self { faded: now, ..Self::default() }
+    pub fn new(now: Mono, targets: &[Target]) -> Self {
+        let allowance = targets.iter().map(|it| 1.0 - it.quantile.share()).reduce(f64::min);
+        Self { faded: now, allowance, ..Self::default() }
     }
 
     pub fn begin(&mut self, Clocks { now, .. }: Clocks, traffic: &Traffic, spans: &[Span]) {
@@ -71,13 +80,14 @@ impl Signs {
             (-now.since(std::mem::replace(&mut self.faded, now)).div_duration_f64(FADE)).exp();
         let Self { at_port, by_span, late, late_spans, nagle, paired, unpaired, .. } = self;
         let records = [at_port, by_span, late, late_spans, nagle, paired, unpaired];
-        let Self { spans: served, orphans, opaque, shared, sampled_overdue, .. } = self;
-        let all = records.into_iter().chain([served, orphans, opaque, shared, sampled_overdue]);
-        all.for_each(|count| *count *= left);
+        let Self { spans: served, orphans, exchanges, opaque, shared, sampled_overdue, .. } = self;
+        let others = [served, orphans, exchanges, opaque, shared, sampled_overdue];
+        records.into_iter().chain(others).for_each(|count| *count *= left);
 
         for exchange in traffic.exchanges.iter().filter(|it| it.verdict != Verdict::Excluded) {
             self.has_requests = true;
             self.unspanned_since.get_or_insert(now);
+            self.exchanges += 1.0;
             self.shared += f64::from(exchange.sight == Sight::Shared);
             self.opaque +=
                 f64::from(exchange.sight == Sight::Opaque && exchange.outcome == Outcome::Answered);
@@ -174,18 +184,43 @@ impl Signs {
         count >= 2.0 && count > MANY * (self.at_port + self.by_span)
     }
 
+    /// Whether an exchange that has found no span is unlikely to have one that is only late.
+    pub fn lacks_spans(&self, now: Mono) -> bool {
+        !self.has_spans(now) || matches!(self.lingering, Some((_, Doubt::Untraced)))
+    }
+
+    /// Whether it sends no spans, and enough of its answers cannot be read to hide a breach. All these
+    /// counts fade alike, so silence changes nothing.
+    fn is_unread(&self, now: Mono) -> bool {
+        let unread = self.opaque + self.shared;
+        let is_no_stray = unread >= STRAYS || 2.0 * unread > self.exchanges;
+        !self.has_spans(now)
+            && is_no_stray
+            && unread > (2.0 * self.spans).max(self.allowance.unwrap_or(MANY) * self.exchanges)
+    }
+
+    /// Whether many of the answers that cannot be read have no span, or for long enough to hide a breach.
+    fn review_untraced(&mut self, has_spans: bool) -> bool {
+        // Spans come a little after their exchanges, and may come in bursts.
+        let (unpaired, behind) = (self.unpaired - self.orphans, self.exchanges - self.spans);
+        let untraced = if has_spans { self.opaque.min(unpaired) } else { 0.0 };
+        let (lacking, all) = &mut self.lasting;
+        *lacking += LASTING * (untraced - *lacking);
+        *all += LASTING * (self.exchanges - *all);
+        let lasts = lacking.min(untraced) > STRAYS + self.allowance.unwrap_or(MANY) * *all;
+        lasts || (behind > HEALTH_CHECKS && self.is_many(untraced - HEALTH_CHECKS))
+    }
+
     pub fn doubt(&mut self, Clocks { now, wall, .. }: Clocks, target: Duration) -> Option<Doubt> {
         let (replies_changed, has_spans) = (self.sizes.review(), self.has_spans(now));
         let unexplained = (self.sampled_overdue - self.late_spans).max(0.0);
+        let untraced = self.review_untraced(has_spans);
         let doubt = if self.is_many(self.shared) && !has_spans {
             Some(Doubt::Shared)
         } else if self.is_many(self.shared) {
             self.workers.likely_tail(wall).filter(|&tail| tail > target).map(|_| Doubt::Saturated)
         } else if has_spans {
-            // Spans come a little after their exchanges, and may come in bursts.
-            let untraced = self.opaque.min(self.unpaired - self.orphans) - HEALTH_CHECKS;
-            let behind = self.opaque - HEALTH_CHECKS > self.spans;
-            (behind && self.is_many(untraced)).then_some(Doubt::Untraced)
+            untraced.then_some(Doubt::Untraced)
         } else {
             replies_changed.then_some(Doubt::RepliesChanged)
         };
@@ -193,13 +228,15 @@ impl Signs {
         let doubt = doubt.or(overdue.then_some(Doubt::Overdue));
         let stands = |&(at, doubt): &(Mono, Doubt)| now.since(at) <= LINGER && !doubt.is_blind();
         self.lingering = doubt.map(|doubt| (now, doubt)).or(self.lingering.filter(stands));
-        self.lingering.map(|(_, doubt)| doubt)
+        let unread = self.allowance.is_some() && self.is_unread(now);
+        self.lingering.map(|(_, doubt)| doubt).or(unread.then_some(Doubt::Unread))
     }
 
-    pub fn caveats(&self, now: Mono) -> Vec<Caveat> {
+    pub fn caveats(&self, now: Mono, doubt: Option<Doubt>) -> Vec<Caveat> {
         let has_spans = self.has_spans(now);
+        let is_told = matches!(doubt, Some(Doubt::Unread | Doubt::Shared));
         let all = [
-            (self.is_many(self.opaque) && !has_spans, Caveat::Encrypted),
+            (self.is_unread(now) && !is_told, Caveat::Encrypted),
             (self.is_many(self.shared) && has_spans, Caveat::SharedConnections),
             (self.nagle >= 2.0 && 2.0 * self.nagle > self.late, Caveat::Nagle),
         ];

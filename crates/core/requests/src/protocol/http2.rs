@@ -180,8 +180,11 @@ impl Http2 {
             HEADERS | CONTINUATION | PUSH_PROMISE => {
                 let Some(first) = self.service.add(frame, data)? else { return Ok(()) };
                 let (mut failed, mut stream, mut unknown, mut has_status) = Default::default();
+                let mut is_read = false;
                 self.service.decode(|name, value| match name {
-                    Name::Status => failed |= number(value).is_some_and(is_http_failure),
+                    Name::Status => {
+                        (is_read, failed) = (true, number(value).is_some_and(is_http_failure));
+                    }
                     Name::GrpcStatus => {
                         (has_status, failed) =
                             (true, failed || number(value).is_some_and(is_grpc_failure));
@@ -195,7 +198,7 @@ impl Http2 {
                 };
                 // A gRPC call that ends without a message is an error, though which cannot be read.
                 let bare = self.grpc && first.has(END_STREAM) && ask.record.bytes == 0;
-                if unknown && !self.grpc {
+                if unknown && !is_read && !self.grpc && ask.record.bytes == 0 {
                     ask.record.sight = Sight::Opaque;
                 }
                 if failed || (bare && unknown && !has_status) {

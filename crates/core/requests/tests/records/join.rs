@@ -64,6 +64,7 @@ struct Outcomes {
     requests: Summary,
     spans: Summary,
     verdicts: Summary,
+    unread: u64,
     doubt: Option<Doubt>,
     caveats: Vec<Caveat>,
 }
@@ -139,6 +140,7 @@ fn run(kinds: &[Kind]) -> Outcomes {
         add(&mut found.requests, &[&records.at_port, &records.by_span]);
         add(&mut found.spans, &[&records.other_spans, &records.by_span]);
         add(&mut found.verdicts, &[&records.verdicts]);
+        found.unread += records.unread.iter().map(|(_, count)| count).sum::<u64>();
         if tick % 10 == 0 && tick <= 10 * SECONDS {
             (found.doubt, found.caveats) = join.review(clocks);
         }
@@ -233,12 +235,30 @@ fn errors_that_may_hide_in_encrypted_replies_are_doubted() {
         (plain(100).by(Sight::Opaque), Kind { traced: 0.0, ..plain(100).by(Sight::Opaque) });
     assert_eq!(run(&[traced, Kind { rate: 1, ..untraced }]).doubt, None);
     assert_eq!(run(&[traced, untraced]).doubt, Some(Doubt::Untraced));
+    let shedding = run(&[Kind { rate: 1000, ..traced }, Kind { rate: 25, ..untraced }]);
+    assert!(shedding.doubt == Some(Doubt::Untraced) && shedding.unread > 0);
     let varied: Vec<_> =
         (0..100).map(|n| Kind { rate: 1, ..untraced }.seen(|it| it.bytes += n)).collect();
     let healthy = run(&varied);
-    assert_eq!((healthy.doubt, &healthy.caveats[..]), (None, &[Caveat::Encrypted][..]));
+    assert_eq!((healthy.doubt, healthy.unread), (Some(Doubt::Unread), healthy.requests.count()));
     let error_pages = Kind { rate: 10, from_second: 10, ..untraced }.seen(|it| it.bytes = 180);
     assert_eq!(run(&[&varied[..], &[error_pages]].concat()).doubt, Some(Doubt::RepliesChanged));
+}
+
+#[test]
+fn answers_that_nothing_explains_are_doubted_at_any_rate_and_share_that_could_hide_a_breach() {
+    let encrypted = |rate| plain(rate).by(Sight::Opaque);
+    let untraced = |kind| Kind { traced: 0.0, ..kind };
+    for rate in [1, 20, 8000] {
+        assert_eq!(run(&[untraced(encrypted(rate))]).doubt, Some(Doubt::Unread), "{rate}");
+        for kind in [encrypted(rate), untraced(plain(rate))] {
+            let found = run(&[kind]);
+            assert_eq!((found.doubt, found.unread), (None, 0), "{rate}");
+        }
+        assert_eq!(run(&[Kind { lag: 2000 * MS, ..encrypted(rate) }]).doubt, None, "{rate}");
+    }
+    let beside = |rate| run(&[untraced(plain(1000)), untraced(encrypted(rate))]).doubt;
+    assert_eq!([beside(30), beside(2)], [Some(Doubt::Unread), None]);
 }
 
 /// A request comes each 10 ms for 10 s, and the port sees those for which `seen` holds. The agent does

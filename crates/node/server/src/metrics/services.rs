@@ -25,6 +25,7 @@ struct Service<'a> {
     targets: &'a [Target],
     requests: Summary,
     at_port: u64,
+    unread: u64,
 }
 
 pub fn write(
@@ -44,6 +45,7 @@ pub fn write(
             targets: promise.map_or(&[], |promise| &promise.targets),
             requests: series.requests().clone(),
             at_port: series.at_port(),
+            unread: series.unread(),
         })
     });
     let services: Vec<_> = services.collect();
@@ -53,6 +55,11 @@ pub fn write(
         "service_errors",
         "Requests that got an error, or were refused, reset or never answered.",
         errors,
+    )?;
+    out.counters(
+        "service_unread_requests",
+        "Requests that count as good although their answers could not be read.",
+        services.iter().map(|service| (service.labels.clone(), service.unread)),
     )?;
     let sources = services.iter().flat_map(|Service { labels, requests, at_port, .. }| {
         let counts = [("port", *at_port), ("spans", requests.count() - at_port)];
@@ -141,7 +148,7 @@ fn objectives(out: &mut Writer, services: &[Service]) -> fmt::Result {
         late,
     )?;
     let good = tallies.map(|(labels, tally)| (labels, tally.judged - tally.missed));
-    out.counters("promise_good_requests", "Requests that were on time and did not fail.", good)
+    out.counters("promise_good_requests", "Requests that were on time and not seen to fail.", good)
 }
 
 fn latencies(out: &mut Writer, services: &[Service]) -> fmt::Result {

@@ -100,12 +100,17 @@ fn promise(named: &Named, all: &Window) -> PromiseReport {
     let (windows, bad_windows) = (all.verdicts.busy_seconds, all.verdicts.bad_seconds());
     let mut incidents = incidents_in(&named.name, &all.verdicts.spells);
     let incident_count = incidents.len();
+    let may_have_missed = requests.tallies().iter().any(|tally| {
+        tally.target.quantile.is_over(tally.missed.saturating_add(all.unread), tally.judged)
+    });
+    let is_known = requests.is_breach() || !may_have_missed;
     PromiseReport {
         job: named.name.clone(),
         promise: named.promise.to_string(),
-        kept: worst.map(|_| !requests.is_breach()),
+        kept: worst.filter(|_| is_known).map(|_| !requests.is_breach()),
         requests: requests.count(),
         failed: requests.errors(),
+        unread: all.unread,
         good_share: worst.map(|worst| 1.0 - worst.missed as f64 / worst.requests as f64),
         error_budget_left: worst.map(|worst| worst.error_budget_left),
         windows,

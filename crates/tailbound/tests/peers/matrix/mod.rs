@@ -111,6 +111,10 @@ impl Cell {
         {
             return Err("HOLDING THROUGH A BREACH");
         }
+        let is_unread = self.server.tls && !self.server.spans;
+        if is_unread && self.states.contains(&PromiseState::Holding) {
+            return Err("HOLDING UNREAD");
+        }
         let counted = self.shown.0.abs_diff(self.client.0) <= self.client.0 / 10;
         match self.blind_spot() {
             Some(words) if !self.said.contains(words) && self.phase != Phase::Stalled => {
