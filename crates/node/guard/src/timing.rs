@@ -26,6 +26,9 @@ const MAX_RING: usize = 16 * Tap::SMALL;
 const STRETCH: Duration = Duration::from_millis(100);
 /// How long the thread waits for packets before it looks whether they are still wanted.
 const NAP: Duration = Duration::from_millis(500);
+/// Waking for each block costs more than reading it, so the thread rests this long after it has caught
+/// up. It does not while whole packets are copied, as one download could fill the ring meanwhile.
+const REST: Duration = Duration::from_millis(40);
 /// How often it looks whether network devices have been stacked differently.
 const RESTACK: Duration = Duration::from_secs(5);
 /// A packet is stamped a little before it is in the ring, and several CPUs' are not quite in order.
@@ -33,7 +36,7 @@ const DISORDER: Duration = Duration::from_millis(2);
 /// Within this much of the packets before it, a packet's timestamp has not seen the clock step.
 const BELIEVABLE: Duration = Duration::from_millis(500);
 /// The blocks that the control thread reads itself, so that its figures are fresh.
-const BLOCKS_IN_A_TICK: usize = 4;
+const BLOCKS_IN_A_TICK: usize = 16;
 /// So many of this machine's addresses, and of others, are remembered.
 const MAX_ADDRESSES: usize = 1024;
 
@@ -243,7 +246,12 @@ fn run(Shared { state, wanted }: &Shared) {
             continue;
         };
         let (bell, ring) = (tap.bell(), tap.ring_bytes());
-        MutexGuard::unlocked(&mut state, move || bell.wait(NAP));
+        let rest =
+            if state.tasks.values().any(|watch| watch.whole) { Duration::ZERO } else { REST };
+        MutexGuard::unlocked(&mut state, move || {
+            thread::sleep(rest);
+            bell.wait(NAP);
+        });
         while state.read_block() {
             MutexGuard::bump(&mut state);
         }

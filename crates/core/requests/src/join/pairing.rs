@@ -12,9 +12,9 @@ use crate::{Clocks, Exchange, Outcome, Sight};
 
 /// How far a span's times may be off. Some SDKs read the wall clock in whole milliseconds.
 const SKEW: Duration = Duration::from_micros(1500);
-/// The exchanges on each side of a span's end that are tried.
-const NEIGHBOURS: usize = 24;
-/// And the most that are passed over for having been claimed.
+/// The exchanges around a span's end that are tried.
+const NEIGHBOURS: usize = 48;
+/// And the most on each side that are passed over for having been claimed.
 const MAX_PASSED: usize = 256;
 /// An exchange that is unlike the span counts as this much further from it.
 const UNLIKE: Duration = Duration::from_millis(20);
@@ -103,25 +103,22 @@ impl Pairing {
     pub fn claim(&mut self, span: &Timed) -> Option<Held> {
         self.sort();
         let middle = self.held.partition_point(|held| held.exchange.answered < span.end);
-        let mut best: Option<(Duration, usize)> = None;
-        let mut search = |places: &mut dyn Iterator<Item = usize>| {
-            let mut tried = 0;
-            for (place, held) in places.take(MAX_PASSED).map(|place| (place, &self.held[place])) {
-                let apart = span.end.0.abs_diff(held.exchange.answered.0);
-                if tried == NEIGHBOURS
-                    || best.is_some_and(|(least, _)| u128::from(apart) >= least.as_nanos())
-                {
-                    return;
-                }
-                if !held.claimed {
-                    let found = span.distance(held).map(|distance| (distance, place));
-                    (best, tried) = (best.into_iter().chain(found).min(), tried + 1);
-                }
+        let apart = |place: usize| span.end.0.abs_diff(self.held[place].exchange.answered.0);
+        let mut before = (0..middle).rev().take(MAX_PASSED).peekable();
+        let mut after = (middle..self.held.len()).take(MAX_PASSED).peekable();
+        let (mut best, mut tried) = (None::<(Duration, usize)>, 0);
+        // Nearest first, so that the first good fit ends the search.
+        while let Some(place) = before
+            .next_if(|&it| after.peek().is_none_or(|&other| apart(it) <= apart(other)))
+            .or_else(|| after.next())
+            && tried < NEIGHBOURS
+            && best.is_none_or(|(least, _)| Duration::from_nanos(apart(place)) < least)
+        {
+            if !self.held[place].claimed {
+                let found = span.distance(&self.held[place]).map(|distance| (distance, place));
+                (best, tried) = (best.into_iter().chain(found).min(), tried + 1);
             }
-        };
-        // A span usually ends just after its answer has left.
-        search(&mut (0..middle).rev());
-        search(&mut (middle..self.held.len()));
+        }
         let held = &mut self.held[best?.1];
         held.claimed = true;
         Some(*held)
