@@ -148,8 +148,8 @@ impl Caveat {
             Self::LongPolls => "long waits that have no span are left out, as long polls",
             Self::Undeclared(port) => {
                 return format!(
-                    "it listens on port {port}, which is not declared and so not timed, and \
-                     Tailbound cannot see refusals or waits before the handler"
+                    "it listens on port {port}, which is not declared, so it is timed there but \
+                     its endpoints lead nowhere"
                 );
             }
             Self::Unmatched(pattern) => {
@@ -198,7 +198,7 @@ pub struct Remark {
     pub caveat: Caveat,
 }
 
-/// Whom one committed task has connections to.
+/// Whom one committed task calls, by its connections and its spans.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calls {
     /// The caller.
@@ -208,9 +208,11 @@ pub struct Calls {
     /// The far ends of the connections that it opened, those with the most first. A loopback
     /// address is on the caller's host.
     pub to: Vec<SocketAddr>,
+    /// The names and ports of those that its spans give no address for.
+    pub named: Vec<(String, u16)>,
 }
 
 impl Calls {
-    /// The most addresses that are listed for one task.
+    /// The most addresses, and the most names, that are listed for one task.
     pub const MAX: usize = 16;
 }

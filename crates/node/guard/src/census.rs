@@ -6,33 +6,37 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    io,
+    fs, io,
     net::SocketAddr,
+    os::unix::fs::MetadataExt,
     sync::mpsc,
     thread,
     time::Duration,
 };
 
-use tailbound_isolation::{Socket, Sockets, socket_inodes};
+use tailbound_isolation::{Socket, Sockets, TaskGroup, socket_inodes};
 use tailbound_model::{JobId, Mono, TaskId};
 use tailbound_transport::clock;
-use tailbound_wire::Calls;
 
 const LIST_EVERY: Duration = Duration::from_secs(1);
-const CALLS_EVERY: Duration = Duration::from_secs(10);
-/// Listings of connections, and of whom tasks call, may take one part in this many of the time.
+/// Listings of connections may take one part in this many of the time.
 const THRIFT: u32 = 50;
-const CALLS_THRIFT: u32 = 200;
+/// Whom tasks call is found this often, if that takes no more than one part in so many of the time.
+const CALLS: [(Duration, u32); 2] =
+    [(Duration::from_secs(2), 2000), (Duration::from_secs(10), 200)];
+/// The descriptors of one process that are searched: for a job's traffic, and for a task's calls.
+const JOB_DESCRIPTORS: usize = 256;
+const CALLER_DESCRIPTORS: usize = 1 << 16;
 
 /// What to list.
 #[derive(Debug, Default)]
 pub(crate) struct Wanted {
-    /// The committed tasks' ports.
+    /// The ports of the committed tasks whose queues are sampled.
     pub ports: Vec<u16>,
     /// The processes of the best-effort jobs whose traffic the kernel does not count.
     pub jobs: Vec<(JobId, Vec<u32>)>,
     /// The processes of committed tasks.
-    pub callers: Vec<(TaskId, JobId, Vec<u32>)>,
+    pub callers: Vec<(TaskGroup, Vec<u32>)>,
 }
 
 /// What was found. A part is `None` if it was not due.
@@ -41,9 +45,10 @@ pub(crate) struct Census {
     pub listeners: Vec<Socket>,
     pub connections: Option<Vec<Socket>>,
     pub jobs: Option<BTreeMap<JobId, Vec<Socket>>>,
-    pub calls: Option<Vec<Calls>>,
-    /// A port that each task listens on, declared or not. It comes with the calls.
-    pub listening: BTreeMap<TaskId, u16>,
+    /// Whom each task has connections to, those with the most first.
+    pub calls: Vec<((TaskId, JobId), SocketAddr)>,
+    /// The ports that each task listens on, declared or not. They come with the calls.
+    pub listening: Vec<(TaskId, u16)>,
 }
 
 /// Asks for one census at a time, and never waits for it.
@@ -91,8 +96,10 @@ struct Lister {
 
 impl Lister {
     fn list(&mut self, wanted: &Wanted) -> Census {
-        let listeners = self.sockets.listeners(&wanted.ports).unwrap_or_default();
-        let mut census = Census { listeners, ..Census::default() };
+        let mut census = Census::default();
+        if !wanted.ports.is_empty() {
+            census.listeners = self.sockets.listeners(&wanted.ports).unwrap_or_default();
+        }
         let cpu = clock::thread_cpu();
         if clock::now() >= self.due[0] {
             let is_in_use = !census.listeners.is_empty();
@@ -106,22 +113,26 @@ impl Lister {
         }
         let cpu = clock::thread_cpu();
         if clock::now() >= self.due[1] && census.connections.is_some() {
-            let held: Vec<_> =
-                wanted.callers.iter().map(|(.., pids)| socket_inodes(pids)).collect();
+            let held =
+                wanted.callers.iter().map(|(_, pids)| socket_inodes(pids, CALLER_DESCRIPTORS));
+            let held = Vec::from_iter(held);
             let listeners = self.sockets.all_listeners().unwrap_or_default();
-            for ((task, ..), inodes) in wanted.callers.iter().zip(&held) {
+            for ((group, _), inodes) in wanted.callers.iter().zip(&held) {
                 let own = listeners.iter().filter(|it| inodes.binary_search(&it.inode).is_ok());
-                census.listening.extend(own.map(|it| (*task, it.port)).min());
+                census.listening.extend(own.map(|it| (group.key().task, it.port)));
             }
-            census.calls = Some(self.calls(&wanted.callers, held, &census));
-            self.due[1] =
-                clock::now() + CALLS_EVERY.max((clock::thread_cpu() - cpu) * CALLS_THRIFT);
+            let at_ports = listeners.iter().chain(census.connections.iter().flatten());
+            census.calls = self.calls(&wanted.callers, held, at_ports);
+            let cost = clock::thread_cpu() - cpu;
+            let [eager, patient] = CALLS.map(|(period, thrift)| period.max(cost * thrift));
+            self.due[1] = clock::now() + eager.min(patient);
         }
         census
     }
 
     fn of_jobs(&mut self, jobs: &[(JobId, Vec<u32>)]) -> BTreeMap<JobId, Vec<Socket>> {
-        let held: Vec<_> = jobs.iter().map(|(job, pids)| (*job, socket_inodes(pids))).collect();
+        let held: Vec<_> =
+            jobs.iter().map(|(job, pids)| (*job, socket_inodes(pids, JOB_DESCRIPTORS))).collect();
         let all: BTreeSet<u32> = held.iter().flat_map(|(_, inodes)| inodes).copied().collect();
         let found = match Vec::from_iter(all) {
             all if all.is_empty() => Vec::new(),
@@ -138,31 +149,33 @@ impl Lister {
     }
 
     /// The kernel is asked only about sockets that are new, and not at the tasks' own ports.
-    fn calls(
+    fn calls<'a>(
         &mut self,
-        callers: &[(TaskId, JobId, Vec<u32>)],
+        callers: &[(TaskGroup, Vec<u32>)],
         held: Vec<Vec<u32>>,
-        census: &Census,
-    ) -> Vec<Calls> {
+        at_ports: impl Iterator<Item = &'a Socket>,
+    ) -> Vec<((TaskId, JobId), SocketAddr)> {
         let mut all: BTreeSet<u32> = held.iter().flatten().copied().collect();
-        let at_ports = census.listeners.iter().chain(census.connections.iter().flatten());
         at_ports.for_each(|socket| _ = all.remove(&socket.inode));
         self.callees.retain(|inode, _| all.remove(inode));
         if !all.is_empty() {
             let new = Vec::from_iter(all);
             self.callees.extend(new.iter().map(|&inode| (inode, None)));
-            let found = self.sockets.callees(&new).unwrap_or_default();
+            let cgroup =
+                |(group, _): &(TaskGroup, _)| Some(fs::metadata(group.unified_dir()?).ok()?.ino());
+            let cgroups = Vec::from_iter(callers.iter().filter_map(cgroup));
+            let found = self.sockets.callees(&new, &cgroups).unwrap_or_default();
             self.callees.extend(found.into_iter().map(|(inode, far_end)| (inode, Some(far_end))));
         }
-        let of_task = |(&(task, job, _), inodes): (&(_, _, _), Vec<u32>)| {
+        let of_task = |((group, _), inodes): (&(TaskGroup, _), Vec<u32>)| {
             let mut counts = BTreeMap::<SocketAddr, usize>::new();
             let far_ends = inodes.iter().filter_map(|inode| *self.callees.get(inode)?);
             far_ends.for_each(|far_end| *counts.entry(far_end).or_default() += 1);
             let mut to = Vec::from_iter(counts.keys().copied());
             to.sort_by_key(|far_end| Reverse(counts[far_end]));
-            to.truncate(Calls::MAX);
-            (!to.is_empty()).then_some(Calls { task, job, to })
+            let caller = (group.key().task, group.key().job);
+            to.into_iter().map(move |far_end| (caller, far_end))
         };
-        callers.iter().zip(held).filter_map(of_task).collect()
+        callers.iter().zip(held).flat_map(of_task).collect()
     }
 }

@@ -14,6 +14,8 @@
 //! `tailbound-requests` makes the records, `tailbound-coverage` vouches for them, and
 //! `tailbound-controller` decides what to throttle.
 
+mod borrowing;
+mod calls;
 mod census;
 mod chores;
 mod control;

@@ -1,11 +1,13 @@
 //! Sampling the queues that spans miss, and what each job sends.
 //!
-//! A census of the sockets comes about once a second, and sooner only when connections wait to be
+//! A task that is timed at its ports needs no samples, unless its replies wait for a link. For the rest,
+//! a census of the sockets comes about once a second, and sooner only when connections wait to be
 //! accepted or packets for a link. In between, a few sockets of each task are looked up by name.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     time::Duration,
 };
 
@@ -54,6 +56,11 @@ impl Network {
     /// Forgets the links, whose totals mean nothing after a pause in reading them.
     pub fn forget_links(&mut self) {
         self.links.clear();
+    }
+
+    /// The user who has opened a connection on this machine.
+    pub fn owner(&mut self, near: SocketAddr, far: SocketAddr) -> Option<u32> {
+        self.sockets.as_mut()?.owner(near, far).ok()?
     }
 
     fn look_up(&mut self, ids: impl Iterator<Item = SocketId>) -> Vec<Socket> {
@@ -119,6 +126,7 @@ pub(crate) struct Port {
 }
 
 /// What a [`Port`] shows at one tick.
+#[derive(Default)]
 pub(crate) struct PortSample {
     pub sent: u64,
     /// The age of the oldest unread request.
@@ -132,11 +140,6 @@ pub(crate) struct PortSample {
 }
 
 impl Port {
-    /// Whether the last census found any socket at it.
-    pub fn is_in_use(&self) -> bool {
-        !(self.listeners.is_empty() && self.connections.sent.is_empty())
-    }
-
     /// Whether connections wait to be accepted, so that a census should time them.
     pub fn has_accept_queue(&mut self, network: &mut Network) -> bool {
         let listeners = network.look_up(self.listeners.iter().copied());

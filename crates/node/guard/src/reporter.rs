@@ -166,7 +166,7 @@ impl Reporter {
             workers: sensors.workers(),
             batch: controller.batch(),
             remarks: self.remarks.iter().take(MAX_REMARKS).cloned().collect(),
-            calls: std::mem::take(&mut sensors.calls),
+            calls: sensors.callees.take(now),
         };
         self.uplink.digest(digest, measured);
     }

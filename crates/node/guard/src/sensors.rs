@@ -11,10 +11,12 @@ use tailbound_hierarchy::FleetTime;
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, WorkerCounter};
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
 use tailbound_requests::{Clocks, Records};
-use tailbound_wire::{Calls, Caveat, Doubt, Remark};
+use tailbound_wire::{Caveat, Doubt, Remark};
 
 use crate::{
     Stats, Watched,
+    borrowing::{Borrowed, user_of},
+    calls::Callees,
     census::{Census, Taker, Wanted},
     meters::UseMeter,
     network::{Connections, Network},
@@ -48,6 +50,7 @@ struct Task {
     started: Mono,
     spans: Spans,
     pids: Vec<u32>,
+    user: Option<u32>,
     /// Present for a committed task that is not on trial.
     service: Option<Service>,
     /// The reviews at which it had served since the one before, and whether it has again.
@@ -94,8 +97,7 @@ pub(crate) struct Sensors {
     /// The last records of tasks that have ended or been started again.
     retired: Vec<((TaskId, JobId), Records)>,
     relisted: Mono,
-    /// Whom the committed tasks call, if that has been found anew since it was last taken.
-    pub calls: Vec<Calls>,
+    pub callees: Callees,
     /// The bytes a second that committed tasks with no promise move to and from the disk.
     pub reserved_disk: f64,
 }
@@ -111,7 +113,7 @@ impl Sensors {
             jobs: BTreeMap::new(),
             retired: Vec::new(),
             relisted: Mono(0),
-            calls: Vec::new(),
+            callees: Callees::default(),
             reserved_disk: 0.0,
         })
     }
@@ -126,8 +128,10 @@ impl Sensors {
         });
         let (group, pids, served) = (self.isolation.task(key), Vec::new(), (0, false));
         let workers = (WorkerCounter::default(), started);
-        self.tasks
-            .insert(key.task, Task { group, started, spans, pids, service: None, served, workers });
+        self.tasks.insert(
+            key.task,
+            Task { group, started, spans, pids, user: None, service: None, served, workers },
+        );
         if key.committed && !on_trial {
             self.measure(clocks.now, watched, earlier);
         }
@@ -156,7 +160,13 @@ impl Sensors {
         service.is_watched = service.wants_watching(now);
         if service.is_watched {
             let (is_new, patterns) = (now.since(task.started) < YOUNG, task.spans.patterns());
-            self.timing.watch(watched.key.task, &service.ports, service.limit(), patterns, is_new);
+            self.timing.watch(
+                watched.key.task,
+                &service.ports(),
+                service.limit(),
+                patterns,
+                is_new,
+            );
         }
     }
 
@@ -208,7 +218,8 @@ impl Sensors {
             seen(key, &records, false);
             reading.services.entry(key.0).or_default().pieces.extend(records.verdicts);
         }
-        let mut reserved_disk = 0.0;
+        let users = self.tasks.values().filter_map(|task| Some((task.user?, task.group.key())));
+        let (mut reserved_disk, mut borrowed) = (0.0, Borrowed::new(users));
         for (&id, task) in &mut self.tasks {
             let Some(service) = &mut task.service else {
                 task.spans.take(|_| Records::default());
@@ -220,7 +231,13 @@ impl Sensors {
                 traffic.as_ref().map(|it| it.sent),
             );
             let mut read = service.read(&task.group, queues, sent, elapsed);
-            reserved_disk += if service.targets.is_empty() { read.used.disk } else { 0.0 };
+            if service.targets.is_empty() {
+                if let Some(traffic) = &traffic {
+                    let owner = |near, far| self.network.owner(near, far);
+                    borrowed.take_from(&mut read.used, traffic, owner);
+                }
+                reserved_disk += read.used.disk;
+            }
             let records = service.settle(clocks, traffic, &task.spans);
             seen((id, task.group.key().job), &records, service.is_busy());
             task.served.1 |= !records.verdicts.is_empty();
@@ -236,7 +253,7 @@ impl Sensors {
                 job.connections.sent_by(&mut self.network, own)
             });
             let used = job.meter.take(job.group.cpu_time(), sent, elapsed);
-            reading.jobs.insert(id, used);
+            reading.jobs.insert(id, borrowed.added_to(id, used));
             job.computes |= used.cpu >= COMPUTING;
             if self.relisted == now {
                 let waited = job.run_queue.take().waited.div_duration_f64(since_listed);
@@ -264,9 +281,10 @@ impl Sensors {
             newcomer |= young && !task.group.key().committed;
             if all || young {
                 task.pids = task.group.recent_pids();
+                task.user = task.user.or_else(|| user_of(&task.pids));
                 if let Some(service) = &mut task.service {
                     service.meter.disk.follow(&task.pids);
-                    service.run_queue.follow(&task.pids);
+                    service.run_queue.follow(if service.is_sampled { &task.pids } else { &[] });
                     if now.since(task.workers.1) >= RECOUNT_EVERY {
                         task.workers.0.sample(&task.pids);
                         task.workers.1 = now;
@@ -292,34 +310,34 @@ impl Sensors {
         let (mut any, mut urgent) = (false, newcomer);
         for service in self.tasks.values_mut().filter_map(|task| task.service.as_mut()) {
             any = true;
-            urgent |=
-                service.queues.has_accept_queue(&mut self.network) || service.queues.is_wary();
+            urgent |= service.is_sampled
+                && (service.queues.has_accept_queue(&mut self.network) || service.queues.is_wary());
         }
         if !any {
             return (None, Duration::ZERO);
         }
         // A service that has no port open, such as a queue's consumer, has nothing to wait at it.
         let services = || self.tasks.values().filter_map(|task| task.service.as_ref());
-        let in_use = !self.jobs.is_empty() || services().any(|service| service.queues.is_in_use());
+        let in_use = !self.jobs.is_empty() || services().any(|service| service.has_listened);
         if !in_use {
             self.network.forget_links();
         }
         let link_wait = if in_use { self.network.link_wait(elapsed) } else { Duration::ZERO };
         let wanted = || {
             let uncounted = self.jobs.iter().filter(|(_, job)| job.group.sent().is_none());
-            let committed = self.tasks.iter().filter(|(_, task)| task.service.is_some());
+            let committed = self.tasks.values().filter(|task| task.service.is_some());
+            let sampled =
+                services().filter(|it| it.is_sampled || !it.has_listened || !link_wait.is_zero());
             Wanted {
-                ports: services().flat_map(|service| service.ports.iter().copied()).collect(),
+                ports: sampled.flat_map(Service::ports).collect(),
                 jobs: uncounted.map(|(&id, job)| (id, job.pids.clone())).collect(),
-                callers: committed
-                    .map(|(&id, it)| (id, it.group.key().job, it.pids.clone()))
-                    .collect(),
+                callers: committed.map(|it| (it.group.clone(), it.pids.clone())).collect(),
             }
         };
         let mut census = self.census.poll(now, urgent || link_wait >= NOTABLE_LINK_WAIT, wanted);
         if let Some(census) = &mut census {
             self.watch_listeners(now, census);
-            census.calls.take().into_iter().for_each(|calls| self.calls = calls);
+            census.calls.drain(..).for_each(|(caller, to)| self.callees.connected(caller, to));
         }
         (census, link_wait)
     }
@@ -328,16 +346,19 @@ impl Sensors {
     fn watch_listeners(&mut self, now: Mono, census: &Census) {
         for (&id, task) in &mut self.tasks {
             let Some(service) = &mut task.service else { continue };
-            service.has_listened |=
-                census.listeners.iter().any(|it| service.ports.contains(&it.port));
-            service.listening = census.listening.get(&id).copied().or(service.listening);
+            let ports = service.ports();
+            service.has_listened |= census.listeners.iter().any(|it| ports.contains(&it.port));
+            let is_shared = |port| census.listening.iter().any(|it| it.0 != id && it.1 == port);
+            let own = census.listening.iter().filter(|it| it.0 == id && !is_shared(it.1));
+            let own = BTreeSet::from_iter(own.map(|(_, port)| *port));
+            service.is_watched &= !service.listens_on(own.into_iter().collect());
             let wanted = service.wants_watching(now);
             match (std::mem::replace(&mut service.is_watched, wanted), wanted) {
                 (true, false) => drop(self.timing.forget(id)),
                 (false, true) => {
                     self.timing.watch(
                         id,
-                        &service.ports,
+                        &service.ports(),
                         service.limit(),
                         task.spans.patterns(),
                         false,
@@ -363,6 +384,7 @@ impl Sensors {
             let mut remark = |caveat| _ = remarks.insert(Remark { job, caveat });
             exports.dropped_telemetry.then(|| remark(Caveat::TelemetryDropped));
             let Some(service) = &mut task.service else { continue };
+            task.spans.take_callees().into_iter().for_each(|it| self.callees.traced((id, job), it));
             let (doubt, caveats) = service.review(clocks, is_refused && !exports.has_spans);
             caveats.into_iter().for_each(&mut remark);
             task.served = (task.served.0.saturating_add(task.served.1.into()), false);

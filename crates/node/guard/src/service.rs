@@ -12,7 +12,7 @@ use crate::{
     Watched,
     census::Census,
     meters::UseMeter,
-    network::{Network, Port},
+    network::{Network, Port, PortSample},
     spans::Spans,
 };
 
@@ -24,6 +24,8 @@ const BUSY: (f64, f64) = (0.05, 2e4);
 const STUCK: Duration = Duration::from_secs(2);
 /// After packets were lost, its figures are doubted for this long.
 const DISTRUST: Duration = Duration::from_secs(5);
+/// The most ports that are timed although they are not declared.
+const MAX_UNDECLARED: usize = 8;
 /// A first span has had time to come once traffic has been seen at so many reviews.
 const BLIND_REVIEWS: u8 = 3;
 
@@ -31,12 +33,14 @@ pub(crate) struct Service {
     /// None if it has no promise.
     pub targets: Vec<Target>,
     /// Its declared ports, unless its requests are of a kind that has none.
-    pub ports: Vec<u16>,
+    declared: Vec<u16>,
+    /// The ports that a task with a promise listens on in place of those.
+    undeclared: Vec<u16>,
     /// Whether it has ever been seen to listen on one, and whether they are being watched.
     pub has_listened: bool,
     pub is_watched: bool,
-    /// A port that it has been seen to listen on, declared or not.
-    pub listening: Option<u16>,
+    /// Whether its queues must be sampled, since its ports do not time most of its requests.
+    pub is_sampled: bool,
     pub queues: Port,
     pub meter: UseMeter,
     pub run_queue: RunQueueCounter,
@@ -62,16 +66,17 @@ impl Service {
         let targets: Vec<_> =
             template.promise.iter().flat_map(|promise| promise.targets.clone()).collect();
         let serves = template.spans.kinds.contains(&SpanKind::Server);
-        let ports = if serves { watched.ports.clone() } else { Vec::new() };
+        let declared = if serves { watched.ports.clone() } else { Vec::new() };
         match earlier.filter(|earlier| earlier.targets == targets) {
-            Some(earlier) => Self { ports, added: now, meter: UseMeter::default(), ..earlier },
+            Some(earlier) => Self { declared, added: now, meter: UseMeter::default(), ..earlier },
             None => Self {
                 join: Join::new(now, watched.started, &targets),
                 targets,
-                ports,
+                declared,
+                undeclared: Vec::new(),
                 has_listened: false,
                 is_watched: false,
-                listening: None,
+                is_sampled: true,
                 queues: Port::default(),
                 meter: UseMeter::default(),
                 run_queue: RunQueueCounter::default(),
@@ -92,8 +97,26 @@ impl Service {
         self.targets.iter().map(|target| target.latency).max().unwrap_or(Join::UNPROMISED)
     }
 
+    /// The ports at which its requests are timed.
+    pub fn ports(&self) -> Vec<u16> {
+        [&self.declared[..], &self.undeclared].concat()
+    }
+
+    /// Takes the ports that it alone listens on, and says whether that changes those that are timed.
+    /// Spans alone would leave out the queue in front of a port that nobody declared.
+    pub fn listens_on(&mut self, mut ports: Vec<u16>) -> bool {
+        let is_declared = self.has_listened && self.undeclared.is_empty();
+        if is_declared || ports.is_empty() || self.declared.is_empty() || self.targets.is_empty() {
+            return false;
+        }
+        self.has_listened = true;
+        let stray = !ports.iter().any(|port| self.declared.contains(port));
+        ports.truncate(if stray { MAX_UNDECLARED } else { 0 });
+        std::mem::replace(&mut self.undeclared, ports) != self.undeclared
+    }
+
     pub fn wants_watching(&self, now: Mono) -> bool {
-        !self.ports.is_empty() && (self.has_listened || now.since(self.added) < STARTING)
+        !self.declared.is_empty() && (self.has_listened || now.since(self.added) < STARTING)
     }
 
     pub fn is_busy(&self) -> bool {
@@ -137,7 +160,12 @@ impl Service {
         elapsed: Duration,
     ) -> ServiceReading {
         let limit = sent.is_none().then(|| self.limit());
-        let sample = self.queues.sample(network, &self.ports, census, limit);
+        let sampled = sent.is_none() || self.join.is_by_spans();
+        self.is_sampled = sampled;
+        let sample = match sampled || !link_wait.is_zero() {
+            true => self.queues.sample(network, &self.ports(), census, limit),
+            false => PortSample::default(),
+        };
         self.join.sampled_overdue(sample.overdue);
         self.is_active = sample.active;
         let ready = self.run_queue.take();
@@ -149,16 +177,13 @@ impl Service {
         let used = self.meter.take(group.cpu_time(), sent.unwrap_or(sample.sent), elapsed);
         let blend = |old: f64, new: f64| old + (new - old) * elapsed.as_secs_f64().min(1.0);
         self.used = (blend(self.used.0, used.cpu), blend(self.used.1, used.network));
-        let sampled = sent.is_none() || self.join.is_by_spans();
         ServiceReading { used, waits, sampled, ..ServiceReading::default() }
     }
 
     /// What may be wrong with its records, once a second. It `is_blind` with neither packets nor spans.
     pub fn review(&mut self, clocks: Clocks, is_blind: bool) -> (Option<Doubt>, Vec<Caveat>) {
         let (doubt, mut caveats) = self.join.review(clocks);
-        let is_undeclared =
-            !self.has_listened && !self.ports.is_empty() && !self.targets.is_empty();
-        caveats.extend(self.listening.filter(|_| is_undeclared).map(Caveat::Undeclared));
+        caveats.extend(self.undeclared.first().copied().map(Caveat::Undeclared));
         self.blind_reviews =
             if is_blind { self.blind_reviews.saturating_add(self.is_active.into()) } else { 0 };
         let doubt = (self.blind_reviews >= BLIND_REVIEWS).then_some(Doubt::NoPackets).or(doubt);

@@ -97,6 +97,10 @@ impl Spans {
         records
     }
 
+    pub fn take_callees(&self) -> Vec<(String, u16)> {
+        self.registration.take_callees()
+    }
+
     pub fn patterns(&self) -> &Arc<Patterns> {
         self.registration.patterns()
     }

@@ -6,6 +6,7 @@ use tailbound_model::{SpanFilter, SpanKind};
 use tailbound_requests::{Patterns, Role, Span, Verdict};
 
 use crate::{
+    callees::Callees,
     decode::RawSpan,
     nesting::{Awaited, Family},
 };
@@ -46,6 +47,7 @@ pub(crate) struct Batch {
     /// How many of them count.
     pub counted: u64,
     family: Family,
+    pub callees: Callees,
     /// Sound spans that the filter left out.
     pub ignored: u64,
     /// Spans that end before they start, or have no start. Counting them as instant would flatter
@@ -63,6 +65,9 @@ impl Batch {
             return;
         }
         let kind = kind(&span);
+        if matches!(kind, SpanKind::Client | SpanKind::Producer) {
+            self.callees.note(&span);
+        }
         let verdict = filter.kinds.contains(&kind).then(|| {
             match span.is_check || span.parent == CHECK_SPAN {
                 true => Verdict::Excluded,

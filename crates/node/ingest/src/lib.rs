@@ -8,6 +8,7 @@
 mod batch;
 mod body;
 mod budget;
+mod callees;
 mod connections;
 mod counted;
 mod decode;

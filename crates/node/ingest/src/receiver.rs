@@ -151,6 +151,11 @@ impl Registration {
         &self.task.filter.patterns
     }
 
+    /// The names or addresses, with their ports, that its spans have called since this was last asked.
+    pub fn take_callees(&self) -> Vec<(String, u16)> {
+        std::mem::take(&mut self.task.callees.lock().0)
+    }
+
     /// What the task has sent so far.
     pub fn stats(&self) -> Stats {
         self.task.stats.lock().clone()

@@ -10,6 +10,7 @@ use crate::{
     Span,
     batch::{Batch, Filter},
     budget::Held,
+    callees::Callees,
     connections::Roster,
     counted::Counted,
     nesting::Awaited,
@@ -63,6 +64,7 @@ pub(crate) struct Task {
     pub token: String,
     pub filter: Filter,
     pub stats: Mutex<Stats>,
+    pub callees: Mutex<Callees>,
     pub connections: Mutex<Roster>,
     pub waiting_bytes: Held,
     pub forwarding_bytes: Held,
@@ -98,6 +100,7 @@ impl Task {
             token: token.into(),
             filter: filter.into(),
             stats: Mutex::default(),
+            callees: Mutex::default(),
             connections: Mutex::new(Roster::new(MAX_CONNECTIONS)),
             waiting_bytes: Held::default(),
             forwarding_bytes: Held::default(),
@@ -149,6 +152,7 @@ impl Task {
         history.unsampled = unsampled.fract();
         // The sink's owner may read the stats while it holds the lock that the sink needs.
         drop((history, stats));
+        self.callees.lock().merge(&batch.callees);
         if !batch.requests.is_empty() {
             counted.add(fingerprint);
             (self.sink)(&batch.requests);

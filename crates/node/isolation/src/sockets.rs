@@ -17,6 +17,7 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const INET_DIAG_REQ_BYTECODE: u16 = 1;
 const INET_DIAG_BC_JMP: u8 = 1;
 const INET_DIAG_BC_S_EQ: u8 = 11;
+const INET_DIAG_BC_CGROUP_COND: u8 = 13;
 const INET_DIAG_INFO: u16 = 2;
 const INET_DIAG_SKMEMINFO: u16 = 7;
 const WITH_QUEUES: u8 = 1 << (INET_DIAG_INFO - 1) | 1 << (INET_DIAG_SKMEMINFO - 1);
@@ -25,11 +26,8 @@ const LISTEN: u32 = 1 << 10;
 const ID_BYTES: usize = 48;
 const MESSAGE_BYTES: usize = 72;
 
-/// The most ports that one filter names.
-const MAX_PORTS: usize = 2048;
-
-/// The most file descriptors of one process that are searched for sockets.
-const MAX_DESCRIPTORS: usize = 256;
+/// The most ports, and the most cgroups, that one filter names.
+const MAX_NAMED: usize = 2048;
 
 /// Names one socket, for asking about it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,7 +74,7 @@ impl Sockets {
 
     /// The sockets that listen on these ports.
     pub fn listeners(&mut self, ports: &[u16]) -> Result<Vec<Socket>> {
-        self.list(LISTEN, &filter(ports, true), |_| true)
+        self.list(LISTEN, &only_at(ports), |_| true)
     }
 
     /// Every listening socket.
@@ -87,7 +85,7 @@ impl Sockets {
     /// The connections to these ports. The kernel walks its whole hash table to find them, which takes
     /// from a millisecond up.
     pub fn connections(&mut self, ports: &[u16]) -> Result<Vec<Socket>> {
-        self.list(ESTABLISHED, &filter(ports, true), |_| true)
+        self.list(ESTABLISHED, &only_at(ports), |_| true)
     }
 
     /// The connections with these `inodes`, which are in rising order. The kernel cannot pick those out,
@@ -96,15 +94,31 @@ impl Sockets {
         self.list(ESTABLISHED, &[], |socket| inodes.binary_search(&socket.inode).is_ok())
     }
 
-    /// The far end of each connection with one of these `inodes` that this machine opened.
-    pub fn callees(&mut self, inodes: &[u32]) -> Result<Vec<(u32, SocketAddr)>> {
+    /// The far end of each connection with one of these `inodes` that this machine opened. If the ids of
+    /// their v2 `cgroups` are given, the kernel leaves out everyone else's connections.
+    pub fn callees(&mut self, inodes: &[u32], cgroups: &[u64]) -> Result<Vec<(u32, SocketAddr)>> {
         let (mut listening, mut found) = (Vec::new(), Vec::new());
-        self.dump(LISTEN, 0, &[], |answer| listening.extend(u16_at(answer, 4).map(u16::from_be)))?;
+        let theirs = || cgroups.iter().take(MAX_NAMED).map(|&id| (in_cgroup(id), true));
+        self.dump(LISTEN, 0, &filter(theirs(), true), |answer| {
+            listening.extend(u16_at(answer, 4).map(u16::from_be));
+        })?;
+        // A kernel before 5.8 refuses that filter, and so shows not even the agent's own listener.
+        if listening.is_empty() && !cgroups.is_empty() {
+            return self.callees(inodes, &[]);
+        }
         listening.sort_unstable();
         listening.dedup();
-        self.dump(ESTABLISHED, 0, &filter(&listening, false), |answer| {
-            found.extend(far_end(answer).filter(|(inode, _)| inodes.binary_search(inode).is_ok()));
-        })?;
+        let accepted = listening.iter().take(MAX_NAMED).map(|&port| (at_port(port), false));
+        self.dump(
+            ESTABLISHED,
+            0,
+            &filter(accepted.chain(theirs()), cgroups.is_empty()),
+            |answer| {
+                found.extend(
+                    far_end(answer).filter(|(inode, _)| inodes.binary_search(inode).is_ok()),
+                );
+            },
+        )?;
         Ok(found)
     }
 
@@ -115,6 +129,23 @@ impl Sockets {
             found = parse(answer)
         })?;
         Ok(found)
+    }
+
+    /// The user who owns this machine's end of a connection, while that is open.
+    pub fn owner(&mut self, near: SocketAddr, far: SocketAddr) -> Result<Option<u32>> {
+        let address = |end: SocketAddr| match end.ip() {
+            IpAddr::V4(ip) => [&ip.octets()[..], &[0; 12]].concat(),
+            IpAddr::V6(ip) => ip.octets().into(),
+        };
+        let ports = [near, far].map(|end| end.port().to_be_bytes()).concat();
+        // Any interface, and any cookie.
+        let id = [ports, address(near), address(far), vec![0; 4], vec![0xff; 8]].concat();
+        let family = if near.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 } as u8;
+        let (id, mut owner) = (SocketId { family, id: id.try_into().expect("48 bytes") }, None);
+        self.0.ask(SOCK_DIAG_BY_FAMILY, false, &request(id, !0, 0), |answer| {
+            owner = u32_at(answer, 64).filter(|_| u32_at(answer, 68) != Some(0));
+        })?;
+        Ok(owner)
     }
 
     fn list(
@@ -147,21 +178,36 @@ fn request(SocketId { family, id }: SocketId, states: u32, wanted: u8) -> Vec<u8
     [&[family, libc::IPPROTO_TCP as u8, wanted, 0][..], &states.to_ne_bytes(), &id].concat()
 }
 
-/// An attribute that has the kernel `keep` only the sockets at these ports, or drop just those.
+fn step(code: u8, yes: u8, no: u16) -> Vec<u8> {
+    [[code, yes], no.to_ne_bytes()].concat()
+}
+
+/// Each of these two tests goes on to the next step if it holds, and skips that step if not.
+fn at_port(port: u16) -> Vec<u8> {
+    [step(INET_DIAG_BC_S_EQ, 8, 12), step(0, 0, port)].concat()
+}
+
+fn in_cgroup(id: u64) -> Vec<u8> {
+    [step(INET_DIAG_BC_CGROUP_COND, 12, 16), id.to_ne_bytes().into()].concat()
+}
+
+fn only_at(ports: &[u16]) -> Vec<u8> {
+    filter(ports.iter().take(MAX_NAMED).map(|&port| (at_port(port), true)), false)
+}
+
+/// An attribute that has the kernel keep or drop a socket by the first of the `rules` whose test holds.
 ///
 /// Each step says how far to jump if its test holds, and if not. A socket is kept if the jumps land
 /// on the program's end, and dropped if they land 4 bytes past it.
-fn filter(ports: &[u16], keep: bool) -> Vec<u8> {
-    let step = |code: u8, yes: u8, no: u16| [[code, yes], no.to_ne_bytes()].concat();
-    let ports = &ports[..ports.len().min(MAX_PORTS)];
-    let (if_named, if_not) = if keep { (0, 4) } else { (4, 0) };
-    let length = 4 + 12 * ports.len() as u16 + 4;
+fn filter(rules: impl Iterator<Item = (Vec<u8>, bool)>, keep_others: bool) -> Vec<u8> {
+    let (rules, past_end) = (Vec::from_iter(rules), |keep| if keep { 0 } else { 4 });
+    let length = 4 + rules.iter().map(|(test, _)| test.len() as u16 + 4).sum::<u16>() + 4;
     let mut bytes = [length.to_ne_bytes(), INET_DIAG_REQ_BYTECODE.to_ne_bytes()].concat();
-    for &port in ports {
-        bytes.extend([step(INET_DIAG_BC_S_EQ, 8, 12), step(0, 0, port)].concat());
-        bytes.extend(step(INET_DIAG_BC_JMP, 4, length - bytes.len() as u16 + if_named));
+    for (test, keep) in rules {
+        bytes.extend(test);
+        bytes.extend(step(INET_DIAG_BC_JMP, 4, length - bytes.len() as u16 + past_end(keep)));
     }
-    [bytes, step(INET_DIAG_BC_JMP, 4, 4 + if_not)].concat()
+    [bytes, step(INET_DIAG_BC_JMP, 4, 4 + past_end(keep_others))].concat()
 }
 
 /// A socket's inode and its peer.
@@ -193,14 +239,11 @@ fn parse(message: &[u8]) -> Option<Socket> {
     })
 }
 
-/// The inodes of the sockets that these processes hold, in rising order.
-pub fn socket_inodes(pids: &[u32]) -> Vec<u32> {
+/// The inodes of the sockets that these processes hold, in rising order. At `most` so many descriptors
+/// of each are searched.
+pub fn socket_inodes(pids: &[u32], most: usize) -> Vec<u32> {
     let descriptors = pids.iter().flat_map(|pid| {
-        fs::read_dir(format!("/proc/{pid}/fd"))
-            .into_iter()
-            .flatten()
-            .flatten()
-            .take(MAX_DESCRIPTORS)
+        fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten().take(most)
     });
     let inode = |descriptor: fs::DirEntry| {
         let target = fs::read_link(descriptor.path()).ok()?;
@@ -234,15 +277,17 @@ mod tests {
         assert_eq!((waiting.inode, waiting.unread, waiting.unanswered), (0, 5, true));
         let queue = own(sockets.listeners(&ports).unwrap());
         assert_eq!(queue.unread, 1);
-        assert!(socket_inodes(&[std::process::id()]).contains(&queue.inode));
+        assert!(socket_inodes(&[std::process::id()], 4096).contains(&queue.inode));
 
         let (mut accepted, _) = listener.accept().unwrap();
         assert_eq!(sockets.get(queue.id).unwrap().unwrap().unread, 0);
         assert_ne!(sockets.get(waiting.id).unwrap().unwrap().inode, 0);
-        let mine = socket_inodes(&[std::process::id()]);
-        let callees = sockets.callees(&mine).unwrap();
+        let mine = socket_inodes(&[std::process::id()], 4096);
+        let callees = sockets.callees(&mine, &[]).unwrap();
         assert_eq!(callees.iter().filter(|(_, far_end)| *far_end == address).count(), 1);
         assert!(callees.iter().all(|(_, far_end)| *far_end != client.local_addr().unwrap()));
+        let owner = sockets.owner(client.local_addr().unwrap(), address).unwrap();
+        assert_eq!(owner, Some(rustix::process::geteuid().as_raw()));
         accepted.write_all(b"hi").unwrap();
         assert!(!sockets.get(waiting.id).unwrap().unwrap().unanswered);
     }

@@ -1,4 +1,4 @@
-//! Works out which jobs are behind the addresses that tasks have connections to.
+//! Works out which jobs are behind the addresses and names that tasks call.
 
 use std::{
     collections::BTreeMap,
@@ -8,7 +8,7 @@ use std::{
 };
 
 use tailbound_ledger::{Host, Ledger};
-use tailbound_model::{HostName, JobId, Mono};
+use tailbound_model::{HostName, JobId, JobName, Mono};
 use tailbound_wire::{Digest, Phase};
 
 /// A call that was seen longer ago than this has been logged by now, if it ever will be.
@@ -25,6 +25,7 @@ pub(crate) struct CallMap {
 /// A port of a committed task.
 struct Listener<'a> {
     job: JobId,
+    name: &'a JobName,
     host: &'a Host,
     /// The host's address, unless that is a name.
     ip: Option<IpAddr>,
@@ -42,12 +43,17 @@ impl CallMap {
         let stale: Vec<_> = stale.map(|(pair, _)| *pair).collect();
         stale.iter().for_each(|pair| _ = self.seen.remove(pair));
         let digests = std::mem::take(&mut self.unread);
-        let addresses = digests.values().flat_map(|it| &it.calls).flat_map(|calls| &calls.to);
-        let listeners = listeners(ledger, addresses.map(SocketAddr::port));
+        let all = || digests.values().flat_map(|it| &it.calls);
+        let ports = all().flat_map(|calls| &calls.to).map(SocketAddr::port);
+        let listeners =
+            listeners(ledger, ports.chain(all().flat_map(|it| &it.named).map(|(_, port)| *port)));
         for (host, digest) in &digests {
             for calls in &digest.calls {
                 let callees =
                     calls.to.iter().filter_map(|to| callee(&listeners[&to.port()], host, to));
+                let named = calls.named.iter();
+                let callees =
+                    callees.chain(named.filter_map(|(name, port)| by_name(&listeners[port], name)));
                 self.seen
                     .extend(callees.filter(|to| *to != calls.job).map(|to| ((calls.job, to), now)));
             }
@@ -68,11 +74,17 @@ fn listeners(
         return listeners;
     }
     let services = ledger.tended_from(JobId(0)).filter(|job| job.class().is_committed());
-    for (task, host) in services.flat_map(|job| ledger.tasks_of(job)) {
+    let tasks = services.flat_map(|job| ledger.tasks_of(job).map(|task| (job.name(), task)));
+    for (name, (task, host)) in tasks {
         let Some(Phase::Running { port, ports, .. }) = &task.phase else { continue };
         for port in ports.values().chain([port]) {
             if let Some(found) = listeners.get_mut(port) {
-                found.push(Listener { job: task.job, host, ip: host.hello.address.parse().ok() });
+                found.push(Listener {
+                    job: task.job,
+                    name,
+                    host,
+                    ip: host.hello.address.parse().ok(),
+                });
             }
         }
     }
@@ -89,4 +101,14 @@ fn callee(listeners: &[Listener], from: &HostName, to: &SocketAddr) -> Option<Jo
         jobs.next().filter(|first| !ip.is_loopback() && jobs.all(|job| job == *first))
     };
     exact.map(|it| it.job).or_else(named)
+}
+
+/// A name stands for the host that advertises it, or for the job or host that its first label names.
+fn by_name(listeners: &[Listener], name: &str) -> Option<JobId> {
+    let label = name.split('.').next()?;
+    let is_meant = |it: &&Listener| {
+        it.host.hello.address.eq_ignore_ascii_case(name)
+            || [it.name.as_str(), it.host.name().as_str()].contains(&label)
+    };
+    listeners.iter().find(is_meant).map(|it| it.job)
 }

@@ -42,7 +42,12 @@ fn a_connection_ties_two_jobs_beyond_its_leader_until_it_is_long_unseen() {
     let calling = |world: &mut World, to: &str| {
         let (host, task) = (world.host("h1"), world.tasks("web").remove(0));
         let mut digest = Digest::clone(world.survey().digest(host).unwrap());
-        digest.calls = vec![Calls { task: task.id, job: task.job, to: vec![to.parse().unwrap()] }];
+        digest.calls = vec![Calls {
+            task: task.id,
+            job: task.job,
+            to: vec![to.parse().unwrap()],
+            named: Vec::new(),
+        }];
         world.fleet.observe(Arc::new(digest), world.now);
         world.fleet.resolve_calls(&world.ledger, world.now);
         world.run(1);
@@ -57,4 +62,26 @@ fn a_connection_ties_two_jobs_beyond_its_leader_until_it_is_long_unseen() {
     assert_eq!(protected_for(&world, "other"), None);
     world.skip(700);
     assert_eq!(protected_for(&world, "db"), None);
+}
+
+#[test]
+fn a_name_in_a_span_ties_two_jobs_if_it_means_that_job_or_its_host_and_its_port() {
+    for (name, port, tied) in [
+        ("db.example.net", 80, true),
+        ("h2", 80, true),
+        ("db", 81, false),
+        ("api.example.net", 80, false),
+    ] {
+        let mut world = World::new(2, 4.0);
+        world.accept("db db; class = 'reserved'; require = { host = 'h2' }");
+        world.accept("web web; promise; require = { host = 'h1' }");
+        world.run(2);
+        let (task, named) = (world.tasks("web").remove(0), vec![(name.into(), port)]);
+        let mut digest = Digest::clone(world.survey().digest(world.host("h1")).unwrap());
+        digest.calls = vec![Calls { task: task.id, job: task.job, to: Vec::new(), named }];
+        world.fleet.observe(Arc::new(digest), world.now);
+        world.fleet.resolve_calls(&world.ledger, world.now);
+        world.run(1);
+        assert_eq!(protected_for(&world, "db").is_some(), tied, "{name}:{port}");
+    }
 }

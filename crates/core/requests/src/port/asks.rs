@@ -108,6 +108,11 @@ impl Asks {
     pub(super) fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
+
+    /// Whether the service is working on a request, as far as can be seen.
+    pub(super) fn is_served(&self) -> bool {
+        self.queue.iter().any(|ask| ask.is_due() && !ask.prelude)
+    }
 }
 
 /// A connection's requests at the moment of one packet.

@@ -1,6 +1,6 @@
 //! One TCP connection, from its first packet to its last.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use tailbound_model::Mono;
 
@@ -34,13 +34,18 @@ pub(super) struct Connection {
     /// Whether data that comes after the close is a request that failed.
     unwelcome: bool,
     seen: Mono,
+    /// The service's end, if its client may be on the same machine.
+    local_end: Option<SocketAddr>,
     /// Whether it is on its port's list of those with requests.
     pub listed: bool,
 }
 
 impl Connection {
     pub fn new(segment: &Segment<'_>) -> Self {
-        let mut connection = Self::default();
+        let client = segment.client.ip();
+        let is_local = client.is_loopback() || client == segment.service.ip();
+        let mut connection =
+            Self { local_end: is_local.then_some(segment.service), ..Self::default() };
         connection.asks.is_check = segment.is_check;
         let window = if segment.opens { usize::from(segment.window) / 2 } else { ROOM };
         connection.asks.room = window.clamp(1, ROOM);
@@ -122,8 +127,12 @@ impl Connection {
         !self.asks.is_empty()
     }
 
-    pub fn review(&mut self, now: Mono, port: &mut Shared) {
+    pub fn review(&mut self, now: Mono, client: SocketAddr, port: &mut Shared) {
         Talk { asks: &mut self.asks, port, at: now, clock: None }.review();
+        if self.asks.is_served() {
+            port.traffic.served += 1;
+            port.traffic.served_locally.extend(self.local_end.map(|service| (client, service)));
+        }
     }
 
     /// Whether it can be forgotten. In a `crowded` table, an idle one soon makes way.

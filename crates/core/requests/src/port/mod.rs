@@ -102,6 +102,10 @@ pub struct Traffic {
     pub settled: Mono,
     /// When the oldest request that still waits came in.
     pub oldest_waiting: Option<Mono>,
+    /// How many connections waited for an answer at that moment.
+    pub served: usize,
+    /// The client's and the service's end of those that come from this machine.
+    pub served_locally: Vec<(SocketAddr, SocketAddr)>,
     /// No request has been missed since this.
     pub whole_since: Mono,
 }
@@ -230,7 +234,7 @@ impl Ports {
         let silent = now.since(shared.last_answer) >= STUCK.max(shared.limit);
         self.busy.retain(|key| {
             self.connections.get_mut(key).is_some_and(|connection| {
-                connection.review(now, shared);
+                connection.review(now, key.0, shared);
                 connection.listed = connection.has_requests();
                 connection.listed
             })

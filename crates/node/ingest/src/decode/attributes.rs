@@ -1,4 +1,4 @@
-//! The few attributes of a span that name its request, or say how that ended.
+//! The few attributes of a span that name its request or its server, or say how it ended.
 
 use tailbound_requests::{is_grpc_failure, is_http_failure};
 
@@ -31,6 +31,11 @@ pub(super) enum Key {
     Path,
     Route,
     UserAgent,
+    Server,
+    ServerPort,
+    Peer,
+    PeerPort,
+    Url,
     HttpStatus,
     GrpcStatus,
 }
@@ -46,6 +51,11 @@ impl Key {
             b"url.path" | b"http.target" => Self::Path,
             b"http.route" => Self::Route,
             b"user_agent.original" | b"http.user_agent" => Self::UserAgent,
+            b"server.address" | b"net.peer.name" => Self::Server,
+            b"server.port" | b"net.peer.port" => Self::ServerPort,
+            b"network.peer.address" | b"net.sock.peer.addr" | b"net.peer.ip" => Self::Peer,
+            b"network.peer.port" | b"net.sock.peer.port" => Self::PeerPort,
+            b"url.full" | b"http.url" => Self::Url,
             b"http.response.status_code" | b"http.status_code" => Self::HttpStatus,
             b"rpc.response.status_code" | b"rpc.grpc.status_code" => Self::GrpcStatus,
             _ => return None,
@@ -58,7 +68,10 @@ impl Key {
             Self::Path => span.names.path = text,
             Self::Route => span.names.route = text,
             Self::UserAgent => span.is_check |= text == CHECK_AGENT.as_bytes(),
-            Self::HttpStatus | Self::GrpcStatus => {
+            Self::Server => span.peers[0].0 = text,
+            Self::Peer => span.peers[1].0 = text,
+            Self::Url => span.url = text,
+            Self::HttpStatus | Self::GrpcStatus | Self::ServerPort | Self::PeerPort => {
                 let named = || (0..).zip(GRPC_STATUSES).find(|(_, name)| name.as_bytes() == text);
                 let number = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
                 self.set_number(span, number.or_else(|| Some(named()?.0)).unwrap_or(0));
@@ -67,10 +80,12 @@ impl Key {
     }
 
     pub fn set_number(self, span: &mut RawSpan<'_>, number: u64) {
-        span.bad_answer |= match self {
-            Self::HttpStatus => is_http_failure(number),
-            Self::GrpcStatus => is_grpc_failure(number),
-            _ => false,
-        };
+        match self {
+            Self::HttpStatus => span.bad_answer |= is_http_failure(number),
+            Self::GrpcStatus => span.bad_answer |= is_grpc_failure(number),
+            Self::ServerPort => span.peers[0].1 = number.try_into().unwrap_or(0),
+            Self::PeerPort => span.peers[1].1 = number.try_into().unwrap_or(0),
+            _ => {}
+        }
     }
 }

@@ -34,6 +34,9 @@ pub(crate) struct RawSpan<'a> {
     pub bad_answer: bool,
     /// Whether it is of the agent's health check.
     pub is_check: bool,
+    /// The server that it names and the peer that it reached, each with its port; and its URL.
+    pub peers: [(&'a [u8], u16); 2],
+    pub url: &'a [u8],
 }
 
 /// Why a body is not an OTLP export.
