@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::Job;
+use tailbound_ledger::{Job, Standing};
 use tailbound_model::{Promise, PromiseState};
 use tailbound_wire::{BudgetState, Doubt, ErrorBudget, Resident, Tail};
 
@@ -198,6 +198,9 @@ impl<'a> Survey<'a> {
         if let Some(reason) = replicas.iter().find_map(|replica| self.unheard(replica)) {
             return (PromiseState::AtRisk, reason);
         }
+        if let Some(reason) = self.unreplaced(job, count) {
+            return (PromiseState::AtRisk, reason);
+        }
         if !settled {
             let reason = format!(
                 "it has not yet served {PROBATION_WINDOWS} seconds of traffic after its warm-up"
@@ -216,6 +219,21 @@ impl<'a> Survey<'a> {
             _ => return None,
         };
         Some(format!("task {} on {} may be getting traffic, and {cause}", task.id, host.name()))
+    }
+
+    /// A lost host's replica keeps its endpoint for as long as the `ready` ones may be too few.
+    fn unreplaced(&self, job: &'a Job, ready: usize) -> Option<String> {
+        let wanted = job.current.replicas as usize;
+        let mut tasks = (ready < wanted).then(|| self.ledger.tasks_of(job))?;
+        let (task, host) =
+            tasks.find(|(task, host)| task.was_ready() && host.standing == Standing::Lost)?;
+        let cause = self.hindrance(job).map(|cause| format!(": {cause}")).unwrap_or_default();
+        Some(format!(
+            "{ready} of {wanted} replicas are ready, and task {} on {}, which is lost, may still be \
+             getting traffic{cause}",
+            task.id,
+            host.name()
+        ))
     }
 
     /// What keeps a replica from starting, or from having room.

@@ -35,7 +35,8 @@ pub enum Doubt {
 
 const UNREAD: &str = "its replies are encrypted or of an unknown protocol, so Tailbound cannot tell \
                       which are errors, and counts only refusals, resets and silence as failures";
-const READ_THEM: &str = "have it send OpenTelemetry spans, or end TLS in front of it";
+const READ_THEM: &str =
+    "have it send OpenTelemetry spans, end TLS in front of it, or put the promise on its callers";
 
 impl Doubt {
     /// Whether nothing trustworthy is measured, and not just a breach suspected.

@@ -104,3 +104,21 @@ fn one_unheard_replica_among_many_keeps_a_promise_from_holding() {
     world.run(1);
     assert_eq!(state(&world), Some(PromiseState::Holding));
 }
+
+#[test]
+fn a_lost_replica_that_may_still_be_published_keeps_a_promise_from_holding_until_it_is_replaced() {
+    let mut world = World::new(4, 4.0);
+    world.programs.insert("web", HEALTHY);
+    world.accept("web web; promise = 'p99 under 25 ms at 300 rps'; replicas = 3");
+    world.run(12);
+    world.silent.insert(world.ready("web").remove(0));
+    world.run(4);
+    let mut states = Vec::new();
+    world.run_checking(40, |world| {
+        let Assessment { state, ready, reason, .. } = world.survey().assess(world.job("web"));
+        assert_eq!(reason.contains("which is lost"), ready == 2, "{reason}");
+        states.push((ready, state == Some(PromiseState::Holding)));
+    });
+    assert!(states.contains(&(2, false)) && states.ends_with(&[(3, true)]), "{states:?}");
+    assert!(!states.contains(&(2, true)), "{states:?}");
+}

@@ -13,6 +13,7 @@ use crate::{
     port::{Data, End, Sight, Talk},
 };
 
+/// Those that are enough to go by when the first line is cut.
 const METHODS: [&[u8]; 9] =
     [b"GET", b"POST", b"PUT", b"HEAD", b"DELETE", b"PATCH", b"OPTIONS", b"CONNECT", b"QUERY"];
 const MAX_HEADERS: usize = 128;
@@ -20,10 +21,12 @@ const MAX_HEADERS: usize = 128;
 const MAX_PIPELINED: usize = 16_384;
 
 pub(super) fn recognises(bytes: &[u8]) -> bool {
-    let target = METHODS.iter().find_map(|method| bytes.strip_prefix(*method)?.strip_prefix(b" "));
+    let (method, rest) =
+        bytes.split_at(bytes.iter().take_while(|it| it.is_ascii_uppercase()).count());
+    let target = rest.strip_prefix(b" ").filter(|_| !method.is_empty());
     target.is_some_and(|target| match line(target) {
         Some((line, _)) => line.ends_with(b" HTTP/1.1") || line.ends_with(b" HTTP/1.0"),
-        None => target.starts_with(b"/"),
+        None => METHODS.contains(&method) && target.starts_with(b"/"),
     })
 }
 

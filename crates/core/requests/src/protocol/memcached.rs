@@ -1,8 +1,9 @@
-//! memcached's text protocol, with its meta commands. The binary one is timed by turns.
+//! memcached's text protocol, with its meta commands.
 
 use super::{
     Framing, line, number,
     reader::{Lost, NONSENSE, Step},
+    words,
 };
 use crate::{
     Names,
@@ -20,10 +21,6 @@ fn value_at(command: &[u8]) -> Option<Option<usize>> {
         }
         _ => None,
     }
-}
-
-fn words(line: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
-    line.split(|&byte| byte == b' ').filter(|word| !word.is_empty())
 }
 
 pub(super) fn recognises(bytes: &[u8]) -> bool {

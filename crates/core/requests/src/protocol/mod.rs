@@ -7,6 +7,7 @@ mod hpack;
 mod http1;
 mod http2;
 mod memcached;
+mod memcached_binary;
 mod postgres;
 mod reader;
 mod redis;
@@ -17,7 +18,7 @@ use reader::{Lost, Reader, Step};
 pub(crate) use tls::Tickets;
 use turns::Turns;
 
-use crate::port::{Data, End, Talk};
+use crate::port::{Data, End, Sight, Talk};
 
 /// After so many wrong guesses, a connection's protocol is not guessed again.
 const MAX_GUESSES: u8 = 8;
@@ -128,6 +129,9 @@ impl Protocol {
             bytes if http1::recognises(bytes) => Box::<http1::Http1>::default(),
             bytes if redis::recognises(bytes) => Box::<redis::Redis>::default(),
             bytes if memcached::recognises(bytes) => Box::<memcached::Memcached>::default(),
+            bytes if memcached_binary::recognises(bytes) => {
+                Box::<memcached_binary::MemcachedBinary>::default()
+            }
             _ if postgres::recognises(data) => Box::<postgres::Postgres>::default(),
             _ => return None,
         };
@@ -165,6 +169,7 @@ impl Protocol {
         if let Self::Framed(Framed { guesses, .. }) = *self {
             for ask in talk.queue() {
                 (ask.end, ask.replied, ask.complete) = (End::Silence, None, true);
+                ask.record.sight = Sight::Opaque;
             }
             *self = Self::Unknown { turns: Turns::default(), guesses };
         }
@@ -184,6 +189,10 @@ fn proxy_header(bytes: &[u8]) -> Option<usize> {
 fn line(bytes: &[u8]) -> Option<(&[u8], usize)> {
     let end = memchr::memchr(b'\n', bytes)?;
     Some((bytes[..end].strip_suffix(b"\r").unwrap_or(&bytes[..end]), end + 1))
+}
+
+fn words(line: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    line.split(|&byte| byte == b' ').filter(|word| !word.is_empty())
 }
 
 /// A decimal number that is small enough to add to.

@@ -3,6 +3,7 @@
 use super::{
     Framing, line, number,
     reader::{Lost, NONSENSE, Step},
+    words,
 };
 use crate::{
     Names, Verdict,
@@ -41,11 +42,18 @@ const CALLERS_ERRORS: [&str; 13] = [
     "ERR syntax",
     "ERR value is not",
 ];
+/// The commands by which a client that writes plain lines, as for `telnet`, is recognised.
+const INLINE: [&str; 16] = [
+    "PING", "ECHO", "AUTH", "HELLO", "INFO", "DEBUG", "GET", "MGET", "HGET", "SET", "HSET", "DEL",
+    "INCR", "LPUSH", "RPUSH", "EVAL",
+];
 const MAX_NAME: usize = 32;
 
 pub(super) fn recognises(bytes: &[u8]) -> bool {
-    matches!(line(bytes), Some(([b'*', count @ ..], used))
-        if number(count).is_some() && bytes.get(used) == Some(&b'$'))
+    line(bytes).is_some_and(|(line, used)| match line {
+        [b'*', count @ ..] => number(count).is_some() && bytes.get(used) == Some(&b'$'),
+        _ => words(line).next().is_some_and(|word| INLINE.iter().any(|it| it.as_bytes() == word)),
+    })
 }
 
 /// How many values one side's message still has to come, however they are nested.
@@ -115,6 +123,13 @@ impl Framing for Redis {
         let Some((line, used)) = line(data.seen) else { return Step::Need };
         match (line, self.request.0) {
             ([b'*', ..], None) => {}
+            ([b'A'..=b'Z' | b'a'..=b'z', ..], None) => {
+                if !words(line).all(|word| self.word(word, talk)) {
+                    return Step::Stop(Lost::Mute);
+                }
+                self.request.0 = Some(0);
+                return Step::Take(used as u64);
+            }
             ([b'$', length @ ..], Some(_)) => {
                 let length = number(length).unwrap_or(0) as usize;
                 if (1..=MAX_NAME).contains(&length) {

@@ -1,5 +1,7 @@
 //! Each protocol that is read, however its bytes are cut into packets.
 
+use tailbound_requests::Sight;
+
 use crate::{
     connections::{GET, OK},
     wire::{FIN, Wire},
@@ -41,7 +43,7 @@ fn check(script: &Script, expected: &str) {
 }
 
 pub fn samples() -> Vec<Script> {
-    vec![http1(), grpc(), redis(), memcached(), postgres()]
+    vec![http1(), grpc(), redis(), memcached(), memcached_binary(), postgres()]
 }
 
 fn http1() -> Script {
@@ -188,6 +190,47 @@ fn memcached() -> Script {
 #[test]
 fn memcached_expects_no_answer_to_noreply_or_quit() {
     check(&memcached(), "2 1! 1");
+}
+
+fn memcached_binary() -> Script {
+    let message = |magic, command, status, key: &[u8]| {
+        let length = key.len() as u8;
+        [&[magic, command, 0, length, 0, 0, 0, status, 0, 0, 0, length][..], &[0; 12], key].concat()
+    };
+    script([
+        ('>', &[message(0x80, 0x0d, 0, b"quiet"), message(0x80, 0x0a, 0, b"")].concat()),
+        ('<', &message(0x81, 0x0d, 0, b"quiet")),
+        ('<', &message(0x81, 0x0a, 0, b"")),
+        ('>', &[message(0x80, 1, 0, b"set"), message(0x80, 0, 0, b"missing")].concat()),
+        ('<', &[message(0x81, 1, 0x82, b""), message(0x81, 0, 1, b"")].concat()),
+    ])
+}
+
+#[test]
+fn the_less_usual_ways_to_speak_a_protocol_show_their_errors_too() {
+    check(&memcached_binary(), "2 1! 1");
+    check(
+        &script([('>', b"PING\r\nset a 1\r\n"), ('<', b"+PONG\r\n"), ('<', b"-OOM\r\n")]),
+        "1 2!",
+    );
+    let failure = b"HTTP/1.1 507 Full\r\nContent-Length: 0\r\n\r\n";
+    check(&script([('>', b"PROPFIND / HTTP/1.1\r\n\r\n"), ('<', failure)]), "1!");
+}
+
+#[test]
+fn an_answer_that_makes_no_sense_in_the_guessed_protocol_has_not_been_read() {
+    let exchanges = Wire::open().ask(0, "get a\r\n").reply(1, "-OOM\r\n").take(999).exchanges;
+    assert!(exchanges.iter().map(|exchange| exchange.sight).eq([Sight::Opaque]));
+}
+
+#[test]
+fn a_status_on_an_http2_connection_that_is_older_than_the_agent_is_read_unless_it_was_indexed() {
+    let sight = |headers: &[u8]| {
+        let mut wire = Wire::old();
+        wire.ask(0, frame(1, 5, 1, b"\x82\x84")).reply(1, frame(1, 5, 1, headers));
+        wire.take(999).exchanges[0].sight
+    };
+    assert_eq!([sight(b"\x88\xbe"), sight(b"\xbf\xbe")], [Sight::Plain, Sight::Opaque]);
 }
 
 fn postgres() -> Script {
