@@ -19,10 +19,11 @@ use tempfile::NamedTempFile;
 use super::sealed;
 use crate::{StateMachine, StorageError, raft_types::SnapshotMeta};
 
-/// A snapshot is due when the log has grown by this, or by the size of the last snapshot if that is
-/// more. So snapshots at most double the writing, and a restart has a bounded amount to replay.
-/// It is above the snapshot of 4,000 busy hosts, whose log thus does not grow along with their keys.
+/// A snapshot is due when the log has grown by this, or by a share of the last snapshot if that is
+/// more. So snapshots multiply the writing by a bounded factor, and a restart has a bounded amount to replay.
 pub(super) const DUE_AFTER_BYTES: u64 = 40 << 20;
+/// With a quarter, the log of 4,000 busy hosts does not grow along with their keys and job records.
+const DUE_DIVISOR: u64 = 4;
 
 /// The body of a snapshot file.
 #[derive(Serialize, Deserialize)]
@@ -142,7 +143,8 @@ impl Snapshots {
 
     /// Whether the log has outgrown the snapshot, or the file has failed its checksum.
     pub fn is_due(&self) -> bool {
-        self.uncovered_bytes.load(Ordering::Relaxed) >= DUE_AFTER_BYTES.max(self.size_bytes())
+        self.uncovered_bytes.load(Ordering::Relaxed)
+            >= DUE_AFTER_BYTES.max(self.size_bytes() / DUE_DIVISOR)
             || self.rotten.load(Ordering::Relaxed)
     }
 
