@@ -15,6 +15,12 @@ bodies! {
         pub index: u64,
         /// `succeeded` and `failed` count since the cluster began.
         pub tasks: TaskCounts,
+        /// The records that are kept of ended jobs.
+        #[serde(default)]
+        pub job_records: u64,
+        /// Their size as they are stored.
+        #[serde(default)]
+        pub job_record_bytes: u64,
         /// The servers.
         pub members: Vec<Member>,
     }

@@ -136,6 +136,16 @@ impl Records {
 }
 
 impl Ledger {
+    /// How many records are kept.
+    pub fn record_count(&self) -> usize {
+        self.records.by_name.len()
+    }
+
+    /// Their encoded size, as counted against the limit.
+    pub fn record_bytes(&self) -> usize {
+        self.records.bytes
+    }
+
     /// Whether a record is all that is left of the job with this name.
     pub fn has_only_record(&self, name: &str) -> bool {
         !self.job_ids.contains_key(name) && self.records.by_name.contains_key(name)

@@ -21,7 +21,7 @@ use super::{
     faults::{self, Fault},
     findings::round,
     fleet::FleetArgs,
-    growth::Growth,
+    growth::{Growth, Moment},
     hosts::Servers,
     mix,
     services::Services,
@@ -202,7 +202,9 @@ async fn watch_growth(
             for relay in nodes.iter().filter(|node| node.role == Role::Relay) {
                 carried.extend(hosts_of(relay, &http).await.map(|it| (relay.name.clone(), it)));
             }
-            growth.record(began.elapsed(), (&state.leader, &carried), meter.read(&nodes));
+            let records = (state.job_records, state.job_record_bytes);
+            let moment = Moment { at: began.elapsed(), leader: &state.leader, carried, records };
+            growth.record(moment, meter.read(&nodes));
         }
     }
 }
@@ -224,6 +226,7 @@ async fn report(cluster: &RefCell<Cluster>, client: &Client, every: Duration, fi
         findings.progress(json!({
             "at": began.elapsed().as_secs(),
             "exits_per_s": exits.round(),
+            "job_records": [state.job_records, state.job_record_bytes],
             "leader": state.leader,
             "nodes": meter.read(cluster.borrow().nodes()),
             "tasks": state.tasks,

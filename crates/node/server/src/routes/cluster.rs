@@ -39,6 +39,8 @@ pub async fn read(
         server: replica.me.name.clone(),
         index: ledger.version().index,
         tasks: views::counts(ledger.counts()),
+        job_records: ledger.record_count() as u64,
+        job_record_bytes: ledger.record_bytes() as u64,
         members: members.collect(),
     }))
 }
