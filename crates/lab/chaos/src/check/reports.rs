@@ -14,7 +14,8 @@ use crate::history::Time;
 const ALLOWED_SHARE: f64 = 0.01;
 
 pub fn check(facts: &Facts, finding: &mut Finding) {
-    let (reports, mut breaches) = (facts.answers("/v1/report"), 0);
+    let (mut reports, mut breaches) = (facts.answers("/v1/report"), 0);
+    reports.retain(|(during, ..)| during.start > facts.settled);
     for (during, exchange, report) in &reports {
         let (server, period) = (&exchange.server, number(&report["from"])..number(&report["to"]));
         let [promise] = list(&report["promises"]) else {

@@ -58,7 +58,7 @@ pub enum Fault {
     RollingRestart,
     /// An agent pauses, a relay dies and the leader loses power, each before the last is mended.
     PileUp,
-    /// For a minute, servers, relays and agents die, pause and are cut off at random, several at a time.
+    /// For a minute, servers, relays and agents die, stop, pause and are cut off at random, several at a time.
     Storm,
     /// Each relay is killed in turn.
     RelayKill,

@@ -173,14 +173,25 @@ impl Rig {
 
     /// Asks a node to end, and waits until it has.
     pub async fn stop(&mut self, node: &String) -> Result<()> {
-        let nodes = slice::from_ref(node);
-        self.signal(nodes, Signal::TERM)?;
-        let ended = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
-        while waitid(WaitId::Pid(self.pid(node)?), ended)?.is_none() {
+        self.ask_to_stop(node)?;
+        while !self.has_stopped(node)? {
             sleep(0.01).await;
         }
-        self.note(nodes, Condition::Stopped, true);
-        self.cluster.kill(node)
+        Ok(())
+    }
+
+    pub fn ask_to_stop(&self, node: &String) -> Result<()> {
+        self.signal(slice::from_ref(node), Signal::TERM)
+    }
+
+    /// If it has, it can now be restarted.
+    pub fn has_stopped(&mut self, node: &String) -> Result<bool> {
+        let ended = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
+        if waitid(WaitId::Pid(self.pid(node)?), ended)?.is_none() {
+            return Ok(false);
+        }
+        self.note(slice::from_ref(node), Condition::Stopped, true);
+        self.cluster.kill(node).map(|()| true)
     }
 
     /// Takes a dead server out of the cluster, and leaves an empty disk and a new token in its place.

@@ -182,6 +182,10 @@ impl Recorder {
         };
         let _ = api.poll("the batch jobs to end", None, "/v1/jobs?limit=10000", is_done).await;
 
+        let period = format!("from={}&to={ended}", self.began as u64);
+        // Giving up is logged.
+        let _ = api.in_time("the servers' reports to agree", self.agree_on(&period)).await;
+
         let mut measured = vec![self.residents.counter.clone()];
         let (mut requests_served, mut requests_failed) = (0, 0);
         for Load { job, from, client } in self.residents.load.drain(..) {
@@ -206,7 +210,6 @@ impl Recorder {
                     let to = ended.min(from + LATENCY_PAGE_SECONDS);
                     measured.iter().map(move |job| latency_path(job, from..to, 1))
                 });
-            let period = format!("from={}&to={ended}", self.began as u64);
             let reports = measured.iter().map(|job| format!("/v1/report?job={job}&{period}"));
             let books = ["/v1/cluster", "/v1/hosts"].map(str::to_owned);
             for path in books.into_iter().chain(windows).chain(reports) {
@@ -218,6 +221,23 @@ impl Recorder {
             api.in_time(job, api.settle(&Request::stop(job))).await?;
         }
         Ok(())
+    }
+
+    /// A server that missed a dead agent's last seconds gets them from a peer, but not at once.
+    async fn agree_on(&self, period: &str) {
+        let request = Request::get(format!("/v1/report?job={}&{period}", self.residents.counter));
+        loop {
+            let mut counts = Vec::new();
+            for server in self.api.servers() {
+                let outcome = self.api.send_to(&server, &request).await;
+                counts
+                    .push(outcome.success().and_then(|it| it["promises"][0]["requests"].as_u64()));
+            }
+            if counts.iter().all(|count| count.is_some() && *count == counts[0]) {
+                return;
+            }
+            sleep(1.0).await;
+        }
     }
 
     /// Puts the cluster's own explanations in the history, for whoever looks into the failure.
