@@ -36,7 +36,11 @@ const BUILT_IN: &[(&str, &str)] = &built_in![
     "real-mixed",
     "real-lookups",
     "real-orders",
-    "real-many"
+    "real-many",
+    "real-wide",
+    "real-flushes",
+    "real-stream",
+    "real-exports"
 ];
 
 /// Stands for a service's own p99 while that is being measured.
@@ -307,7 +311,7 @@ mod tests {
         let service = &Scenario::parse(&text).unwrap().services[0];
         let promise =
             service.spec(Path::new("."), Path::new(".")).unwrap().template.promise.clone();
-        assert_eq!(promise.unwrap().targets[0].latency, Duration::from_millis(4));
+        assert_eq!(promise.unwrap().targets[0].latency, Duration::from_millis(3));
     }
 
     #[test]
