@@ -15,6 +15,9 @@ use crate::{
     exporter::{Exporter, Pending},
 };
 
+/// A task that turns out to be timed at its ports was so for this many seconds before that showed.
+const HINDSIGHT: u64 = 30;
+
 /// What shows that all of a task's requests have been counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Basis {
@@ -54,6 +57,8 @@ struct Task {
     /// Seconds that can be vouched for once they have settled, by its exporter and by its ports.
     exported: Vec<Pending>,
     watched: Vec<(u64, JobId)>,
+    /// The latest seconds that rested on its spans, and that its exporter has not vouched for.
+    unproven: Vec<(u64, JobId)>,
 }
 
 /// Holds records until their window closes, so that each is sent exactly once.
@@ -113,7 +118,17 @@ impl Deltas {
         for sender in senders {
             self.window(second, sender.job).tasks += 1;
             let mut task = before.remove(&sender.task).unwrap_or_default();
-            task.exported.extend(task.exporter.close(second, sender));
+            task.unproven.retain(|&(earlier, _)| earlier < second && second <= earlier + HINDSIGHT);
+            match sender.basis {
+                Basis::Spans => task.unproven.push((second, sender.job)),
+                Basis::Port { .. } if task.exporter.give_way() => {
+                    task.watched.append(&mut task.unproven);
+                }
+                _ => task.unproven.clear(),
+            }
+            let exported = task.exporter.close(second, sender);
+            task.unproven.retain(|it| !exported.iter().any(|one| one.second == it.0));
+            task.exported.extend(exported);
             // Later seconds are from before a step back of fleet time.
             task.watched.retain(|&(earlier, _)| earlier < second);
             if let Basis::Port { since } = sender.basis {
@@ -296,6 +311,21 @@ mod tests {
             assert!(uncovered(resumes, Flow::Silent, 200, Vec::clear) > 0);
             assert!(uncovered(resumes, Flow::Broken, 200, |held| held.truncate(3)) > 0);
         }
+    }
+
+    #[test]
+    fn a_task_with_no_spans_is_covered_once_for_the_seconds_before_its_first_request() {
+        let (mut deltas, mut covered) = (Deltas::default(), Vec::new());
+        for second in 10..30 {
+            let basis = if second < 20 { Basis::Spans } else { Basis::Port { since: 0 } };
+            let flow = if (15..20).contains(&second) { Flow::Silent } else { Flow::Timely };
+            let windows = deltas.close(second, [Sender { basis, flow, ..SENDER }]);
+            covered.extend(
+                windows.iter().filter(|it| it.measured > 0.0).map(|it| (it.second, it.measured)),
+            );
+        }
+        covered.sort_by_key(|(second, _)| *second);
+        assert!(covered.iter().copied().eq((10..30).map(|second| (second, 1.0))), "{covered:?}");
     }
 
     #[test]

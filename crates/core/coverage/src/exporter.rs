@@ -97,6 +97,13 @@ impl Exporter {
         whole
     }
 
+    /// If it has never sent a span, leaves it to the ports to vouch for the requests, and says so.
+    pub fn give_way(&mut self) -> bool {
+        let is_mute = self.newest.is_none();
+        self.pending.iter_mut().for_each(|one| one.by_spans &= !is_mute);
+        is_mute
+    }
+
     /// The seconds that can be vouched for when the task has ended, and so has sent all that it
     /// will.
     pub fn end(mut self) -> Vec<Pending> {
