@@ -24,6 +24,7 @@ use crate::{
     dependencies::Dependencies,
     freezer::Freezer,
     handle::{Command, Published},
+    handover::Handover,
     knobs::Knobs,
     locks::Locks,
     reporter::Reporter,
@@ -52,6 +53,9 @@ pub(crate) struct Control {
     freezer: Freezer,
     chores: Chores,
     locks: Locks,
+    handover: Handover,
+    /// The fleet second in which that was last saved, unless it has been for the last time.
+    saved_in: Option<u64>,
     /// What an earlier agent measured of the jobs that are still to be adopted.
     earlier_speeds: Speeds,
     /// Whether tasks of an earlier agent are still to be watched.
@@ -79,6 +83,7 @@ impl Control {
             Some(job) => groups.batch_job(job).set_frozen(frozen),
             None => groups.set_batch_frozen(frozen),
         })?;
+        let handover = Handover::start(speeds.with_file_name("handover"), adopting)?;
         let now = clock::now();
         let mut controller = Controller::new(now, adopting);
         controller.set_shaped(isolation.knobs().network_rate);
@@ -88,6 +93,8 @@ impl Control {
             earlier_speeds: if adopting { speeds::load(&speeds) } else { Speeds::new() },
             chores: Chores::start(isolation.clone(), speeds)?,
             locks: Locks::start(isolation.clone())?,
+            handover,
+            saved_in: Some(0),
             sensors: Sensors::new(isolation.clone())?,
             committed: BTreeMap::new(),
             dependencies: Dependencies::new(uplink.assignments()),
@@ -147,6 +154,9 @@ impl Control {
                 }
                 self.locks.watch(task.key);
                 self.sensors.add(clocks, &task, *spans, on_trial);
+                if let Some(watch) = self.handover.earlier.remove(&task.key.task) {
+                    self.sensors.inherit(task.key.task, watch);
+                }
                 if task.key.committed {
                     self.committed.insert(task.key.task, (Some(task), on_trial));
                 }
@@ -166,10 +176,12 @@ impl Control {
             Command::SendLastSpans(done) => {
                 // The kernel holds the last packets back for a moment.
                 std::thread::sleep(2 * Tap::DELAY);
-                self.sensors.flush(crate::spans::clocks(self.uplink.clock()));
-                self.tick();
+                let seen = |task, records: &_| self.reporter.add(task, records, false);
+                let mut watches = self.sensors.hand_over(self.uplink.clock(), seen);
                 self.reporter.send_last_spans();
-                let _gave_up = done.send(());
+                watches.append(&mut self.handover.earlier);
+                self.handover.save(watches, Some(done));
+                self.saved_in = None;
             }
             Command::Applied(version) => self.reporter.windows.applied(now, version),
         }
@@ -263,6 +275,12 @@ impl Control {
         }
         // A window that left out a task still to be adopted would not show that it lacks its spans.
         if !self.adopting {
+            // It is written just before the window that it speaks for is sent.
+            let second = fleet.second(now);
+            if self.saved_in.as_mut().is_some_and(|last| std::mem::replace(last, second) != second)
+            {
+                self.handover.save(self.sensors.watches(fleet.start_of(second)), None);
+            }
             self.reporter.close_windows(now, fleet, &mut self.controller, &mut self.sensors);
         }
         if let Some(measured) = decision.measured {

@@ -22,6 +22,7 @@ mod control;
 mod dependencies;
 mod freezer;
 mod handle;
+mod handover;
 mod knobs;
 mod locks;
 mod meters;

@@ -10,7 +10,7 @@ use tailbound_controller::Reading;
 use tailbound_hierarchy::FleetTime;
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, WorkerCounter};
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
-use tailbound_requests::{Clocks, Records};
+use tailbound_requests::{Clocks, Records, Watch};
 use tailbound_wire::{Caveat, Doubt, Remark};
 
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
     borrowing::{Borrowed, user_of},
     calls::Callees,
     census::{Census, Taker, Wanted},
+    handover::Watches,
     meters::UseMeter,
     network::{Connections, Network},
     service::Service,
@@ -193,13 +194,37 @@ impl Sensors {
         }
     }
 
-    /// Has the next reading give every record that waits to be paired.
-    pub fn flush(&mut self, clocks: Clocks) {
-        let mut traffic = self.timing.take();
-        for (&id, Task { group, service, spans, .. }) in &mut self.tasks {
-            let records = service.as_mut().map(|it| it.flush(clocks, traffic.remove(&id), spans));
-            self.retired.extend(records.map(|records| ((id, group.key().job), records)));
+    /// Takes what the last agent counted at the ports of a task that has just been adopted.
+    pub fn inherit(&mut self, task: TaskId, watch: Watch) {
+        if let Some(service) = self.tasks.get_mut(&task).and_then(|task| task.service.as_mut()) {
+            service.join.inherit(watch);
         }
+    }
+
+    /// What the next agent must know, if the records `until` then are the last that are sent.
+    pub fn watches(&self, until: Mono) -> Watches {
+        let watch = |task: &Task| task.service.as_ref()?.join.watch(until);
+        self.tasks.iter().filter_map(|(&id, task)| Some((id, watch(task)?))).collect()
+    }
+
+    /// Shows `seen` the last records of an agent that stops, and gives what the next one must know.
+    pub fn hand_over(
+        &mut self,
+        fleet: FleetTime,
+        mut seen: impl FnMut((TaskId, JobId), &Records),
+    ) -> Watches {
+        let (mut traffic, mut watches) = (self.timing.take_last(), Watches::new());
+        self.retired.drain(..).for_each(|(key, records)| seen(key, &records));
+        for (&id, Task { group, service, spans, .. }) in &mut self.tasks {
+            let Some(Service { join, .. }) = service else { continue };
+            let records = spans.take(|spans| {
+                let (records, watch) = join.hand_over(clocks(fleet), traffic.remove(&id), spans);
+                watches.extend(watch.map(|watch| (id, watch)));
+                records
+            });
+            seen((id, group.key().job), &records);
+        }
+        watches
     }
 
     /// Reads everything. Each task's records are also shown to `seen`, exactly once, with whether it is busy.

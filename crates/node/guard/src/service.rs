@@ -44,7 +44,7 @@ pub(crate) struct Service {
     pub queues: Port,
     pub meter: UseMeter,
     pub run_queue: RunQueueCounter,
-    join: Join,
+    pub join: Join,
     added: Mono,
     /// Its use of CPU and of the link, over about a second.
     used: (f64, f64),

@@ -10,11 +10,15 @@ use tailbound_model::JobId;
 
 pub(crate) type Speeds = BTreeMap<JobId, Use>;
 
-/// Writes in place, which needs no free room on the disk. What lies beyond the new end is never read.
 pub(crate) fn save(file: &Path, speeds: &Speeds) -> io::Result<()> {
     let rows = speeds.iter().map(|(&job, used)| (job, [used.cpu, used.disk, used.network]));
     let bytes = postcard::to_stdvec(&Vec::from_iter(rows)).map_err(io::Error::other)?;
-    fs::File::options().write(true).create(true).truncate(false).open(file)?.write_all_at(&bytes, 0)
+    write_in_place(file, &bytes)
+}
+
+/// This needs no free room on the disk. What lies beyond the new end is never read.
+pub(crate) fn write_in_place(file: &Path, bytes: &[u8]) -> io::Result<()> {
+    fs::File::options().write(true).create(true).truncate(false).open(file)?.write_all_at(bytes, 0)
 }
 
 /// Nothing is known of a job that is left out.

@@ -198,18 +198,35 @@ impl Timing {
         let mut state = self.0.state.lock();
         let (mut watch, seen) = (state.tasks.remove(&task)?, state.seen);
         state.set_filter();
-        Some(watch.connections.take(seen))
+        Some(watch.connections.take_last(seen))
     }
 
     /// What has happened at each watched task's ports. There is nothing if packets may not be read.
     pub fn take(&self) -> BTreeMap<TaskId, Traffic> {
+        self.take_by(BLOCKS_IN_A_TICK, Ports::take)
+    }
+
+    /// Likewise with all that the ring holds, for an agent that stops.
+    pub fn take_last(&self) -> BTreeMap<TaskId, Traffic> {
+        self.take_by(16 * BLOCKS_IN_A_TICK, Ports::take_last)
+    }
+
+    fn take_by(
+        &self,
+        blocks: usize,
+        take: fn(&mut Ports, Mono) -> Traffic,
+    ) -> BTreeMap<TaskId, Traffic> {
         let mut state = self.0.state.lock();
         if state.refused {
             return BTreeMap::new();
         }
-        (0..BLOCKS_IN_A_TICK).take_while(|_| state.read_block()).for_each(drop);
+        (0..blocks).take_while(|_| state.read_block()).for_each(drop);
         let seen = if state.tap.is_some() { state.seen } else { clock::now() };
-        state.tasks.iter_mut().map(|(&task, watch)| (task, watch.connections.take(seen))).collect()
+        state
+            .tasks
+            .iter_mut()
+            .map(|(&task, watch)| (task, take(&mut watch.connections, seen)))
+            .collect()
     }
 
     /// Whether packets may not be read.

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tailbound_client::api::{LatencyQuery, Window};
+use tailbound_client::api::{LatencyQuery, LatencySeries, Window};
 use tailbound_devcluster::Cluster;
 use tailbound_transport::clock;
+use tailbound_workloads::load::{Client, Plan};
 
 use crate::{
     common::{self, eventually, small_config},
-    support::Scratch,
+    support::{Scratch, ready_task},
 };
 
 const HOST: &str = "host-1";
@@ -92,4 +93,34 @@ async fn an_agent_that_is_stopped_sends_up_every_span_that_it_has_accepted() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     assert_eq!(total(&service.windows_with(11).await), 11);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_a_stopping_agent_counted_is_not_counted_again_by_its_span() {
+    let mut cluster = common::start(small_config(1)).await;
+    let job = "name = 'web'\ncommand = ['$TAILBOUND', 'lab', 'service']\ncpu = 0.1\n\
+               promise = 'p99 < 5s at 100 rps'\nready = { http = '/ready' }\n\
+               env = { OTEL_BSP_SCHEDULE_DELAY = '2000' }";
+    common::submit(&cluster, job).await;
+    let address = ready_task(&cluster, "web").await.address.unwrap().parse().unwrap();
+    let query = LatencyQuery { from: Some(clock::wall().seconds().floor()), ..Default::default() };
+    let load = Client::start(Plan::steady(100.0, Vec::new()), vec![address]);
+    for pause in [4700, 5600] {
+        tokio::time::sleep(Duration::from_millis(pause)).await;
+        cluster.signal(HOST, Signal::TERM).unwrap();
+        while cluster.reap().is_empty() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        cluster.restart(HOST).unwrap();
+    }
+    let sent: u64 = load.finish().iter().map(|window| window.count()).sum();
+    let counted = eventually("every span", async || {
+        let spans = LatencyQuery { source: Some(LatencySeries::Spans), ..query.clone() };
+        let spans = total(&cluster.client().latency("web", spans).await.ok()?);
+        let requests = total(&cluster.client().latency("web", query.clone()).await.ok()?);
+        (spans >= sent).then_some(requests)
+    })
+    .await;
+    // A request may be answered just before a hand-over, and its span end just after.
+    assert!(counted.abs_diff(sent) <= 2, "{counted} of {sent}");
 }

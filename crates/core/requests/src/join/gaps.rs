@@ -9,6 +9,29 @@ use crate::Traffic;
 /// Packets are seen again up to this long before the port is said to be whole.
 const EARLY: Duration = Duration::from_millis(200);
 const MAX_GAPS: usize = 16;
+/// An agent that stops ends its watch at the quietest moment of this last stretch.
+const LAST_STRETCH: Duration = Duration::from_millis(15);
+
+/// When an agent counted a task's requests at its ports.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Watch {
+    /// Except in these stretches,
+    pub gaps: Vec<Range<Mono>>,
+    /// it counted all that ended before this.
+    pub until: Mono,
+}
+
+/// The last moment for `traffic` to count. It is far from any answer, so that each request and its span
+/// fall on the same side of it.
+pub(super) fn quiet_end(traffic: &Traffic) -> Mono {
+    let stretch = traffic.settled - LAST_STRETCH..traffic.settled;
+    let answers = traffic.exchanges.iter().map(|exchange| exchange.answered);
+    let answers = answers.filter(|at| stretch.contains(at));
+    let mut times = Vec::from_iter(answers.chain([stretch.start, stretch.end]));
+    times.sort_unstable();
+    let widest = times.windows(2).max_by_key(|pair| pair[1].since(pair[0]));
+    widest.map_or(stretch.end, |pair| pair[0] + pair[1].since(pair[0]) / 2)
+}
 
 #[derive(Debug)]
 pub(super) struct Gaps {
@@ -16,11 +39,37 @@ pub(super) struct Gaps {
     gaps: VecDeque<Range<Mono>>,
     whole_since: Mono,
     last_answer: Mono,
+    /// Until when earlier agents watched.
+    pub inherited: Mono,
 }
 
 impl Gaps {
     pub fn new(started: Mono) -> Self {
-        Self { gaps: VecDeque::new(), whole_since: Mono(0), last_answer: started }
+        Self {
+            gaps: VecDeque::new(),
+            whole_since: Mono(0),
+            last_answer: started,
+            inherited: Mono(0),
+        }
+    }
+
+    pub fn inherit(&mut self, Watch { gaps, until }: Watch) {
+        (self.gaps, self.inherited) = (gaps.into(), until);
+        self.last_answer = self.last_answer.max(until);
+    }
+
+    pub fn watch(&self, until: Mono) -> Watch {
+        Watch { gaps: self.gaps.clone().into(), until }
+    }
+
+    /// Nothing that ends from this moment on lies in a gap, or was counted by an earlier agent.
+    pub fn horizon(&self) -> Mono {
+        self.inherited.max(self.whole_since)
+    }
+
+    /// Whether an earlier agent has counted the request that ended `at` that time.
+    pub fn was_counted(&self, at: Mono) -> bool {
+        at < self.inherited && !self.contain(at)
     }
 
     pub fn follow(&mut self, traffic: &Traffic) {

@@ -16,7 +16,8 @@ mod sizes;
 use std::{collections::VecDeque, time::Duration};
 
 use credit::Credit;
-use gaps::Gaps;
+pub use gaps::Watch;
+use gaps::{Gaps, quiet_end};
 use pairing::{Held, Pairing, Timed};
 use polls::Polls;
 use regulars::Regulars;
@@ -101,6 +102,8 @@ struct Found {
     /// Those that are told of as overdue.
     overdue: Vec<Record>,
     by_span: Vec<Span>,
+    /// How many of those stand in for packets that nobody saw.
+    in_gaps: usize,
     other_spans: Vec<Span>,
 }
 
@@ -169,6 +172,36 @@ impl Join {
         let held = self.spans.iter().map(|span| span.end).chain(self.pairing.oldest_unreleased());
         let settled = held.fold(traffic.settled.min(now), Mono::min);
         self.records(clocks, settled)
+    }
+
+    /// Takes what the last agent counted at the ports. The exporter may still hold those requests' spans.
+    pub fn inherit(&mut self, watch: Watch) {
+        self.gaps.inherit(watch);
+    }
+
+    /// What the next agent must know, if the records `until` then are sent and no later ones.
+    pub fn watch(&self, until: Mono) -> Option<Watch> {
+        let counts_at_port = self.signs.has_requests && !self.signs.is_by_spans();
+        let until = if counts_at_port { until } else { Mono(0) }.max(self.gaps.inherited);
+        let has_exporter = self.signs.has_had_spans() || self.gaps.inherited > Mono(0);
+        (until > Mono(0) && has_exporter).then(|| self.gaps.watch(until))
+    }
+
+    /// As [`Self::finish`], for an agent that stops while the task goes on. It has taken no span for
+    /// the last moments of `traffic`, and the next one will count the requests after those by theirs.
+    pub fn hand_over(
+        &mut self,
+        clocks: Clocks,
+        mut traffic: Option<Traffic>,
+        spans: &[Span],
+    ) -> (Records, Option<Watch>) {
+        traffic.iter().for_each(|traffic| self.gaps.follow(traffic));
+        let watch = self.watch(traffic.as_ref().map_or(Mono(0), quiet_end));
+        let cut = watch.as_ref().filter(|it| it.until > self.gaps.inherited);
+        if let Some((traffic, watch)) = traffic.as_mut().zip(cut) {
+            traffic.exchanges.retain(|exchange| exchange.answered < watch.until);
+        }
+        (self.finish(clocks, traffic, spans), watch)
     }
 
     /// Makes records of all that is held, as no more will come.
@@ -249,11 +282,20 @@ impl Join {
         let (is_idle, is_watched) = (!self.signs.has_traffic, traffic.settled < Mono(u64::MAX));
         let is_portless =
             |span: &Span| is_idle && (!is_watched || span.end_unix_nanos < seen_until);
+        let horizon = clocks.wall.saturating_sub(now.since(self.gaps.horizon())).as_nanos() as u64;
         for span in spans {
+            let early = (span.end_unix_nanos < horizon).then(|| Timed::new(clocks, *span).end);
             match span.role {
+                Role::Served if early.is_some_and(|end| self.gaps.was_counted(end)) => {
+                    self.found.other_spans.push(*span);
+                }
                 Role::Other => self.found.by_span.push(*span),
                 Role::LeftOut if is_portless(span) => {}
-                Role::Served if is_portless(span) => self.found.by_span.push(*span),
+                Role::Served if is_portless(span) => {
+                    self.found.in_gaps +=
+                        usize::from(early.is_some_and(|end| self.gaps.contain(end)));
+                    self.found.by_span.push(*span);
+                }
                 _ => waiting.push(Timed::new(clocks, *span)),
             }
         }
@@ -269,6 +311,7 @@ impl Join {
             } else if timed.span.role == Role::Served && self.gaps.contain(timed.end) {
                 // It must not use up the credit of a later request, whose own span would then count too.
                 self.found.by_span.push(timed.span);
+                self.found.in_gaps += 1;
             } else if timed.span.role == Role::Served {
                 self.release_span(now, timed.span);
             }
@@ -397,7 +440,8 @@ impl Join {
     fn records(&mut self, clocks: Clocks, settled: Mono) -> Records {
         let Self { intake, found, .. } = self;
         let late = found.by_span.iter().filter(|span| span.duration > self.tightest).count();
-        self.signs.count_by_span(clocks.now, found.by_span.len(), late);
+        let in_gaps = std::mem::take(&mut found.in_gaps);
+        self.signs.count_by_span(clocks.now, (found.by_span.len() - in_gaps, in_gaps), late);
         let on_wall = |(end, took, failed): Record| {
             (clocks.wall.saturating_sub(clocks.now.since(end)), took, failed)
         };

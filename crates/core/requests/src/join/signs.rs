@@ -108,6 +108,10 @@ impl Signs {
         }
     }
 
+    pub fn has_had_spans(&self) -> bool {
+        self.last_span.is_some()
+    }
+
     /// Whether its requests still seem to have spans.
     pub fn has_spans(&self, now: Mono) -> bool {
         self.last_span.is_some()
@@ -170,11 +174,12 @@ impl Signs {
         self.nagle += f64::from(is_late && exchange.nagle);
     }
 
-    pub fn count_by_span(&mut self, now: Mono, count: usize, late: usize) {
+    /// A backlog from `in_gaps` says nothing of whether the ports see its requests now.
+    pub fn count_by_span(&mut self, now: Mono, (count, in_gaps): (usize, usize), late: usize) {
         self.by_span += count as f64;
         self.late_spans += late as f64;
         // A stray span now and then is not worth waiting for an exporter.
-        if count > 0 && self.by_span > MANY * MANY * self.at_port {
+        if in_gaps > 0 || (count > 0 && self.by_span > MANY * MANY * self.at_port) {
             self.last_by_span = Some(now);
         }
     }

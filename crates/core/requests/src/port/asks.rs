@@ -294,6 +294,13 @@ impl Talk<'_> {
         }
     }
 
+    /// Ends the replies that only silence would end, as nobody will wait for that.
+    pub(super) fn finish_replies(&mut self) {
+        while let Some(place) = self.asks.queue.iter().position(Ask::may_be_over) {
+            self.finish(place);
+        }
+    }
+
     /// Ends the requests that have waited long enough, and tells of those that are overdue.
     pub(super) fn review(&mut self) {
         let (now, limit) = (self.at, self.port.limit);

@@ -135,6 +135,10 @@ impl Connection {
         }
     }
 
+    pub fn finish_replies(&mut self, now: Mono, port: &mut Shared) {
+        Talk { asks: &mut self.asks, port, at: now, clock: None }.finish_replies();
+    }
+
     /// Whether it can be forgotten. In a `crowded` table, an idle one soon makes way.
     pub fn is_over(&self, now: Mono, crowded: bool) -> bool {
         let patience = match self.has_requests() {

@@ -227,6 +227,12 @@ impl Ports {
         self.shared.wants_whole_packets
     }
 
+    /// Takes what has happened for the last time, with the replies that may be over.
+    pub fn take_last(&mut self, now: Mono) -> Traffic {
+        self.connections.values_mut().for_each(|it| it.finish_replies(now, &mut self.shared));
+        self.take(now)
+    }
+
     /// Takes what has happened, given that every packet up to `now` has been followed.
     pub fn take(&mut self, now: Mono) -> Traffic {
         let shared = &mut self.shared;

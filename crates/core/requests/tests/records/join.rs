@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_model::{Mono, Quantile, Target};
-use tailbound_requests::{Clocks, Exchange, Join, Outcome, Piece, Role, Sight, Span, Traffic};
+use tailbound_requests::{
+    Clocks, Exchange, Join, Outcome, Piece, Role, Sight, Span, Traffic, Watch,
+};
 use tailbound_sketch::Summary;
 use tailbound_wire::{Caveat, Doubt};
 
@@ -306,4 +308,59 @@ fn each_request_counts_once_in_its_own_second_although_its_exporter_outwaits_the
     // The ring of a paused agent holds a second's packets.
     let paused = through_an_absence(START + 1000 * MS, |at| !after(at, 2200) || after(at, 4000));
     assert_eq!((adopted, paused), (vec![100; 10], vec![100; 10]));
+}
+
+/// A request ends each 10 ms for 10 s, and its exporter is `lag` behind. Each agent runs from and to
+/// these milliseconds, and is then stopped or killed. Gives the count that is sent for each second.
+fn through_agents(agents: &[(u32, u32)], lag: u32, killed: bool) -> Vec<u64> {
+    let (at, ends) = (|millis: u32| START + millis * MS, || (0..1000).map(|n| 10 * n + 3));
+    let (mut counts, mut left, mut exported) = (vec![0; 10], None::<Watch>, 0);
+    for &(from, to) in agents {
+        let (mut join, mut records) = (Join::new(at(from), START, &[TARGET]), Vec::new());
+        left.take().into_iter().for_each(|watch| join.inherit(watch));
+        for now in (from + 100..=to).step_by(100) {
+            let exchange = |end| {
+                let (opened, answered, took) = (at(end - 2), at(end), 2 * MS);
+                Exchange { opened, answered, took, kind: 1, ..Exchange::default() }
+            };
+            let span = |end: u32| Span {
+                end_unix_nanos: (EPOCH + end * MS).as_nanos() as u64,
+                duration: 2 * MS,
+                failed: false,
+                role: Role::Served,
+                path: 0,
+            };
+            let exchanges =
+                ends().filter(|end| (now - 100..now).contains(end)).map(exchange).collect();
+            let whole_since = if from == 0 { Mono(0) } else { at(from + 50) };
+            let traffic =
+                Some(Traffic { exchanges, settled: at(now), whole_since, ..Traffic::default() });
+            let due = std::mem::replace(&mut exported, now.saturating_sub(lag))..exported;
+            let spans = Vec::from_iter(ends().filter(|end| due.contains(end)).map(span));
+            let clocks = Clocks { now: at(now), wall: EPOCH + now * MS, fleet: EPOCH + now * MS };
+            let (some, watch) = match now == to && !killed {
+                true => join.hand_over(clocks, traffic, &spans),
+                false => (join.settle(clocks, traffic, &spans), join.watch(at(now / 1000 * 1000))),
+            };
+            records.extend([some.at_port, some.by_span].concat());
+            left = watch;
+        }
+        for Piece { second, spans, .. } in records {
+            let second = (second - EPOCH.as_secs()) as usize;
+            counts[second] +=
+                if killed && second >= to as usize / 1000 { 0 } else { spans.count() };
+        }
+    }
+    counts
+}
+
+#[test]
+fn what_one_agent_counted_at_the_port_the_next_does_not_count_by_its_span() {
+    let agents = [(0, 4500), (4800, 5400), (6000, 15_000)];
+    for lag in [100, 700, 3000] {
+        assert_eq!(through_agents(&agents, lag, false), [100; 10], "{lag}");
+        let crashed = through_agents(&agents, lag, true);
+        assert!(crashed.iter().all(|count| *count <= 100), "{lag}: {crashed:?}");
+        assert_eq!((&crashed[..3], &crashed[6..]), (&[100; 3][..], &[100; 4][..]), "{lag}");
+    }
 }
