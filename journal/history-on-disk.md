@@ -90,3 +90,16 @@ sent its last deltas again. They left no hole, and were too few to look like fal
 | `report` asks the peers too | It mends one reader, and the loss becomes permanent when those peers are replaced |
 | Beacons carry each dead incarnation's last sequence | Their size would grow with the fleet |
 | **Beacons carry the count of deltas made before a common second, 15 to 30 s back** | Two numbers. A server copies when both counts have stood still for 3 s and the peer's is higher, so resends that are under way cause no copy |
+
+## An agent that dies behind a split
+
+The next run lost 24 s of one host on every server. Its agent was killed 5 s after a split healed, with half of its backlog resent. The one server that had those
+seconds then copied a peer's history, which was longer, over its own. Two histories cannot be merged, since their sketches do not say which deltas they hold.
+
+We could have stated that as a limit, and coverage was honest about it. But an outage of the servers is just when operators restart agents. So a host now appends to a file
+the deltas that some server has lacked for 2 s, and the next agent resends them under their old names.
+
+- **Writing every delta** would be simpler, but puts a write each second beside services that sync. A sound host writes nothing.
+- **Continuing the old sequence** would need no second set of receipts. But a delta that was sent and not saved would have its number used twice.
+- The last inherited second is sent as unmeasured, since its late requests died with the agent. A server may also doubt the last second that it had
+  when the new agent appeared, so coverage can stay low in two seconds and not one.

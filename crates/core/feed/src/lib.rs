@@ -22,7 +22,7 @@ pub use attachment::{Attachment, HOST_PATIENCE, Quality, RELAY_PATIENCE};
 pub use bundle::{ALL_BATCH, Attempts, Bundle, Cell, Contributor, JobWindow, Vouch};
 pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
-pub use host::{HostEvent, HostFeed, Lease};
+pub use host::{HostEvent, HostFeed, Lease, Spill, Unsent};
 pub use hub::{
     Account, Checkpoint, Desk, DeskEvent, Excerpt, Header, History, HistoryCounts, HistoryPiece,
     Measured, Named, Reading, Recent, Request, Service, Shelf, Slice, Snapshot, Spell, Stored,

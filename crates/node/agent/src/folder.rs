@@ -8,6 +8,7 @@
 //! private/setup                how the host was set up
 //! private/counted{,.older}     fingerprints of the latest exports of spans
 //! private/speeds               what best-effort jobs use when they are free
+//! private/unsent/START         measurements that a server lacks, by the agent's start
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
@@ -145,6 +146,10 @@ impl Folder {
 
     pub fn speeds(&self) -> PathBuf {
         self.0.join("private/speeds")
+    }
+
+    pub fn unsent(&self) -> PathBuf {
+        self.0.join("private/unsent")
     }
 
     pub fn agent_lock(&self) -> PathBuf {

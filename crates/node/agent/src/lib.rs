@@ -30,6 +30,7 @@ mod startup;
 mod supervisor;
 mod teardown;
 mod tree;
+mod unsent;
 mod uplink;
 mod volumes;
 

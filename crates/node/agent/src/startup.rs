@@ -24,7 +24,9 @@ use crate::{
     probe::Prober,
     residents::Residents,
     supervisor::{self, Parts},
-    teardown, uplink,
+    teardown,
+    unsent::Spool,
+    uplink,
     volumes::Volumes,
 };
 
@@ -39,12 +41,13 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .max_blocking_threads(4)
         .build()?;
     let outcome = runtime.block_on(async {
-        let (signal, started) = (daemon::stop_signal()?, OnceCell::<Guard>::new());
+        let (signal, started) = (daemon::stop_signal()?, OnceCell::<(Guard, Spool)>::new());
         let stop = async {
             signal.await;
             tracing::info!("stopping; tasks keep running for the next agent to adopt");
-            if let Some(guard) = started.get() {
+            if let Some((guard, spool)) = started.get() {
                 guard.hand_over().await;
+                spool.flush().await;
             }
         };
         tokio::select! {
@@ -56,7 +59,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     outcome
 }
 
-async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()> {
+async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::Result<()> {
     let Node { identity, dir } = options.node.enrol(Role::Agent).await?;
     let host = identity.name().clone();
     check_labels(&options, &identity.labels())?;
@@ -97,6 +100,7 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
     let lifecycle = Lifecycle::new(hello.capacity.memory, options.drain_delay);
     let (host, incarnation) = (hello.host.clone(), hello.incarnation);
     let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello)?;
+    let spool = Spool::start(folder.unsent(), incarnation, uplink.clone());
     tokio::spawn(answer_log_queries(folder.clone(), queries));
 
     let listen = (Ipv4Addr::LOCALHOST, otlp.port).into();
@@ -115,7 +119,7 @@ async fn serve(options: Options, started: &OnceCell<Guard>) -> anyhow::Result<()
         ticked: Box::new(keeper::lease_renewal(&folder)?),
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
-    started.get_or_init(|| guard.clone());
+    started.get_or_init(|| (guard.clone(), spool));
     let metrics = Metrics::default();
     if let Some(address) = options.metrics {
         metrics.serve(address, guard.clone(), uplink.clone()).await?;

@@ -19,7 +19,8 @@ pub use link::parse_address;
 pub use seal::seal;
 pub use tailbound_feed::{
     ALL_BATCH, Account, Attempts, Cell, Excerpt, FleetTime, FloorOrder, JobWindow, LogChunk,
-    LogQuery, Measured, Member, Named, Recent, Request, Spell, Window, WindowQuery, Worst,
+    LogQuery, Measured, Member, Named, Recent, Request, Spell, Spill, Unsent, Window, WindowQuery,
+    Worst,
 };
 pub use uplink::{LogRequest, Uplink, UplinkStats};
 

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tailbound_feed::{
     Attempts, Down, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, HostEvent, HostFeed, JobWindow,
-    Lease, LogChunk, LogQuery, ToHost, Up,
+    Lease, LogChunk, LogQuery, Spill, ToHost, Unsent, Up,
 };
 use tailbound_model::{HostName, Incarnation, Mono};
 use tailbound_transport::{Identity, Role, Sender, Verifier, clock, revocation};
@@ -168,6 +168,21 @@ impl Uplink {
     /// Whether every sketch has reached at least one server.
     pub fn is_delivered(&self) -> bool {
         self.shared.state.lock().feed.is_delivered()
+    }
+
+    /// See [`HostFeed::spill`].
+    pub fn spill(&self, late: Duration, saved: u64) -> Option<Spill> {
+        self.shared.state.lock().feed.spill(clock::now(), late, saved)
+    }
+
+    /// See [`HostFeed::inherit`].
+    pub fn inherit(&self, start: Incarnation, deltas: Vec<Unsent>) {
+        self.shared.change(|state| state.feed.inherit(start, deltas));
+    }
+
+    /// See [`HostFeed::is_resending`].
+    pub fn is_resending(&self, start: Incarnation) -> bool {
+        self.shared.state.lock().feed.is_resending(start)
     }
 
     /// The present mapping from this host's clock to fleet seconds.

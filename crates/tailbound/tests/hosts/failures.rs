@@ -1,6 +1,9 @@
 //! Agents, keepers and whole hosts that die, pause or lose their disks.
 
-use std::{fs, time::Instant};
+use std::{
+    fs,
+    time::{Instant, UNIX_EPOCH},
+};
 
 use rustix::process::Signal;
 use tailbound_client::api::{HostState, LatencyQuery, Task};
@@ -169,6 +172,36 @@ async fn an_adopted_service_is_still_measured() {
     })
     .await;
     assert_eq!(ready_task(&cluster, "traced").await.pid, task.pid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_an_agent_measured_while_cut_off_outlives_its_crash() {
+    let mut cluster = common::start(small_config(1)).await;
+    let job = "name = 'traced'\npromise = 'p99 < 1s at 100 rps'\ncpu = 0.2\n\
+               command = ['tailbound', 'lab', 'spans', '--rate', '100']";
+    common::submit(&cluster, job).await;
+    let task = ready_task(&cluster, "traced").await;
+    let unsent = work_folder(&task).join("../../private/unsent");
+    let files = || fs::read_dir(&unsent).into_iter().flatten().flatten().map(|it| it.path());
+
+    cluster.kill("relay-1").unwrap();
+    let from = tailbound_transport::clock::wall().seconds().ceil() + 2.0;
+    let written_late = |path: std::path::PathBuf| {
+        let at = path.metadata().and_then(|it| it.modified()).ok();
+        at.is_some_and(|at| (at.duration_since(UNIX_EPOCH).unwrap()).as_secs_f64() > from + 4.0)
+    };
+    eventually("a spill", async || files().any(written_late).then_some(())).await;
+    cluster.kill(HOST).unwrap();
+    cluster.restart(HOST).unwrap();
+    cluster.restart("relay-1").unwrap();
+
+    eventually("the spans from before the crash", async || {
+        let query = LatencyQuery { from: Some(from), to: Some(from + 1.0), ..Default::default() };
+        let windows = cluster.client().latency("traced", query).await.ok()?;
+        windows.iter().any(|window| window.count > 0).then_some(())
+    })
+    .await;
+    eventually("the files to go", async || files().next().is_none().then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

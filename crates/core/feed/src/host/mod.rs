@@ -1,5 +1,6 @@
 //! The host's end of the feed.
 
+mod inherited;
 mod lease;
 pub(crate) mod outbox;
 mod replicas;
@@ -11,8 +12,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tailbound_model::{Incarnation, MAX_MEASUREMENT_AGE, Mono, TaskId};
 use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
 
-pub use self::lease::Lease;
-use self::{outbox::Outbox, replicas::Replicas, reports::Reports};
+use self::{inherited::Inherited, outbox::Outbox, replicas::Replicas, reports::Reports};
+pub use self::{
+    inherited::{Spill, Unsent},
+    lease::Lease,
+};
 use crate::{
     Attempts, Beacon, Down, FleetClock, FleetTime, FloorOrder, FromHost, JobWindow, LogQuery,
     ToHost, Up,
@@ -65,6 +69,7 @@ pub struct HostFeed {
     replicas: Replicas,
     reports: Reports,
     outbox: Outbox,
+    inherited: Vec<Inherited>,
     digest: Option<FromHost>,
     digest_due: bool,
     digests: u64,
@@ -87,6 +92,7 @@ impl HostFeed {
             replicas: Replicas::default(),
             reports: Reports::default(),
             outbox: Outbox::default(),
+            inherited: Vec::new(),
             digest: None,
             digest_due: false,
             digests: 0,
@@ -104,6 +110,22 @@ impl HostFeed {
     /// Whether every request that was handed over has reached at least one replica.
     pub fn is_delivered(&self) -> bool {
         self.outbox.is_delivered()
+    }
+
+    /// How to change the copy for the agent's next start, which has the deltas up to `saved`. It
+    /// grows only while some server lacks a delta that is `late` old.
+    pub fn spill(&self, now: Mono, late: Duration, saved: u64) -> Option<Spill> {
+        self.outbox.spill(now - late, self.replicas.counted_by_all(), saved)
+    }
+
+    /// Also sends what an earlier start had spilled, to each server that lacks it.
+    pub fn inherit(&mut self, start: Incarnation, deltas: Vec<Unsent>) {
+        self.inherited.extend(Inherited::new(start, deltas));
+    }
+
+    /// Whether some server may still need what was inherited from `start`.
+    pub fn is_resending(&self, start: Incarnation) -> bool {
+        self.inherited.iter().any(|earlier| earlier.incarnation == start)
     }
 
     /// The mapping from this host's clock to fleet seconds.
@@ -180,6 +202,14 @@ impl HostFeed {
     pub fn handle_down(&mut self, now: Mono, own: FleetTime, down: Down) -> Option<HostEvent> {
         match down {
             Down::Pulse(beacons) => self.handle_pulse(now, own, &beacons),
+            Down::Host(host, start, ToHost::Receipt { replica, through, stored })
+                if host == self.hello.host =>
+            {
+                let own = (start == self.hello.incarnation).then_some(&mut self.replicas);
+                let earlier = self.inherited.iter_mut().find(|it| it.incarnation == start);
+                let replica = own.or(earlier.map(|it| &mut it.replicas))?.each.get_mut(&replica)?;
+                (replica.through, replica.stored) = (through, stored);
+            }
             Down::Host(host, incarnation, message)
                 if host == self.hello.host && incarnation == self.hello.incarnation =>
             {
@@ -193,6 +223,7 @@ impl HostFeed {
     fn handle_pulse(&mut self, now: Mono, own: FleetTime, beacons: &[Beacon]) {
         self.clock.handle_beacons(now, own, beacons);
         self.replicas.handle_pulse(now, beacons);
+        self.inherited.iter_mut().for_each(|earlier| earlier.replicas.handle_pulse(now, beacons));
         let leaders = || beacons.iter().filter(|beacon| beacon.leading).map(|one| one.replica);
         if !leaders().any(|leader| Some(leader) == self.leader)
             && let Some(leader) = leaders().next()
@@ -215,12 +246,8 @@ impl HostFeed {
             ToHost::Introduce => drop(self.hello_at.get_or_insert(now)),
             ToHost::Refused(reason) => return self.hello_at.map(|_| HostEvent::Refused(reason)),
             ToHost::Confirmed(sequence) => self.reports.handle_confirmed(sequence),
-            ToHost::Receipt { replica, through, stored } => {
-                let replica = self.replicas.each.get_mut(&replica)?;
-                (replica.through, replica.stored) = (through, stored);
-            }
             ToHost::Time(answer) => self.clock.handle_answer(answer),
-            ToHost::Attestation(..) | ToHost::Sealed { .. } => {}
+            ToHost::Attestation(..) | ToHost::Sealed { .. } | ToHost::Receipt { .. } => {}
             ToHost::Floor(order) => {
                 let new = self.floors.insert(order);
                 if self.floors.len() > FLOORS_REMEMBERED {
@@ -277,6 +304,8 @@ impl HostFeed {
         let wrap = |message| Up::Host(self.hello.host.clone(), self.hello.incarnation, message);
         let mut out = urgent.into_iter().map(wrap).collect();
         self.outbox.poll(now, &mut self.replicas, &mut out);
+        let second = self.clock.time().second(now);
+        self.inherited.retain_mut(|earlier| earlier.poll((now, second), &mut out));
         out
     }
 }

@@ -9,6 +9,7 @@ use std::{
 use tailbound_model::{HostName, Incarnation, Mono};
 
 use super::{
+    inherited::{Spill, Unsent},
     replicas::Replicas,
     resends::{FULL_BURST, RESEND_AFTER},
 };
@@ -37,6 +38,11 @@ struct Delta {
 }
 
 impl Delta {
+    fn of(bundle: &Bundle, made: Mono, sent: Option<Mono>) -> Self {
+        let encoded = postcard::to_stdvec(bundle).expect("a bundle can be encoded").into();
+        Self { sequence: bundle.contributors[0].sequence, encoded, made, sent }
+    }
+
     fn bytes(&self) -> usize {
         size_of::<Self>() + self.encoded.len()
     }
@@ -70,6 +76,26 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
+    /// One that only resends `bundles`.
+    pub fn of(bundles: Vec<Bundle>) -> Self {
+        let deltas =
+            VecDeque::from_iter(bundles.iter().map(|it| Delta::of(it, Mono(0), Some(Mono(0)))));
+        Self { bytes: deltas.iter().map(Delta::bytes).sum(), deltas, ..Self::default() }
+    }
+
+    /// See [`super::HostFeed::spill`]. Every server has the deltas up to `counted`.
+    pub fn spill(&self, late_before: Mono, counted: u64, saved: u64) -> Option<Spill> {
+        let after = |sequence| {
+            self.deltas.range(self.deltas.partition_point(|it| it.sequence <= sequence)..)
+        };
+        let afresh = self.deltas.front().is_none_or(|first| first.sequence > saved);
+        if after(counted).next().is_none_or(|lacked| lacked.made > late_before) {
+            return (afresh && saved > 0).then(|| Spill { afresh, deltas: Vec::new(), through: 0 });
+        }
+        let deltas = Vec::from_iter(after(saved).map(|delta| Unsent(delta.encoded.clone())));
+        (!deltas.is_empty()).then_some(Spill { afresh, deltas, through: self.last_sequence })
+    }
+
     /// Whether every delta has reached at least one replica.
     pub fn is_delivered(&self) -> bool {
         self.delivered >= self.last_sequence
@@ -128,8 +154,7 @@ impl Outbox {
             vouches,
         };
         bundle.contributors.push(name);
-        let encoded = postcard::to_stdvec(&bundle).expect("a bundle can be encoded").into();
-        let delta = Delta { sequence: self.last_sequence, encoded, made: now, sent: None };
+        let delta = Delta::of(&bundle, now, None);
         (self.bytes, self.newest) = (self.bytes + delta.bytes(), Some(bundle));
         self.deltas.push_back(delta);
         while self.bytes > self.max_bytes.unwrap_or(MAX_BYTES)

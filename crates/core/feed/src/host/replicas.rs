@@ -78,11 +78,20 @@ impl Replicas {
     /// The sequence up to which every server has stored the deltas. One that is out of reach may
     /// be counting hosts that the others miss, and then no copy of a history can make it whole.
     pub fn stored_by_all(&self) -> u64 {
+        self.least(|replica| replica.stored)
+    }
+
+    /// The same for the deltas that they have counted.
+    pub fn counted_by_all(&self) -> u64 {
+        self.least(|replica| replica.through)
+    }
+
+    fn least(&self, sequence: impl Fn(&Replica) -> u64) -> u64 {
         let heard: BTreeSet<_> = self.each.values().map(|replica| &replica.name).collect();
         if !self.skip_silent && self.each.values().any(|replica| replica.servers > heard.len()) {
             return 0;
         }
-        self.each.values().map(|replica| replica.stored).min().unwrap_or(0)
+        self.each.values().map(sequence).min().unwrap_or(0)
     }
 
     /// The sequence up to which at least one server has counted the deltas.

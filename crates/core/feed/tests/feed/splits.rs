@@ -219,3 +219,37 @@ fn a_replica_that_was_away_as_an_agent_died_gets_its_last_seconds_from_a_peer() 
         assert_eq!(refills.collect::<Vec<_>>(), [0, 0, 1], "{away} s away");
     }
 }
+
+#[test]
+fn an_agent_that_dies_in_a_split_or_just_after_loses_none_of_what_it_had_spilled() {
+    for (seed, healed_for) in (0..).zip([0, 0, 2, 4]) {
+        let mut fleet = Fleet::new(seed, HOSTS);
+        steady(&mut fleet, 10);
+        let late = Duration::from_secs(2);
+        assert_eq!(fleet.hosts[0].feed.spill(fleet.now, late, 0), None, "a sound host");
+        split(&mut fleet);
+        steady(&mut fleet, 50);
+        if healed_for > 0 {
+            fleet.cuts.clear();
+            steady(&mut fleet, healed_for);
+        }
+        let (died, mut starts) = (fleet.second(), Vec::new());
+        for index in 0..2 {
+            let (old, new) = (&fleet.hosts[index], fleet.now);
+            let (start, spill) = (old.hello.incarnation, old.feed.spill(new, late, 0).unwrap());
+            fleet.hosts[index] = fleet.new_host(index);
+            fleet.hosts[index].feed.inherit(start, spill.deltas);
+            starts.push(start);
+        }
+        steady(&mut fleet, 5);
+        heal(&mut fleet);
+        for replica in 0..3 {
+            let windows = seconds(&fleet, replica, fleet.second() - 2);
+            assert!(windows.iter().all(|it| it.sketch.count() == HOSTS as u64 * PER_HOST));
+            let doubted = Vec::from_iter(windows.iter().filter(|it| it.coverage < 1.0));
+            assert!(doubted.len() <= 3, "{doubted:?}");
+            assert!(doubted.iter().any(|it| it.start == died - 1), "its last second");
+        }
+        assert!(fleet.hosts.iter().zip(starts).all(|(it, start)| !it.feed.is_resending(start)));
+    }
+}

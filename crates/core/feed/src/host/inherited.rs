@@ -1,0 +1,67 @@
+//! The deltas that an earlier start of the agent had not brought to every server.
+//!
+//! They keep their names, so a server that has one already refuses it, and they need receipts of their own.
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{Incarnation, Mono};
+
+use super::{
+    outbox::{Outbox, RETENTION},
+    replicas::Replicas,
+};
+use crate::{Bundle, Up};
+
+/// One delta, as it is kept for the agent's next start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unsent(pub(super) Box<[u8]>);
+
+/// What to do with the copy of a host's deltas that its next start would find.
+#[derive(Debug, PartialEq)]
+pub struct Spill {
+    /// The copy so far is no longer needed.
+    pub afresh: bool,
+    /// To be added to it.
+    pub deltas: Vec<Unsent>,
+    /// The last sequence that it then has, or 0.
+    pub through: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Inherited {
+    pub incarnation: Incarnation,
+    pub replicas: Replicas,
+    outbox: Outbox,
+    /// The fleet second of the last delta.
+    made: u64,
+}
+
+impl Inherited {
+    /// Takes the deltas up to the first that is damaged or out of turn.
+    pub fn new(incarnation: Incarnation, deltas: Vec<Unsent>) -> Option<Self> {
+        let decoded = deltas.iter().map_while(|it| postcard::from_bytes::<Bundle>(&it.0).ok());
+        let mut next = None;
+        let mut bundles = Vec::from_iter(decoded.take_while(|bundle| {
+            let [name] = &bundle.contributors[..] else { return false };
+            let expected = next.replace(name.sequence.wrapping_add(1));
+            name.incarnation == incarnation && expected.is_none_or(|it| it == name.sequence)
+        }));
+        let made = bundles.last()?.contributors[0].made;
+        // Requests that came late for the last second would have gone up with the next.
+        let closed = |bundle: &Bundle| Some(bundle.contributors[0].closes.as_ref()?.0);
+        if let Some((last, bundle)) =
+            bundles.iter_mut().rev().find_map(|it| Some((closed(it)?, it)))
+        {
+            let cells = bundle.cells.iter_mut().filter(|((second, _), _)| *second == last);
+            cells.for_each(|(_, cell)| (cell.measured, cell.spans_measured) = (0, 0));
+        }
+        Some(Self { incarnation, replicas: Replicas::default(), outbox: Outbox::of(bundles), made })
+    }
+
+    /// Resends what is due, and returns whether anything is left. `second` is `now` in fleet time.
+    pub fn poll(&mut self, (now, second): (Mono, u64), out: &mut Vec<Up>) -> bool {
+        self.outbox.poll(now, &mut self.replicas, out);
+        let knows_the_time = !self.replicas.each.is_empty();
+        let expired = knows_the_time && second.saturating_sub(self.made) > RETENTION.as_secs();
+        self.outbox.len() > 0 && !expired
+    }
+}

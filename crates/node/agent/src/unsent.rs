@@ -1,0 +1,112 @@
+//! Keeps on the disk the measurements that a server lacks, for the agent's next start to send.
+//!
+//! A host whose servers all keep up writes nothing. Each start has one file, named by its incarnation.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use tailbound_hierarchy::{Spill, Unsent, Uplink};
+use tailbound_model::Incarnation;
+use tailbound_transport::WIRE_FORMAT;
+
+use crate::folder;
+
+/// A receipt takes about half a second, and one resend is over by then.
+const LATE: Duration = Duration::from_secs(2);
+const INTERVAL: Duration = Duration::from_millis(500);
+/// Twice what a host keeps in memory. A longer file is written anew, and older starts' files are dropped.
+const MAX_BYTES: u64 = 32 << 20;
+/// An agent that keeps crashing in an outage leaves a file each time.
+const MAX_STARTS: usize = 64;
+
+/// A cheap handle on this start's file.
+#[derive(Clone)]
+pub struct Spool {
+    uplink: Uplink,
+    path: PathBuf,
+    /// The last sequence in the file, or 0.
+    through: Arc<Mutex<u64>>,
+}
+
+impl Spool {
+    /// Hands what earlier starts left in `folder` to the uplink, and keeps the folder up to date.
+    pub fn start(folder: PathBuf, own: Incarnation, uplink: Uplink) -> Self {
+        let mut earlier = inherit(&folder, &uplink);
+        let spool = Self { uplink, path: folder.join(own.0.to_string()), through: Arc::default() };
+        let this = spool.clone();
+        let keep = move || {
+            loop {
+                this.save(LATE);
+                let sent = earlier.extract_if(.., |(start, _)| !this.uplink.is_resending(*start));
+                sent.for_each(|(_, path)| drop(fs::remove_file(path)));
+                std::thread::sleep(INTERVAL);
+            }
+        };
+        std::thread::spawn(keep);
+        spool
+    }
+
+    /// Saves all that a server lacks, as the agent stops.
+    pub async fn flush(&self) {
+        let this = self.clone();
+        let saved = tokio::task::spawn_blocking(move || this.save(Duration::ZERO));
+        let _stuck = tokio::time::timeout(LATE, saved).await;
+    }
+
+    fn save(&self, late: Duration) {
+        let mut through = self.through.lock().expect("no writer panics");
+        let Some(spill) = self.uplink.spill(late, *through) else { return };
+        // After a write that failed, as on a full disk, the next begins again.
+        *through = match write(&self.path, &spill) {
+            Ok(bytes) if bytes <= MAX_BYTES => spill.through,
+            _ => 0,
+        };
+    }
+}
+
+/// Returns the file's length.
+fn write(path: &Path, spill: &Spill) -> io::Result<u64> {
+    let frame = |bytes, delta| postcard::to_extend(&(WIRE_FORMAT, delta), bytes);
+    let bytes = spill.deltas.iter().try_fold(Vec::new(), frame).map_err(io::Error::other)?;
+    match spill.afresh {
+        true if bytes.is_empty() => return fs::remove_file(path).map(|()| 0),
+        true => {
+            path.parent().map_or(Ok(()), fs::create_dir_all)?;
+            let draft = path.with_file_name("new");
+            fs::write(&draft, bytes).and_then(|()| fs::rename(draft, path))?;
+        }
+        false => File::options().append(true).open(path)?.write_all(&bytes)?,
+    }
+    Ok(path.metadata()?.len())
+}
+
+/// Reads up to the first frame that a crash has cut short.
+fn read(path: &Path) -> Vec<Unsent> {
+    let (bytes, mut deltas) = (fs::read(path).unwrap_or_default(), Vec::new());
+    let mut rest = &bytes[..];
+    while let Ok(((WIRE_FORMAT, delta), after)) = postcard::take_from_bytes(rest) {
+        deltas.push(delta);
+        rest = after;
+    }
+    deltas
+}
+
+/// Returns every earlier start's file, whether or not the uplink was given it.
+fn inherit(folder: &Path, uplink: &Uplink) -> Vec<(Incarnation, PathBuf)> {
+    let file = |start: u64| (Incarnation(start), folder.join(start.to_string()));
+    let mut files = Vec::from_iter(folder::numbered(folder).into_iter().map(file));
+    files.sort_by_cached_key(|(_, path)| path.metadata().and_then(|it| it.modified()).ok());
+    let mut bytes = 0;
+    for (start, path) in files.iter().rev().take(MAX_STARTS) {
+        if bytes < MAX_BYTES {
+            bytes += path.metadata().map_or(0, |it| it.len());
+            uplink.inherit(*start, read(path));
+        }
+    }
+    files
+}
