@@ -29,6 +29,25 @@ the charge was final. If one of them had crashed meanwhile, the host came back w
 
 A server now remembers what it presumed of each host, as ranges of seconds, and takes it back when the host closes that second. A host whose last task
 has ended goes on closing empty seconds until one has been received, or nothing would take back the rest. A simulated test has a task end during a cut,
-and ends at 1. The stalled run above took 6 s after the change. The large run has still not been repeated.
+and ends at 1. The stalled run above took 6 s after the change. [The large run](forty-million-spans-again.md) then took 23 s.
+
+## Tasks that had just ended
+
+That run overstated one second by 7 points. `lab scale spans` now reads the last 30 s again and again at every server, and afterwards holds each coverage to what the reading held (3d311df).
+A task that has sent nothing yet may count as heard, so a reading is wrong only if it claims more than the tasks whose spans were not missing.
+
+| `--local 10 --tasks 60 --rate 12000 --seconds 105 --lag 75 --faults 45 --spread machine`, one run each | Distinct readings | Worst overstatement |
+|---|--:|--:|
+| A returning host owes only its newest tasks | 238 | **9.1 points**: a coverage of 1, with 6 tasks of 66 missing |
+| It owes the tasks that it had before (543627e) | 275 | 0 |
+| And a task that has ended counts in the seconds before its end (3d311df) | 236 | 0 |
+
+So the cause was guessed rightly. The last row mends a second one, which these runs do not reach and a simulated test does: a task that ended on a sound host left the rosters at once, and for up to 4 s
+a silent host's task was not missed in its place.
+
+## Seconds before the first request
+
+A service with no spans rested on them until its first request, so its start-up was never covered, and `report` called a sound promise `kept where measured` at 82 to 96%.
+Its ports now vouch for the half minute before that request (878b654).
 
 One case still sticks: a gap is charged by job and not by host, so a task that ends while a server is down for over 50 s stays missing in the rest of that gap, unless the server copies a peer.

@@ -10,7 +10,7 @@ jobs and then said that best-effort work was not the cause, while `dd` ran free.
 | Question | Chosen | Not built, and why |
 |---|---|---|
 | Who judges the dependency? | Its own host, from its ports, against a derived target | An order from the servers when the dependent suffers. It is exact about harm, but takes seconds for each step of a search that needs tenths, and stops with the servers |
-| How are dependencies found? | Open connections, which hosts already listed | Client spans. They need an SDK, name peers by DNS names, and would cost the receiver a decode of attributes that it now skips. They would catch brief connections, which a listing may miss |
+| How are dependencies found? | Open connections, and later client spans too (e4db21a), which catch the brief ones | Resolving a span's name on the host, which would have the agent send queries that a task chose. A name is matched against the job's and its host's instead |
 | Where are they kept? | In the ledger, renewed every 10 minutes | In the leader's memory. A new leader would take protection away for 10 s |
 | Does the floor apply? | No | The floor is owed for a promise. A derived target can be wrong for good, as with a database that turns slower by itself, and would then cost half of all batch work there |
 
@@ -49,3 +49,24 @@ are judged (`requests/src/join/regulars.rs`). Telling callers apart by address w
 was kept, since a front end that needs over half of its target for itself has no other defence. It is dear where the front end
 has slack: it stood at a third of its target while `dd` got almost nothing. Passing the dependent's measured slack in place of a
 fixed share is the next thing to try.
+
+## Heavy queries
+
+The scans were slow to be named because the search could not see them. `psql` uses a few hundredths of a core, and the work is done by the database, at full priority.
+
+| Option | Outcome |
+|---|---|
+| More patience for the freeze | No help, as above |
+| Lower the priority of the backend that serves the job | Not built. It is a committed task's process, and may hold locks that the service needs |
+| Find a connection's job by its inode | Not built. Each new connection would mean reading every batch process's descriptors, and these last under a second |
+| **Share the task's CPU and disk among the connections that wait for it at each tick, and find the job by the socket's user** | Chosen (e4db21a). It is one look-up in the kernel for each, and the search needs no rule of its own |
+
+Its use then goes on after a freeze for as long as the harm does, and the pacer holds it to a cap that no kernel knob could. The same stack on an 8-core virtual machine, with release builds
+and the estimator of that time, in two runs each:
+
+| | Each scan first had an event after | The evidence | `gcc`, `xz` | Late |
+|---|---|---|---|---|
+| Before | 4.7, 4.7, 9.5 s; 5.0, 5.0, 5.1 s | 10 to 48% likely, mostly "at about 0.01 cores". One run later said that batch work was not the cause | 18, 17; 20, 19 | 0.49; 0.04% |
+| After | 3.6, 3.6, 7.0 s; 2.9, 2.9, 2.9 s | Found harmful in 3 to 15 s | 21, 21; 21, 21 | 0.15; 0.22% |
+
+Those runs blamed the disk, which the scans' temporary files made the database seem to wait for. So what is charged to a job now leaves the task's own use.

@@ -50,7 +50,7 @@ These come from `/proc`, over 170 s before the fault and 190 s at the end. The s
 The sources open no port, so the agent's figure leaves out the timing of packets. On 0.1.0 the leader took 0.4 cores and 176 MiB, but on other machines and without the poller.
 Each server's history file took 44 MiB. The servers' memory was still rising by 4 to 5 MiB a minute at the end; ten minutes cannot show where that stops.
 
-## The benchmark cannot see an overstatement
+## The benchmark could not see an overstatement
 
 It reads a window after 75 s, when everything has arrived. So a separate script polled twelve services of all sizes at each server, about every 0.75 s, for
 windows of 1 and 5 s. It logged each change, and afterwards compared each coverage with the share of the final count that the reading held. A service's tasks all send at one rate.
@@ -69,9 +69,9 @@ that had 66 tasks in it, seven of them on hosts that were cut off:
 
 The seven had been replaced, so they were told to stop as soon as their hosts were heard, and ended a second later. The second before this one stayed right throughout.
 
-The likely cause comes from reading `feed/src/hub/rosters.rs`, and was not tested. A host that returns delivers its new seconds first, and its backlog some 6 s later.
+The cause comes from reading `feed/src/hub/rosters.rs`, and was [reproduced and mended later](coverage-from-holes.md#tasks-that-had-just-ended). A host that returns delivers its new seconds first, and its backlog some 6 s later.
 A second is settled at the age of 4 s, and a host that has not closed it is charged with its *newest* list of tasks. By then that list was from a later second, and lacked the
-tasks that had just ended. Keeping the earlier list for the seconds that a host has skipped should mend it.
+tasks that had just ended.
 
 **A wrong guess:** that the other 289 were faults too, since some stood for 30 s. They begin in the seconds when replacements started, or while replicas moved back, and the latter
 are within 0.3 points. In those that we worked through, a new task was running and had not yet sent anything. Coverage is a share of tasks, and rightly counted it as heard.

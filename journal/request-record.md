@@ -37,10 +37,47 @@ spans that are prompt, 7 s late, 12 s or 30 ms behind, sampled at a tenth, or ab
 
 ## TLS without spans
 
-Errors cannot be seen, so strictly such a promise could never be `holding`. That would make TLS useless without spans, and stop its rollouts. So it may hold, with a note on every screen, and a
-new, small, common size of reply raises a doubt. In the matrix that kept all eight servers that began to fail out of `holding`. It cannot help one that fails from its start.
+Errors cannot be seen. At first such a promise could be `holding`, with a note, and a new, small, common size of reply raised a doubt. In the matrix that kept all eight servers
+that began to fail out of `holding`. But one that failed from its start was `holding` for good, and its report said `kept`.
+
+| Option | Outcome |
+|---|---|
+| Trust replies that are large, or vary in size | Not built. An error page can be either, so it would only make the wrong answer rarer |
+| Probe the TLS library | Not built, as above. Go and the JVM would still need an answer |
+| Treat the task as blind, like one whose packets are lost | Not built. Its times are right, and blindness closes its host to other services |
+| **A doubt of its own, and a count of unread answers in the history** | Chosen (13c693c). The state is `unmeasured` while it is on time |
+
+**A wrong guess:** that without `holding` its rollouts would stop. They go by its tail and its error budget, never by the state.
+The price is that a healthy TLS service with no spans is never shown as `holding`, and keeps a ticket open under the example alerts.
+
+Looking for relatives found more ways to a wrong state. All were found by reading, and each has a test.
+
+| Case | Was | Is |
+|---|---|---|
+| Such a service sheds an overload | `over_rate`, which says that the promised rate is served | Its own state, with the traffic in the reason |
+| Under 5% of the answers cannot be read or have no span, where 1% may fail | `holding` | Doubted from the promise's own allowance |
+| An answer makes no sense in the protocol that its request suggested | Counted as read | Unread (fffa035) |
+| The task has spans, and listens only on a port that nobody declared | `holding` by its spans, with a note | Timed at that port (e4db21a) |
+| A lost host's replica is still published | Left out of the state | `at_risk` until it is replaced (fffa035) |
+
+The stricter rule would have left some plain traffic unmeasured, so that is now read: inline Redis commands, memcached's binary protocol, any HTTP method, and the status on an HTTP/2
+connection that is older than the agent. One relative remains: gRPC over TLS that refuses calls before their spans begin. The port cannot count calls on such a connection.
 
 TLS 1.3's session tickets come after the first request and look like its reply, which would hide a queue from any client that opens a connection for each waiting request. Their lengths are learned for each port.
+
+## Across a restart of the agent
+
+The fault check saw 333 requests in a second in which 215 were sent. An agent counts at the port until it stops, and the exporter gives those requests' spans to the next one, which took them
+for requests that nobody had watched. Closing the receiver and the port at one instant would not do, as an exporter may be seconds behind, nor help after a crash. So each agent writes down until when
+it has counted, just before it sends a window and as it stops (0f8bf07).
+
+| Four restarts under about 6,000 requests, one run each | Before | After |
+|---|--:|--:|
+| SIGTERM, spans exported every 0.1 s; every 2 s | +286; +863 | 0; +2 |
+| SIGKILL, every 2 s: the most that a second was over | +196, and +23 at a coverage of 1 | 0 |
+
+The model of three agents in a row then found a second fault. The backlog outnumbered the new agent's first exchanges, so it took the task for one that is timed by its spans, and put 70 requests
+in the wrong second. Spans from a gap no longer count towards that.
 
 ## The packet ring against eBPF
 
@@ -67,11 +104,22 @@ Three things changed between the ring's rows together, so their gains are not kn
 | 15 services, 10,000 replies of 8 kB a second | 4.8, 5.1 and 7.9% of a core; 51 MiB | 7.2, 8.0 and 8.6%; 61 MiB |
 | 100 tasks, 200,000 spans a second | 11 to 15%; 60 to 70 MiB | 14 to 18%; 68 to 77 MiB |
 
-The first rose by 56% in the median, where we had allowed half. The third run before had 27 s of stolen CPU time. A profile then showed
-about 6% of the agent passing over exchanges that had their spans already. That was mended, and not measured again on an idle machine.
+The first rose by 56% in the median, where we had allowed half. The third run before had 27 s of stolen CPU time. A profile of the same load on a later build showed where the rest went:
+
+| Cause | Its share of the agent | Change (7bf5570, e4db21a) |
+|---|--:|---|
+| A span that ends before its answer leaves passed over up to 256 claimed exchanges before it looked ahead | 13% | Search outwards from its end |
+| Sockets and run queues were still sampled ten times a second, and ignored for a task that is timed at its ports | About 10%, with the listing | Sample only the others, or behind a full link |
+| The tap's thread woke for every block of the ring | 8% | It rests for 40 ms, unless whole packets are copied |
+
+On an 8-core virtual machine, in one run each, the agent went from 9.5 to 6.5% of a core, where a6806c9 took 6.1%. The control thread fell from 3.9 to 2.4, the tap's from 2.7 to 1.1, and the listings from 0.16 to 0.04.
+With two services at 600 requests a second and two batch jobs, it went from 2.45 to 2.06%, against 1.67. What is left has no peak: the receiver's share is mostly the kernel's work for each export.
+
+We found no build of Beyla in Debian, in conda-forge or among the language packages that we can install, so it has still not been run.
 
 ## Listing sockets
 
 The control loop listed every connection each second, which took 69% of it beside 399,000. The listing now has a thread of its own and a filter by port in the kernel. The kernel still walks its
-whole table, so listings are spaced to take a fiftieth of a core. Whom a task calls cannot be filtered by port, so that is asked only when it holds a socket that has not been seen before. Copying the task's descriptors
+whole table, so listings are spaced to take a fiftieth of a core. Whom a task calls cannot be filtered by port, so that is asked only when it holds a socket that has not been seen before. On cgroup v2 the kernel now
+leaves out other cgroups' connections, but still walks past them. Only a process's first 256 descriptors were searched, which could miss a pool that opened after its clients had come. Copying the task's descriptors
 with `pidfd_getfd` would need no walk, and was not built: a borrowed descriptor can keep a closed socket in the task's epoll set.

@@ -8,6 +8,7 @@
 //! private/setup                how the host was set up
 //! private/counted{,.older}     fingerprints of the latest exports of spans
 //! private/speeds               what best-effort jobs use when they are free
+//! private/handover             which requests have been counted at tasks' ports
 //! private/unsent/START         measurements that a server lacks, by the agent's start
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work
