@@ -36,6 +36,9 @@ pub struct Options {
     /// Score the void runs too, to see what leaving them out changes.
     #[arg(long)]
     with_void: bool,
+    /// Print no scores, but a line of JSON for each batch task, with its attempts.
+    #[arg(long)]
+    tasks: bool,
 }
 
 /// All the records of one part's run.
@@ -48,6 +51,10 @@ pub(crate) fn run(options: &Options) -> Result<()> {
     let mut runs = BTreeMap::new();
     options.folders.iter().try_for_each(|folder| gather(folder, &mut runs))?;
     ensure!(!runs.is_empty(), "there are no records in those folders");
+    if options.tasks {
+        runs.values().for_each(work::print_tasks);
+        return Ok(());
+    }
     report::print(&Vec::from_iter(runs.into_values()), options.with_void)
 }
 

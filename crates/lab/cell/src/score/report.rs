@@ -102,6 +102,7 @@ fn print_verdicts(scenario: &Scenario, entries: &[Entry], alone: &[&Gathered]) {
         "Lost to kills",
         "Wrong",
         "Harmless tasks' time",
+        "Of it, waiting",
     ];
     head(columns.into_iter().chain(promised().map(|(_, service)| service.name.as_str())));
     for Entry { name, runs, work } in entries {
@@ -123,7 +124,8 @@ fn print_verdicts(scenario: &Scenario, entries: &[Entry], alone: &[&Gathered]) {
             percent(busy_share(runs.iter().flat_map(|run| run.hosts()))),
             percent(work.lost_share()),
             work.kinds.iter().map(|kind| kind.wrong).sum::<u64>().to_string(),
-            format!("{:.2}", mean(harmless.flat_map(|(kind, _)| kind.stretches.iter().copied()))),
+            format!("{:.2}", mean(harmless.clone().flat_map(|(it, _)| it.stretches.clone()))),
+            format!("{:.2}", mean(harmless.flat_map(|(it, _)| it.waits.clone()))),
         ];
         row(cells.into_iter().chain(promises.iter().map(|(holds, windows)| {
             let mark = if *holds { "" } else { "**" };

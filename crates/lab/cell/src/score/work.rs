@@ -24,6 +24,8 @@ pub(super) struct KindWork {
     pub wrong: u64,
     /// For each task, the time from its submission to its end, over its time alone.
     pub stretches: Vec<f64>,
+    /// The part of each that passed before its last start.
+    pub waits: Vec<f64>,
 }
 
 impl KindWork {
@@ -117,6 +119,8 @@ impl KindWork {
         let alone = f64::from(job.units) * unit.seconds;
         if job.at + alone + SPARE_SECONDS <= seconds {
             self.stretches.push((end.unwrap_or(seconds) - job.at) / alone);
+            let start = tried.last().map_or(seconds, |(attempt, _)| attempt.start);
+            self.waits.push((start.min(end.unwrap_or(seconds)) - job.at).max(0.0) / alone);
         }
     }
 }
@@ -143,6 +147,24 @@ fn attempts(run: &Gathered) -> BTreeMap<(&str, usize), Vec<Tried<'_>>> {
         attempts.entry((tried.0.job.as_str(), tried.0.index)).or_default().push(tried);
     }
     attempts
+}
+
+pub(super) fn print_tasks(gathered: &Gathered) {
+    let (run, units, attempts) = (&gathered.run, references(gathered), attempts(gathered));
+    for job in jobs::list(run) {
+        for index in 0..job.tasks {
+            let task = serde_json::json!({
+                "run": (run.start, run.position),
+                "job": job.name,
+                "kind": run.scenario.kinds[job.kind].name,
+                "submitted": job.at,
+                "units": job.units,
+                "alone": f64::from(job.units) * units[job.kind].seconds,
+                "attempts": attempts.get(&(job.name.as_str(), index)).unwrap_or(&Vec::new()),
+            });
+            println!("{task}");
+        }
+    }
 }
 
 /// Each kind's unit at the hosts' mean speed. Its result is empty unless all hosts agree on it.

@@ -65,6 +65,7 @@ async fn take_in(replica: &Replica, mut digests: mpsc::Receiver<Measured>) {
     let mut resolved = pruned;
     while digests.recv_many(&mut arrived, DIGESTS_PER_TURN).await > 0 {
         for Measured { digest, not_before } in arrived.drain(..) {
+            tracing::trace!(target: "digests", "{}", serde_json::json!(*digest));
             fleet.observe(digest, not_before);
         }
         if clock::now().since(resolved) >= RESOLVING {
