@@ -24,6 +24,10 @@ pub struct Case {
     pub(crate) programs: Vec<Program>,
     /// Whether disk work stalls every service of its host, unseen by that host.
     pub(crate) virtio: bool,
+    /// Whether its hosts do what the cell benchmark's were measured to: see [`Host::true_to_life`].
+    ///
+    /// [`Host::true_to_life`]: crate::host::Host::true_to_life
+    pub(crate) true_to_life: bool,
     /// The most tasks in one job.
     pub(crate) widest: f64,
 }
@@ -38,6 +42,7 @@ pub fn cases() -> Vec<Case> {
         services: vec![WEB, API, FEED, SEARCH, ORDERS, LEDGER],
         programs: vec![COMPILE, COMPRESS, MATRIX, PRIMES, LOAD],
         virtio: false,
+        true_to_life: false,
         widest: 40.0,
     };
     let varied = vec![COMPILE, ENCODE, MATRIX, SORT, LOAD, FETCH, LINT];
@@ -67,6 +72,16 @@ pub fn cases() -> Vec<Case> {
             ..like_mixed("two-cores")
         },
         Case { virtio: true, ..like_mixed("virtual") },
+        Case {
+            hosts: 12,
+            cores: 2.0,
+            widest: 24.0,
+            services: MARKET_SERVICES.into(),
+            programs: MARKET_PROGRAMS.into(),
+            virtio: true,
+            true_to_life: true,
+            ..like_mixed("market")
+        },
         Case { hosts: 12, cores: 16.0, programs: varied, ..kept_back("large-hosts") },
         Case { services: vec![WEB, API, IMAGES, SEARCH, ORDERS], ..kept_back("hidden-victim") },
         Case {

@@ -22,6 +22,8 @@ const LEAK: f64 = 0.01;
 const UNSEEN_STALL: f64 = 0.1;
 /// Stalls from outside, for each second. One in five is blamed on a job, for half a minute.
 const STALLS: f64 = 1.0 / 400.0;
+/// What runs outside any task: cores, and as a share of the services' use.
+const FOREIGN: (f64, f64) = (0.15, 0.25);
 
 /// A task on a host.
 #[derive(Clone, Debug)]
@@ -67,6 +69,9 @@ pub struct Blame {
 pub struct Host {
     pub cores: f64,
     pub virtio: bool,
+    /// Tunnels and the like take CPU, a service wakes on a batch task's CPU as readily as on an idle
+    /// one, and the waits of short-lived processes are often missed.
+    pub true_to_life: bool,
     /// Each replica's service, by its position in the case, with the cores that it uses now.
     pub replicas: Vec<(usize, Service, f64)>,
     pub tasks: Vec<Running>,
@@ -102,11 +107,16 @@ const RESOURCES: [Resource; 2] = [Resource::Cache, Resource::Disk];
 
 impl Host {
     pub fn new(case: &Case) -> Self {
-        Self { cores: case.cores, virtio: case.virtio, ..Self::default() }
+        let Case { cores, virtio, true_to_life, .. } = *case;
+        Self { cores, virtio, true_to_life, ..Self::default() }
     }
 
     pub fn service_cores(&self) -> f64 {
         self.replicas.iter().map(|replica| replica.2).sum()
+    }
+
+    pub fn foreign_cores(&self) -> f64 {
+        if self.true_to_life { FOREIGN.0 + FOREIGN.1 * self.service_cores() } else { 0.0 }
     }
 
     /// The replica that bears the least of `resource`, and how much that is.
@@ -148,18 +158,21 @@ impl Host {
     /// The share of the CPU that it wants, at these speeds, which each task gets.
     fn cpu_shares(&self, speeds: &[f64]) -> Vec<f64> {
         let group = |task: &Running| if self.controlled { task.work.job as u64 } else { task.id };
+        let supply = (self.cores - self.service_cores() - self.foreign_cores()).max(0.01);
+        let undisturbed = if self.true_to_life { supply / self.cores } else { 1.0 };
         let mut wants = BTreeMap::<u64, f64>::new();
         for (task, speed) in self.tasks.iter().zip(speeds) {
-            *wants.entry(group(task)).or_default() += task.uses().cores * speed;
+            *wants.entry(group(task)).or_default() += task.uses().cores * speed * undisturbed;
         }
         let mut sorted: Vec<f64> = wants.values().copied().collect();
         sorted.sort_by(f64::total_cmp);
-        let (mut left, mut most) = ((self.cores - self.service_cores()).max(0.01), 0.0);
+        let (mut left, mut most) = (supply, 0.0);
         for (served, want) in sorted.iter().enumerate() {
             most = want.min(left / (sorted.len() - served) as f64);
             left -= most;
         }
-        self.tasks.iter().map(|task| (most / wants[&group(task)].max(1e-9)).min(1.0)).collect()
+        let share = |task| undisturbed * (most / wants[&group(task)].max(1e-9)).min(1.0);
+        self.tasks.iter().map(share).collect()
     }
 
     /// Runs for one step.

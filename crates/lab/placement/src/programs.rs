@@ -56,6 +56,17 @@ pub const IN_ONE_FOLDER: [Program; 5] = [
     Program { command: "/opt/site/nightly/bin/matrix.sh|#", ..MATRIX },
     Program { command: "/opt/site/nightly/bin/load.sh|#", ..LOAD },
 ];
+/// As those of the cell benchmark's `market` were measured.
+pub const MARKET_PROGRAMS: [Program; 8] = [
+    IN_ONE_FOLDER[0],
+    IN_ONE_FOLDER[0],
+    IN_ONE_FOLDER[1],
+    IN_ONE_FOLDER[2],
+    IN_ONE_FOLDER[3],
+    Program { command: "/opt/site/nightly/bin/sort.sh|#", ..PRIMES },
+    program("/opt/site/nightly/bin/load.sh|#", 5.0, [0.8, 0.0, 60e6]),
+    program("/opt/site/nightly/bin/backup.sh|#", 5.0, [0.5, 0.0, 200e6]),
+];
 /// Nothing in these three commands says which is which, or that it has run before.
 pub const OPAQUE: [Program; 3] = [
     program("/jobs/@", 6.0, [1.0, 0.0, 0.0]),
@@ -150,3 +161,12 @@ pub const IMAGES: Service = Service {
     tail: 0.3,
     ..TOLERANT
 };
+/// As those of the cell benchmark's `market` were measured.
+pub const MARKET_SERVICES: [Service; 6] = [
+    Service { name: "db", replicas: 2, cores: 0.25, ..ORDERS },
+    Service { name: "shop", replicas: 8, cores: 0.4, ..TOLERANT },
+    Service { replicas: 6, cores: 0.35, ..LEDGER },
+    Service { name: "login", replicas: 10, cores: 0.45, ..TOLERANT },
+    Service { name: "search", replicas: 6, cores: 0.6, ..TOLERANT },
+    Service { name: "assets", replicas: 4, cores: 0.1, ..TOLERANT },
+];

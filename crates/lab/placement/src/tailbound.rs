@@ -196,14 +196,16 @@ impl Tailbound {
                 waits_for_disk: service.syncs,
             });
         }
+        digest.other_cpu = Millicores::from_cores(host.foreign_cores());
         for (job, used) in &host.measured {
+            let missed = host.true_to_life && !(now as usize + job).is_multiple_of(3);
             let cpu = Millicores::from_cores(used.cores);
             digest.best_effort_cpu += cpu;
             digest.throttle =
                 if used.allowed < 1.0 { Throttle::Selective } else { digest.throttle };
             digest.batch.push(BatchUse {
                 tasks: used.tasks as f32,
-                waiting_cpu: Millicores::from_cores(used.waiting),
+                waiting_cpu: Millicores::from_cores(if missed { 0.0 } else { used.waiting }),
                 disk_bytes: used.disk as u64,
                 allowed: used.allowed as f32,
                 restraint: used.blame.map(|blame| Restraint {
