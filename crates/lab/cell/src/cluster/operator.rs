@@ -20,7 +20,7 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(500);
-/// These only keep the hosts' books.
+/// These only keep the hosts' books, except that a late reservation says why a replica moves.
 const BOOKKEEPING: [&str; 5] = ["budget", "reserved", "released", "submitted", "host_joined"];
 
 pub(super) fn start(
@@ -83,7 +83,10 @@ async fn submit(client: Client, spec: JobSpec, deadline: Duration) -> Option<Str
 
 async fn events(client: &Client, run: &Run) -> Result<Vec<Event>> {
     let all = client.events(EventQuery { after: Some(0), ..EventQuery::default() }).await?.events;
-    let telling = all.into_iter().filter(|event| !BOOKKEEPING.contains(&event.kind.as_str()));
+    let telling = all.into_iter().filter(|event| {
+        !BOOKKEEPING.contains(&event.kind.as_str())
+            || event.kind == "reserved" && event.time > run.traffic_at().as_secs_f64()
+    });
     let events = telling.map(|event| Event {
         at: event.time - run.zero().as_secs_f64(),
         kind: event.kind,
