@@ -14,7 +14,7 @@ use tailbound_wire::{BatchUse, Tail, Throttle};
 use super::{
     forecast::{expected, footprint, pressing},
     harm::{exposure, proof, restraint},
-    room::{FREE, PerTask},
+    room::{FREE, PerTask, is_full, undisturbed},
 };
 use crate::Survey;
 
@@ -125,7 +125,13 @@ impl Learner {
             if let Some(task) = PerTask::of(used).and_then(|it| it.uncapped(used.allowed)) {
                 let weight = seconds * used.tasks * used.allowed.max(0.25);
                 seen.watched += weight;
-                seen.cores += weight * task.cores;
+                let running = used.cpu.cores() as f32 / used.tasks;
+                let cores = match () {
+                    _ if crate::x!("X_WANT", 0.0) == 0.0 => task.cores,
+                    _ if is_full(host, digest) => task.cores.max(expected(job).cores),
+                    _ => task.cores.max((running / undisturbed(host, digest).max(0.01)).min(running.ceil())),
+                };
+                seen.cores += weight * cores;
                 seen.disk += weight * task.disk;
                 seen.network += weight * task.network;
             }

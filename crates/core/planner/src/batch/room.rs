@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tailbound_ledger::{Forecast, Host, Job, PerResource, Task};
 use tailbound_model::{JobId, Memory, Millicores, Resource};
-use tailbound_wire::{BatchUse, Throttle};
+use tailbound_wire::{BatchUse, Digest, Throttle};
 
 use super::{
     forecast::{LEAST_OCCUPIED, expected, occupied},
@@ -67,6 +67,17 @@ impl PerTask {
     }
 }
 
+/// The share of each CPU that committed tasks and everything outside tasks leave.
+pub(super) fn undisturbed(host: &Host, digest: &Digest) -> f32 {
+    1.0 - cores(digest.committed_cpu + digest.other_cpu) / cores(host.budget.cpu).max(0.001)
+}
+
+/// Whether next to no CPU was idle, so that a task's use is only the least that it wants.
+pub(super) fn is_full(host: &Host, digest: &Digest) -> bool {
+    let used = digest.committed_cpu + digest.other_cpu + digest.best_effort_cpu;
+    crate::x!("X_WANT", 0.0) > 0.0 && used.cores() >= SATURATED * host.budget.cpu.cores()
+}
+
 /// What one task takes of a host: cores, and shares of its devices.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Need {
@@ -109,6 +120,8 @@ pub(super) struct Room<'a> {
     /// Whether heavy disk work may stall committed work here unseen.
     stalls: bool,
     floored: bool,
+    capped: bool,
+    undisturbed: f32,
     saturated: bool,
     lag: f32,
 }
@@ -129,6 +142,8 @@ impl<'a> Room<'a> {
             exposure: survey.exposure_of(host),
             stalls: host.hello.virtio && host.tasks.values().any(|task| task.class.is_committed()),
             floored: false,
+            capped: false,
+            undisturbed: 1.0,
             saturated: Self::is_saturated(survey, host),
             lag: survey.lag(host),
         };
@@ -146,6 +161,8 @@ impl<'a> Room<'a> {
             task.assigned_index <= digest.reflects.index && survey.since(task.assigned) >= RAMP_UP
         };
         let capped = view.batch_cap.is_some();
+        self.capped = capped;
+        self.undisturbed = (1.0 - (self.committed + self.foreign) / self.capacity).max(0.01);
         if let Some((cap, _)) = view.batch_cap {
             // What the host keeps idle for its services' sake is as good as taken.
             self.foreign = self.foreign.max(self.capacity - self.committed - cap);
@@ -163,7 +180,8 @@ impl<'a> Room<'a> {
             } else if let Some(own) =
                 used.flatten().filter(|_| allowed >= FREE).and_then(PerTask::of)
             {
-                self.wanted += own.cores;
+                let known = survey.ledger.job(task.job).filter(|_| is_full(self.host, digest));
+                self.wanted += known.map_or(0.0, |job| expected(job).cores).max(own.cores);
                 self.occupied[Resource::Disk] += occupied(own.disk, own.cores);
                 self.occupied[Resource::Network] += occupied(own.network, own.cores);
             } else {
@@ -211,7 +229,8 @@ impl<'a> Room<'a> {
     /// Whether a task that wants `cores` finds enough of them idle. Under the floor, idle CPU is an
     /// effect of the throttle and no sign of room.
     pub(super) fn has_idle(&self, cores: f32) -> bool {
-        !self.saturated && !self.floored && self.idle() >= MIN_IDLE_SHARE * cores.min(self.capacity)
+        !self.saturated && !self.floored && (self.idle() >= MIN_IDLE_SHARE * cores.min(self.capacity)
+            || self.idle() >= crate::x!("X_IDLE", 0.25) * cores.min(self.capacity) && self.capacity - self.wanted >= 0.75 * cores && !self.capped)
     }
 
     /// Whether it has room for one more task.
@@ -244,7 +263,7 @@ impl<'a> Room<'a> {
         let Forecast { occupies, presses, .. } = need.forecast;
         let heavy =
             (occupies[Resource::Disk] / LEAST_OCCUPIED).min(1.0) * proof(presses[Resource::Disk]);
-        self.safety(need) * if self.stalls { 1.0 - UNSEEN_HARM * heavy } else { 1.0 }
+        self.safety(need) * if self.stalls { 1.0 - crate::x!("X_UNSEEN", UNSEEN_HARM) * heavy } else { 1.0 }
     }
 
     /// The share of its full speed at which a task runs, if `more` like it are added.
@@ -254,13 +273,14 @@ impl<'a> Room<'a> {
             let own: f32 = need.forecast.occupies[it];
             1.0 / (1.0 + own * (self.occupied[it] + (more - 1.0) * own).max(0.0))
         };
-        DEVICES.into_iter().map(by_device).fold(by_cpu.min(1.0), f32::min)
+        DEVICES.into_iter().map(by_device).fold(by_cpu.min(self.undisturbed.powf(crate::x!("X_SPEED", 0.0))), f32::min)
     }
 
     /// How good a place this is for one more task. Idle CPU breaks ties.
     pub(super) fn appeal(&self, need: &Need) -> f32 {
         let trust = (1.0 - 0.8 * self.lag) * if self.floored { 0.5 } else { 1.0 };
-        trust * self.welcome(need) * self.speed(need, 1.0)
+        let kept = self.host.hello.virtio && !self.stalls && need.forecast.presses[Resource::Disk] < 0.2;
+        trust * self.welcome(need) * self.speed(need, 1.0) * if kept { crate::x!("X_KEPT", 1.0) } else { 1.0 }
             + 0.05 * (self.idle() / self.capacity).max(0.0)
     }
 
