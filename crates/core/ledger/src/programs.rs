@@ -40,6 +40,8 @@ pub struct Relative<'a> {
     pub outline: u32,
     /// How many numbers one of the two has and the other lacks.
     pub other_numbers: usize,
+    /// How many times as much the new command does, if their numbers say how much to do.
+    pub scale: f64,
 }
 
 impl Programs {
@@ -73,6 +75,7 @@ impl Programs {
             same_words: likeness.same_words,
             outline: known.words.outline(),
             other_numbers: words.other_numbers(&known.words),
+            scale: words.scale(&known.words),
         });
         relatives.collect()
     }

@@ -16,7 +16,7 @@ const FROM_EACH_END: usize = 20;
 
 /// The hashed words of an image, an environment and a command. They are stored, so what goes into
 /// them can change only at the cost of what has been learned.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Words {
     /// Of all the text.
     id: u64,
@@ -25,6 +25,8 @@ pub struct Words {
     /// Both sorted.
     words: Vec<u32>,
     numbers: Vec<u32>,
+    /// The product of the numbers that could be counts.
+    amount: f64,
 }
 
 /// How alike two commands are. The greater is the more alike.
@@ -68,7 +70,7 @@ impl Words {
     pub fn of(template: &Template) -> Self {
         let env = template.env.iter().flat_map(|(name, value)| [name, value]);
         let (mut id, mut outline, mut last_word) = (Xxh3::new(), 0, 0);
-        let (mut words, mut numbers) = (Vec::new(), Vec::new());
+        let (mut words, mut numbers, mut amount) = (Vec::new(), Vec::new(), 1.0);
         for text in template.image.iter().chain(&template.command).chain(env) {
             id.update(text.as_bytes());
             id.update(&[0]);
@@ -85,11 +87,14 @@ impl Words {
                 if has_digit {
                     numbers.push(xxh3_64_with_seed(token.as_bytes(), last_word) as u32);
                 }
+                if has_digit && numbers.len() <= FROM_EACH_END {
+                    amount *= f64::from(token.parse().unwrap_or(1_u32).max(1));
+                }
             }
         }
         // A command of one word would otherwise have that word as its outline.
         let outline = !outline as u32;
-        Self { id: id.digest(), outline, words: ends(words), numbers: ends(numbers) }
+        Self { id: id.digest(), outline, words: ends(words), numbers: ends(numbers), amount }
     }
 
     pub(crate) fn id(&self) -> u64 {
@@ -109,6 +114,11 @@ impl Words {
         let all = (self.words.len() + other.words.len()).max(1);
         let shared = 200 * shared(&self.words, &other.words) / all;
         Likeness { same_words: self.outline == other.outline, shared }
+    }
+
+    /// How many times as much as `other` this does, if their numbers say how much to do.
+    pub(crate) fn scale(&self, other: &Self) -> f64 {
+        self.amount / other.amount
     }
 
     pub(crate) fn other_numbers(&self, other: &Self) -> usize {

@@ -80,6 +80,10 @@ pub struct Tally {
 fn new_job(case: &Case, kind: usize, job: usize, now: f64, rng: &mut SmallRng) -> Vec<Work> {
     let program = case.programs[kind];
     let count = (heavy_tailed(rng, 0.7, case.widest) * (5.0 / program.shortest).max(1.0)) as usize;
+    if program.command.contains('%') {
+        let seconds = program.shortest * heavy_tailed(rng, 1.1, LONGEST);
+        return vec![Work { job, program, kind, seconds, submitted: now }; count];
+    }
     // Jobs differ, and so do the tasks of one job.
     let scale = program.shortest * heavy_tailed(rng, 1.5, LONGEST.sqrt());
     let lengths = (0..count).map(|_| scale * heavy_tailed(rng, 1.5, LONGEST.sqrt()));

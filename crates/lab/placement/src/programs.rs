@@ -17,7 +17,7 @@ pub struct Use {
 /// A kind of batch job.
 #[derive(Clone, Copy, Debug)]
 pub struct Program {
-    /// Split at `|`. Each `#` becomes a new number, and each `@` a new word.
+    /// Split at `|`. Each `#` becomes a new number, each `@` a new word, and each `%` the task's length.
     pub command: &'static str,
     pub uses: Use,
     /// What it uses for the second half of its work, if that differs.
@@ -58,14 +58,14 @@ pub const IN_ONE_FOLDER: [Program; 5] = [
 ];
 /// As those of the cell benchmark's `market` were measured.
 pub const MARKET_PROGRAMS: [Program; 8] = [
-    IN_ONE_FOLDER[0],
-    IN_ONE_FOLDER[0],
-    IN_ONE_FOLDER[1],
-    IN_ONE_FOLDER[2],
-    IN_ONE_FOLDER[3],
-    Program { command: "/opt/site/nightly/bin/sort.sh|#", ..PRIMES },
-    program("/opt/site/nightly/bin/load.sh|#", 5.0, [0.8, 0.0, 60e6]),
-    program("/opt/site/nightly/bin/backup.sh|#", 5.0, [0.5, 0.0, 200e6]),
+    program("/opt/site/nightly/bin/compile.sh|%", 5.0, [1.0, 0.0, 0.0]),
+    program("/opt/site/nightly/bin/compile.sh|%", 5.0, [1.0, 0.0, 0.0]),
+    program("/opt/site/nightly/bin/compress.sh|%", 5.0, [1.0, 0.0, 0.0]),
+    program("/opt/site/nightly/bin/sort.sh|%", 5.0, [1.0, 0.0, 0.0]),
+    program("/opt/site/nightly/bin/primes.sh|%", 5.0, [1.0, 0.0, 0.0]),
+    program("/opt/site/nightly/bin/matrix.sh|%", 5.0, [1.0, 0.0, 0.0]),
+    program("/opt/site/nightly/bin/load.sh|%", 5.0, [0.8, 0.0, 60e6]),
+    program("/opt/site/nightly/bin/backup.sh|%", 5.0, [0.5, 0.0, 200e6]),
 ];
 /// Nothing in these three commands says which is which, or that it has run before.
 pub const OPAQUE: [Program; 3] = [
@@ -83,11 +83,12 @@ impl Program {
         self.later.filter(|_| done > 0.5).unwrap_or(self.uses)
     }
 
-    pub fn new_command(&self, rng: &mut SmallRng) -> Vec<String> {
+    pub fn new_command(&self, seconds: f64, rng: &mut SmallRng) -> Vec<String> {
         let mut text = String::new();
         for letter in self.command.chars() {
             match letter {
                 '#' => text += &rng.random_range(0..100_000).to_string(),
+                '%' => text += &format!("{seconds:.0}"),
                 '@' => text.extend((0..7).map(|_| rng.random_range('a'..='z'))),
                 _ => text.push(letter),
             }

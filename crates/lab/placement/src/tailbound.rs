@@ -228,8 +228,8 @@ impl Tailbound {
 
 impl Scheduler for Tailbound {
     fn submit(&mut self, tasks: Vec<Work>, rng: &mut SmallRng) {
-        let Work { job, program, .. } = tasks[0];
-        let command = program.new_command(rng);
+        let Work { job, program, seconds, .. } = tasks[0];
+        let command = program.new_command(seconds, rng);
         let id = self.apply(
             json!({ "name": format!("job-{job}"), "command": command, "tasks": tasks.len() }),
         );

@@ -116,6 +116,13 @@ fn mean(parts: &[(f32, Forecast)]) -> Forecast {
     }
 }
 
+/// The geometric mean, and the variance of the logarithms.
+fn geometric(values: &[f64]) -> (f64, f64) {
+    let logarithms = || values.iter().map(|it| it.ln());
+    let mean = logarithms().sum::<f64>() / values.len() as f64;
+    (mean.exp(), logarithms().map(|it| (it - mean).powi(2)).sum::<f64>() / values.len() as f64)
+}
+
 /// From 1 if the forecasts are the same, to 0 if one presses on something and another does not.
 fn agreement<'a>(forecasts: impl Iterator<Item = &'a Forecast> + Clone) -> f32 {
     let spread = |resource| {
@@ -139,6 +146,8 @@ struct Weighed<'a> {
     /// What its use weighs, and the part of its harm that counts.
     weight: f32,
     part: f32,
+    /// Its [`Relative::scale`], if only numbers differ.
+    scale: Option<f64>,
 }
 
 impl<'a> Kin<'a> {
@@ -151,7 +160,7 @@ impl<'a> Kin<'a> {
             let part = if it.same_words { 1.0 } else { 1.0 / runs(it) as f32 };
             let by_words = if it.same_words { SAME_WORDS } else { OTHER_WORDS };
             let weight = part * by_words / (1 + it.other_numbers - fewest).pow(2) as f32;
-            Weighed { weight, part, footprint: it.footprint }
+            Weighed { weight, part, footprint: it.footprint, scale: it.same_words.then_some(it.scale) }
         });
         let relatives: Vec<_> = weighed.collect();
         let watched = relatives.iter().filter(|it| it.footprint.watched > 0.0);
@@ -174,7 +183,17 @@ impl<'a> Kin<'a> {
         })
     }
 
+    /// Their length in proportion to the numbers in their commands, if that explains most of how they differ.
+    fn seconds_by_numbers(&self) -> Option<f32> {
+        let runs = self.relatives.iter().filter_map(|it| Some((it.footprint.seconds?, it.scale?)));
+        let (plain, scaled): (Vec<f64>, Vec<f64>) =
+            runs.map(|(seconds, scale)| (f64::from(seconds), f64::from(seconds) * scale)).unzip();
+        let ((_, spread), (typical, left)) = (geometric(&plain), geometric(&scaled));
+        (plain.len() >= crate::x!("X_NUM", 2.0) as usize && left < spread * crate::x!("X_EXPL", 0.5) as f64).then_some(typical as f32)
+    }
+
     fn seconds(&self) -> Option<f32> {
+        if let Some(it) = self.seconds_by_numbers() { return Some(it); }
         let lengths =
             self.relatives.iter().filter_map(|it| Some((it.weight, it.footprint.seconds?)));
         let (total, sum) =

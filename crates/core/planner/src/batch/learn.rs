@@ -9,12 +9,12 @@ use tailbound_ledger::{
     Exposure, Footprint, Host, HostId, Job, Lesson, PerResource, RESOURCES, Steady, Tally,
 };
 use tailbound_model::{JobId, Mono, Resource};
-use tailbound_wire::{BatchUse, Tail, Throttle};
+use tailbound_wire::{BatchUse, Digest, Tail, Throttle};
 
 use super::{
     forecast::{expected, footprint, pressing},
     harm::{exposure, proof, restraint},
-    room::{FREE, PerTask, is_full, undisturbed},
+    room::{FREE, PerTask, SATURATED},
 };
 use crate::Survey;
 
@@ -125,13 +125,7 @@ impl Learner {
             if let Some(task) = PerTask::of(used).and_then(|it| it.uncapped(used.allowed)) {
                 let weight = seconds * used.tasks * used.allowed.max(0.25);
                 seen.watched += weight;
-                let running = used.cpu.cores() as f32 / used.tasks;
-                let cores = match () {
-                    _ if crate::x!("X_WANT", 0.0) == 0.0 => task.cores,
-                    _ if is_full(host, digest) => task.cores.max(expected(job).cores),
-                    _ => task.cores.max((running / undisturbed(host, digest).max(0.01)).min(running.ceil())),
-                };
-                seen.cores += weight * cores;
+                seen.cores += weight * if crate::x!("X_WANT", 1.0) > 0.0 { wanted(host, digest, job, used, &task) } else { task.cores };
                 seen.disk += weight * task.disk;
                 seen.network += weight * task.network;
             }
@@ -208,6 +202,18 @@ impl Learner {
         });
         lessons
     }
+}
+
+/// The cores that a task would use on a host of its own. Hosts miss the waits of short-lived processes.
+fn wanted(host: &Host, digest: &Digest, job: &Job, used: &BatchUse, task: &PerTask) -> f32 {
+    let (capacity, others) = (host.budget.cpu.cores(), digest.committed_cpu + digest.other_cpu);
+    let running = used.cpu.cores() as f32 / used.tasks;
+    if (others + digest.best_effort_cpu).cores() >= SATURATED * capacity {
+        // With no CPU idle, what it gets says only that it wants no less.
+        return running.max(expected(job).cores);
+    }
+    let undisturbed = 1.0 - (others.cores() / capacity) as f32;
+    task.cores.max((running / undisturbed).min(running.ceil()))
 }
 
 /// How far a second of the job's free running shows that its neighbours bear `resource`. Only a likely

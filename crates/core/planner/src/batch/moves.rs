@@ -224,7 +224,7 @@ impl<'a> Slow<'a> {
         let rooms = hosts.take(2 * SAMPLE).map(|host| Room::measure(survey, host));
         // A task that is held back may crowd others, since the queue would take any idle room first.
         let open = rooms
-            .filter(|room| room.takes(&need) || self.victim.is_some() && room.shares(&need, crate::x!("X_CROWD", 2.0)));
+            .filter(|room| room.takes(&need) || self.victim.is_some() && room.shares(&need, crate::x!("X_CROWD", 1.5)));
         let safe = open.filter(|room| room.safety(&need) >= LEAST_SAFETY);
         let best = safe.max_by(|a, b| a.appeal(&need).total_cmp(&b.appeal(&need)))?;
         let there = best.safety(&need) * best.speed(&need, 1.0);

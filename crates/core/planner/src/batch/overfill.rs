@@ -118,7 +118,7 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
         .into_iter()
         .any(|it| need.forecast.occupies[it] * proof(need.forecast.presses[it]) >= 0.3)
     {
-        let fits = |room: &Room| room.has_devices(&need) && room.shares(&need, crate::x!("X_DISK", 2.0));
+        let fits = |room: &Room| room.has_devices(&need) && room.by_cpu(&need) >= crate::x!("X_BYCPU", 0.75) && room.shares(&need, crate::x!("X_DISK", 2.0));
         placed += round.place(job, &need, (&safest, count - placed), fits);
     }
     // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.

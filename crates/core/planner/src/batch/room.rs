@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use tailbound_ledger::{Forecast, Host, Job, PerResource, Task};
 use tailbound_model::{JobId, Memory, Millicores, Resource};
-use tailbound_wire::{BatchUse, Digest, Throttle};
+use tailbound_wire::{BatchUse, Throttle};
 
 use super::{
     forecast::{LEAST_OCCUPIED, expected, occupied},
-    harm::{proof, risk},
+    harm::{proof, restraint, risk},
 };
 use crate::{Survey, measured::HostView};
 
@@ -28,7 +28,7 @@ const DEVICE_DEPTH: f32 = 1.6;
 /// A host whose committed tasks use more than this share of its CPU takes no work beyond its idle CPU.
 const HOT: f32 = 0.75;
 /// Past this share, idle-priority work hardly runs at all.
-const SATURATED: f64 = 0.9;
+pub(super) const SATURATED: f64 = 0.9;
 /// On a virtual machine, heavy disk work can stall the network outside the guest, where no measurement
 /// of the host shows it. So this much harm to any promise is assumed, and never unlearned.
 const UNSEEN_HARM: f32 = 0.8;
@@ -65,17 +65,6 @@ impl PerTask {
             network: self.network / allowed,
         })
     }
-}
-
-/// The share of each CPU that committed tasks and everything outside tasks leave.
-pub(super) fn undisturbed(host: &Host, digest: &Digest) -> f32 {
-    1.0 - cores(digest.committed_cpu + digest.other_cpu) / cores(host.budget.cpu).max(0.001)
-}
-
-/// Whether next to no CPU was idle, so that a task's use is only the least that it wants.
-pub(super) fn is_full(host: &Host, digest: &Digest) -> bool {
-    let used = digest.committed_cpu + digest.other_cpu + digest.best_effort_cpu;
-    crate::x!("X_WANT", 0.0) > 0.0 && used.cores() >= SATURATED * host.budget.cpu.cores()
 }
 
 /// What one task takes of a host: cores, and shares of its devices.
@@ -160,40 +149,37 @@ impl<'a> Room<'a> {
         let covered = |task: &Task| {
             task.assigned_index <= digest.reflects.index && survey.since(task.assigned) >= RAMP_UP
         };
-        let capped = view.batch_cap.is_some();
-        self.capped = capped;
-        self.undisturbed = (1.0 - (self.committed + self.foreign) / self.capacity).max(0.01);
+        self.undisturbed = ((self.capacity - self.committed - self.foreign) / self.capacity).max(0.01);
         if let Some((cap, _)) = view.batch_cap {
             // What the host keeps idle for its services' sake is as good as taken.
             self.foreign = self.foreign.max(self.capacity - self.committed - cap);
+            self.capped = true;
         }
         let (mut last, mut any_unlisted) = (None::<(JobId, Need)>, false);
+        let (mut measured, mut foreseen) = (0.0, 0.0);
         for task in self.host.tasks.values() {
             if task.class.is_committed() {
                 self.committed += if covered(task) { 0.0 } else { cores(task.charge.cpu) };
                 continue;
             }
-            let used = covered(task).then(|| digest.batch.iter().find(|it| it.job == task.job));
-            let allowed = used.flatten().map_or(1.0, |used| used.allowed);
-            if let Some(None) = used {
-                any_unlisted = true;
-            } else if let Some(own) =
-                used.flatten().filter(|_| allowed >= FREE).and_then(PerTask::of)
-            {
-                let known = survey.ledger.job(task.job).filter(|_| is_full(self.host, digest));
-                self.wanted += known.map_or(0.0, |job| expected(job).cores).max(own.cores);
-                self.occupied[Resource::Disk] += occupied(own.disk, own.cores);
-                self.occupied[Resource::Network] += occupied(own.network, own.cores);
-            } else {
-                last = last
-                    .filter(|(job, _)| *job == task.job)
-                    .or_else(|| survey.ledger.job(task.job).map(|job| (job.id, Need::of(job))));
-                // A cut may be lifted at any moment, so it frees no more than half.
-                last.inspect(|(_, need)| {
-                    self.add(need, if capped { 1.0 } else { allowed.max(0.5) })
-                });
+            last = last
+                .filter(|(job, _)| *job == task.job)
+                .or_else(|| survey.ledger.job(task.job).map(|job| (job.id, Need::of(job))));
+            let Some((_, need)) = &last else { continue };
+            match covered(task).then(|| digest.batch.iter().find(|it| it.job == task.job)) {
+                Some(None) => any_unlisted = true,
+                Some(Some(used)) if let Some(own) = PerTask::of(used).filter(|_| used.allowed >= FREE) => {
+                    (measured, foreseen) = (measured + own.cores, foreseen + need.forecast.cores);
+                    self.occupied[Resource::Disk] += occupied(own.disk, own.cores);
+                    self.occupied[Resource::Network] += occupied(own.network, own.cores);
+                }
+                // A culprit's cut may be lifted at any moment, so it frees no more than half.
+                Some(Some(used)) if restraint(used).is_some() => self.add(need, used.allowed.max(0.5)),
+                _ => self.add(need, 1.0),
             }
         }
+        // Tasks that are crowded or stalled show less than they want, and one such second would let another in.
+        self.wanted += if crate::x!("X_WANT", 1.0) > 0.0 { f32::max(measured, foreseen) } else { measured };
         if any_unlisted {
             let listed: Millicores = digest.batch.iter().map(|used| used.cpu).sum();
             self.wanted += cores(digest.best_effort_cpu - listed);
@@ -230,7 +216,7 @@ impl<'a> Room<'a> {
     /// effect of the throttle and no sign of room.
     pub(super) fn has_idle(&self, cores: f32) -> bool {
         !self.saturated && !self.floored && (self.idle() >= MIN_IDLE_SHARE * cores.min(self.capacity)
-            || self.idle() >= crate::x!("X_IDLE", 0.25) * cores.min(self.capacity) && self.capacity - self.wanted >= 0.75 * cores && !self.capped)
+            || self.idle() >= crate::x!("X_IDLE", 0.0) * cores.min(self.capacity) && self.capacity - self.wanted >= 0.75 * cores && !self.capped)
     }
 
     /// Whether it has room for one more task.
@@ -263,7 +249,7 @@ impl<'a> Room<'a> {
         let Forecast { occupies, presses, .. } = need.forecast;
         let heavy =
             (occupies[Resource::Disk] / LEAST_OCCUPIED).min(1.0) * proof(presses[Resource::Disk]);
-        self.safety(need) * if self.stalls { 1.0 - crate::x!("X_UNSEEN", UNSEEN_HARM) * heavy } else { 1.0 }
+        (self.undisturbed / crate::x!("X_SLOW", 0.001)).min(1.0) * self.safety(need) * if self.stalls { 1.0 - crate::x!("X_UNSEEN", UNSEEN_HARM) * heavy } else { 1.0 }
     }
 
     /// The share of its full speed at which a task runs, if `more` like it are added.
@@ -273,8 +259,10 @@ impl<'a> Room<'a> {
             let own: f32 = need.forecast.occupies[it];
             1.0 / (1.0 + own * (self.occupied[it] + (more - 1.0) * own).max(0.0))
         };
-        DEVICES.into_iter().map(by_device).fold(by_cpu.min(self.undisturbed.powf(crate::x!("X_SPEED", 0.0))), f32::min)
+        DEVICES.into_iter().map(by_device).fold(by_cpu.min(self.undisturbed.powf(crate::x!("X_SPEED", 1.0))), f32::min)
     }
+
+    pub(super) fn by_cpu(&self, need: &Need) -> f32 { self.supply() / (self.wanted + need.cores) }
 
     /// How good a place this is for one more task. Idle CPU breaks ties.
     pub(super) fn appeal(&self, need: &Need) -> f32 {

@@ -70,7 +70,7 @@ impl Candidate<'_> {
 fn least_pressure(host: &Host, job: &Job) -> f32 {
     let is_kept =
         (host.id.0 + 1).is_multiple_of(KEPT_DIVISOR) && host.committed == Resources::default();
-    if is_kept { AMPLE - (job.size().cpu.cores() / host.budget.cpu.cores()) as f32 } else { 0.0 }
+    if is_kept { crate::x!("X_AMPLE", AMPLE) - (job.size().cpu.cores() / host.budget.cpu.cores()) as f32 } else { 0.0 }
 }
 
 /// The pressure that a host counts as having, for the tolerance that a replica would take from it.
