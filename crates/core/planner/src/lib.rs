@@ -45,12 +45,3 @@ impl Planner {
         Self { rng: SmallRng::seed_from_u64(seed), sweep: reconcile::Sweep::default() }
     }
 }
-
-/// Trial switch.
-#[macro_export]
-macro_rules! x {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
-        *V.get_or_init(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default))
-    }};
-}

@@ -87,8 +87,11 @@ impl Rival {
             Policy::Static | Policy::Tailbound => true,
         };
         // The cell benchmark's rivals run one task for each CPU.
-        let fits =
-            if host.true_to_life { host.tasks.len() < host.cores as usize } else { declared <= most };
+        let fits = if host.true_to_life {
+            host.tasks.len() < host.cores as usize
+        } else {
+            declared <= most
+        };
         (allowed && fits).then_some(declared)
     }
 }

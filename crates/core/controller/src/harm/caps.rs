@@ -106,9 +106,6 @@ pub(super) fn decide(
     }
     victims.iter().for_each(|&(&id, victim)| cut(ladder, (id, victim), &mut dials));
 
-    if std::env::var_os("X_NOCAP").is_some() {
-        dials.retain(|cause, _| cause.1 != Resource::Cache);
-    }
     share_out(policy, ladder, victims, &dials, &wants)
 }
 

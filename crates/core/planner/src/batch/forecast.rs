@@ -34,6 +34,10 @@ const KIN_SECONDS: f32 = 30.0;
 const TALLY_SECONDS: f32 = 30.0;
 /// A task that has run this many times as long as its relatives did is not like them in length.
 const OUTLIVED: f32 = 3.0;
+/// Fewer relatives than this often have lengths in proportion to their numbers by chance.
+const LEAST_SCALED: usize = 3;
+/// No length is foreseen beyond this many seconds, whatever number a command has.
+const LONGEST: f32 = 86_400.0;
 /// A task shorter than this many seconds is mostly starting and ending, and shows less CPU than it wants.
 const ALL_OVERHEAD: f32 = 1.0;
 /// A forecast is logged again once a chance has moved this far, or an amount by this share.
@@ -160,7 +164,12 @@ impl<'a> Kin<'a> {
             let part = if it.same_words { 1.0 } else { 1.0 / runs(it) as f32 };
             let by_words = if it.same_words { SAME_WORDS } else { OTHER_WORDS };
             let weight = part * by_words / (1 + it.other_numbers - fewest).pow(2) as f32;
-            Weighed { weight, part, footprint: it.footprint, scale: it.same_words.then_some(it.scale) }
+            Weighed {
+                weight,
+                part,
+                footprint: it.footprint,
+                scale: it.same_words.then_some(it.scale),
+            }
         });
         let relatives: Vec<_> = weighed.collect();
         let watched = relatives.iter().filter(|it| it.footprint.watched > 0.0);
@@ -189,11 +198,11 @@ impl<'a> Kin<'a> {
         let (plain, scaled): (Vec<f64>, Vec<f64>) =
             runs.map(|(seconds, scale)| (f64::from(seconds), f64::from(seconds) * scale)).unzip();
         let ((_, spread), (typical, left)) = (geometric(&plain), geometric(&scaled));
-        (plain.len() >= crate::x!("X_NUM", 2.0) as usize && left < spread * crate::x!("X_EXPL", 0.5) as f64).then_some(typical as f32)
+        let is_explained = plain.len() >= LEAST_SCALED && left < spread / 2.0;
+        is_explained.then_some((typical as f32).min(LONGEST))
     }
 
     fn seconds(&self) -> Option<f32> {
-        if let Some(it) = self.seconds_by_numbers() { return Some(it); }
         let lengths =
             self.relatives.iter().filter_map(|it| Some((it.weight, it.footprint.seconds?)));
         let (total, sum) =
@@ -239,8 +248,8 @@ fn foresee(ledger: &Ledger, job: &Job) -> Forecast {
     // Only numbers may differ, and one of them may say how much to do.
     let oldest =
         ledger.tasks_of(job).next().map(|(task, _)| ledger.stamp().steady.since(task.assigned));
-    let by_kin =
-        kin.seconds().filter(|it| oldest.is_none_or(|age| age.as_secs_f32() < OUTLIVED * it));
+    let by_kin = kin.seconds_by_numbers().or_else(|| kin.seconds());
+    let by_kin = by_kin.filter(|it| oldest.is_none_or(|age| age.as_secs_f32() < OUTLIVED * it));
     let seconds = own.seconds.or(by_kin).filter(|_| job.spec().shape.is_batch());
     Forecast { presses, seconds, ..counted }
 }

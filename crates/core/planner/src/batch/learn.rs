@@ -125,7 +125,7 @@ impl Learner {
             if let Some(task) = PerTask::of(used).and_then(|it| it.uncapped(used.allowed)) {
                 let weight = seconds * used.tasks * used.allowed.max(0.25);
                 seen.watched += weight;
-                seen.cores += weight * if crate::x!("X_WANT", 1.0) > 0.0 { wanted(host, digest, job, used, &task) } else { task.cores };
+                seen.cores += weight * wanted(host, digest, job, used, &task);
                 seen.disk += weight * task.disk;
                 seen.network += weight * task.network;
             }

@@ -67,9 +67,9 @@ pub(super) struct Line {
 }
 
 fn cost(job: &Job) -> u64 {
-    let shares = job.queued().clamp(crate::x!("X_S0", 4.0) as u64, crate::x!("X_S1", 32.0) as u64);
+    let shares = job.queued().clamp(SHARES.0, SHARES.1);
     let Forecast { cores, seconds, .. } = expected(job);
-    ((seconds.unwrap_or(USUAL_SECONDS).max(1.0) / 10.0).powf(crate::x!("X_POW", 2.0)) * 10.0 * cores.max(0.25) * 1e3) as u64 / shares
+    (seconds.unwrap_or(USUAL_SECONDS).max(1.0) * cores.max(0.25) * 1e3) as u64 / shares
 }
 
 impl Line {
@@ -148,8 +148,7 @@ impl Line {
         let (mark, most) = (waiter.place.mark + cost * count as u64, MAX_LEAD.max(2 * cost));
         waiter.place.mark = mark.clamp(clock.saturating_sub(most), *clock + most);
         waiter.served = now;
-        waiter.choosy = None;
-        if crate::x!("X_WASTE", 1.0) == 0.0 { waiter.wasting = None; }
+        (waiter.choosy, waiter.wasting) = (None, None);
         self.ready.insert(waiter.place);
     }
 

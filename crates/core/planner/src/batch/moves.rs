@@ -39,6 +39,8 @@ const RESTART: f32 = 1.0;
 const MARGIN: f32 = 0.7;
 /// Nor does a task move to a host where it is likelier than not to do harm.
 const LEAST_SAFETY: f32 = 0.5;
+/// One that is held back may join tasks that then declare up to this many times their host's cores.
+const MAX_CROWDING: f32 = 1.5;
 /// A task that has not started in this long may be starved.
 const MAX_UNSTARTED: Duration = Duration::from_secs(5);
 /// In one patrol: the most hosts that are read, tasks that a move is sought for, and tasks recalled.
@@ -223,8 +225,9 @@ impl<'a> Slow<'a> {
         });
         let rooms = hosts.take(2 * SAMPLE).map(|host| Room::measure(survey, host));
         // A task that is held back may crowd others, since the queue would take any idle room first.
-        let open = rooms
-            .filter(|room| room.takes(&need) || self.victim.is_some() && room.shares(&need, crate::x!("X_CROWD", 1.5)));
+        let open = rooms.filter(|room| {
+            room.takes(&need) || self.victim.is_some() && room.shares(&need, MAX_CROWDING)
+        });
         let safe = open.filter(|room| room.safety(&need) >= LEAST_SAFETY);
         let best = safe.max_by(|a, b| a.appeal(&need).total_cmp(&b.appeal(&need)))?;
         let there = best.safety(&need) * best.speed(&need, 1.0);

@@ -31,6 +31,8 @@ const STARVED: f32 = 2.0;
 /// The same for tasks this brief, which lose more by waiting for longer ones than those do by sharing.
 const BRIEF: f32 = 1.25;
 const BRIEF_SECONDS: f32 = 3.0;
+/// Tasks that wait for a device join a full host while all there still get this share of the CPU that they want.
+const LEAST_SHARE: f32 = 0.75;
 /// A job that is short of memory this long keeps others of its priority from one host.
 const CLAIM_AFTER: Duration = Duration::from_secs(30);
 /// A claim is made anew at each review of its job, and lapses after this long without one.
@@ -118,7 +120,11 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
         .into_iter()
         .any(|it| need.forecast.occupies[it] * proof(need.forecast.presses[it]) >= 0.3)
     {
-        let fits = |room: &Room| room.has_devices(&need) && room.by_cpu(&need) >= crate::x!("X_BYCPU", 0.75) && room.shares(&need, crate::x!("X_DISK", 2.0));
+        let fits = |room: &Room| {
+            room.has_devices(&need)
+                && room.share(&need, 1.0) >= LEAST_SHARE
+                && room.shares(&need, STARVED)
+        };
         placed += round.place(job, &need, (&safest, count - placed), fits);
     }
     // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.

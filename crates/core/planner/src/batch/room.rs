@@ -109,7 +109,10 @@ pub(super) struct Room<'a> {
     /// Whether heavy disk work may stall committed work here unseen.
     stalls: bool,
     floored: bool,
+    /// Whether all best-effort work together was lately held to fewer cores.
     capped: bool,
+    /// The share of each CPU that other work leaves. The kernel wakes that work beside a best-effort
+    /// task as readily as on an idle CPU, so even a lone task runs no faster.
     undisturbed: f32,
     saturated: bool,
     lag: f32,
@@ -149,7 +152,7 @@ impl<'a> Room<'a> {
         let covered = |task: &Task| {
             task.assigned_index <= digest.reflects.index && survey.since(task.assigned) >= RAMP_UP
         };
-        self.undisturbed = ((self.capacity - self.committed - self.foreign) / self.capacity).max(0.01);
+        self.undisturbed = self.supply() / self.capacity;
         if let Some((cap, _)) = view.batch_cap {
             // What the host keeps idle for its services' sake is as good as taken.
             self.foreign = self.foreign.max(self.capacity - self.committed - cap);
@@ -168,18 +171,22 @@ impl<'a> Room<'a> {
             let Some((_, need)) = &last else { continue };
             match covered(task).then(|| digest.batch.iter().find(|it| it.job == task.job)) {
                 Some(None) => any_unlisted = true,
-                Some(Some(used)) if let Some(own) = PerTask::of(used).filter(|_| used.allowed >= FREE) => {
+                Some(Some(used))
+                    if let Some(own) = PerTask::of(used).filter(|_| used.allowed >= FREE) =>
+                {
                     (measured, foreseen) = (measured + own.cores, foreseen + need.forecast.cores);
                     self.occupied[Resource::Disk] += occupied(own.disk, own.cores);
                     self.occupied[Resource::Network] += occupied(own.network, own.cores);
                 }
                 // A culprit's cut may be lifted at any moment, so it frees no more than half.
-                Some(Some(used)) if restraint(used).is_some() => self.add(need, used.allowed.max(0.5)),
+                Some(Some(used)) if restraint(used).is_some() => {
+                    self.add(need, used.allowed.max(0.5))
+                }
                 _ => self.add(need, 1.0),
             }
         }
         // Tasks that are crowded or stalled show less than they want, and one such second would let another in.
-        self.wanted += if crate::x!("X_WANT", 1.0) > 0.0 { f32::max(measured, foreseen) } else { measured };
+        self.wanted += f32::max(measured, foreseen);
         if any_unlisted {
             let listed: Millicores = digest.batch.iter().map(|used| used.cpu).sum();
             self.wanted += cores(digest.best_effort_cpu - listed);
@@ -215,8 +222,12 @@ impl<'a> Room<'a> {
     /// Whether a task that wants `cores` finds enough of them idle. Under the floor, idle CPU is an
     /// effect of the throttle and no sign of room.
     pub(super) fn has_idle(&self, cores: f32) -> bool {
-        !self.saturated && !self.floored && (self.idle() >= MIN_IDLE_SHARE * cores.min(self.capacity)
-            || self.idle() >= crate::x!("X_IDLE", 0.0) * cores.min(self.capacity) && self.capacity - self.wanted >= 0.75 * cores && !self.capped)
+        let wants = cores.min(self.capacity);
+        // A task is interrupted on its own CPU while another is idle, so it cannot use all that is left.
+        let has_own_cpu = !self.capped
+            && self.idle() >= 0.0
+            && self.capacity - self.wanted >= (1.0 - MIN_IDLE_SHARE) * wants;
+        !self.saturated && !self.floored && (has_own_cpu || self.idle() >= MIN_IDLE_SHARE * wants)
     }
 
     /// Whether it has room for one more task.
@@ -249,26 +260,30 @@ impl<'a> Room<'a> {
         let Forecast { occupies, presses, .. } = need.forecast;
         let heavy =
             (occupies[Resource::Disk] / LEAST_OCCUPIED).min(1.0) * proof(presses[Resource::Disk]);
-        (self.undisturbed / crate::x!("X_SLOW", 0.001)).min(1.0) * self.safety(need) * if self.stalls { 1.0 - crate::x!("X_UNSEEN", UNSEEN_HARM) * heavy } else { 1.0 }
+        self.safety(need) * if self.stalls { 1.0 - UNSEEN_HARM * heavy } else { 1.0 }
+    }
+
+    /// The CPU that best-effort tasks can have, over what they want with `more` like this one.
+    pub(super) fn share(&self, need: &Need, more: f32) -> f32 {
+        self.supply() / (self.wanted + more * need.cores).max(0.001)
     }
 
     /// The share of its full speed at which a task runs, if `more` like it are added.
     pub(super) fn speed(&self, need: &Need, more: f32) -> f32 {
-        let by_cpu = self.supply() / (self.wanted + more * need.cores).max(0.001);
         let by_device = |it| {
             let own: f32 = need.forecast.occupies[it];
             1.0 / (1.0 + own * (self.occupied[it] + (more - 1.0) * own).max(0.0))
         };
-        DEVICES.into_iter().map(by_device).fold(by_cpu.min(self.undisturbed.powf(crate::x!("X_SPEED", 1.0))), f32::min)
+        DEVICES
+            .into_iter()
+            .map(by_device)
+            .fold(self.share(need, more).min(self.undisturbed), f32::min)
     }
-
-    pub(super) fn by_cpu(&self, need: &Need) -> f32 { self.supply() / (self.wanted + need.cores) }
 
     /// How good a place this is for one more task. Idle CPU breaks ties.
     pub(super) fn appeal(&self, need: &Need) -> f32 {
         let trust = (1.0 - 0.8 * self.lag) * if self.floored { 0.5 } else { 1.0 };
-        let kept = self.host.hello.virtio && !self.stalls && need.forecast.presses[Resource::Disk] < 0.2;
-        trust * self.welcome(need) * self.speed(need, 1.0) * if kept { crate::x!("X_KEPT", 1.0) } else { 1.0 }
+        trust * self.welcome(need) * self.speed(need, 1.0)
             + 0.05 * (self.idle() / self.capacity).max(0.0)
     }
 

@@ -4,6 +4,7 @@ mod admission;
 mod batch;
 mod books;
 mod capacity;
+mod crowding;
 mod dependencies;
 mod deploys;
 mod harm;
