@@ -24,9 +24,9 @@ const ROOMY_SAMPLE: usize = 256;
 /// Making a host that bore a resource surely exposed to it counts as this much pressure. Services that
 /// can be hurt thus gather, up to a point, and leave hosts on which anything may run.
 const SPOILING: f32 = 0.5;
-/// One host in this many is kept empty, until a replica would take the others past this pressure.
+/// One host in this many is kept empty, until a replica would commit the others past this share.
 const KEPT_DIVISOR: u32 = 4;
-const AMPLE: f32 = 0.55;
+const AMPLE: f64 = 0.7;
 /// Hosts whose pressure differs by less than this are picked between at random.
 const JITTER: f32 = 0.03;
 /// The hosts on which smaller sizes are tried, which bounds the cost of a refusal's advice.
@@ -47,6 +47,7 @@ pub(crate) struct Search<'a> {
 struct Candidate<'a> {
     host: &'a Host,
     fit: Fit,
+    is_ample: bool,
     /// The job's replicas here, old and new.
     replicas: u32,
     /// The new ones, and the memory of each.
@@ -55,22 +56,32 @@ struct Candidate<'a> {
 }
 
 /// The least is the best. The last part is the candidate's position.
-type Rank = (u32, bool, u32, usize);
+type Rank = (u32, bool, bool, u32, usize);
 
 impl Candidate<'_> {
-    /// Emptier of this job first, then one where no best-effort task has to make way, then less pressed.
+    /// Emptier of this job first, then one where no best-effort task has to make way, then one with
+    /// ample room, then less pressed.
     fn rank(&self, position: usize) -> Reverse<Rank> {
         let displaces = self.size.0 * u64::from(self.added + 1) > self.host.spare_memory().0;
-        Reverse((self.replicas, displaces, (self.fit.pressure * 1e6) as u32, position))
+        let pressure = (self.fit.pressure * 1e6) as u32;
+        Reverse((self.replicas, displaces, !self.is_ample, pressure, position))
     }
 }
 
-/// Keeps some hosts empty of committed work while the others have ample room. Whatever is not known of a
+/// Whether the host is the last of its group that has no committed work. Whatever is not known of a
 /// service when it is placed, batch work then has somewhere to run that it cannot hurt anybody.
-fn least_pressure(host: &Host, job: &Job) -> f32 {
-    let is_kept =
-        (host.id.0 + 1).is_multiple_of(KEPT_DIVISOR) && host.committed == Resources::default();
-    if is_kept { crate::x!("X_AMPLE", AMPLE) - (job.size().cpu.cores() / host.budget.cpu.cores()) as f32 } else { 0.0 }
+fn is_kept(survey: &Survey, host: &Host) -> bool {
+    let is_empty = |host: &Host| host.is_open() && host.committed == Resources::default();
+    let end = (host.id.0 + 1).next_multiple_of(KEPT_DIVISOR);
+    is_empty(host)
+        && end <= survey.ledger.host_slots()
+        && !(host.id.0 + 1..end).any(|id| is_empty(survey.ledger.host(HostId(id))))
+}
+
+/// Whether the host should have a replica before one that is kept empty does.
+fn is_ample(survey: &Survey, host: &Host, job: &Job, fit: &Fit) -> bool {
+    let committed = (host.committed.cpu + job.size().cpu).cores();
+    committed <= AMPLE * host.budget.cpu.cores() && fit.pressure < 1.0 && !is_kept(survey, host)
 }
 
 /// The pressure that a host counts as having, for the tolerance that a replica would take from it.
@@ -118,11 +129,13 @@ pub(crate) fn choose_hosts(
         match fit_replicas(survey, host, search) {
             Err(miss) => misses.add(host, miss),
             Ok(mut fit) => {
-                fit.pressure = fit.pressure.max(least_pressure(host, job));
+                let is_ample = is_ample(survey, host, job, &fit);
+                // An empty host that is not kept comes first, even for a replica that fills it.
+                fit.pressure += if is_kept(survey, host) { 2.0 * JITTER } else { 0.0 };
                 fit.pressure += rng.random_range(0.0..JITTER) + spoiling(survey, host, &exposed);
                 let replicas = held.get(&host.id).copied().unwrap_or(0);
                 let candidate =
-                    Candidate { host, fit, replicas, added: 0, size: job.size().memory };
+                    Candidate { host, fit, is_ample, replicas, added: 0, size: job.size().memory };
                 zones.entry(zone_of(host)).or_default().best.push(candidate.rank(candidates.len()));
                 candidates.push(candidate);
                 wanted -= usize::from(replicas == 0 && wanted > 0);

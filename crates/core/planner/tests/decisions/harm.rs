@@ -84,6 +84,22 @@ fn on_virtual_machines_heavy_disk_work_waits_for_the_hosts_that_were_left_withou
 }
 
 #[test]
+fn one_host_in_four_stays_empty_despite_pinned_services_and_past_spikes_until_the_others_are_full()
+{
+    let mut world = World::new(8, 4.0);
+    let empty =
+        |world: &World| world.ledger.hosts_after("").filter(|it| it.tasks.is_empty()).count();
+    world.programs.insert("web", Program { worst: 0.95, ..HEALTHY });
+    world.accept("db x; class = 'reserved'; require.host = 'h4'");
+    world.accept("a web; promise; replicas = 5");
+    world.run(5);
+    world.accept("b web; promise; replicas = 6");
+    assert_eq!(empty(&world), 2);
+    world.accept("c web; promise; replicas = 2");
+    assert_eq!(empty(&world), 0);
+}
+
+#[test]
 fn a_young_culprit_moves_and_no_bystander_is_killed() {
     let mut world = store_and_web();
     start_beside_store(&mut world, "writer hog; tasks = 1");
