@@ -49,6 +49,11 @@ impl Outcomes {
 }
 
 impl Breach {
+    /// Whether some of the latest windows were bad, but not most: stalls, and no lasting slowness.
+    pub(crate) fn is_fitful(&self) -> bool {
+        (1..=KEPT_WINDOWS / 2).contains(&self.windows.iter().filter(|(_, bad)| *bad).count())
+    }
+
     pub(super) fn add(&mut self, window: &Resident) {
         window.work.into_iter().for_each(|work| self.outcomes.add(work));
         self.windows.rotate_right(1);

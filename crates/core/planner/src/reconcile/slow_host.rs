@@ -48,7 +48,8 @@ impl Planner {
 }
 
 fn is_slow_by_itself(survey: &Survey, replica: &Replica) -> bool {
-    let lasted = replica.measured.map_or(0, |(_, usage)| usage.breach.lasted);
+    let breach = replica.measured.map(|(_, usage)| usage.breach).unwrap_or_default();
+    let lasted = if breach.is_fitful() { 0 } else { breach.lasted };
     let has_suspect = || {
         let batch = survey.digest(replica.host).into_iter().flat_map(|digest| &digest.batch);
         batch.filter_map(|job| job.restraint).any(|it| {

@@ -2,7 +2,9 @@
 
 use tailbound_wire::Absence;
 
-use crate::world::{HEALTHY, Program, World};
+use tailbound_wire::ErrorBudget;
+
+use crate::world::{BREACHED, HEALTHY, Program, World};
 
 const LIGHT: Program = Program { cores: 0.01, requests: 100, tail: 0.05, worst: 0.1, ..HEALTHY };
 /// Its one thread is most of the way to its limit.
@@ -65,6 +67,20 @@ fn a_replica_leaves_a_slow_host_replacement_first_and_does_not_hop_on() {
     slow_down(&mut world, &new, 100);
     world.run(25);
     assert_eq!(world.ready("web"), after);
+}
+
+#[test]
+fn no_replica_moves_for_a_stall_every_few_seconds() {
+    let mut world = serving(6, 3, LIGHT, "");
+    let (hosts, tasks) = (world.ready("web"), world.tasks("web"));
+    for second in 0..40 {
+        let good_for = second % 3;
+        let bad_for = (good_for == 0).into();
+        let budget = ErrorBudget { bad_share: 0.33, bad_for, good_for, ..BREACHED };
+        world.on_host.insert(hosts[0].clone(), Program { budget, ..LIGHT });
+        world.run(1);
+    }
+    assert_eq!(world.tasks("web"), tasks);
 }
 
 #[test]
