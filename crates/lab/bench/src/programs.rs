@@ -16,6 +16,9 @@ const BUILT_IN: [(&str, &str); 2] = [
     ("web.js", include_str!("../programs/web.js")),
 ];
 
+/// Schedulers give their tasks different locales, and `sort` takes half as long again in some.
+const PRELUDE: &str = "set -o pipefail; export LC_ALL=C TMPDIR=$PWD";
+
 /// Writes them to a new folder that any user can read.
 pub(crate) fn unpack(scratch: &Path) -> io::Result<TempDir> {
     let dir = TempDir::new_in(scratch)?;
@@ -35,7 +38,7 @@ pub(crate) fn service(command: &str, programs: &Path) -> Vec<String> {
 pub(crate) fn repeated(unit: &str, copies: u32, name: &str, meter: SocketAddr) -> Vec<String> {
     let (ip, port) = (meter.ip(), meter.port());
     let script = format!(
-        "set -o pipefail; for copy in $(seq {copies}); do (id=$SRANDOM; while {{ {unit}; }}; do \
+        "{PRELUDE}; for copy in $(seq {copies}); do (id=$SRANDOM; while {{ {unit}; }}; do \
          printf '%s' \"$id $((++done)) {name}\" >/dev/udp/{ip}/{port}; done) & done; wait -n; exit 1"
     );
     ["bash".to_owned(), "-c".to_owned(), script].into()
@@ -45,7 +48,7 @@ pub(crate) fn repeated(unit: &str, copies: u32, name: &str, meter: SocketAddr) -
 pub(crate) fn once(unit: &str, number: u64, name: &str, meter: SocketAddr) -> Vec<String> {
     let (ip, port) = (meter.ip(), meter.port());
     let script = format!(
-        "set -o pipefail; copy={number}; {{ {unit}; }} && \
+        "{PRELUDE}; copy={number}; {{ {unit}; }} && \
          printf '%s' \"$SRANDOM 1 {name}\" >/dev/udp/{ip}/{port}"
     );
     ["bash".to_owned(), "-c".to_owned(), script].into()
