@@ -11,7 +11,7 @@ use crate::service::{Running, Service};
 
 /// The windows after a step from idle to full load that are reported apart. New connections and cold
 /// memory leave a backlog then, with or without a scheduler.
-const SETTLING_WINDOWS: usize = 5;
+pub const SETTLING_WINDOWS: usize = 5;
 
 /// What a client saw.
 #[derive(Clone, Debug, serde::Serialize)]
@@ -28,7 +28,8 @@ pub struct Seen {
 }
 
 impl Seen {
-    fn of(service: &Service, all: &[Summary]) -> Self {
+    /// Of `all` the windows since the load changed.
+    pub fn of(service: &Service, all: &[Summary]) -> Self {
         let bad = |windows: &[Summary]| windows.iter().filter(|window| window.is_breach()).count();
         let (start, windows) = all.split_at(SETTLING_WINDOWS);
         let p99 = windows.iter().collect::<Summary>().quantile(Quantile::P99);

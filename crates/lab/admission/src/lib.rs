@@ -1,10 +1,11 @@
-//! Trials of admission on real processes: capacity, packing, sizing and herding.
+//! Trials of admission on real processes: capacity, packing, sizing, a lost host and herding.
 //!
 //! Each starts local clusters of its own, prints its findings as JSON lines, and fails if the
 //! requirement is not met. Hosts take the machine's first CPUs, so give it twice as many.
 
 mod capacity;
 mod herding;
+mod host_loss;
 mod judge;
 mod lag;
 mod packing;
@@ -23,6 +24,8 @@ pub enum Command {
     Packing(packing::Options),
     /// Declare a service with the wrong CPU, and see where its reservation ends up on a full host
     Sizing(sizing::Options),
+    /// Size three replicas, fill their hosts, and lose one under the promised traffic
+    HostLoss(host_loss::Options),
     /// Submit 200 jobs at once while the reports of hot hosts lag
     Herding(herding::Options),
 }
@@ -34,6 +37,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Capacity(options) => capacity::run(&options).await,
             Command::Packing(options) => packing::run(&options).await,
             Command::Sizing(options) => sizing::run(&options).await,
+            Command::HostLoss(options) => host_loss::run(&options).await,
             Command::Herding(options) => herding::run(&options).await,
         }
     })?;

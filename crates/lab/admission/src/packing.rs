@@ -7,11 +7,11 @@ use serde::Serialize;
 use serde_json::json;
 use tailbound_client::Client;
 use tailbound_model::PromiseState;
-use tokio::time::{interval, sleep};
+use tokio::time::{interval, sleep, timeout};
 
 use crate::{
     judge::{Seen, judge, judge_bare, judged_seconds},
-    rig::one_host,
+    rig::{one_host, until},
     service::{Running, Service},
 };
 
@@ -19,6 +19,8 @@ use crate::{
 const TRICKLE: f64 = 0.05;
 /// The traffic of a new service does not start the moment that it is ready.
 const QUIET_START: Duration = Duration::from_secs(3);
+/// How long a service has its promised rate, if it is not shown as `holding` sooner.
+const PROVING: Duration = Duration::from_secs(15);
 /// The programs of `--mixed`: microseconds of CPU per request, whether it syncs, and the promised rate.
 const MIX: [(u32, bool, u32); 4] =
     [(500, false, 800), (100, true, 1500), (1000, false, 300), (100, false, 3000)];
@@ -89,6 +91,9 @@ enum Traffic {
     Trickle,
     /// The first service gets its promised rate for a while, and the others nothing.
     Pilot,
+    /// Every third service gets its promised rate until it is shown as `holding`, and the others nothing.
+    /// The trial asks only that those keep their room, and hold.
+    Some,
 }
 
 /// What came of one way of submitting.
@@ -107,8 +112,10 @@ struct Run {
 /// What came of one service.
 #[derive(Debug, Serialize)]
 struct Fate {
-    /// Its reservation before it was driven, and after.
-    reserved: [f64; 2],
+    /// Whether it was shown as `holding` before all were driven.
+    was_holding: bool,
+    /// Its reservation before it was driven, the least meanwhile, and after.
+    reserved: [f64; 3],
     #[serde(flatten)]
     seen: Seen,
     /// The initial of its promise state at the end of each of those seconds.
@@ -133,10 +140,18 @@ pub async fn run(options: &Options) -> Result<bool> {
     }
     let held = runs.iter().filter(|run| run.worst.held).map(|run| run.admitted).max();
     let best = match options.best {
-        Some(best) => best,
-        None => options.best_packing(held.unwrap_or(0)).await?,
+        None if options.traffic != [Traffic::Some] => {
+            Some(options.best_packing(held.unwrap_or(0)).await?)
+        }
+        known => known,
     };
-    let met = |run: &Run| run.worst.held && 5 * run.admitted >= 4 * best;
+    let met = |run: &Run| match run.traffic {
+        Traffic::Some => {
+            let mut holders = run.services.iter().filter(|it| it.was_holding).peekable();
+            holders.peek().is_some() && holders.all(|it| it.seen.held && it.reserved[1] > 0.0)
+        }
+        _ => run.worst.held && Some(5 * run.admitted) >= best.map(|best| 4 * best),
+    };
     runs.iter().for_each(|run| println!("{}", json!({"run": run, "best": best, "met": met(run)})));
     Ok(runs.iter().all(met))
 }
@@ -169,15 +184,17 @@ impl Options {
         };
         let cluster = one_host(self.cpus).await?;
         let client = cluster.client();
-        let all = self.fill(client, cpu, traffic).await?;
+        let (all, holders) = self.fill(client, cpu, traffic).await?;
         let before = reservations(client, all.len()).await?;
         let (seen, shown) = tokio::join!(judge(&all), watch(client, &all));
         let after = reservations(client, all.len()).await?;
         cluster.stop()?;
         let (worst, held) = (Seen::worst(&seen), seen.iter().filter(|seen| seen.held).count());
-        let fates = seen.into_iter().zip(shown?).zip(before.into_iter().zip(after));
         let services =
-            fates.map(|((seen, shown), reserved)| Fate { reserved: reserved.into(), seen, shown });
+            seen.into_iter().zip(shown?).enumerate().map(|(at, (seen, (shown, least)))| {
+                let reserved = [before[at], least, after[at]];
+                Fate { was_holding: holders.contains(&at), reserved, seen, shown }
+            });
         Ok(Run {
             declared,
             traffic,
@@ -188,15 +205,16 @@ impl Options {
         })
     }
 
-    /// Submits services until one is refused, and returns the others.
+    /// Submits services until one is refused, and returns the others, with the numbers of those that
+    /// were shown as `holding`.
     async fn fill(
         &self,
         client: &Client,
         cpu: impl Fn(usize) -> f64,
         traffic: Traffic,
-    ) -> Result<Vec<Running>> {
-        let (mut all, mut trickles, lead) =
-            (Vec::new(), Vec::new(), Duration::from_secs(self.lead));
+    ) -> Result<(Vec<Running>, Vec<usize>)> {
+        let (mut all, mut holders, mut trickles, lead) =
+            (Vec::new(), Vec::new(), Vec::new(), Duration::from_secs(self.lead));
         loop {
             let (number, service) = (all.len(), self.service(all.len()));
             let mut started = service.start(client, &name(number), cpu(number)).await?;
@@ -204,7 +222,7 @@ impl Options {
                 sleep(lead).await;
                 started = service.start(client, &name(number), cpu(number)).await?;
             }
-            let Some(running) = started else { return Ok(all) };
+            let Some(running) = started else { return Ok((all, holders)) };
             match traffic {
                 Traffic::Trickle => {
                     sleep(QUIET_START).await;
@@ -217,7 +235,15 @@ impl Options {
                     let _traffic = running.drive(1.0);
                     sleep(lead).await;
                 }
-                Traffic::None | Traffic::Pilot => {}
+                Traffic::Some if number % 3 == 2 => {
+                    let (_traffic, name) = (running.drive(1.0), name(number));
+                    let holding = until(&name, async || {
+                        let state = client.job(&name).await.ok()?.summary.promise_state;
+                        (state == Some(PromiseState::Holding)).then_some(number)
+                    });
+                    holders.extend(timeout(PROVING, holding).await.ok().transpose()?);
+                }
+                Traffic::None | Traffic::Pilot | Traffic::Some => {}
             }
             all.push(running);
         }
@@ -250,17 +276,18 @@ async fn reservations(client: &Client, count: usize) -> Result<Vec<f64>> {
     Ok(cores)
 }
 
-/// The initials of each service's promise state, second by second while they are driven.
-async fn watch(client: &Client, all: &[Running]) -> Result<Vec<String>> {
+/// The initials of each service's promise state, second by second while they are driven, and the
+/// least that it had reserved.
+async fn watch(client: &Client, all: &[Running]) -> Result<Vec<(String, f64)>> {
     let (mut shown, mut seconds) =
-        (vec![String::new(); all.len()], interval(Duration::from_secs(1)));
+        (vec![(String::new(), f64::INFINITY); all.len()], interval(Duration::from_secs(1)));
     seconds.tick().await;
     for _ in 0..judged_seconds(all) {
         seconds.tick().await;
-        let jobs = client.jobs().await?;
-        for (number, shown) in shown.iter_mut().enumerate() {
-            let job = jobs.iter().find(|job| job.name.as_str() == name(number));
-            let state = job.and_then(|job| job.promise_state).unwrap_or(PromiseState::Unmeasured);
+        for (number, (shown, least)) in shown.iter_mut().enumerate() {
+            let job = client.job(&name(number)).await?;
+            let state = job.summary.promise_state.unwrap_or(PromiseState::Unmeasured);
+            *least = least.min(job.tasks.first().map_or(0.0, |task| task.cpu));
             shown.extend(state.to_string().chars().next());
         }
     }

@@ -35,15 +35,38 @@ pub fn on_cpus<T>(cpus: &[usize], start: impl FnOnce() -> T) -> T {
 
 /// A cluster whose only host has the machine's first `cpus` CPUs.
 pub async fn one_host(cpus: u32) -> Result<Cluster> {
-    let host_cpus = vec![Vec::from_iter(host_cpus(cpus)?.iter().map(usize::to_string)).join(",")];
+    host_cpus(cpus)?;
+    hosts(1, cpus).await
+}
+
+/// A cluster whose `count` hosts have the machine's first CPUs, `cpus` each.
+pub async fn hosts(count: u32, cpus: u32) -> Result<Cluster> {
+    let names = Vec::from_iter(own_cpus().iter().map(usize::to_string));
+    let host_cpus = names.chunks(cpus as usize).take(count as usize).map(|it| it.join(","));
     Cluster::start(Config {
         servers: 1,
         relays: 1,
-        hosts: 1,
-        host_cpus,
+        hosts: count as usize,
+        host_cpus: host_cpus.collect(),
         ..Config::new(std::env::current_exe()?)
     })
     .await
+}
+
+/// The command of a job whose `threads` never idle.
+pub fn hog(threads: u32) -> String {
+    format!("command = ['tailbound', 'lab', 'batch', '--kind', 'cpu', '--threads', '{threads}']")
+}
+
+/// Gives the `rest` of a host's cores to committed work that uses them, or if `greedy` every CPU.
+pub async fn fill_host(client: &Client, host: &str, rest: f64, greedy: bool) -> Result<()> {
+    let threads = if greedy { client.host(host).await?.budget.cpu } else { rest };
+    let job = format!(
+        "name = 'rest-of-{host}'\nclass = 'reserved'\ncpu = {rest:.3}\nrequire = {{ host = '{host}' }}\n{}",
+        hog((threads.round() as u32).max(1))
+    );
+    ensure!(rest > 0.0 && submit(client, &job).await?, "the rest of {host} could not be filled");
+    Ok(())
 }
 
 /// Submits a job file, and says whether admission accepted it.

@@ -47,6 +47,9 @@ pub struct Service {
     /// Services that differ in this are different programs to the scheduler.
     #[arg(skip)]
     pub variant: usize,
+    /// They share the promised rate.
+    #[arg(skip = 1u32)]
+    pub replicas: u32,
 }
 
 /// A service that listens.
@@ -70,11 +73,19 @@ impl Service {
         words(&format!("{line} --work {}us", self.work_us))
     }
 
+    /// `share` of its promised rate, at the times that `seed` chooses.
+    pub fn plan(&self, share: f64, seed: u64) -> load::Plan {
+        let latency = Duration::from_millis(self.target_ms);
+        let targets = vec![Target { quantile: Quantile::P99, latency }];
+        load::Plan { seed, ..load::Plan::steady(f64::from(self.rate) * share, targets) }
+    }
+
     /// Submits it, and waits until it is ready. Returns nothing if it is refused, or fails its load test.
     pub async fn start(&self, client: &Client, name: &str, cpu: f64) -> Result<Option<Running>> {
-        let Self { rate, target_ms, variant, .. } = self;
+        let Self { rate, target_ms, variant, replicas, .. } = self;
         let job = format!(
-            "name = '{name}'\ncommand = {}\ncpu = {cpu:.3}\nenv = {{ VARIANT = '{variant}' }}\n\
+            "name = '{name}'\ncommand = {}\ncpu = {cpu:.3}\nreplicas = {replicas}\n\
+             env = {{ VARIANT = '{variant}' }}\n\
              ready = {{ http = '/ready' }}\nspans = {{ exclude = ['GET /ready'] }}\n\
              promise = 'p99 under {target_ms} ms at {rate} rps'",
             json!(self.command())
@@ -136,10 +147,7 @@ impl Running {
 
     /// The same at the times that `seed` chooses.
     pub fn drive_as(&self, share: f64, seed: u64) -> load::Client {
-        let Service { rate, target_ms, .. } = self.service;
-        let target = Target { quantile: Quantile::P99, latency: Duration::from_millis(target_ms) };
-        let plan = load::Plan::steady(f64::from(rate) * share, vec![target]);
-        let plan = load::Plan { seed, ..plan };
+        let plan = self.service.plan(share, seed);
         // Clients get the half of the machine that no host has.
         let cpus = own_cpus();
         on_cpus(&cpus[cpus.len() / 2..], || load::Client::start(plan, vec![self.address]))

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::{
     judge::{Seen, judge, judge_bare},
-    rig::{one_host, submit},
+    rig::{fill_host, hog, one_host, submit},
     service::Service,
 };
 
@@ -39,25 +39,12 @@ pub async fn run(&Options { ref service, cpus, declare, greedy }: &Options) -> R
 
     let cluster = one_host(cpus).await?;
     let client = cluster.client();
-    let hog = |threads: u32| {
-        format!(
-            "command = ['tailbound', 'lab', 'batch', '--kind', 'cpu', '--threads', '{threads}']"
-        )
-    };
     let running = service.start(client, "service", declare).await?.context("refused")?;
     submit(client, &format!("name = 'batch'\n{}", hog(cpus))).await?;
     let traffic = running.drive(1.0);
     sleep(LEARNING).await;
     let reserved = client.job("service").await?.tasks[0].cpu;
-    // Whatever is left of the budget goes to committed work that never idles.
-    let rest = f64::from(cpus) - reserved;
-    let threads = if greedy { cpus } else { (rest.round() as u32).max(1) };
-    let filled = rest > 0.0
-        && submit(
-            client,
-            &format!("name = 'rest'\nclass = 'reserved'\ncpu = {rest:.3}\n{}", hog(threads)),
-        )
-        .await?;
+    let filled = fill_host(client, "host-1", f64::from(cpus) - reserved, greedy).await.is_ok();
     drop(traffic);
 
     let seen = Seen::worst(&judge(&[running]).await);
