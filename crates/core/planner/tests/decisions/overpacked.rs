@@ -145,3 +145,36 @@ fn those_set_aside_move_to_a_new_host_at_their_measured_size() {
     assert_eq!(sizes(&world)[4..], [910; 4]);
     assert_eq!(world.ready("s7"), ["h2"]);
 }
+
+#[test]
+fn one_that_was_set_aside_asks_for_no_more_than_its_twins_need() {
+    let mut world = World::new(1, 2.0);
+    for name in &NAMES[..3] {
+        world.accept(&format!("{name} web; promise = 'p99 under 500 ms at 100 rps'; cpu = 0.4"));
+    }
+    world.programs.insert("web", Program { cores: 0.64, requests: 80, ..STARVED });
+    world.run(6);
+    world.programs.insert("s2", Program { requests: 10, ..STARVED });
+    world.run(30);
+    let blocked = world.job("s2").blocked.clone().unwrap();
+    assert!(blocked.contains("so it needs 0.91 cores in place of 0 cores"), "{blocked}");
+}
+
+#[test]
+fn the_free_room_that_a_holding_promise_counts_on_is_given_to_no_other() {
+    let mut world = World::new(1, 4.0);
+    for name in &NAMES[..5] {
+        world.accept(&format!("{name} web; promise = 'p99 under 500 ms at 100 rps'; cpu = 0.4"));
+    }
+    // Its traffic ends while it is cold, so it has reserved less than it takes.
+    world.accept("holder other; promise; cpu = 0.4");
+    world.programs.insert("other", Program { cores: 1.0, ..HEALTHY });
+    world.run(8);
+    assert_eq!(world.survey().assess(world.job("holder")).state, Some(PromiseState::Holding));
+    world.programs.clear();
+    world.programs.insert("web", STARVED);
+    world.run_checking(60, |world| {
+        let room = world.tasks("holder")[0].size.cpu + world.host("h1").free().cpu;
+        assert!(room.0 >= 1000, "{room}");
+    });
+}

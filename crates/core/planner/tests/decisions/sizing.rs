@@ -239,3 +239,33 @@ fn three_replicas_or_more_are_sized_to_hold_with_any_one_host_lost() {
         assert!(sizes.is_empty(), "{found:?} for {replicas} replicas on {hosts} hosts");
     }
 }
+
+#[test]
+fn scaling_goes_by_the_size_that_was_learned_and_a_refusal_counts_every_replica() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("web", Program { cores: 0.352, requests: 50, ..HEALTHY });
+    world.accept("web web; promise; replicas = 2");
+    world.run(60);
+    assert_eq!(world.job("web").current.cpu, Millicores(400));
+    // Each of twenty would get so little traffic that it has the smallest size.
+    let refusal = world.refuse("web web; promise; replicas = 20");
+    assert_eq!((refusal.wanted, refusal.size.cpu), (20, Millicores(250)));
+    assert!(refusal.advice.contains(&format!("replicas = {} ", refusal.fitting)), "{refusal}");
+
+    for (replicas, cpu) in [(6, 250), (3, 320), (1, 800)] {
+        world.request(Request::Scale { job: "web".parse().unwrap(), replicas });
+        let current = &world.job("web").current;
+        assert_eq!((current.replicas, current.cpu), (replicas, Millicores(cpu)));
+    }
+}
+
+#[test]
+fn a_size_that_a_cold_start_inflated_is_corrected_within_a_minute() {
+    let mut world = World::new(1, 8.0);
+    world.accept("web web; promise; cpu = 0.1");
+    for (cores, seconds, sizes) in [(1.32, 9, 100..=1000), (0.88, 40, 1000..=1120)] {
+        world.programs.insert("web", Program { cores, ..HEALTHY });
+        world.run(seconds);
+        assert!(sizes.contains(&world.tasks("web")[0].size.cpu.0), "{:?}", world.tasks("web"));
+    }
+}
