@@ -97,12 +97,16 @@ impl Windows {
         let requests = spans.map_or(0, |spans| spans.count() as u32);
         let mean_span = spans.and_then(|spans| spans.sum().checked_div(requests));
         let missed = spans.and_then(|spans| spans.tallies().iter().map(|it| it.missed).max());
-        let p90 = spans.and_then(|spans| spans.quantile(tailbound_model::Quantile(900_000)));
+        let [p50_us, p90_us] = [500_000, 900_000].map(|parts| {
+            let time = spans.and_then(|spans| spans.quantile(tailbound_model::Quantile(parts)));
+            time.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX)
+        });
         Some(Work {
             requests,
             failed: spans.map_or(0, |spans| spans.errors() as u32),
             missed: missed.unwrap_or(0) as u32,
-            p90_us: p90.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX),
+            p50_us,
+            p90_us,
             cpu: Millicores::from_cores(used.cpu),
             mean_span_us: mean_span.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX),
             sent_bytes: used.network as u64,
@@ -183,6 +187,7 @@ mod tests {
             requests: 2,
             cpu: Millicores(1000),
             mean_span_us: 2000,
+            p50_us: 2000,
             p90_us: 2000,
             ..Work::default()
         };

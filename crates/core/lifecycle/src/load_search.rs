@@ -273,7 +273,19 @@ mod tests {
         while let Some(Step { rate, seconds }) = search.next_step() {
             let (held, cores, origin) = (rate <= limit(now), rate / 1e3, Origin::LoadTest);
             let [mean, p90, tail, cold] = [0.001, 0.002, 0.5, 1.0];
-            let point = Point { rate, cores, mean, p90, tail, held, seconds, cold, origin, at: 0 };
+            let point = Point {
+                rate,
+                cores,
+                mean,
+                p50: mean,
+                p90,
+                tail,
+                held,
+                seconds,
+                cold,
+                origin,
+                at: 0,
+            };
             let served = rate.min(1.12 * limit(now));
             now += if held { seconds } else { seconds / 2.0 };
             highest = rate.max(highest);
@@ -323,8 +335,19 @@ mod tests {
                 let tail = base + (1.0 - base) * (rate / 1e3).powi(power);
                 let ([cores, mean, p90, cold], held, origin) =
                     ([1.0; 4], tail <= 1.0, Origin::LoadTest);
-                let point =
-                    Point { rate, cores, mean, p90, tail, held, seconds, cold, origin, at: 0 };
+                let point = Point {
+                    rate,
+                    cores,
+                    mean,
+                    p50: mean,
+                    p90,
+                    tail,
+                    held,
+                    seconds,
+                    cold,
+                    origin,
+                    at: 0,
+                };
                 now += Duration::from_secs_f32(seconds);
                 search.handle_step(
                     now,
@@ -344,8 +367,19 @@ mod tests {
             let Some(Step { rate, seconds }) = search.next_step() else { break };
             let fullness = rate / if number < 7 { 4000.0 } else { 200.0 };
             let ([cores, mean, p90, tail, cold], origin) = ([1.0; 5], Origin::LoadTest);
-            let point =
-                Point { rate, cores, mean, p90, tail, held: true, seconds, cold, origin, at: 0 };
+            let point = Point {
+                rate,
+                cores,
+                mean,
+                p50: mean,
+                p90,
+                tail,
+                held: true,
+                seconds,
+                cold,
+                origin,
+                at: 0,
+            };
             let spoiled = (fullness >= 1.0).then_some(TestEnd::Room);
             assert!(spoiled.is_none() || number == 7);
             search.handle_step(

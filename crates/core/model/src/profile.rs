@@ -37,6 +37,8 @@ pub struct Point {
     pub cores: f32,
     /// The mean time from arrival to answer, in seconds.
     pub mean: f32,
+    /// Its median.
+    pub p50: f32,
     /// Its 90th percentile.
     pub p90: f32,
     /// The tail, as a share of the target that it is nearest to.

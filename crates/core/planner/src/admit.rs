@@ -190,7 +190,10 @@ impl Planner {
         let first = planned.next().expect("a version has a size");
         first.or_else(|no_room| planned.find_map(Result::ok).ok_or(no_room)).map_err(|no_room| {
             // A smaller `cpu` would be overruled in the same way, so that advice is left out.
-            let advice = evidence.map_or(no_room.advice, |evidence| format!("{evidence} {advice}"));
+            let advice = match evidence {
+                Some(evidence) => format!("{evidence} {}", advice.unwrap_or(no_room.advice)),
+                None => no_room.advice,
+            };
             Refusal::NoRoom(Box::new(NoRoom { advice, ..no_room }))
         })
     }

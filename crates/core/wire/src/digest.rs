@@ -118,7 +118,9 @@ pub struct Work {
     pub failed: u32,
     /// Those that failed or were late, for the target that most missed.
     pub missed: u32,
-    /// Their 90th percentile, in microseconds.
+    /// Their median, in microseconds.
+    pub p50_us: u32,
+    /// Their 90th percentile.
     pub p90_us: u32,
     /// CPU used.
     pub cpu: Millicores,

@@ -132,6 +132,7 @@ impl Tasks {
                 rate,
                 cores: 0.0,
                 mean,
+                p50: mean,
                 p90,
                 tail: TAIL,
                 held,

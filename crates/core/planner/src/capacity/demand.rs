@@ -38,7 +38,7 @@ pub(crate) struct Losses {
 
 impl Losses {
     /// If `replicas` are spread evenly over `hosts`. With one host there is nothing to size for.
-    pub(super) fn spread(replicas: u32, hosts: u32) -> Self {
+    fn spread(replicas: u32, hosts: u32) -> Self {
         let most = if replicas >= REDUNDANT && hosts > 1 { replicas.div_ceil(hosts) } else { 0 };
         Self { most, fullest: None }
     }
@@ -97,15 +97,16 @@ impl<'a> Survey<'a> {
         Some(cores.high / Self::worth(self.ledger.host(task.host)))
     }
 
-    /// The hosts that replicas of `spec` could spread over, at the most.
-    pub(super) fn hosts_for(&self, spec: &JobSpec) -> u32 {
-        if spec.require.contains_key("host") { 1 } else { self.ledger.host_slots() }
+    /// How many of `replicas` a lost host leaves, if they spread as far as `spec` lets them.
+    pub(crate) fn survivors(&self, spec: &JobSpec, replicas: u32) -> u32 {
+        let hosts = if spec.require.contains_key("host") { 1 } else { self.ledger.host_slots() };
+        Losses::spread(replicas, hosts).survivors(replicas)
     }
 
     /// The fewest replicas of `spec` that serve `rate` if each serves `each`, with a host lost.
     pub(crate) fn replicas_for(&self, spec: &JobSpec, rate: f32, each: f32) -> Option<u32> {
-        let (needed, hosts) = ((rate / each).ceil().max(1.0), self.hosts_for(spec));
+        let needed = (rate / each).ceil().max(1.0);
         let needed = (needed < 1e6).then_some(needed as u32)?;
-        (needed..).find(|count| Losses::spread(*count, hosts).survivors(*count) >= needed)
+        (needed..).find(|count| self.survivors(spec, *count) >= needed)
     }
 }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use tailbound_ledger::{Cause, Job, Refusal, Release};
-use tailbound_model::{JobSpec, Millicores, Origin, Point, Profile, Promise, Shape, Template};
+use tailbound_model::{
+    JobSpec, Millicores, Origin, Point, Profile, Promise, Quantile, Shape, Target, Template,
+};
 
-use super::{Losses, Model, even_rate, reservation};
+use super::{Losses, Model, Range, even_rate, reservation};
 use crate::Survey;
 
 /// The most jobs of one command that are looked at for the same program.
@@ -21,13 +23,13 @@ pub(crate) struct Start {
     pub(crate) sizes: Vec<Millicores>,
     /// If the size is not the declared one: why, and what to do if it does not fit.
     pub(crate) evidence: Option<String>,
-    pub(crate) advice: String,
+    pub(crate) advice: Option<String>,
 }
 
 impl Start {
     fn declared(spec: &JobSpec) -> Self {
         let (replicas, sizes) = (spec.shape.count(), vec![spec.cpu]);
-        Self { profile: None, replicas, sizes, evidence: None, advice: String::new() }
+        Self { profile: None, replicas, sizes, evidence: None, advice: None }
     }
 }
 
@@ -42,21 +44,54 @@ pub(crate) fn twins<'a>(survey: &Survey<'a>, ours: &Template) -> impl Iterator<I
     same_command.filter(|twin| is_same_program(ours, &twin.spec().template))
 }
 
+/// The least that `quantile` of its requests took at `point`, going by its median and 90th percentile.
+pub(super) fn at_least(point: &Point, quantile: Quantile) -> f32 {
+    let known = [(Quantile(900_000), point.p90), (Quantile::P50, point.p50)];
+    known.into_iter().find(|(known, _)| *known <= quantile).map_or(0.0, |(_, seconds)| seconds)
+}
+
+/// The tail at `point`, which was measured against `held`, as a share of the nearest of `asked`.
+fn tail_against(point: &Point, held: &[Target], asked: &[Target]) -> Range {
+    let each = asked.iter().map(|asked| {
+        let share = |it: &Target| point.tail * it.latency.div_duration_f32(asked.latency);
+        let above = held.iter().find(|it| it.quantile >= asked.quantile);
+        // It is not known which of several targets the tail was nearest to.
+        let below =
+            held.iter().map(|it| if it.quantile <= asked.quantile { share(it) } else { 0.0 });
+        let low = at_least(point, asked.quantile) / asked.latency.as_secs_f32();
+        let low = below.fold(f32::INFINITY, f32::min).max(low);
+        let p90 = (asked.quantile <= Quantile(900_000)).then(|| {
+            let above = if asked.quantile <= Quantile::P50 { point.p50 } else { point.p90 };
+            above / asked.latency.as_secs_f32()
+        });
+        (low, above.map_or(f32::INFINITY, share).min(p90.unwrap_or(f32::INFINITY)))
+    });
+    each.fold(Range { low: 0.0, high: 0.0 }, |all, (low, high)| Range {
+        low: all.low.max(low),
+        high: all.high.max(high).max(low),
+    })
+}
+
+/// Whether whatever meets `ours` meets `theirs` too.
+fn implies(ours: &[Target], theirs: &[Target]) -> bool {
+    let is_met = |theirs: &Target| {
+        ours.iter().any(|ours| ours.quantile >= theirs.quantile && ours.latency <= theirs.latency)
+    };
+    theirs.iter().all(is_met)
+}
+
 /// The profile of `release`, judged against the targets of `asked`.
 fn retargeted(release: &Release, asked: &Promise) -> Option<Profile> {
     let mut profile = Profile::clone(release.profile.as_ref()?);
-    let held = &release.spec.template.promise.as_ref()?.targets;
-    let ([held], [asked]) = (held.as_slice(), asked.targets.as_slice()) else {
-        return Some(if *held == asked.targets { profile } else { as_guess(profile) });
-    };
+    let (held, asked) = (&release.spec.template.promise.as_ref()?.targets, &asked.targets);
     for point in
         profile.points.iter_mut().filter(|point| held != asked && point.origin.tells_tail())
     {
-        point.tail *= held.latency.div_duration_f32(asked.latency);
-        let proves = point.held && point.tail <= 1.0 && asked.quantile <= held.quantile;
-        let refutes = point.tail > HOPELESS_TAIL && asked.quantile >= held.quantile;
-        point.held = proves;
-        point.origin = if proves || refutes { point.origin } else { Origin::CpuOnly };
+        let Range { low, high } = tail_against(point, held, asked);
+        let refutes = low > HOPELESS_TAIL || !point.held && implies(asked, held);
+        point.held &= high <= 1.0;
+        point.tail = if point.held { high } else { low.max(1.0) };
+        point.origin = if point.held || refutes { point.origin } else { Origin::CpuOnly };
     }
     // Light traffic wakes cold cores, and may have a longer tail than heavy traffic.
     let proven = profile
@@ -88,9 +123,11 @@ impl<'a> Survey<'a> {
     ) -> Result<Start, Refusal> {
         let declared = Start::declared(spec);
         let Some(promise) = &spec.template.promise else { return Ok(declared) };
+        // Stopping a job changes nothing about its program, but a new test knows better.
+        let before = before.filter(|job| !job.stopped || spec.load_test.is_none());
         let running = before.filter(|job| !job.stopped);
         let releases =
-            || running.into_iter().flat_map(|job| [&job.current].into_iter().chain(&job.stable));
+            || before.into_iter().flat_map(|job| [&job.current].into_iter().chain(&job.stable));
         let is_ours = |release: &&Release| is_same_program(&spec.template, &release.spec.template);
         let own = releases().filter(is_ours).find_map(|release| retargeted(release, promise));
         let same_guess = running.filter(|job| job.spec().cpu == spec.cpu);
@@ -103,12 +140,13 @@ impl<'a> Survey<'a> {
                 let stable = running.and_then(|job| job.stable.as_ref());
                 Start { profile: stable.and_then(|stable| stable.profile.clone()), ..declared }
             }
-            (Some(mut profile), _) if cause == Cause::Restart => {
-                // Its files may have changed, so what it could not do is tried again.
-                profile.points.retain(|point| point.held || !point.origin.tells_tail());
-                Start { profile: Some(Arc::new(profile)), ..declared }
+            (Some(mut profile), _) => {
+                if cause == Cause::Restart || running.is_none() {
+                    // Its files may have changed, so what it could not do is tried again.
+                    profile.points.retain(|point| point.held || !point.origin.tells_tail());
+                }
+                self.start_from(spec, profile, before)?
             }
-            (Some(profile), _) => self.start_from(spec, profile, running)?,
             (None, Some(twin)) => self.start_like(spec, twin)?,
             (None, None) => match earlier() {
                 Some(guess) => self.start_from(spec, guess, running)?,
@@ -118,10 +156,14 @@ impl<'a> Survey<'a> {
         // What was settled for the same figures stands, so that a deploy resizes nothing.
         let rate = |spec: &JobSpec| spec.template.promise.as_ref().map(|promise| promise.rate);
         let figures = (spec.cpu, &spec.shape, rate(spec));
+        let mut alike = releases().filter(|it| running.is_some() || is_ours(it));
         if let Some(same) =
-            releases().find(|it| (it.spec.cpu, &it.spec.shape, rate(&it.spec)) == figures)
+            alike.find(|it| (it.spec.cpu, &it.spec.shape, rate(&it.spec)) == figures)
         {
-            (start.sizes, start.replicas) = (vec![same.cpu], same.replicas.max(start.replicas));
+            // A size that errs high must not block the next version, which may make do with less.
+            start.sizes.retain(|size| *size < same.cpu && cause != Cause::Rollback);
+            start.sizes.insert(0, same.cpu);
+            (start.replicas, start.evidence) = (same.replicas.max(start.replicas), None);
         } else if start.profile.is_none() && spec.load_test.is_some() {
             // Its test will tell what it needs, so a guess that does not fit is no reason to refuse.
             start.sizes.extend([2, 4, 8].map(|part| Millicores((spec.cpu.0 / part).max(1))));
@@ -158,29 +200,23 @@ impl<'a> Survey<'a> {
         &self,
         spec: &JobSpec,
         profile: Profile,
-        running: Option<&'a Job>,
+        before: Option<&'a Job>,
     ) -> Result<Start, Refusal> {
         let (Some(promise), Shape::Service { mut replicas, max_replicas }) =
             (&spec.template.promise, spec.shape.clone())
         else {
             return Ok(Start::declared(spec));
         };
-        let model = Model::new(&profile, promise);
+        let (model, running) = (Model::new(&profile, promise), before.filter(|job| !job.stopped));
         let survivors = |replicas| match running {
             Some(job) if job.current.replicas == replicas => Losses::of(job).survivors(replicas),
-            _ => Losses::spread(replicas, self.hosts_for(spec)).survivors(replicas),
+            _ => self.survivors(spec, replicas),
         };
         let each = model.rate(f32::INFINITY);
         let duty = even_rate(promise, survivors(replicas));
         // A promise that was accepted can always be deployed again, or it could not be mended.
-        let held =
-            running.and_then(|job| Some((job.spec().template.promise.as_ref()?, job.spec())));
-        let is_tighter = held.is_none_or(|(held, _)| {
-            !promise
-                .targets
-                .iter()
-                .all(|ours| held.targets.iter().any(|it| is_no_tighter(ours, it)))
-        });
+        let held = before.and_then(|job| Some((job.spec().template.promise.as_ref()?, job.spec())));
+        let is_tighter = held.is_none_or(|(held, _)| !implies(&held.targets, &promise.targets));
         let is_busier =
             held.is_some_and(|(held, old)| duty > even_rate(held, survivors(old.shape.count())));
         // A target that it has met at no rate is hardly met at a somewhat lower one.
@@ -204,7 +240,7 @@ impl<'a> Survey<'a> {
             let [least, most] = [cores.low, cores.high].map(|it| reservation(spec, it / worth));
             let is_warm = model.basis(duty).is_some_and(|point| point.cold <= 1.0);
             let is_sure = is_warm && model.cores(duty).is_some();
-            let is_new_guess = running.is_some_and(|job| job.spec().cpu != spec.cpu);
+            let is_new_guess = before.is_some_and(|job| job.spec().cpu != spec.cpu);
             start.sizes = match is_sure && !(is_new_guess && spec.cpu > most) {
                 true => vec![most, least],
                 false => vec![spec.cpu.max(least)],
@@ -217,8 +253,4 @@ impl<'a> Survey<'a> {
         }
         Ok(Start { profile: Some(Arc::new(profile)), ..start })
     }
-}
-
-fn is_no_tighter(ours: &tailbound_model::Target, theirs: &tailbound_model::Target) -> bool {
-    ours.quantile <= theirs.quantile && ours.latency >= theirs.latency
 }

@@ -116,6 +116,7 @@ impl<'a> Survey<'a> {
             // A request that fails may cost anything.
             cores: if failing { 0.0 } else { cores },
             mean: mean(&|_, usage| usage.recent.mean),
+            p50: mean(&|_, usage| usage.recent.p50),
             p90: mean(&|_, usage| usage.recent.p90),
             tail,
             held,

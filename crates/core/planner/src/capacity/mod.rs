@@ -18,3 +18,4 @@ pub(crate) use learn::merged;
 pub(crate) use model::Model;
 pub use model::{Limit, Range};
 pub use report::Capacity;
+pub(crate) use report::NO_ROOM;

@@ -3,7 +3,7 @@
 //! Every answer is a range. Its safe end is what the slowest program that fits the measurements
 //! would do, and is what gets promised. Its other end is the fastest, and is what gets refused.
 
-use tailbound_model::{Origin, Point, Profile, Promise};
+use tailbound_model::{Origin, Point, Profile, Promise, Target};
 
 use super::queue::{EVEN_REQUESTS, Queue, largest};
 
@@ -48,9 +48,12 @@ pub enum Limit {
 #[derive(Clone, Copy)]
 pub(crate) struct Model<'a> {
     profile: &'a Profile,
-    /// The tightest target in seconds, and the least share of requests that may miss one.
-    target: f32,
-    rarity: f32,
+    targets: &'a [Target],
+}
+
+/// The share of requests that may miss `target`, and its seconds.
+fn terms(target: &Target) -> (f32, f32) {
+    (1.0 - target.quantile.share() as f32, target.latency.as_secs_f32())
 }
 
 fn tells_tail(point: &&Point) -> bool {
@@ -58,10 +61,14 @@ fn tells_tail(point: &&Point) -> bool {
 }
 
 impl<'a> Model<'a> {
-    pub(crate) fn new(profile: &'a Profile, promise: &Promise) -> Self {
-        let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
-        let rarity = promise.targets.last().map_or(0.01, |target| 1.0 - target.quantile.share());
-        Self { profile, target: target.as_secs_f32(), rarity: rarity as f32 }
+    pub(crate) fn new(profile: &'a Profile, promise: &'a Promise) -> Self {
+        Self { profile, targets: &promise.targets }
+    }
+
+    /// The `seconds` that each target's share of requests exceed, as a share of the nearest target.
+    fn of_targets(self, seconds: impl Fn(f32) -> f32) -> f32 {
+        let shares = self.targets.iter().map(terms).map(|(rarity, limit)| seconds(rarity) / limit);
+        shares.fold(0.0, f32::max)
     }
 
     pub(crate) fn points(self) -> &'a [Point] {
@@ -190,7 +197,7 @@ impl<'a> Model<'a> {
     fn least_tail(self, rate: f32, usable: f32) -> f32 {
         let service = self.cores_however_far(rate).map_or(0.0, |cores| cores.low / rate);
         let queue = Queue { servers: usable, service, variety: EVEN_REQUESTS };
-        queue.wait(rate, self.rarity) / self.target
+        self.of_targets(|rarity| queue.wait(rate, rarity))
     }
 
     /// Its tail at `rate` on `cores`, as a share of its target.
@@ -211,11 +218,12 @@ impl<'a> Model<'a> {
 
     /// The tail that was measured at `point`, and what the longer of two queues adds to it at `rate`.
     fn tail_by(self, queues: [Queue; 2], point: &Point, rate: f32) -> f32 {
-        let wait = |rate| queues[0].wait(rate, self.rarity).max(queues[1].wait(rate, self.rarity));
-        match wait(rate) {
-            f32::INFINITY => f32::INFINITY,
-            at_rate => point.tail + (at_rate - wait(point.rate)).max(0.0) / self.target,
-        }
+        let wait = |rate, rarity| queues[0].wait(rate, rarity).max(queues[1].wait(rate, rarity));
+        point.tail
+            + self.of_targets(|rarity| match wait(rate, rarity) {
+                f32::INFINITY => f32::INFINITY,
+                at_rate => at_rate - wait(point.rate, rarity),
+            })
     }
 
     /// The queues for its workers and for its CPU, if it is as slow as `point` allows.
@@ -224,12 +232,13 @@ impl<'a> Model<'a> {
     /// a longer tail. So it is taken to have the fewest that explain the tail that it has.
     fn slowest(self, point: &Point, cores: f32) -> [Queue; 2] {
         let Point { rate, mean, p90, .. } = *point;
-        let (tail, cost) = (point.tail * self.target, point.cores / rate);
+        let (rarity, target) = terms(self.targets.last().expect("a promise has a target"));
+        let (tail, cost) = (point.tail * target, point.cores / rate);
         let usable = self.usable(cores).low;
         let too_few = |servers: f32| {
             let queue = Queue::fitted(servers, rate, mean);
             queue.service + queue.wait(rate, 0.1) > p90
-                || queue.service + queue.wait(rate, self.rarity) > tail
+                || queue.service + queue.wait(rate, rarity) > tail
         };
         let busy = (rate * mean).max(1.0);
         let pool = if self.profile.random_arrivals {
@@ -245,8 +254,8 @@ impl<'a> Model<'a> {
             pool
         };
         // Exponential times have a tail of this many means. And no wait is longer than the tail.
-        let waited = Queue { variety: 1.0, ..pool }.wait(rate, self.rarity);
-        let variety = (tail / mean / -self.rarity.ln()).min((tail - pool.service) / waited);
+        let waited = Queue { variety: 1.0, ..pool }.wait(rate, rarity);
+        let variety = (tail / mean / -rarity.ln()).min((tail - pool.service) / waited);
         let variety = if variety.is_nan() { 1.0 } else { variety.clamp(EVEN_REQUESTS, 2.0) };
         [Queue { variety, ..pool }, Queue { servers: usable, service: cost, variety }]
     }
@@ -254,9 +263,11 @@ impl<'a> Model<'a> {
     /// The idle cores that requests of this cost need in a pool that they share, to drain its queue
     /// in time. It does not grow with the pool.
     pub(crate) fn idle_cores(promise: &Promise, cost: f32) -> f32 {
-        let Model { target, rarity, .. } = Model::new(&Profile::default(), promise);
-        // A request that computes for more of its target than this can hardly queue at all.
-        let cost = cost.min(target / 4.0);
-        -rarity.ln() * cost / (target - cost)
+        let idle = promise.targets.iter().map(terms).map(|(rarity, target)| {
+            // A request that computes for more of its target than this can hardly queue at all.
+            let cost = cost.min(target / 4.0);
+            -rarity.ln() * cost / (target - cost)
+        });
+        idle.fold(0.0, f32::max)
     }
 }

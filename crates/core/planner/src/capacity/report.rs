@@ -3,15 +3,18 @@
 use std::{collections::BTreeMap, fmt};
 
 use tailbound_ledger::{HostId, Job};
-use tailbound_model::{JobSpec, Point, counted, grouped};
+use tailbound_model::{JobSpec, Point, Target, counted, grouped};
 
-use super::{FULLNESS, Limit, Losses, Model, Range, even_rate, queue::largest};
+use super::{FULLNESS, Limit, Losses, Model, Range, even_rate, inherit::at_least, queue::largest};
 use crate::Survey;
 
 /// The points at which a curve is given.
 const CURVE_POINTS: u32 = 48;
 /// With a high end of over this many times the low end, something unseen may well give out first.
 const TOO_WIDE: f32 = 10.0;
+
+pub(crate) const NO_ROOM: &str =
+    "To fit it, add hosts, stop other committed work, or promise a lower rate.";
 
 /// The rate that a service can be promised at its targets.
 #[derive(Clone, Debug, PartialEq)]
@@ -130,22 +133,22 @@ impl<'a> Survey<'a> {
     ) -> String {
         let Some(promise) = &spec.template.promise else { return String::new() };
         let (each, replicas) = (model.rate(cores), spec.shape.count());
-        let target = promise.targets.iter().min_by_key(|target| target.latency);
-        let tail = |share: f32| {
-            let target = target.map(|it| (it.quantile, it.latency.as_secs_f32() * 1e3 * share));
-            target.map(|(quantile, ms)| (quantile, format!("{ms:.*} ms", usize::from(ms < 100.0))))
-        };
+        let millis = |seconds: f32| format!("{:.*} ms", usize::from(seconds < 0.1), seconds * 1e3);
+        let last = promise.targets.last().expect("a promise has a target");
         let own = model.points().iter().filter(|point| point.origin.tells_tail());
-        let least = own.min_by(|a, b| a.tail.total_cmp(&b.tail));
-        if let Some(best) = least.filter(|best| best.tail > 1.0)
-            && let Some(((quantile, measured), (_, enough))) =
-                tail(best.tail).zip(tail(1.25 * best.tail))
+        if let Some(best) = own.min_by(|a, b| a.tail.total_cmp(&b.tail)).filter(|it| it.tail > 1.0)
         {
+            let is_missed = |it: &&Target| at_least(best, it.quantile) > it.latency.as_secs_f32();
+            let Target { quantile, latency } =
+                promise.targets.iter().find(is_missed).unwrap_or(last);
+            let measured = best.tail * latency.as_secs_f32();
             return format!(
                 "{promise} is out of reach: at best this program measures {quantile} at \
-                 {measured}, with {} requests a second on a replica. Try {quantile} under {enough} \
+                 {}, with {} requests a second on a replica. Try {quantile} under {} \
                  at {} requests per second, or make the service faster.",
+                millis(measured),
                 whole(best.rate),
+                millis(1.25 * measured),
                 whole(best.rate * serving as f32),
             );
         }
@@ -162,8 +165,9 @@ impl<'a> Survey<'a> {
         options.extend(enough.map(|count| format!("replicas = {count}")));
         let slower = model.tail(even_rate(promise, serving), cores).map(|it| 1.25 * it.high);
         let slower = slower.filter(|share| (1.0..100.0).contains(share) && model.knee().is_none());
-        options
-            .extend(slower.and_then(tail).map(|(quantile, ms)| format!("{quantile} under {ms}")));
+        options.extend(slower.filter(|_| promise.targets.len() == 1).map(|share| {
+            format!("{} under {}", last.quantile, millis(share * last.latency.as_secs_f32()))
+        }));
         options.extend(options.is_empty().then(|| "a lower rate".into()));
         let lost = if serving < replicas { ", with one host lost," } else { "" };
         let cause = model.ceiling(cores).map(|(_, limit)| format!(", since {limit}"));
@@ -176,33 +180,27 @@ impl<'a> Survey<'a> {
         )
     }
 
-    /// What to do if there is no room for a size that came from the model.
+    /// What to do if there is no room for a size that came from the model. Nothing if a lower rate
+    /// would not help, as when it is the number of replicas that does not fit.
     pub(crate) fn size_advice(
         &self,
         spec: &JobSpec,
         model: Model,
         duty: f32,
         running: Option<&Job>,
-    ) -> String {
-        let fitting = running.and_then(|job| {
-            let (cores, rate) = (self.room(job).low, spec.template.promise.as_ref()?.rate as f32);
-            // The new version starts beside the old one, so only the free room counts.
-            let cores =
-                (cores - job.current.cpu.cores() as f32).max(job.current.cpu.cores() as f32);
-            let fits = |rate| model.cores(rate).is_some_and(|it| it.high <= FULLNESS * cores);
-            let each = {
-                let Range { low, high } = model.rate(cores);
-                largest(if low > 0.0 { low } else { high.min(duty) }, fits)
-            };
-            let replicas = self.replicas_for(spec, rate, each)?;
-            let most = whole(each * rate / duty);
-            Some(format!(
-                "Try a rate of {most} requests per second, or replicas = {replicas} on more hosts."
-            ))
-        });
-        fitting.unwrap_or(
-            "To fit it, add hosts, stop other committed work, or promise a lower rate.".into(),
-        )
+    ) -> Option<String> {
+        let Some(job) = running else { return Some(NO_ROOM.into()) };
+        let (cores, rate) = (self.room(job).low, spec.template.promise.as_ref()?.rate as f32);
+        // The new version starts beside the old one, so only the free room counts.
+        let cores = (cores - job.current.cpu.cores() as f32).max(job.current.cpu.cores() as f32);
+        let fits = |rate| model.cores(rate).is_some_and(|it| it.high <= FULLNESS * cores);
+        let Range { low, high } = model.rate(cores);
+        let each = largest(if low > 0.0 { low } else { high.min(duty) }, fits);
+        let replicas = self.replicas_for(spec, rate, each).filter(|_| each < duty)?;
+        let most = whole(each * rate / duty);
+        Some(format!(
+            "Try a rate of {most} requests per second, or replicas = {replicas} on more hosts."
+        ))
     }
 }
 

@@ -9,10 +9,12 @@ const MEMORY_REQUESTS: f32 = 3000.0;
 const MEMORY_WINDOWS: [f32; 2] = [10.0, 60.0];
 /// Traffic is at a new level once it differs by this factor, beyond chance.
 const NEW_LEVEL: f32 = 1.4;
-/// Compilers and caches have warmed after this many windows of traffic. Before that a request may cost
-/// up to the next factor more than it will.
+/// Compilers and caches take this many windows of traffic to warm, or longer. Before that a request
+/// may cost up to the next factor more than it will.
 const WARM_WINDOWS: u32 = 30;
 const COLDEST: f32 = 4.0;
+/// After that it is still warming if its cost fell by this factor while its age doubled.
+const STILL_FALLING: f32 = 1.1;
 /// Two windows in a row without requests show its idle use, if that is under this many cores. The
 /// CPU of its start-up would pass for a fixed cost, and make requests look free.
 const MAX_IDLE_CORES: f32 = 0.05;
@@ -29,6 +31,7 @@ pub(crate) struct Means {
     pub(crate) cores: f32,
     /// Seconds from arrival to answer.
     pub(crate) mean: f32,
+    pub(crate) p50: f32,
     pub(crate) p90: f32,
     /// As a share of its target.
     pub(crate) tail: f32,
@@ -57,6 +60,8 @@ pub(crate) struct Usage {
     in_breach: bool,
     /// The highest CPU time per request at this level, once warmed to it.
     peak_cost: f32,
+    /// That time when its age last doubled, and the factor by which it had then fallen, until it is warm.
+    warming: Option<(f32, f32)>,
 }
 
 impl Usage {
@@ -66,6 +71,9 @@ impl Usage {
         }
         self.windows = self.windows.saturating_add((window.requests > 0).into());
         self.breach.add(window);
+        if window.requests > 0 {
+            self.follow_warming();
+        }
         let Some(work) = window.work else { return self };
         let last =
             self.last.replace(work).filter(|last| (last.requests == 0) == (work.requests == 0));
@@ -92,6 +100,17 @@ impl Usage {
         self
     }
 
+    /// Each time that its age doubles, takes the next fall of its cost to be like the last.
+    fn follow_warming(&mut self) {
+        let (first, cost) = (WARM_WINDOWS / 2, self.recent.cores / self.recent.rate);
+        if self.windows == first {
+            self.warming = Some((cost, 1.0));
+        } else if self.windows.is_multiple_of(first) && (self.windows / first).is_power_of_two() {
+            let fall = self.warming.map(|(earlier, _)| (cost, earlier / cost));
+            self.warming = fall.filter(|(_, fall)| *fall > STILL_FALLING);
+        }
+    }
+
     fn add(&mut self, work: Work, tail: f32, step: f32) {
         let (means, [least, most], rate) = (&mut self.recent, MEMORY_WINDOWS, work.requests as f32);
         self.samples = self.samples.saturating_add(1);
@@ -100,6 +119,7 @@ impl Usage {
         follow(&mut means.rate, rate);
         follow(&mut means.cores, work.cpu.cores() as f32);
         follow(&mut means.mean, work.mean_span_us as f32 / 1e6);
+        follow(&mut means.p50, work.p50_us as f32 / 1e6);
         follow(&mut means.p90, work.p90_us as f32 / 1e6);
         follow(&mut means.sent, work.sent_bytes as f32);
         follow(&mut means.dispersion, step * step / (2.0 * means.rate));
@@ -107,12 +127,14 @@ impl Usage {
         means.tail += (tail - means.tail) / (memory / 3.0).max(1.0);
         let cost = means.cores / means.rate;
         let faded = self.peak_cost + (cost - self.peak_cost) / PEAK_MEMORY;
-        self.peak_cost = if self.samples < WARM_WINDOWS { cost } else { cost.max(faded) };
+        self.peak_cost =
+            if self.samples < WARM_WINDOWS || self.cold() > 1.0 { cost } else { cost.max(faded) };
     }
 
     /// How many times cheaper its requests may yet get.
     pub(crate) fn cold(&self) -> f32 {
-        (WARM_WINDOWS as f32 / self.windows as f32).clamp(1.0, COLDEST)
+        let fall = self.warming.map_or(1.0, |(_, fall)| fall);
+        (WARM_WINDOWS as f32 / self.windows as f32).max(fall).clamp(1.0, COLDEST)
     }
 
     /// Whether its requests come at random, and not at even intervals as from some load generators.

@@ -10,7 +10,7 @@ use super::{roster::Roster, step};
 use crate::{
     Planner, Survey,
     admit::resize,
-    capacity::{Losses, Model, even_rate, merged, reservation},
+    capacity::{Losses, Model, NO_ROOM, even_rate, merged, reservation},
     placement::{Opening, Urgency, grant_openings},
 };
 
@@ -104,10 +104,10 @@ impl Planner {
             let held =
                 profile.points.iter().rfind(|point| point.held).map_or(0.0, |point| point.rate);
             match enough.filter(|count| count <= max_replicas) {
-                Some(count) => {
-                    (replicas, serving) =
-                        (count.max(replicas), serving + count.saturating_sub(replicas))
+                Some(count) if count > replicas => {
+                    (replicas, serving) = (count, survey.survivors(spec, count));
                 }
+                Some(_) => {}
                 None if even_rate(promise, serving) <= held => {}
                 None => return Err(survey.out_of_reach(spec, model, serving, cores)),
             }
@@ -124,9 +124,7 @@ impl Planner {
             );
             step(&mut trial, Change::Size { job: job.id, cpu, replicas, reason: reason.clone() });
             self.make_room(survey, &mut trial, roster, &reason).map_err(|obstacle| {
-                let advice = survey.size_advice(spec, model, duty, None);
-
-                format!("there is no room for its promise: {obstacle} {advice}")
+                format!("there is no room for its promise: {obstacle} {NO_ROOM}")
             })?;
         }
         step(&mut trial, Change::Publish { job: job.id, version });

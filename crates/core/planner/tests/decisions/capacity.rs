@@ -2,7 +2,7 @@
 
 use tailbound_ledger::{Outcome, Refusal};
 use tailbound_model::PromiseState;
-use tailbound_planner::{Fleet, Limit};
+use tailbound_planner::{Fleet, Limit, Request};
 
 use crate::world::{HEALTHY, Program, SHAKY, World, submit};
 
@@ -212,4 +212,45 @@ fn a_collapse_adds_a_replica_and_teaches_neither_a_cost_nor_a_limit() {
     world.programs.insert("web", Program { requests: 7, cores: 1.0, tail: 50.0, ..NODE });
     world.run(40);
     assert_eq!((&world.job("web").current.profile, world.ready("web").len()), (&before, 2));
+}
+
+#[test]
+fn a_target_that_the_measurements_rule_out_is_refused_at_any_quantile_and_its_advice_is_accepted() {
+    for (targets, named) in [
+        ("p99 under 2 ms", "p99"),
+        ("p99.9 under 2 ms", "p99.9"),
+        ("p90 under 1 ms", "p90"),
+        ("p50 under 0.5 ms", "p50"),
+        ("p50 under 0.5 ms and p99 under 25 ms", "p50"),
+        ("p50 under 4 ms and p99 under 5 ms", "p99"),
+    ] {
+        let mut world = measured(1, 32.0, NODE);
+        let job = |targets: &str| format!("web web; promise = '{targets} at 280 rps'");
+        let reason = refusal(&mut world, &job(targets));
+        let advice = reason.split_once("Try ").unwrap().1.split_once(" at ").unwrap().0;
+        assert!(advice.starts_with(&format!("{named} under")), "{reason}");
+        world.accept(&job(advice));
+    }
+}
+
+#[test]
+fn a_second_target_keeps_what_is_known_and_is_judged_at_its_own_quantile() {
+    let mut world = measured(1, 32.0, NODE);
+    let job =
+        |rate| format!("web web; promise = 'p50 under 5 ms and p99 under 25 ms at {rate} rps'");
+    assert!(refusal(&mut world, &job(5000)).contains("one thread"));
+    world.accept(&job(400));
+    assert_eq!(world.survey().capacity(world.job("web")).unwrap().proven, Some(280.0));
+}
+
+#[test]
+fn stopping_a_job_forgets_neither_its_size_nor_what_is_ruled_out() {
+    let mut world = measured(1, 32.0, NODE);
+    world.run(30);
+    let size = world.job("web").current.cpu;
+    world.request(Request::Stop { job: "web".parse().unwrap() });
+    world.run(5);
+    assert!(refusal(&mut world, &promising(5000, "")).contains("one thread"));
+    world.accept(&promising(300, ""));
+    assert!(size.0 < 700 && world.job("web").current.cpu == size, "{size}");
 }

@@ -167,14 +167,14 @@ fn the_free_room_that_a_holding_promise_counts_on_is_given_to_no_other() {
         world.accept(&format!("{name} web; promise = 'p99 under 500 ms at 100 rps'; cpu = 0.4"));
     }
     // Its traffic ends while it is cold, so it has reserved less than it takes.
-    world.accept("holder other; promise; cpu = 0.4");
-    world.programs.insert("other", Program { cores: 1.0, ..HEALTHY });
+    world.accept("holder other; promise = 'p99 under 500 ms at 100 rps'; cpu = 0.4");
+    world.programs.insert("other", Program { cores: 1.3, ..HEALTHY });
     world.run(8);
     assert_eq!(world.survey().assess(world.job("holder")).state, Some(PromiseState::Holding));
     world.programs.clear();
-    world.programs.insert("web", STARVED);
+    world.programs.insert("web", Program { cores: 0.6, ..STARVED });
     world.run_checking(60, |world| {
         let room = world.tasks("holder")[0].size.cpu + world.host("h1").free().cpu;
-        assert!(room.0 >= 1000, "{room}");
+        assert!(room.0 >= 1300, "{room}");
     });
 }

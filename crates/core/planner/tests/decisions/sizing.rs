@@ -260,12 +260,36 @@ fn scaling_goes_by_the_size_that_was_learned_and_a_refusal_counts_every_replica(
 }
 
 #[test]
-fn a_size_that_a_cold_start_inflated_is_corrected_within_a_minute() {
+fn a_dear_start_inflates_no_size_and_the_right_one_follows_within_about_a_minute() {
     let mut world = World::new(1, 8.0);
     world.accept("web web; promise; cpu = 0.1");
-    for (cores, seconds, sizes) in [(1.32, 9, 100..=1000), (0.88, 40, 1000..=1120)] {
+    for (cores, seconds) in [(1.32, 9), (0.88, 53)] {
         world.programs.insert("web", Program { cores, ..HEALTHY });
-        world.run(seconds);
-        assert!(sizes.contains(&world.tasks("web")[0].size.cpu.0), "{:?}", world.tasks("web"));
+        world.run_checking(seconds, |world| assert!(world.tasks("web")[0].size.cpu.0 <= 1000));
     }
+    assert_eq!(world.tasks("web")[0].size.cpu, Millicores(1000));
+}
+
+/// A Node.js replica with tracing, at a third of its promised rate. These are its measured costs.
+#[test]
+fn a_program_that_warms_for_minutes_is_not_sized_by_its_first_half_minute() {
+    let mut world = World::new(1, 3.0);
+    world.accept("web web; promise = 'p99 under 25 ms at 600 rps'; replicas = 2");
+    for (cores, seconds) in [(0.45, 5), (0.39, 10), (0.33, 15), (0.28, 30), (0.27, 200)] {
+        world.programs.insert("web", Program { cores, workers: Some(1), ..HEALTHY });
+        world.run_checking(seconds, |world| assert!(world.job("web").current.cpu.0 <= 1000));
+    }
+}
+
+#[test]
+fn a_size_that_light_traffic_set_does_not_block_the_next_deploy() {
+    let mut world = World::new(1, 3.0);
+    world.programs.insert("web", Program { cores: 0.33, ..HEALTHY });
+    world.accept("web web; promise = 'p99 under 25 ms at 600 rps'; replicas = 2");
+    world.run(40);
+    assert!(world.job("web").current.cpu.0 > 1100);
+    world.request(Request::Restart { job: "web".parse().unwrap() });
+    world.run_checking(60, |world| assert!(world.ready("web").len() >= 2));
+    let current = &world.job("web").current;
+    assert!(current.version == 2 && current.cpu.0 > 1100, "{current:?}");
 }

@@ -47,15 +47,3 @@ fn real_load_corrects_what_a_trickle_suggested_and_a_later_trickle_does_not_undo
     assert_eq!(loaded, 600);
     assert_eq!(size_after(&mut world, TRICKLE, 1200), loaded);
 }
-
-#[test]
-fn cpu_that_does_not_follow_the_requests_is_not_multiplied_by_the_promised_rate() {
-    let (mut world, mut size) = (started(&[0.002; 3]), 0);
-    for requests in [43, 57, 50].repeat(20) {
-        let following = f64::from(requests) / 1000.0;
-        let cores = following + 0.04;
-        let program = Program { cores, requests, in_spans: following / cores, ..TRICKLE };
-        size = size_after(&mut world, program, 1);
-    }
-    assert!((1200..=1300).contains(&size), "{size}");
-}

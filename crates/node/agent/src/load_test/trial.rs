@@ -156,6 +156,7 @@ impl Trial {
             rate,
             cores: cpu / count * rate,
             mean: requests.sum().as_secs_f32() / count,
+            p50: at(Quantile::P50).as_secs_f32(),
             p90: at(Quantile(900_000)).as_secs_f32(),
             tail: if held { tail.min(1.0) } else { tail.max(1.0) },
             held,
