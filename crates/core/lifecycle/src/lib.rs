@@ -6,6 +6,7 @@
 mod address;
 mod health;
 mod limits;
+mod load_limit;
 mod load_search;
 mod task;
 #[cfg(test)]

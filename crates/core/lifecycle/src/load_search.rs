@@ -1,34 +1,33 @@
-//! Chooses the steps of a load test: the highest rate at which a replica meets its targets.
+//! Chooses the steps of a load test.
 //!
-//! The rate doubles in short steps until one misses. A staircase of longer steps then closes in from
-//! below, and goes on rising for as long as the program warms. The last steps confirm what will be
-//! promised, and measure the CPU of lower rates now that it is warm.
+//! The rate doubles in short steps until they miss. Longer ones then rise while they hold and fall
+//! when they miss, so that they gather about the limit, which [`findings`] reads off them all. The
+//! last steps measure the CPU of lower rates, now that the program is warm.
 
 use std::time::Duration;
 
-use tailbound_model::{Origin, Point};
+use tailbound_model::Point;
 use tailbound_wire::TestEnd;
+
+use crate::load_limit::findings;
 
 /// No first step is faster than this, and no step at all than the next.
 const GENTLE_RATE: f32 = 50.0;
 const MAX_RATE: f32 = 400_000.0;
-/// The least step of the staircase. It doubles with each step in a row that holds.
-const RISE: f32 = 0.06;
-/// The highest step that held was short and may have been lucky. So only this share of it is offered, and
-/// only once a longer step at that rate has kept its tail within the next share of its target.
-const OFFERED_SHARE: f32 = 0.85;
-const SAFE_TAIL: f32 = 0.8;
-/// A confirmation that falls short is followed by one at this share of its rate.
-const RETREAT: f32 = 0.93;
+/// A long step that holds is followed by one this much higher, and a miss by one twice as much
+/// lower. The stride grows by the next factor with each step in a row that ends alike.
+const STRIDE: f32 = 0.05;
+const LENGTHENING: f32 = 1.5;
+/// So many long steps in a row hold only if the limit has moved, as when compilers have warmed.
+const MOVED: i32 = 4;
+/// A long step has enough requests for this many to miss within the promise, if its time allows.
+const TAIL_REQUESTS: f32 = 7.0;
 /// Steps are planned to fill this share of their room.
 const ROOM_SHARE: f32 = 0.9;
-/// A test that meets a limit goes on for this long at least, in case compilers lift it, and its search
-/// for no longer than the next. The job's warm-up is added to both.
-const LEAST_TIME: Duration = Duration::from_secs(20);
-const MOST_TIME: Duration = Duration::from_secs(50);
-/// The most confirmations, and how long each lasts.
-const CONFIRMATIONS: u8 = 7;
-const CONFIRMING_SECONDS: f32 = 7.0;
+/// The long steps last this long, to see the machine both fast and slow. They do not begin again
+/// after as long, and end by the next time. The job's warm-up is added to both.
+const NEAR_TIME: Duration = Duration::from_secs(45);
+const MOST_TIME: Duration = Duration::from_secs(80);
 
 /// Requests to send.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,45 +55,37 @@ pub struct StepOutcome {
 #[derive(Clone, Debug)]
 pub struct LoadSearch {
     promised: f32,
+    rarity: f32,
     warmup: Duration,
     rate: f32,
-    /// What the next rate is multiplied by, less one.
-    rise: f32,
-    /// Steps in a row that missed.
-    misses: u8,
+    /// Steps in a row that held, or below zero that missed.
+    streak: i32,
     ever_held: bool,
-    /// The highest long step that held, and the lowest above it that did not.
-    good: Option<Point>,
-    bad: Option<Point>,
-    /// The rate that must not be passed for others' sake.
+    /// When the long steps began, and those that were taken since.
+    near_since: Option<Duration>,
+    steps: Vec<Point>,
+    /// The rate that must not be passed for others' sake, and the spoiled steps since one held.
     cap: f32,
+    spoiled: u8,
     end: TestEnd,
-    closing: Option<Closing>,
-}
-
-/// The last steps.
-#[derive(Clone, Debug)]
-struct Closing {
-    confirmations: u8,
-    retreats: u8,
-    /// The next is last.
-    rates: Vec<f32>,
-    points: Vec<Point>,
+    /// Once the search is over: the lower rates that are left, the next last, and the points so far.
+    closing: Option<(Vec<f32>, Vec<Point>)>,
 }
 
 impl LoadSearch {
-    /// For a replica that is to serve the `promised` rate.
-    pub fn new(promised: f32, warmup: Duration) -> Self {
+    /// For a replica that is to serve the `promised` rate, and may be late with the share `rarity` of it.
+    pub fn new(promised: f32, rarity: f32, warmup: Duration) -> Self {
         Self {
             promised,
+            rarity,
             warmup,
             rate: (promised / 4.0).clamp(promised.min(2.0), GENTLE_RATE),
-            rise: 1.0,
-            misses: 0,
+            streak: 0,
             ever_held: false,
-            good: None,
-            bad: None,
+            near_since: None,
+            steps: Vec::new(),
             cap: MAX_RATE,
+            spoiled: 0,
             end: TestEnd::Bound,
             closing: None,
         }
@@ -102,160 +93,110 @@ impl LoadSearch {
 
     /// The step to take, unless the test is over.
     pub fn next_step(&self) -> Option<Step> {
-        let (rate, is_long) = match &self.closing {
-            Some(closing) => {
-                let rate = *closing.rates.last()?;
-                if closing.confirmations > 0 {
-                    return Some(Step { rate, seconds: CONFIRMING_SECONDS });
-                }
-                (rate, rate == self.promised)
+        let (rate, seconds) = match (&self.closing, self.near_since) {
+            (Some((rates, _)), _) => {
+                let rate = *rates.last()?;
+                (rate, if rate == self.promised { 5.0 } else { 1.0 })
             }
-            None => (self.rate, self.is_close()),
+            (None, Some(_)) => {
+                (self.rate, (TAIL_REQUESTS / self.rarity / self.rate).clamp(2.0, 5.0))
+            }
+            (None, None) => (self.rate, (10.0 / self.rate).clamp(1.0, 3.0)),
         };
-        let seconds =
-            if is_long { (1200.0 / rate).clamp(3.0, 5.0) } else { (10.0 / rate).clamp(1.0, 3.0) };
         Some(Step { rate, seconds: seconds.max(3.0 / rate).min(10.0) })
-    }
-
-    fn is_close(&self) -> bool {
-        self.rise < 0.2
     }
 
     /// Takes in the latest step, which ended `elapsed` after the test began.
     pub fn handle_step(&mut self, elapsed: Duration, outcome: StepOutcome) {
-        if self.closing.is_some() {
-            return self.handle_closing(outcome);
+        let StepOutcome { point, served, fullness, spoiled } = outcome;
+        if let Some((rates, points)) = &mut self.closing {
+            rates.truncate(if spoiled.is_some() { 0 } else { rates.len() - 1 });
+            return points.extend((point.held && spoiled.is_none()).then_some(point));
         }
         let elapsed = elapsed.saturating_sub(self.warmup);
-        let is_over = match outcome {
-            StepOutcome { spoiled: Some(cause), fullness, .. } => {
-                self.handle_spoiled(cause, fullness)
-            }
-            StepOutcome { point, fullness, .. } if point.held => self.handle_held(point, fullness),
-            StepOutcome { point, served, .. } => {
-                self.handle_miss(point, served) && elapsed >= LEAST_TIME
+        if elapsed.is_zero() {
+            self.steps.clear();
+        }
+        let is_over = if let Some(cause) = spoiled {
+            self.handle_spoiled(elapsed, cause, fullness)
+        } else {
+            self.steps.extend(self.near_since.map(|_| point));
+            self.streak = if point.held { self.streak.max(0) + 1 } else { self.streak.min(0) - 1 };
+            if point.held {
+                self.handle_held(elapsed, fullness)
+            } else {
+                self.handle_miss(elapsed, served);
+                false
             }
         };
-        if is_over || elapsed >= MOST_TIME {
-            self.close();
+        let deadline = self.near_since.map_or(MOST_TIME, |since| MOST_TIME.min(since + NEAR_TIME));
+        if is_over || elapsed >= deadline {
+            let points = findings(&self.steps, self.end == TestEnd::Target);
+            let offer = points.first().filter(|point| point.held).map_or(0.0, |point| point.rate);
+            let mut rates = vec![self.promised, offer / 3.0];
+            rates.retain(|rate| *rate < offer);
+            rates.sort_by(f32::total_cmp);
+            self.closing = Some((rates, points));
         }
     }
 
-    fn handle_spoiled(&mut self, cause: TestEnd, fullness: f32) -> bool {
-        self.misses += 1;
-        let is_failing = matches!(cause, TestEnd::Failing(_));
-        if !is_failing {
-            (self.cap, self.rise) = (self.rate * 0.7 / fullness.max(0.8), RISE);
+    fn stride(&self) -> f32 {
+        STRIDE * LENGTHENING.powi(self.streak.abs().min(MOVED + 1) - 1)
+    }
+
+    /// Returns whether the search is over, as does the next.
+    fn handle_spoiled(&mut self, elapsed: Duration, cause: TestEnd, fullness: f32) -> bool {
+        self.spoiled += 1;
+        if !matches!(cause, TestEnd::Failing(_)) {
+            self.cap = self.rate * 0.7 / fullness.max(0.8);
             self.rate = self.cap;
+            self.near_since.get_or_insert(elapsed);
         }
         self.end = cause;
-        self.misses >= 4 || self.good.is_some_and(|good| good.rate >= self.cap)
+        self.spoiled >= 4 || self.steps.iter().any(|step| step.held && step.rate >= self.cap)
     }
 
-    fn handle_held(&mut self, point: Point, fullness: f32) -> bool {
-        let was_long = self.is_close();
-        if was_long {
-            self.good = Some(point);
-        }
-        self.bad = self.bad.filter(|bad| bad.rate > point.rate);
+    fn handle_held(&mut self, elapsed: Duration, fullness: f32) -> bool {
         if matches!(self.end, TestEnd::Failing(_)) {
             self.end = TestEnd::Bound;
         }
-        // A step that held only at its second try is near the limit.
-        self.rise =
-            if self.misses > 0 && was_long { self.rise } else { (2.0 * self.rise).min(1.0) };
-        (self.ever_held, self.misses) = (true, 0);
         let room = self.rate * ROOM_SHARE / fullness;
-        let (wanted, most) = (self.rate * (1.0 + self.rise), room.min(self.cap));
-        if wanted <= most {
-            self.rate = wanted;
-            return false;
+        let most = room.min(self.cap);
+        let has_moved = self.streak >= MOVED || !self.ever_held;
+        if has_moved && elapsed < NEAR_TIME && 2.0 * self.rate <= most {
+            (self.near_since, self.steps) = (None, Vec::new());
         }
-        if room < self.cap {
+        (self.ever_held, self.spoiled) = (true, 0);
+        let wanted = self.rate * self.near_since.map_or(2.0, |_| self.stride().exp());
+        let is_top = self.near_since.is_some() && most < self.rate * STRIDE.exp();
+        if wanted > most {
+            self.near_since.get_or_insert(elapsed);
+        }
+        if is_top && room < self.cap {
             self.end = TestEnd::Room;
+        } else if is_top && self.end == TestEnd::Target {
+            self.end = TestEnd::Bound;
         }
-        let is_top = was_long && most < self.rate * (1.0 + RISE);
-        (self.rate, self.rise) = (most, RISE);
+        self.rate = wanted.min(most);
         is_top
     }
 
-    /// Returns whether the limit is found.
-    fn handle_miss(&mut self, point: Point, served: f32) -> bool {
-        self.misses = self.misses.saturating_add(1);
+    fn handle_miss(&mut self, elapsed: Duration, served: f32) {
         // A first miss may be a hiccup, and a program's first requests are its slowest.
-        if self.misses < if self.ever_held { 2 } else { 4 } {
-            return false;
-        }
-        // Its CPU was spent on fewer requests than were sent.
-        self.bad = Some(Point { cores: 0.0, ..point });
-        self.end = TestEnd::Target;
-        let is_far = !self.is_close() || !self.ever_held;
-        let below = (served.min(self.rate) * 0.88).max(self.rate / 2.0);
-        self.rise = RISE;
-        match self.good {
-            Some(good) if self.rate <= good.rate * (1.0 + 1.5 * RISE) => return true,
-            Some(good) if is_far => self.rate = below.max(good.rate * (1.0 + RISE)),
-            Some(good) => self.rate = good.rate * (1.0 + RISE),
-            None if self.ever_held => self.rate = below,
+        let lower = match self.near_since {
+            Some(_) => self.rate / (2.0 * self.stride()).exp(),
+            None if self.streak > if self.ever_held { -2 } else { -4 } => return,
             None => {
-                self.rate = (self.rate / 2.0).max(self.promised.min(2.0));
-                return true;
+                (self.near_since, self.streak) = (Some(elapsed), 0);
+                (0.85 * served.min(self.rate)).max(self.rate / 2.0)
             }
-        }
-        self.misses = 1;
-        false
-    }
-
-    fn close(&mut self) {
-        let top = self.good.map_or(0.0, |good| good.rate);
-        let lower = [self.promised, top / 3.0].into_iter();
-        let mut rates: Vec<_> =
-            lower.filter(|rate| *rate > 0.0 && *rate < top * OFFERED_SHARE).collect();
-        rates.sort_by(f32::total_cmp);
-        // One that ended for others' sake, with its tail still short, is nowhere near its limit.
-        let near_limit = self
-            .good
-            .as_mut()
-            .filter(|good| self.end == TestEnd::Target || good.tail > SAFE_TAIL / 2.0);
-        let confirmations = near_limit.map_or(0, |good| {
-            good.origin = Origin::CpuOnly;
-            rates.push(top * OFFERED_SHARE);
-            CONFIRMATIONS
-        });
-        self.closing = Some(Closing { confirmations, retreats: 0, rates, points: Vec::new() });
-    }
-
-    fn handle_closing(&mut self, StepOutcome { point, spoiled, .. }: StepOutcome) {
-        let Some(closing) = &mut self.closing else { return };
-        let Some(rate) = closing.rates.pop().filter(|_| spoiled.is_none()) else {
-            return closing.rates.clear();
         };
-        // A program whose tail is long at any rate gains nothing by going on down.
-        let is_safe =
-            point.tail <= SAFE_TAIL || closing.confirmations == 0 || closing.retreats >= 2;
-        if point.held && is_safe {
-            closing.confirmations = 0;
-            closing.points.push(point);
-        } else if closing.confirmations > 0 {
-            // The first outright miss may be a hiccup. After many, small steps would not do.
-            let retreat =
-                match (point.held || closing.confirmations < CONFIRMATIONS, closing.retreats) {
-                    (false, _) => 1.0,
-                    (true, ..3) => RETREAT,
-                    (true, _) => RETREAT.powi(3),
-                };
-            closing.confirmations -= 1;
-            closing.retreats += u8::from(retreat < 1.0);
-            closing.rates.retain(|lower| *lower < rate * retreat);
-            closing.rates.push(rate * retreat);
-        }
+        (self.rate, self.end) = (lower.max(self.promised.min(2.0)), TestEnd::Target);
     }
 
     /// What was measured once the replica was warm, in rising order of rate, and why it ended there.
     pub fn finish(self) -> (Vec<Point>, TestEnd) {
-        let mut points = self.closing.map(|closing| closing.points).unwrap_or_default();
-        points
-            .extend(self.good.into_iter().chain(self.bad.filter(|_| self.end == TestEnd::Target)));
+        let mut points = self.closing.map(|(_, points)| points).unwrap_or_default();
         points.sort_by(|a, b| a.rate.total_cmp(&b.rate));
         (points, self.end)
     }
@@ -263,13 +204,15 @@ impl LoadSearch {
 
 #[cfg(test)]
 mod tests {
+    use tailbound_model::Origin;
+
     use super::*;
 
     /// Tests a replica that meets its target up to `limit(seconds)`, at a core for 1,000 requests a
     /// second. Returns the highest rate that held, the end, the highest rate sent, and the seconds.
     fn search(promised: f32, room: f32, limit: impl Fn(f32) -> f32) -> (f32, TestEnd, f32, f32) {
         let (mut search, mut now, mut highest) =
-            (LoadSearch::new(promised, Duration::ZERO), 0.0, 0.0);
+            (LoadSearch::new(promised, 0.01, Duration::ZERO), 0.0, 0.0);
         while let Some(Step { rate, seconds }) = search.next_step() {
             let (held, cores, origin) = (rate <= limit(now), rate / 1e3, Origin::LoadTest);
             let [mean, p90, tail, cold] = [0.001, 0.002, 0.5, 1.0];
@@ -325,12 +268,11 @@ mod tests {
     }
 
     #[test]
-    fn only_a_rate_that_is_confirmed_with_slack_is_offered() {
+    fn the_offer_is_about_five_sixths_of_the_limit_whatever_the_shape_of_the_tail() {
         // A tail that rises steeply at the limit, one that creeps up to it, and one that is always long.
-        for (base, power, offered) in
-            [(0.1, 20, 790.0..=850.0), (0.5, 1, 680.0..=750.0), (0.9, 1, 680.0..=750.0)]
-        {
-            let (mut search, mut now) = (LoadSearch::new(300.0, Duration::ZERO), Duration::ZERO);
+        for (base, power) in [(0.1, 20), (0.5, 1), (0.9, 1)] {
+            let (mut search, mut now) =
+                (LoadSearch::new(300.0, 0.01, Duration::ZERO), Duration::ZERO);
             while let Some(Step { rate, seconds }) = search.next_step() {
                 let tail = base + (1.0 - base) * (rate / 1e3).powi(power);
                 let ([cores, mean, p90, cold], held, origin) =
@@ -356,13 +298,13 @@ mod tests {
             }
             let proof =
                 search.finish().0.into_iter().rfind(|it| it.held && it.origin == Origin::LoadTest);
-            assert!(offered.contains(&proof.unwrap().rate), "{proof:?}");
+            assert!((800.0..=860.0).contains(&proof.unwrap().rate), "{proof:?}");
         }
     }
 
     #[test]
     fn a_newcomer_that_takes_most_of_the_room_lowers_the_steps_at_once() {
-        let mut search = LoadSearch::new(100.0, Duration::ZERO);
+        let mut search = LoadSearch::new(100.0, 0.01, Duration::ZERO);
         for number in 0.. {
             let Some(Step { rate, seconds }) = search.next_step() else { break };
             let fullness = rate / if number < 7 { 4000.0 } else { 200.0 };

@@ -13,7 +13,7 @@ use tailbound_sketch::Summary;
 use tokio::time::sleep;
 
 use crate::{
-    rig::one_host,
+    rig::{mean_use, one_host},
     service::{Running, Service},
 };
 
@@ -82,8 +82,12 @@ impl Options {
         // It ends at two misses in a row, and looks lower if the offer itself missed.
         let mut rate = offered;
         while misses < 2 || best == 0.0 && rate > offered / 2.0 {
-            let p99 = p99_at(&running, rate, service.seconds).await;
-            sweep.push((rate.round(), p99));
+            let (p99, cores) = tokio::join!(
+                p99_at(&running, rate, service.seconds),
+                mean_use(cluster.client(), "host-1", service.seconds)
+            );
+            // What a request cost tells the machine's drift from an error of the test.
+            sweep.push((rate.round(), p99, (1e6 * cores? / rate).round()));
             (best, misses) = if p99 <= target { (rate.max(best), 0) } else { (best, misses + 1) };
             rate = if misses >= 2 && best == 0.0 {
                 rate.min(offered) / SWEEP_STEP
@@ -94,6 +98,8 @@ impl Options {
                 break;
             }
         }
+        let log = cluster.log("host-1");
+        log.lines().filter(|line| line.contains("load test")).for_each(|line| eprintln!("{line}"));
         cluster.stop()?;
         let met = sweep[0].1 <= target && offered >= 0.8 * best;
         let found = json!({

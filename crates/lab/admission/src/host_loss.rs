@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::{
     judge::{SETTLING_WINDOWS, Seen},
-    rig::{fill_host, hosts, on_cpus, own_cpus},
+    rig::{fill_host, hosts, mean_use, on_cpus, own_cpus},
     service::Service,
 };
 
@@ -47,7 +47,8 @@ pub async fn run(&Options { ref service, cpus, declare }: &Options) -> Result<bo
     });
     let trial = async {
         sleep(LEARNING).await;
-        let (reserved, used) = (reservations(&client).await?, use_of(&client, "host-1").await?);
+        let used = mean_use(&client, "host-1", 5).await?;
+        let reserved = reservations(&client).await?;
         for task in client.job("service").await?.tasks {
             let host = task.host.context("a replica has no host")?;
             fill_host(&client, host.as_str(), f64::from(cpus) - task.cpu, false).await?;
@@ -88,10 +89,6 @@ fn address(endpoint: &Endpoint) -> Option<SocketAddr> {
 async fn reservations(client: &Client) -> Result<Vec<f64>> {
     let tasks = client.job("service").await?.tasks;
     Ok(tasks.iter().filter(|task| task.ready).map(|task| task.cpu).collect())
-}
-
-async fn use_of(client: &Client, host: &str) -> Result<f64> {
-    Ok(client.host(host).await?.usage.context("the host is not measured")?.committed_cpu)
 }
 
 /// Kills the host's agent, and then its replica, so that nobody tells the servers.

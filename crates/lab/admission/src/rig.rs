@@ -69,6 +69,16 @@ pub async fn fill_host(client: &Client, host: &str, rest: f64, greedy: bool) -> 
     Ok(())
 }
 
+/// The cores that the host's committed tasks use over the next `seconds`.
+pub async fn mean_use(client: &Client, host: &str, seconds: u64) -> Result<f64> {
+    let mut cores = 0.0;
+    for _ in 0..seconds {
+        sleep(Duration::from_secs(1)).await;
+        cores += client.host(host).await?.usage.context("the host is not measured")?.committed_cpu;
+    }
+    Ok(cores / seconds as f64)
+}
+
 /// Submits a job file, and says whether admission accepted it.
 pub async fn submit(client: &Client, job: &str) -> Result<bool> {
     match client.apply(&tailbound_jobfile::from_toml(job)?, None).await {
@@ -80,9 +90,9 @@ pub async fn submit(client: &Client, job: &str) -> Result<bool> {
     }
 }
 
-/// Repeats `check` until it gives something, for at most two minutes.
+/// Repeats `check` until it gives something, for at most three minutes.
 pub async fn until<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> Result<T> {
-    let found = timeout(Duration::from_secs(120), async {
+    let found = timeout(Duration::from_secs(180), async {
         loop {
             match check().await {
                 Some(found) => return found,

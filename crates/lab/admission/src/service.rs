@@ -15,10 +15,10 @@ use tailbound_model::{Quantile, Target};
 use tailbound_workloads::load;
 use tokio::{process, time::sleep};
 
-use crate::rig::{host_cpus, on_cpus, one_host, own_cpus, submit, until};
+use crate::rig::{host_cpus, mean_use, on_cpus, one_host, own_cpus, submit, until};
 
 /// A service has its promised rate for this many seconds before its use is read, and again while it is.
-const METERED_SECONDS: u32 = 8;
+const METERED_SECONDS: u64 = 8;
 
 /// A service with a p99 promise.
 #[derive(Clone, Debug, clap::Args)]
@@ -126,16 +126,11 @@ impl Service {
         let cluster = one_host(cpus).await?;
         let running = self.start(cluster.client(), "alone", cpus.into()).await?;
         let traffic = running.context("a service was refused on an empty host")?.drive(1.0);
-        sleep(Duration::from_secs(METERED_SECONDS.into())).await;
-        let mut cores = 0.0;
-        for _ in 0..METERED_SECONDS {
-            sleep(Duration::from_secs(1)).await;
-            let usage = cluster.client().host("host-1").await?.usage;
-            cores += usage.context("the host is not measured")?.committed_cpu;
-        }
+        sleep(Duration::from_secs(METERED_SECONDS)).await;
+        let cores = mean_use(cluster.client(), "host-1", METERED_SECONDS).await?;
         drop(traffic);
         cluster.stop()?;
-        Ok(cores / f64::from(METERED_SECONDS))
+        Ok(cores)
     }
 }
 

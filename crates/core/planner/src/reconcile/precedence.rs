@@ -70,7 +70,8 @@ fn with_precedence(
     let unreserved = |task: &Task| {
         Millicores::from_cores(survey.promised_use(task).unwrap_or(0.0).into()) - task.size.cpu
     };
-    let counted_on: Millicores = host.tasks.values().map(|task| &**task).filter(has_held).map(unreserved).sum();
+    let counted_on: Millicores =
+        host.tasks.values().map(|task| &**task).filter(has_held).map(unreserved).sum();
     loop {
         let mut grown = trial.clone();
         if grown.push(resize(replica.task, wish.cpu, wish.reason.clone())).is_ok() {

@@ -25,8 +25,11 @@ const BUSY_SENDER: f32 = 0.9;
 /// How often a step's CPU and its neighbours are looked at, and over how long CPU is averaged at least.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const CPU_SPAN: Duration = Duration::from_millis(300);
-/// The pause after a miss, so that one bad moment does not spoil several steps.
-const REST: Duration = Duration::from_millis(500);
+/// A step ends early once this many times the requests that may miss have done so. Ending it sooner
+/// would hide how bad it was.
+const HOPELESS: f32 = 10.0;
+/// The pause after a miss, in which the replica works off what was given up.
+const REST: Duration = Duration::from_millis(200);
 /// How long a step waits for its neighbours to recover.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -60,7 +63,9 @@ impl Trial {
             "GET {}{query} HTTP/1.1\r\nHost: {address}\r\nUser-Agent: tailbound-load-test\r\nAccept: */*\r\n\r\n",
             url.path()
         );
-        let (mut search, started) = (LoadSearch::new(self.order.rate, self.warmup), Instant::now());
+        let rarity = 1.0 - self.promise.targets.last()?.quantile.share() as f32;
+        let (mut search, started) =
+            (LoadSearch::new(self.order.rate, rarity, self.warmup), Instant::now());
         let (mut senders, mut workers) = (Vec::new(), WorkerCounter::default());
         while let Some(step) = search.next_step() {
             let waited = Instant::now();
@@ -97,7 +102,7 @@ impl Trial {
             promise: &self.promise,
             rate,
             length: Duration::from_secs_f32(step.seconds),
-            hopeless: (2.0 * allowed * rate * step.seconds) as u64 + 5,
+            hopeless: (HOPELESS * allowed * rate * step.seconds) as u64 + 5,
             stop: self.neighbours_object().into(),
             cpu: 0.into(),
         };
