@@ -8,17 +8,17 @@ use tailbound_model::{Origin, Point};
 
 /// Near its target, a tail grows about as this power of the rate.
 const STEEPNESS: f32 = 4.0;
-/// A longer tail than this many targets says only that the queue never emptied.
-const LONGEST_TAIL: f32 = 2.0;
+/// A tail outside these shares of its target says only on which side of the limit the step was.
+const TAILS: [f32; 2] = [0.4, 2.5];
 /// The offer is this many standard deviations under the limit, within the next shares of it. Steps
 /// start with an empty queue, which flatters them, and a sweep would find the least share too low.
-const DEVIATIONS: f32 = 1.8;
-const SHARES: [f32; 2] = [0.78, 0.84];
+const DEVIATIONS: f32 = 2.0;
+const SHARES: [f32; 2] = [0.76, 0.84];
 
 /// The rate at which a step is as likely to miss as to hold, and the rate to offer.
 fn limit_and_offer(steps: &[Point]) -> (f32, f32) {
     let log_limit =
-        |step: &Point| step.rate.ln() - step.tail.clamp(0.01, LONGEST_TAIL).ln() / STEEPNESS;
+        |step: &Point| step.rate.ln() - step.tail.clamp(TAILS[0], TAILS[1]).ln() / STEEPNESS;
     let count = steps.len() as f32;
     let mean = steps.iter().map(log_limit).sum::<f32>() / count;
     let variance = steps.iter().map(|step| (log_limit(step) - mean).powi(2)).sum::<f32>() / count;

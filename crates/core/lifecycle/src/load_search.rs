@@ -18,15 +18,13 @@ const MAX_RATE: f32 = 400_000.0;
 /// lower. The stride grows by the next factor with each step in a row that ends alike.
 const STRIDE: f32 = 0.05;
 const LENGTHENING: f32 = 1.5;
-/// So many long steps in a row hold only if the limit has moved, as when compilers have warmed.
-const MOVED: i32 = 4;
 /// A long step has enough requests for this many to miss within the promise, if its time allows.
 const TAIL_REQUESTS: f32 = 7.0;
 /// Steps are planned to fill this share of their room.
 const ROOM_SHARE: f32 = 0.9;
-/// The long steps last this long, to see the machine both fast and slow. They do not begin again
-/// after as long, and end by the next time. The job's warm-up is added to both.
-const NEAR_TIME: Duration = Duration::from_secs(45);
+/// The long steps last this long, to see the machine both fast and slow. All steps but the
+/// closing ones end by the next time. The job's warm-up is added to both.
+const NEAR_TIME: Duration = Duration::from_secs(55);
 const MOST_TIME: Duration = Duration::from_secs(80);
 
 /// Requests to send.
@@ -61,6 +59,8 @@ pub struct LoadSearch {
     /// Steps in a row that held, or below zero that missed.
     streak: i32,
     ever_held: bool,
+    /// The rate at which the doubling ended.
+    overshoot: f32,
     /// When the long steps began, and those that were taken since.
     near_since: Option<Duration>,
     steps: Vec<Point>,
@@ -82,6 +82,7 @@ impl LoadSearch {
             rate: (promised / 4.0).clamp(promised.min(2.0), GENTLE_RATE),
             streak: 0,
             ever_held: false,
+            overshoot: f32::INFINITY,
             near_since: None,
             steps: Vec::new(),
             cap: MAX_RATE,
@@ -141,7 +142,7 @@ impl LoadSearch {
     }
 
     fn stride(&self) -> f32 {
-        STRIDE * LENGTHENING.powi(self.streak.abs().min(MOVED + 1) - 1)
+        STRIDE * LENGTHENING.powi(self.streak.abs().min(5) - 1)
     }
 
     /// Returns whether the search is over, as does the next.
@@ -162,8 +163,9 @@ impl LoadSearch {
         }
         let room = self.rate * ROOM_SHARE / fullness;
         let most = room.min(self.cap);
-        let has_moved = self.streak >= MOVED || !self.ever_held;
-        if has_moved && elapsed < NEAR_TIME && 2.0 * self.rate <= most {
+        // The limit has moved, as when compilers have warmed, so the search begins again.
+        let has_moved = self.rate > self.overshoot || !self.ever_held;
+        if has_moved && elapsed < MOST_TIME / 2 && 2.0 * self.rate <= most {
             (self.near_since, self.steps) = (None, Vec::new());
         }
         (self.ever_held, self.spoiled) = (true, 0);
@@ -187,7 +189,7 @@ impl LoadSearch {
             Some(_) => self.rate / (2.0 * self.stride()).exp(),
             None if self.streak > if self.ever_held { -2 } else { -4 } => return,
             None => {
-                (self.near_since, self.streak) = (Some(elapsed), 0);
+                (self.near_since, self.streak, self.overshoot) = (Some(elapsed), 0, self.rate);
                 (0.85 * served.min(self.rate)).max(self.rate / 2.0)
             }
         };

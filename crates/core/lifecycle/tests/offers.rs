@@ -178,7 +178,7 @@ fn a_drift_of_a_twentieth_spoils_few() {
 /// No rate is then both safe in a slow spell and 80% of a fast one's best.
 #[test]
 fn a_drift_of_a_tenth_spoils_a_minority() {
-    check(0.1, [0.15, 0.22]);
+    check(0.1, [0.12, 0.2]);
 }
 
 /// Nor is there one if the tail is near its target at any rate, since the judge then tosses a coin.

@@ -20,7 +20,7 @@ const TRICKLE: f64 = 0.05;
 /// The traffic of a new service does not start the moment that it is ready.
 const QUIET_START: Duration = Duration::from_secs(3);
 /// How long a service has its promised rate, if it is not shown as `holding` sooner.
-const PROVING: Duration = Duration::from_secs(15);
+const PROVING: Duration = Duration::from_secs(70);
 /// The programs of `--mixed`: microseconds of CPU per request, whether it syncs, and the promised rate.
 const MIX: [(u32, bool, u32); 4] =
     [(500, false, 800), (100, true, 1500), (1000, false, 300), (100, false, 3000)];
@@ -148,7 +148,8 @@ pub async fn run(options: &Options) -> Result<bool> {
     let met = |run: &Run| match run.traffic {
         Traffic::Some => {
             let mut holders = run.services.iter().filter(|it| it.was_holding).peekable();
-            holders.peek().is_some() && holders.all(|it| it.seen.held && it.reserved[1] > 0.0)
+            holders.peek().is_some()
+                && holders.all(|it| it.seen.held && it.reserved[1] >= 0.8 * it.reserved[0])
         }
         _ => run.worst.held && Some(5 * run.admitted) >= best.map(|best| 4 * best),
     };

@@ -63,14 +63,15 @@ impl<'a> Survey<'a> {
         (vouch || is_news).then_some(Change::Learn { job: job.id, version, profile, vouch })
     }
 
-    /// Whether the evidence supports the promised rate, on CPU that no other promise counts on.
+    /// Whether the evidence supports the promised rate, on CPU that is its own. Free CPU will not do,
+    /// since a neighbour that declared too little would share it.
     fn has_room_to_hold(&self, job: &Job, model: Model, replicas: &[&Replica]) -> bool {
         let Some(promise) = &job.spec().template.promise else { return false };
         let rate = even_rate(promise, job.current.replicas);
         let cores = model.cores(rate).map_or(0.0, |cores| cores.high);
         let has_room = |replica: &&Replica| {
             let short = cores / Self::worth(replica.host) - replica.task.size.cpu.cores() as f32;
-            short <= 0.0 || self.can_spare(replica, short)
+            short <= 0.0 || !replica.has_neighbours()
         };
         !replicas.is_empty()
             && model.supports(rate, Self::least_host(replicas.iter().copied()))

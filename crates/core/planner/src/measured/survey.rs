@@ -56,6 +56,11 @@ impl Replica<'_> {
         self.measured?.0.doubt
     }
 
+    /// Whether another job has committed work on its host.
+    pub(crate) fn has_neighbours(&self) -> bool {
+        self.host.tasks.values().any(|task| task.class.is_committed() && task.job != self.task.job)
+    }
+
     /// Whether committed tasks use so much of its host that they must wait for each other.
     pub(crate) fn is_crowded(&self, digest: &Digest) -> bool {
         digest.committed_cpu.cores() >= CROWDED * self.host.budget.cpu.cores()

@@ -8,7 +8,7 @@ use tailbound_wire::{BudgetState, Tail};
 
 use super::link::LINK_USE;
 use crate::capacity::even_rate;
-use crate::measured::{HostView, Replica, Survey};
+use crate::measured::{HostView, Survey};
 
 /// A resident whose tail is above this share of its target has no slack for a newcomer.
 const MAX_RESIDENT_TAIL: f32 = 0.9;
@@ -250,15 +250,6 @@ impl<'a> Survey<'a> {
                 + if harmful { 0.25 } else { 0.0 },
             measurement_age_ms,
         })
-    }
-
-    /// Whether `replica` can use `cores` beyond its reservation without taking from another job.
-    pub(crate) fn can_spare(&self, replica: &Replica, cores: f32) -> bool {
-        let (host, job) = (replica.host, replica.task.job);
-        let mut committed = host.tasks.values().filter(|task| task.class.is_committed());
-        let free = |view| (host.free().cpu - self.overuse(host, view, job)).cores() as f32;
-        committed.all(|task| task.job == job)
-            || self.view(host).is_some_and(|view| free(view) >= cores)
     }
 
     /// The CPU that other jobs' tasks use beyond their reservations, now or at their promised

@@ -63,20 +63,11 @@ fn with_precedence(
     let mut donors: Vec<_> =
         others.filter_map(|task| Some((task, forfeit(survey, (host, view), task)?))).collect();
     donors.sort_by_key(|(task, ..)| (task.job, task.id));
-    // A promise may have held on free room, since a cold start does not set a size.
-    let has_held = |task: &&Task| {
-        task.job != job.id && survey.ledger.job(task.job).is_some_and(|it| it.vouched.is_some())
-    };
-    let unreserved = |task: &Task| {
-        Millicores::from_cores(survey.promised_use(task).unwrap_or(0.0).into()) - task.size.cpu
-    };
-    let counted_on: Millicores =
-        host.tasks.values().map(|task| &**task).filter(has_held).map(unreserved).sum();
     loop {
         let mut grown = trial.clone();
         if grown.push(resize(replica.task, wish.cpu, wish.reason.clone())).is_ok() {
             let host = grown.ledger().host(host.id);
-            if survey.of(grown.ledger()).headroom(host) + counted_on <= host.free().cpu {
+            if survey.of(grown.ledger()).headroom(host) <= host.free().cpu {
                 return Some(grown);
             }
         }

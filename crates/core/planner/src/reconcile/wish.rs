@@ -48,8 +48,12 @@ pub(super) fn wish<'a>(
     let (task, digest, basis) = (replica.task, survey.digest(replica.host)?, model.basis(rate)?);
     let (held, worth) = (task.size.cpu.cores() as f32, Survey::worth(replica.host));
     let (least, most) = (cores.low / worth, cores.high / worth);
-    // A cold start does not set its size: it gets only what it is sure to need once warm.
-    let (due, step) = if basis.cold > 1.0 { (least, SHRINKAGE) } else { (most, GROWTH) };
+    // A cold start does not set its size: it gets only what it is sure to need once warm. But one
+    // that held on a host of its own must reserve what it takes when a neighbour comes.
+    let is_owed =
+        job.vouched == Some(job.current.version) && replica.has_neighbours() && most > held;
+    let (due, step) =
+        if basis.cold > 1.0 && !is_owed { (least, SHRINKAGE) } else { (most, GROWTH) };
     let outgrown = due > held * FULLNESS * step;
     let is_within_rate = usage.recent.rate < rate * SHRINKAGE;
     let cramped = is_within_rate

@@ -161,20 +161,26 @@ fn one_that_was_set_aside_asks_for_no_more_than_its_twins_need() {
 }
 
 #[test]
-fn the_free_room_that_a_holding_promise_counts_on_is_given_to_no_other() {
-    let mut world = World::new(1, 4.0);
-    for name in &NAMES[..5] {
-        world.accept(&format!("{name} web; promise = 'p99 under 500 ms at 100 rps'; cpu = 0.4"));
+fn a_promise_is_holding_beside_others_only_on_cpu_that_it_has_reserved() {
+    let job = |name| format!("{name} {name}; promise = 'p99 under 500 ms at 100 rps'; cpu = 0.4");
+    for idle_first in [true, false] {
+        let mut world = World::new(1, 4.0);
+        let is_holding = |world: &World| {
+            world.survey().assess(world.job("holder")).state == Some(PromiseState::Holding)
+        };
+        let (before, after) = NAMES[..5].split_at(if idle_first { 5 } else { 0 });
+        before.iter().for_each(|name| drop(world.accept(&job(*name))));
+        world.accept(&job("holder"));
+        world.programs.insert("holder", Program { cores: 1.3, ..HEALTHY });
+        world.run(8);
+        // Alone it holds at once, though a cold start has not set its size.
+        assert_eq!(is_holding(&world), !idle_first);
+        world.run(if idle_first { 30 } else { 0 });
+        assert!(is_holding(&world));
+        world.programs.clear();
+        after.iter().for_each(|name| drop(world.accept(&job(*name))));
+        world.run(2);
+        world.programs.extend(NAMES.map(|name| (name, Program { cores: 0.6, ..STARVED })));
+        world.run_checking(60, |world| assert!(world.tasks("holder")[0].size.cpu.0 >= 1300));
     }
-    // Its traffic ends while it is cold, so it has reserved less than it takes.
-    world.accept("holder other; promise = 'p99 under 500 ms at 100 rps'; cpu = 0.4");
-    world.programs.insert("other", Program { cores: 1.3, ..HEALTHY });
-    world.run(8);
-    assert_eq!(world.survey().assess(world.job("holder")).state, Some(PromiseState::Holding));
-    world.programs.clear();
-    world.programs.insert("web", Program { cores: 0.6, ..STARVED });
-    world.run_checking(60, |world| {
-        let room = world.tasks("holder")[0].size.cpu + world.host("h1").free().cpu;
-        assert!(room.0 >= 1300, "{room}");
-    });
 }
