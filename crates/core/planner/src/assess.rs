@@ -152,8 +152,11 @@ impl<'a> Survey<'a> {
             return (PromiseState::Broken, self.out_of_reach(job.spec(), model, count, cores));
         }
         let mut reason = format!("{reason}; {}", self.proven_so_far(job, cores));
-        if let Some(blocked) = job.blocked.as_ref().filter(|_| is_supported && !is_vouched) {
-            reason += &format!("; it lacks the room for that: {blocked}");
+        match job.blocked.as_ref() {
+            _ if !is_supported || is_vouched => {}
+            Some(blocked) => reason += &format!("; it lacks the room for that: {blocked}"),
+            None if state != PromiseState::Holding => {}
+            None => reason += "; the CPU for that is reserved once it has warmed up",
         }
         (if state == PromiseState::Holding { PromiseState::Probation } else { state }, reason)
     }
