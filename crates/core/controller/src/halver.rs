@@ -45,7 +45,9 @@ const KNOWN_AFTER: usize = 6;
 const TRIAL_TICKS: u32 = 2;
 /// The median of this many such runs counts. It gets up to as many again while it is speeding up.
 const TRIAL_RUNS: usize = 5;
-/// It waits for the first, so that a job which is done by then has been halved too.
+/// A run whose first tick uses this many times as much as its second began with a backlog.
+const CATCHING_UP: f64 = 1.8;
+/// It waits for its first run, so that a job which is done by then has been halved too.
 const TRIAL_WAIT: f64 = TRIAL_TICKS as f64 * crate::TICK.as_secs_f64() * (1.0 / SHARE - 1.0);
 
 /// A job is held by a cap if its use is between these shares of it. Above the first, halving its
@@ -100,7 +102,9 @@ struct Hold {
 /// What a job has used since its trial began.
 #[derive(Debug, Default)]
 struct Trial {
-    unbroken: Vec<Use>,
+    /// In the two ticks of each run, and in the latest tick.
+    runs: Vec<(Use, Use)>,
+    latest: Use,
     total: Use,
     seconds: f64,
 }
@@ -241,25 +245,47 @@ impl Hold {
             self.trial = METERED.iter().any(is_new).then(Trial::default);
             return;
         };
-        trial.unbroken.extend(free);
-        trial.total = trial.total.zip(used, |total, rate| total + rate * seconds);
-        trial.seconds += seconds;
-        if let Some(found) = trial.outcome() {
-            let used = self.baseline.with(tasks).zip(found, or);
-            (self.baseline, self.trial) = (Speed { used, tasks }, None);
+        trial.observe(seconds, used, free);
+        let Some(found) = trial.outcome() else { return };
+        // It pays for having kept its whole rate in the trial.
+        for (pacer, resource) in self.metered.iter_mut().zip(METERED) {
+            if trial.catches_up(resource) && self.baseline.used.of(resource) == 0.0 {
+                pacer.charge(1.0, SHARE, trial.seconds, MAX_DEBT);
+            }
         }
+        let used = self.baseline.with(tasks).zip(found, or);
+        (self.baseline, self.trial) = (Speed { used, tasks }, None);
     }
 }
 
 impl Trial {
+    fn observe(&mut self, seconds: f64, used: Use, free: Option<Use>) {
+        let first = std::mem::replace(&mut self.latest, used);
+        self.runs.extend(free.map(|second| (first, second)));
+        self.total = self.total.zip(used, |total, rate| total + rate * seconds);
+        self.seconds += seconds;
+    }
+
+    /// Whether it has begun two runs in a row with a burst, so that halved time does not halve it.
+    fn catches_up(&self, resource: Resource) -> bool {
+        let is_burst = |&(first, second): &(Use, Use)| {
+            metered(first).of(resource) > CATCHING_UP * second.of(resource)
+        };
+        self.runs.last_chunk::<2>().is_some_and(|runs| runs.iter().all(is_burst))
+    }
+
     /// The job's unthrottled use, once that has been seen.
     fn outcome(&self) -> Option<Use> {
-        let runs: [Use; TRIAL_RUNS] = *self.unbroken.last_chunk()?;
-        let (usual, last) = (metered(median(runs)), metered(runs[TRIAL_RUNS - 1]));
-        let is_starting_up = last.cpu > 2.0 * usual.cpu && self.unbroken.len() < 2 * TRIAL_RUNS;
-        // Work that comes in lumps falls due while the job is frozen, and shows only in the total.
+        let (runs, &(_, last)) = (self.runs.len(), self.runs.last()?);
+        let usual = metered(median(self.runs.iter().rev().take(TRIAL_RUNS).map(|run| run.1)));
+        let is_starting_up = last.is_notable(Resource::Cpu) && last.cpu > 2.0 * usual.cpu;
+        let needed = if is_starting_up { 2 * TRIAL_RUNS } else { TRIAL_RUNS };
+        // Work that falls due while the job is frozen shows only in the total.
         let overall = metered(self.total.map(|total| total / self.seconds));
-        (!is_starting_up).then(|| usual.zip(overall, or))
+        let [cpu, disk, network] = METERED
+            .map(|it| or(if self.catches_up(it) { 0.0 } else { usual.of(it) }, overall.of(it)));
+        let is_over = runs >= needed || METERED.into_iter().any(|it| self.catches_up(it));
+        is_over.then_some(Use { cpu, disk, network })
     }
 }
 
@@ -272,10 +298,11 @@ fn metered(used: Use) -> Use {
     used.zip(LEAST_METERED, |rate, least| if rate >= least { rate } else { 0.0 })
 }
 
-fn median(mut ticks: [Use; TRIAL_RUNS]) -> Use {
+fn median(ticks: impl Iterator<Item = Use>) -> Use {
+    let mut ticks = Vec::from_iter(ticks);
     let [cpu, disk, network] = METERED.map(|resource| {
         ticks.sort_by(|a, b| a.of(resource).total_cmp(&b.of(resource)));
-        ticks[TRIAL_RUNS / 2].of(resource)
+        ticks[(ticks.len() - 1) / 2].of(resource)
     });
     Use { cpu, disk, network }
 }

@@ -103,6 +103,19 @@ fn so_is_one_that_comes_or_begins_its_work_under_the_floor() {
     }
 }
 
+#[test]
+fn a_newcomer_that_catches_up_is_halved_from_its_start() {
+    for mut job in jobs().filter(|job| job.every == 1) {
+        let mut halver = Halver::default();
+        halver.set(true);
+        let work = job.run(&mut halver, 100);
+        for ticks in [20, 50, 100] {
+            let kept = work[..ticks].iter().sum::<f64>() / (0.1 * ticks as f64);
+            assert!(kept <= 0.5, "{job:?} kept {kept} of its first {ticks} ticks");
+        }
+    }
+}
+
 const NO_CAPS: Use = Use { cpu: f64::INFINITY, disk: f64::INFINITY, network: f64::INFINITY };
 
 /// The mean cores that a job which runs flat out gets. `each` gives a tick's tasks, the cores that
