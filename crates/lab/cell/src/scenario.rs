@@ -3,9 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-const BUILT_IN: [(&str, &str); 2] = [
+const BUILT_IN: [(&str, &str); 3] = [
     ("market", include_str!("../scenarios/market.toml")),
     ("studio", include_str!("../scenarios/studio.toml")),
+    ("village", include_str!("../scenarios/village.toml")),
 ];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,7 +110,7 @@ impl Scenario {
         let text = match BUILT_IN.iter().find(|(known, _)| *known == name) {
             Some((_, text)) => (*text).to_owned(),
             None => std::fs::read_to_string(name)
-                .with_context(|| format!("{name} is not market, studio or a readable file"))?,
+                .with_context(|| format!("{name} is not market, studio, village or a readable file"))?,
         };
         let scenario = Self { name: name.to_owned(), ..toml::from_str(&text)? };
         scenario.check().with_context(|| format!("in the scenario {name}"))?;
