@@ -109,8 +109,9 @@ impl Scenario {
     pub fn find(name: &str) -> Result<Self> {
         let text = match BUILT_IN.iter().find(|(known, _)| *known == name) {
             Some((_, text)) => (*text).to_owned(),
-            None => std::fs::read_to_string(name)
-                .with_context(|| format!("{name} is not market, studio, village or a readable file"))?,
+            None => std::fs::read_to_string(name).with_context(|| {
+                format!("{name} is not market, studio, village or a readable file")
+            })?,
         };
         let scenario = Self { name: name.to_owned(), ..toml::from_str(&text)? };
         scenario.check().with_context(|| format!("in the scenario {name}"))?;

@@ -81,7 +81,11 @@ fn is_kept(survey: &Survey, host: &Host) -> bool {
 /// Whether the host should have a replica before one that is kept empty does.
 fn is_ample(survey: &Survey, host: &Host, job: &Job, fit: &Fit) -> bool {
     let committed = (host.committed.cpu + job.size().cpu).cores();
-    committed <= AMPLE * host.budget.cpu.cores() && fit.pressure < 1.0 && !is_kept(survey, host)
+    let foreign = survey.view(host).map_or(0.0, |view| f64::from(view.foreign_cores));
+    let capacity = host.budget.cpu.cores();
+    // One that its services left because it turned slow has ample room on the books.
+    let is_well = foreign <= (1.0 - AMPLE) * capacity && fit.pressure < 1.0;
+    committed <= AMPLE * capacity && is_well && !is_kept(survey, host)
 }
 
 /// The pressure that a host counts as having, for the tolerance that a replica would take from it.
