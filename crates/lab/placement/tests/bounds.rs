@@ -7,7 +7,8 @@ const SEEDS: u64 = 24;
 
 #[test]
 fn little_work_is_lost_harmless_tasks_hardly_wait_and_services_are_seldom_hurt() {
-    for case in cases().iter().filter(|case| ["mixed", "two-cores"].contains(&case.name)) {
+    for case in cases().iter().filter(|case| ["mixed", "two-cores", "market"].contains(&case.name))
+    {
         let [ours, rival] =
             [Policy::Tailbound, Policy::Static].map(|it| score(case, Load::TwoThirds, it, SEEDS));
         let holds = ours.lost < 0.03 && ours.harmless <= 1.05 * rival.harmless && ours.bad < 0.01;
