@@ -52,3 +52,12 @@ longest wait to start a thread in each run of 60 s:
 |---|---|---|
 | v2, 6.1, emulated | 0.26, 2.9, 4.7 s | 0.25, 0.26, 0.27 s |
 | v1, 7.3 | 1.04, 1.05 s | 1.04, 1.04 s |
+
+## Leaving a mount namespace
+
+Once each task had a mount namespace, `host-busy` failed in two runs of two: a version that kept exiting was called rolled out 15 times. Exiting replicas sat for up to 6.1 s in
+`synchronize_rcu_expedited`, under `put_mnt_ns`. That call is serialised over the whole machine, and a starved best-effort task was inside it on its own way out.
+
+The keeper now holds each best-effort task's namespace by a descriptor, and closes it on a thread once the task's group is empty. Closing it in the keeper's loop would
+stall launches while the task's shared memory is freed. The agent cannot hold it, since a short task ends before the agent hears of it. A replica that has begun to exit also counts as ended.
+A container's runtime makes a second namespace inside the task, which this does not cover.

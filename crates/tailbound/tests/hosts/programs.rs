@@ -51,6 +51,27 @@ async fn a_task_has_a_name_and_shared_memory_of_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_keeper_frees_a_batch_tasks_mounts_in_its_place() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    if !has(&cluster, "shared memory").await {
+        return;
+    }
+    scratch.submit(&cluster, "service", "exec sleep 600", "class = 'reserved'").await;
+    let script = "sleep 600 & until [ -e $S/go ]; do sleep 0.1; done";
+    scratch.submit(&cluster, "batch", script, "tasks = 1").await;
+    let task = task_in(&cluster, "batch", TaskState::Running).await;
+    let mounts = fs::read_link(format!("/proc/{}/ns/mnt", task.pid.unwrap())).unwrap();
+    let files = format!("/proc/{}/fd", keeper_of(&task));
+    let is_held = || {
+        let mut open = fs::read_dir(&files).unwrap().flatten();
+        open.any(|file| fs::read_link(file.path()).is_ok_and(|target| target == mounts))
+    };
+    assert!(is_held());
+    scratch.touch("go");
+    eventually("the keeper to let go", async || (!is_held()).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stop_spares_the_workers_of_a_parent_that_waits_and_reaches_those_of_one_that_dies() {
     let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
     let warm = "(echo started; until [ -e $S/asked ]; do sleep 0.1; done; echo finished) & \

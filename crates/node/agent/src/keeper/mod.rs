@@ -6,6 +6,7 @@
 
 mod client;
 mod floor;
+mod mounts;
 mod namespaces;
 mod output;
 mod process;
@@ -69,7 +70,7 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
-        let runs = Runs::recover(folder.clone(), isolation.clone());
+        let runs = Runs::recover(folder.clone(), isolation.clone(), mounts::Mounts::start()?);
         let heard = clock::now();
         let lease_ends = heard + LEASE;
         Keeper {
@@ -175,7 +176,7 @@ impl Keeper {
             }
             Request::Launch(launch) => {
                 let floored = self.floor.take().is_some();
-                // SAFETY: the floor's thread, the only other one, has just been joined.
+                // SAFETY: the floor's thread, the only other one that takes locks, has just been joined.
                 unsafe { self.runs.launch(&launch) };
                 if floored {
                     self.apply_floor();

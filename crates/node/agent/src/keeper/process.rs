@@ -35,10 +35,7 @@ impl Identity {
     pub fn of(pid: Pid) -> io::Result<Self> {
         let pid = pid.as_raw_pid() as u32;
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-        let stat = String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/stat"))?).into_owned();
-        // Field 22, counted from the end of the name in field 2, which may hold anything.
-        let start = stat.rsplit(')').next().and_then(|rest| rest.split_whitespace().nth(19));
-        let start = start.and_then(|start| start.parse().ok()).ok_or(io::ErrorKind::InvalidData)?;
+        let start = Stat::of(pid)?.number(22).ok_or(io::ErrorKind::InvalidData)?;
         Ok(Self { pid, boot, start })
     }
 
@@ -49,11 +46,12 @@ impl Identity {
         (Self::of(pid).ok()? == *self).then_some(handle)
     }
 
-    /// Whether it has ended, reaped or not.
+    /// Whether it has ended, reaped or not, or has begun to.
     pub fn has_ended(&self) -> bool {
         self.open().is_none_or(|handle| {
             let mut asked = [PollFd::new(&handle, PollFlags::IN)];
             rustix::event::poll(&mut asked, Some(&Default::default())) == Ok(1)
+                || Stat::of(self.pid).is_ok_and(|stat| stat.is_exiting())
         })
     }
 
@@ -69,6 +67,26 @@ impl Identity {
             let _ = rustix::process::kill_process_group(pid, Signal::KILL);
         }
         self.kill();
+    }
+}
+
+/// `/proc/PID/stat` from the end of the name in field 2, which may hold anything.
+struct Stat(String);
+
+impl Stat {
+    fn of(pid: u32) -> io::Result<Self> {
+        let stat = fs::read(format!("/proc/{pid}/stat"))?;
+        Ok(Self(String::from_utf8_lossy(&stat).rsplit(')').next().unwrap_or_default().into()))
+    }
+
+    fn number(&self, field: usize) -> Option<u64> {
+        self.0.split_whitespace().nth(field - 3)?.parse().ok()
+    }
+
+    /// A first thread that has ended leaves a zombie, and its process may well go on.
+    fn is_exiting(&self) -> bool {
+        let flagged = self.number(9).is_some_and(|flags| flags & libc::PF_EXITING as u64 != 0);
+        flagged && !self.0.starts_with(" Z")
     }
 }
 

@@ -6,10 +6,11 @@ use std::{
     io,
     os::fd::OwnedFd,
     rc::{Rc, Weak},
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
-use tailbound_isolation::Isolation;
+use tailbound_isolation::{Isolation, TaskKey};
 use tailbound_lifecycle::Exit;
 use tailbound_model::{Mono, Secret, TaskId};
 use tailbound_transport::clock;
@@ -21,6 +22,7 @@ use tokio::{
 };
 
 use super::{
+    mounts::{Held, Mounts},
     output::{self, Copier, Pace},
     process::{self, Identity},
     protocol::{Aftermath, Launch, Run, RunState, Update},
@@ -31,6 +33,9 @@ use crate::{
     folder::{self, Folder},
     logs::Writer,
 };
+
+/// A process that has left its group may still be ending for this long.
+const LAST_STEPS: Duration = Duration::from_millis(250);
 
 /// A task's `run` file.
 #[derive(Serialize, Deserialize)]
@@ -55,16 +60,28 @@ struct Shared {
     aftermaths: RefCell<BTreeMap<TaskId, Aftermath>>,
     copiers: RefCell<BTreeMap<TaskId, Copying>>,
     pace: Pace,
+    mounts: Mounts,
+    /// With the attempt that each belongs to.
+    held: RefCell<BTreeMap<TaskId, (TaskKey, u32, Held)>>,
     /// Each launch sends three updates at most, and the agent awaits them before it launches more.
     agent: RefCell<Option<mpsc::UnboundedSender<Update>>>,
 }
 
 impl Runs {
     /// Takes over whatever an earlier keeper left.
-    pub fn recover(folder: Folder, isolation: Isolation) -> Self {
-        let (runs, aftermaths, copiers, pace, agent) = Default::default();
-        let this =
-            Self(Rc::new(Shared { folder, isolation, runs, aftermaths, copiers, pace, agent }));
+    pub fn recover(folder: Folder, isolation: Isolation, mounts: Mounts) -> Self {
+        let (runs, aftermaths, copiers, pace, held, agent) = Default::default();
+        let this = Self(Rc::new(Shared {
+            folder,
+            isolation,
+            runs,
+            aftermaths,
+            copiers,
+            pace,
+            mounts,
+            held,
+            agent,
+        }));
         for task in folder::numbered(&this.0.folder.tasks()).into_iter().map(TaskId) {
             let Ok(mut stored) = folder::load::<Stored>(&this.0.folder.run(task)) else { continue };
             if !matches!(stored.run.state, RunState::Exited(_)) {
@@ -108,7 +125,7 @@ impl Runs {
     ///
     /// # Safety
     ///
-    /// The keeper must have only one thread.
+    /// No other thread may take a lock.
     pub unsafe fn launch(&self, launch: &Launch) {
         let (task, attempt) = (launch.key.task, launch.attempt);
         let stored = Stored {
@@ -120,6 +137,7 @@ impl Runs {
         };
         self.0.runs.borrow_mut().insert(task, stored);
         self.0.aftermaths.borrow_mut().remove(&task);
+        self.0.held.borrow_mut().remove(&task);
         // SAFETY: passed on to the caller.
         if let Err(error) = unsafe { self.fork(launch) } {
             let exit = crate::launch::failure(&anyhow::Error::from(error).context("no process"));
@@ -149,15 +167,20 @@ impl Runs {
 
     /// # Safety
     ///
-    /// The keeper must have only one thread.
+    /// No other thread may take a lock.
     unsafe fn fork(&self, launch: &Launch) -> io::Result<()> {
-        let Shared { folder, isolation, .. } = &*self.0;
+        let Shared { folder, isolation, mounts, held, .. } = &*self.0;
         let task = launch.key.task;
         let output = output::create(&folder.output(task), launch.user, launch.key.committed)?;
         self.copy_output(task, &launch.secrets, launch.key.committed)?;
+        let hold = |pid| {
+            if launch.namespaces && !launch.key.committed {
+                held.borrow_mut().insert(task, (launch.key, launch.attempt, mounts.hold(pid)));
+            }
+        };
         // SAFETY: passed on to the caller.
         let (pid, failure) =
-            unsafe { spawn::fork(launch, isolation, &folder.work(task), &output) }?;
+            unsafe { spawn::fork(launch, isolation, &folder.work(task), &output, hold) }?;
         let watch = || {
             let process = Identity::of(pid)?;
             let handle = process.open().ok_or_else(io::Error::last_os_error)?;
@@ -172,6 +195,7 @@ impl Runs {
         };
         // A process that is not written down could be started twice, so it may not run at all.
         watch().inspect_err(|_| {
+            spawn_local(self.clone().release_mounts(task, launch.attempt));
             let _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL);
             if let Ok(handle) =
                 rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty())
@@ -227,6 +251,19 @@ impl Runs {
         }
         let exit = if reason.is_empty() { exit } else { Exit::NotStarted(reason) };
         self.update(task, attempt, RunState::Exited(exit));
+        self.release_mounts(task, attempt).await;
+    }
+
+    /// Lets go of the attempt's namespace, and with it of its shared memory, once its last process has.
+    async fn release_mounts(self, task: TaskId, attempt: u32) {
+        let key = || Some(self.0.held.borrow().get(&task).filter(|it| it.1 == attempt)?.0);
+        while let Some(task_key) = key() {
+            let is_empty = self.0.isolation.task(task_key).pids().unwrap_or_default().is_empty();
+            tokio::time::sleep(LAST_STEPS).await;
+            if is_empty && key().is_some() {
+                self.0.held.borrow_mut().remove(&task);
+            }
+        }
     }
 
     fn update(&self, task: TaskId, attempt: u32, state: RunState) {

@@ -36,19 +36,20 @@ const FAILURE_FD: RawFd = 3;
 const MOVE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Forks the task's process, with `output` as its stdout and stderr. Returns its id and a socket that
-/// yields why it failed to start, or nothing once its command runs.
+/// yields why it failed to start, or nothing once its command runs. `born` is called before it goes on.
 ///
 /// # Safety
 ///
-/// The process must have only one thread.
+/// No other thread may take a lock.
 pub unsafe fn fork(
     launch: &Launch,
     isolation: &Isolation,
     work: &Path,
     output: &OwnedFd,
+    born: impl FnOnce(Pid),
 ) -> io::Result<(Pid, UnixStream)> {
     let (mut failure, report) = UnixStream::pair()?;
-    // SAFETY: with one thread no lock is held, so the child may allocate and do I/O.
+    // SAFETY: no lock is held, so the child may allocate and do I/O.
     match unsafe { libc::fork() } {
         -1 => Err(io::Error::last_os_error()),
         0 => {
@@ -61,7 +62,7 @@ pub unsafe fn fork(
                 close_from(FAILURE_FD + 1);
                 std::os::fd::FromRawFd::from_raw_fd(FAILURE_FD)
             };
-            // SAFETY: the helper has one thread too.
+            // SAFETY: the helper has one thread.
             let _ = match unsafe { fork_task(launch, isolation, work) } {
                 Ok(Forked::Helper(pid, refusal)) => writeln!(report, "{pid} {refusal}"),
                 Ok(Forked::Task(joiner)) => {
@@ -81,6 +82,7 @@ pub unsafe fn fork(
             let (pid, refusal) = line.split_once(' ').unwrap_or(("0", "its helper died"));
             let pid = pid.parse().ok().and_then(Pid::from_raw);
             let pid = pid.ok_or_else(|| io::Error::other(refusal.trim_end()))?;
+            born(pid);
             let _ = failure.write_all(refusal.as_bytes());
             Ok((pid, failure))
         }
