@@ -18,6 +18,8 @@ const MAX_RATE: f32 = 400_000.0;
 /// lower. The stride grows by the next factor with each step in a row that ends alike.
 const STRIDE: f32 = 0.05;
 const LENGTHENING: f32 = 1.5;
+/// A step that holds at this many times the rate that ended the doubling shows that the limit has moved.
+const MOVED: f32 = 1.25;
 /// A long step has enough requests for this many to miss within the promise, if its time allows.
 const TAIL_REQUESTS: f32 = 7.0;
 /// Steps are planned to fill this share of their room.
@@ -163,8 +165,8 @@ impl LoadSearch {
         }
         let room = self.rate * ROOM_SHARE / fullness;
         let most = room.min(self.cap);
-        // The limit has moved, as when compilers have warmed, so the search begins again.
-        let has_moved = self.rate > self.overshoot || !self.ever_held;
+        // Compilers may have warmed, and the search then begins again.
+        let has_moved = self.rate > MOVED * self.overshoot || !self.ever_held;
         if has_moved && elapsed < MOST_TIME / 2 && 2.0 * self.rate <= most {
             (self.near_since, self.steps) = (None, Vec::new());
         }

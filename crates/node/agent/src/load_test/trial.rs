@@ -18,7 +18,7 @@ use tailbound_wire::{TestEnd, TestOrder};
 use super::sender::{Sender, Volley};
 
 /// A thread sends this many requests a second at most, and there are up to this many.
-const THREAD_RATE: f32 = 20_000.0;
+const THREAD_RATE: f32 = 15_000.0;
 const MAX_THREADS: usize = 8;
 /// Threads that are busier than this are themselves the limit.
 const BUSY_SENDER: f32 = 0.9;
