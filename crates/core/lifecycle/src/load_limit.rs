@@ -13,7 +13,7 @@ const TAILS: [f32; 2] = [0.4, 2.5];
 /// The offer is this many standard deviations under the limit, within the next shares of it. Steps
 /// start with an empty queue, which flatters them, and a sweep would find the least share too low.
 const DEVIATIONS: f32 = 1.8;
-const SHARES: [f32; 2] = [0.76, 0.84];
+const SHARES: [f32; 2] = [0.78, 0.85];
 
 /// The rate at which a step is as likely to miss as to hold, and the rate to offer.
 fn limit_and_offer(steps: &[Point]) -> (f32, f32) {

@@ -222,7 +222,16 @@ impl Planner {
             let moves = resize_kept(survey, &mut transaction, &job);
             grant_openings(survey, &mut self.rng, &mut transaction, (&job, urgency), &moves)?;
         }
-        staff_version(survey, &mut self.rng, &mut transaction, &job, urgency)?;
+        if let Err(no_room) = staff_version(survey, &mut self.rng, &mut transaction, &job, urgency)
+        {
+            // Replicas that grew for a higher rate must not keep the lower one from starting.
+            let rate = |job: &Job| job.spec().template.promise.as_ref().map(|it| it.rate);
+            if rate(&job).is_none() || before.and_then(rate) <= rate(&job) {
+                return Err(no_room);
+            }
+            shrink_outgoing(survey, &mut transaction, &job);
+            staff_version(survey, &mut self.rng, &mut transaction, &job, urgency)?;
+        }
         Ok(transaction.finish(None).changes)
     }
 }
@@ -257,6 +266,16 @@ fn resize_kept(survey: &Survey, transaction: &mut Transaction, job: &Job) -> Vec
         Some(Opening::moving(task, format!("{reason}; {obstacle}")))
     })
     .collect()
+}
+
+/// Cuts the replicas that a new version replaces to its size.
+fn shrink_outgoing(survey: &Survey, transaction: &mut Transaction, job: &Job) {
+    let (declared, cpu) = (transaction.ledger().clone(), job.current.cpu);
+    let reason = format!("version {} promises less, and reserves {cpu}", job.current.version);
+    for (task, _) in declared.tasks_of(job).filter(|(task, _)| task.size.cpu > cpu) {
+        // One that cannot change keeps its room.
+        let _ = resize(survey, transaction, job, task, cpu, &reason);
+    }
 }
 
 /// Changes one replica's reservation in place, or says why its host cannot give that much.

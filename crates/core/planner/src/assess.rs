@@ -149,7 +149,7 @@ impl<'a> Survey<'a> {
         let is_ruled_out =
             |model: &Model| model.cpu_ceiling(cores).is_some_and(|(most, _)| rate > most);
         if let Some(model) = model.filter(|model| !is_supported && is_ruled_out(model)) {
-            return (PromiseState::Broken, self.out_of_reach(job.spec(), model, count, cores));
+            return (PromiseState::Broken, self.out_of_reach([job.spec(); 2], model, count, cores));
         }
         let mut reason = format!("{reason}; {}", self.proven_so_far(job, cores));
         match job.blocked.as_ref() {

@@ -228,7 +228,8 @@ impl<'a> Survey<'a> {
         if duty >= most && (is_tighter || is_busier) {
             let enough = self.replicas_for(spec, promise.rate as f32, each.low);
             replicas = enough.filter(|count| *count <= max_replicas).ok_or_else(|| {
-                let reason = self.out_of_reach(spec, model, survivors(replicas), f32::INFINITY);
+                let specs = [spec, before.map_or(spec, Job::spec)];
+                let reason = self.out_of_reach(specs, model, survivors(replicas), f32::INFINITY);
                 Refusal::Impossible(format!("promise: {reason}"))
             })?;
         }

@@ -21,6 +21,8 @@ const MAX_POINTS: usize = 24;
 /// next it is another program, or other requests, and what they proved no longer counts.
 const SHIFT: f32 = 1.3;
 const UPHEAVAL: f32 = 2.0;
+/// That is so down to this many levels below the lowest known rate, where fixed costs take over.
+const NEAR_LEVELS: i32 = 6;
 /// A breach tells of capacity if it comes with this many times the traffic that has held, or with
 /// its workers saturated. Any other may be a slow dependency's.
 const NEW_HEIGHT: f32 = 1.2;
@@ -175,17 +177,22 @@ pub(crate) fn merged(known: &Profile, seen: Profile, promise: &Promise) -> Profi
 
 fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) {
     let is_warm = points.iter().any(is_warm);
-    if new.cold > 1.0 && is_warm && expected.is_some_and(|it| new.cores / new.cold <= it.high) {
-        // A cold start says nothing against what the program needs once warm.
+    let is_likely = expected.is_some_and(|it| new.cores / new.cold <= UPHEAVAL * it.high);
+    if new.cold > 1.0 && is_warm && is_likely {
+        // A cold start says little against what the program needs once warm.
         (new.cores, new.cold) = (0.0, 1.0);
     }
     if new.cores > 0.0 {
         for colder in points.iter_mut().filter(|point| point.cold > new.cold) {
             (colder.cores, colder.cold) = (0.0, 1.0);
         }
-        let is_within = points.iter().any(|point| point.cores > 0.0 && level(point) <= level(&new));
-        let change =
-            expected.filter(|_| is_within).map_or(1.0, |it| new.cores / it.high / new.cold);
+        let lowest = points.iter().find(|point| point.cores > 0.0).map_or(i32::MAX, level);
+        let change = expected.map_or(1.0, |it| match lowest.saturating_sub(level(&new)) {
+            ..=0 => new.cores / it.high,
+            // Below the known rates it may well be cheaper than expected, and far below, dearer.
+            1..=NEAR_LEVELS => (new.cores / it.high).max(1.0),
+            _ => 1.0,
+        });
         for point in points.iter_mut().filter(|point| level(point) > level(&new)) {
             if change.max(change.recip()) > SHIFT || point.origin == Origin::Guess {
                 point.cores *= change;

@@ -174,7 +174,15 @@ impl<'a> Model<'a> {
 
     /// The rate beyond which its own measurements rule its targets out, and why.
     pub(crate) fn ceiling(self, cores: f32) -> Option<(f32, Limit)> {
-        let missed = self.knee().map(|knee| (knee.rate, Limit::Missed(knee.rate)));
+        let missed = self.knee().map(|knee| {
+            // Traffic that broke a promise may have been a little over it, and still rules it out.
+            let proven = self.proof(cores).map_or(0.0, |point| point.rate);
+            let least = (MARGIN * knee.rate).max(proven.midpoint(knee.rate));
+            (
+                if knee.origin == Origin::Traffic { least } else { knee.rate },
+                Limit::Missed(knee.rate),
+            )
+        });
         let limits = [missed, self.cpu_ceiling(cores)].into_iter().flatten();
         limits.min_by(|a, b| a.0.total_cmp(&b.0))
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use tailbound_ledger::{HostId, Job};
-use tailbound_model::{JobSpec, Point, Target, counted, grouped};
+use tailbound_model::{JobSpec, Point, Quantile, Target, counted, grouped};
 
 use super::{FULLNESS, Limit, Losses, Model, Range, even_rate, inherit::at_least, queue::largest};
 use crate::Survey;
@@ -124,9 +124,10 @@ impl<'a> Survey<'a> {
     }
 
     /// Why `serving` replicas of `spec` cannot keep its promise on `cores` each, and what would hold.
+    /// The model's tails were measured under the promise of `measured`.
     pub(crate) fn out_of_reach(
         &self,
-        spec: &JobSpec,
+        [spec, measured]: [&JobSpec; 2],
         model: Model,
         serving: u32,
         cores: f32,
@@ -141,6 +142,10 @@ impl<'a> Survey<'a> {
             let is_missed = |it: &&Target| at_least(best, it.quantile) > it.latency.as_secs_f32();
             let Target { quantile, latency } =
                 promise.targets.iter().find(is_missed).unwrap_or(last);
+            // Advice is given for a quantile that was measured, which may be a lower one.
+            let targets = measured.template.promise.iter().flat_map(|it| &it.targets);
+            let known = targets.map(|it| it.quantile).chain([Quantile::P50, Quantile(900_000)]);
+            let quantile = known.filter(|known| known <= quantile).max().unwrap_or(*quantile);
             let measured = best.tail * latency.as_secs_f32();
             return format!(
                 "{promise} is out of reach: at best this program measures {quantile} at \

@@ -109,7 +109,7 @@ impl Planner {
                 }
                 Some(_) => {}
                 None if even_rate(promise, serving) <= held => {}
-                None => return Err(survey.out_of_reach(spec, model, serving, cores)),
+                None => return Err(survey.out_of_reach([spec; 2], model, serving, cores)),
             }
         }
         let mut trial = transaction.clone();

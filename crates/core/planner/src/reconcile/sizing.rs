@@ -90,11 +90,7 @@ impl Planner {
         }
         // More cores do not lift these limits, and more replicas do.
         let ceiling = model.ceiling(f32::INFINITY);
-        let is_at_limit = |replica: &&Replica| {
-            let rate = replica.measured.map_or(0.0, |(_, usage)| usage.recent.rate);
-            let is_near = ceiling.is_some_and(|(most, _)| rate * USE_TOLERANCE >= most);
-            replica.is_breaching() && (is_near || replica.is_saturated())
-        };
+        let is_at_limit = |replica: &&Replica| replica.is_breaching() && replica.is_saturated();
         let reason = ceiling.filter(|(most, _)| duty > *most).map(|(_, limit)| {
             format!("a replica may have to serve {duty:.0} requests a second, and {limit}")
         });

@@ -123,7 +123,7 @@ fn a_pool_that_broke_at_a_new_height_limits_the_rate_and_a_slow_spell_does_not()
         world.run(15);
         assert_eq!(world.survey().capacity(world.job("web")).unwrap().limit, limit);
         assert_eq!(state(&world), PromiseState::Holding);
-        let outcome = world.request(submit(&promising(600, "")));
+        let outcome = world.request(submit(&promising(495, "")));
         assert_eq!(matches!(outcome, Outcome::Accepted(_)), limit.is_none());
     }
 }
@@ -218,7 +218,8 @@ fn a_collapse_adds_a_replica_and_teaches_neither_a_cost_nor_a_limit() {
 fn a_target_that_the_measurements_rule_out_is_refused_at_any_quantile_and_its_advice_is_accepted() {
     for (targets, named) in [
         ("p99 under 2 ms", "p99"),
-        ("p99.9 under 2 ms", "p99.9"),
+        ("p99.9 under 2 ms", "p99"),
+        ("p95 under 1 ms", "p90"),
         ("p90 under 1 ms", "p90"),
         ("p50 under 0.5 ms", "p50"),
         ("p50 under 0.5 ms and p99 under 25 ms", "p50"),
@@ -253,4 +254,50 @@ fn stopping_a_job_forgets_neither_its_size_nor_what_is_ruled_out() {
     assert!(refusal(&mut world, &promising(5000, "")).contains("one thread"));
     world.accept(&promising(300, ""));
     assert!(size.0 < 700 && world.job("web").current.cpu == size, "{size}");
+}
+
+#[test]
+fn a_breach_is_held_against_its_rate_for_a_day() {
+    let pool = Program { cores: 0.1, requests: 280, in_spans: 20.0, ..HEALTHY };
+    let mut world = measured(1, 8.0, pool);
+    world.programs.insert("web", Program { requests: 500, tail: 4.0, ..pool });
+    world.run(15);
+    world.programs.insert("web", pool);
+    for (hours, limit) in [(20, Some(Limit::Missed(500.0))), (5, None)] {
+        world.skip(hours * 3600);
+        world.run(30);
+        assert_eq!(world.survey().capacity(world.job("web")).unwrap().limit, limit);
+    }
+}
+
+#[test]
+fn a_restart_at_night_with_dearer_requests_resizes_for_the_day_and_may_void_its_proof() {
+    for (factor, proven) in [(1.5, 280.0), (3.0, 70.0)] {
+        let night = Program { cores: 0.14, requests: 70, workers: None, ..NODE };
+        let mut world = measured(1, 8.0, Program { workers: None, ..NODE });
+        for cores in [0.14, 0.14 * factor] {
+            world.programs.insert("web", Program { cores, ..night });
+            world.request(Request::Restart { job: "web".parse().unwrap() });
+            world.run(200);
+        }
+        let size = world.job("web").current.cpu.cores();
+        assert!(size > 0.55 * factor, "{size} for {factor}");
+        assert_eq!(world.survey().capacity(world.job("web")).unwrap().proven, Some(proven));
+    }
+}
+
+#[test]
+fn a_promise_that_grew_to_fill_its_host_can_be_lowered_again() {
+    let mut world = World::new(1, 3.0);
+    let job = |rate| promising(rate, "replicas = 2");
+    world.programs.insert("web", Program { workers: None, ..NODE });
+    for rate in [600, 1300] {
+        world.accept(&job(rate));
+        world.run(80);
+    }
+    assert!(world.host("h1").free().cpu.0 < 200);
+    world.accept(&job(600));
+    world.run_checking(40, |world| assert!(world.ready("web").len() >= 2));
+    let (job, tasks) = (world.job("web"), world.tasks("web"));
+    assert!(tasks.iter().all(|it| it.size.cpu.0 < 700 && job.is_current(it)), "{tasks:?}");
 }

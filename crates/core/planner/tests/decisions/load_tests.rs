@@ -1,6 +1,7 @@
 //! A version that proves itself before it takes traffic.
 
 use tailbound_ledger::{JobState, Outcome, Rollout};
+use tailbound_model::PromiseState;
 use tailbound_planner::Request;
 
 use crate::world::{IDLE, Program, World, submit};
@@ -109,5 +110,22 @@ fn whatever_they_declare_tested_services_fill_a_host_and_no_more() {
             matches!(outcome, Outcome::Accepted(_)) && world.ready(name).len() == 1
         });
         assert_eq!(admitted.count(), 7, "{declared:?}");
+    }
+}
+
+#[test]
+fn a_test_proves_nothing_once_real_requests_turn_out_far_dearer() {
+    for (requests, cost, is_proven) in
+        [(500, 0.000_6, true), (150, 0.000_8, true), (500, 0.001_5, false), (150, 0.003, false)]
+    {
+        let mut world = World::new(1, 8.0);
+        world.programs.insert("web", TESTED);
+        world.accept(&job("web", 1500, ""));
+        world.run(5);
+        let cores = cost * f64::from(requests);
+        world.programs.insert("web", Program { cores, requests, tail: 0.7, ..TESTED });
+        world.run(45);
+        let assessment = world.survey().assess(world.job("web"));
+        assert_eq!(assessment.state == Some(PromiseState::Holding), is_proven, "{assessment:?}");
     }
 }

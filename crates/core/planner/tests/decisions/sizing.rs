@@ -293,3 +293,27 @@ fn a_size_that_light_traffic_set_does_not_block_the_next_deploy() {
     let current = &world.job("web").current;
     assert!(current.version == 2 && current.cpu.0 > 1100, "{current:?}");
 }
+
+#[test]
+fn a_replica_on_a_slower_host_gets_more() {
+    let mut world = World::new(2, 8.0);
+    let program = Program { cores: 0.88, requests: 50, ..HEALTHY };
+    world.programs.insert("web", program);
+    world.on_host.insert("h2".into(), Program { cores: 1.76, ..program });
+    world.accept("web web; promise; replicas = 2");
+    world.run(60);
+    let slow = world.tasks("web").into_iter().find(|task| task.host == world.host("h2").id);
+    assert!((1900..=2000).contains(&slow.unwrap().size.cpu.0));
+}
+
+#[test]
+fn an_owner_who_raises_cpu_beyond_the_measurements_gets_it() {
+    let mut world = World::new(1, 8.0);
+    world.programs.insert("web", Program { cores: 0.44, ..HEALTHY });
+    world.accept("web web; promise");
+    world.run(60);
+    for (declared, cpu) in [(3.0, 3000), (0.1, 500)] {
+        world.accept(&format!("web web; promise; cpu = {declared}"));
+        assert_eq!(world.job("web").current.cpu, Millicores(cpu));
+    }
+}
