@@ -35,8 +35,16 @@ pub(crate) struct Wanted {
     pub ports: Vec<u16>,
     /// The processes of the best-effort jobs whose traffic the kernel does not count.
     pub jobs: Vec<(JobId, Vec<u32>)>,
-    /// The processes of committed tasks.
-    pub callers: Vec<(TaskGroup, Vec<u32>)>,
+    pub callers: Vec<Caller>,
+}
+
+/// A committed task.
+#[derive(Debug)]
+pub(crate) struct Caller {
+    pub group: TaskGroup,
+    pub pids: Vec<u32>,
+    /// Its user, if no other job here has that one.
+    pub user: Option<u32>,
 }
 
 /// What was found. A part is `None` if it was not due.
@@ -113,11 +121,10 @@ impl Lister {
         }
         let cpu = clock::thread_cpu();
         if clock::now() >= self.due[1] && census.connections.is_some() {
-            let held =
-                wanted.callers.iter().map(|(_, pids)| socket_inodes(pids, CALLER_DESCRIPTORS));
+            let held = wanted.callers.iter().map(|it| socket_inodes(&it.pids, CALLER_DESCRIPTORS));
             let held = Vec::from_iter(held);
             let listeners = self.sockets.all_listeners().unwrap_or_default();
-            for ((group, _), inodes) in wanted.callers.iter().zip(&held) {
+            for (Caller { group, .. }, inodes) in wanted.callers.iter().zip(&held) {
                 let own = listeners.iter().filter(|it| inodes.binary_search(&it.inode).is_ok());
                 census.listening.extend(own.map(|it| (group.key().task, it.port)));
             }
@@ -148,29 +155,37 @@ impl Lister {
         held.into_iter().map(|(job, inodes)| (job, own(inodes))).collect()
     }
 
-    /// The kernel is asked only about sockets that are new, and not at the tasks' own ports.
+    /// The kernel is asked only if a task has a new socket. A brief connection is gone by then, but its
+    /// successor is known by its user.
     fn calls<'a>(
         &mut self,
-        callers: &[(TaskGroup, Vec<u32>)],
+        callers: &[Caller],
         held: Vec<Vec<u32>>,
         at_ports: impl Iterator<Item = &'a Socket>,
     ) -> Vec<((TaskId, JobId), SocketAddr)> {
         let mut all: BTreeSet<u32> = held.iter().flatten().copied().collect();
         at_ports.for_each(|socket| _ = all.remove(&socket.inode));
         self.callees.retain(|inode, _| all.remove(inode));
+        let mut others = Vec::new();
         if !all.is_empty() {
-            let new = Vec::from_iter(all);
-            self.callees.extend(new.iter().map(|&inode| (inode, None)));
-            let cgroup =
-                |(group, _): &(TaskGroup, _)| Some(fs::metadata(group.unified_dir()?).ok()?.ino());
+            self.callees.extend(all.into_iter().map(|inode| (inode, None)));
+            let cgroup = |it: &Caller| Some(fs::metadata(it.group.unified_dir()?).ok()?.ino());
             let cgroups = Vec::from_iter(callers.iter().filter_map(cgroup));
-            let found = self.sockets.callees(&new, &cgroups).unwrap_or_default();
-            self.callees.extend(found.into_iter().map(|(inode, far_end)| (inode, Some(far_end))));
+            for call in self.sockets.calls(&cgroups).unwrap_or_default() {
+                match self.callees.get_mut(&call.inode) {
+                    Some(far_end) => *far_end = Some(call.to),
+                    None if callers.iter().any(|it| it.user == Some(call.user)) => {
+                        others.push(call)
+                    }
+                    None => {}
+                }
+            }
         }
-        let of_task = |((group, _), inodes): (&(TaskGroup, _), Vec<u32>)| {
+        let of_task = |(Caller { group, user, .. }, inodes): (&Caller, Vec<u32>)| {
             let mut counts = BTreeMap::<SocketAddr, usize>::new();
+            let brief = others.iter().filter(|call| Some(call.user) == *user).map(|call| call.to);
             let far_ends = inodes.iter().filter_map(|inode| *self.callees.get(inode)?);
-            far_ends.for_each(|far_end| *counts.entry(far_end).or_default() += 1);
+            far_ends.chain(brief).for_each(|far_end| *counts.entry(far_end).or_default() += 1);
             let mut to = Vec::from_iter(counts.keys().copied());
             to.sort_by_key(|far_end| Reverse(counts[far_end]));
             let caller = (group.key().task, group.key().job);

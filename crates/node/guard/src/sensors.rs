@@ -17,7 +17,7 @@ use crate::{
     Stats, Watched,
     borrowing::{Borrowed, user_of},
     calls::Callees,
-    census::{Census, Taker, Wanted},
+    census::{Caller, Census, Taker, Wanted},
     handover::Watches,
     meters::UseMeter,
     network::{Connections, Network},
@@ -58,6 +58,15 @@ struct Task {
     served: (u32, bool),
     /// With when they were last counted.
     workers: (WorkerCounter, Mono),
+}
+
+impl Task {
+    fn as_caller(&self, all: &BTreeMap<TaskId, Self>) -> Caller {
+        let job = self.group.key().job;
+        let shares = |other: &Self| other.user == self.user && other.group.key().job != job;
+        let user = self.user.filter(|_| !all.values().any(shares));
+        Caller { group: self.group.clone(), pids: self.pids.clone(), user }
+    }
 }
 
 /// How far a committed task's records can be trusted, as a window closes.
@@ -356,7 +365,7 @@ impl Sensors {
             Wanted {
                 ports: sampled.flat_map(Service::ports).collect(),
                 jobs: uncounted.map(|(&id, job)| (id, job.pids.clone())).collect(),
-                callers: committed.map(|it| (it.group.clone(), it.pids.clone())).collect(),
+                callers: committed.map(|task| task.as_caller(&self.tasks)).collect(),
             }
         };
         let mut census = self.census.poll(now, urgent || link_wait >= NOTABLE_LINK_WAIT, wanted);

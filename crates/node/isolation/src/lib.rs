@@ -43,6 +43,6 @@ pub use joiner::Joiner;
 pub use link::Link;
 pub use qdisc::{Qdisc, Qdiscs};
 pub use rustix::process::Signal;
-pub use sockets::{Socket, SocketId, Sockets, socket_inodes};
+pub use sockets::{Call, Socket, SocketId, Sockets, socket_inodes};
 pub use tap::{Bell, Packet, Stacked, Tap};
 pub use workers::WorkerCounter;

@@ -57,6 +57,17 @@ pub struct Socket {
     pub sent: u64,
 }
 
+/// A connection that this machine has opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Call {
+    /// Its inode.
+    pub inode: u32,
+    /// Who opened it.
+    pub user: u32,
+    /// Its far end.
+    pub to: SocketAddr,
+}
+
 /// Reads the TCP sockets of this network namespace.
 #[derive(Debug)]
 pub struct Sockets(Netlink);
@@ -94,9 +105,9 @@ impl Sockets {
         self.list(ESTABLISHED, &[], |socket| inodes.binary_search(&socket.inode).is_ok())
     }
 
-    /// The far end of each connection with one of these `inodes` that this machine opened. If the ids of
-    /// their v2 `cgroups` are given, the kernel leaves out everyone else's connections.
-    pub fn callees(&mut self, inodes: &[u32], cgroups: &[u64]) -> Result<Vec<(u32, SocketAddr)>> {
+    /// The connections that this machine has opened. If the ids of some v2 `cgroups` are given, the
+    /// kernel leaves out everyone else's.
+    pub fn calls(&mut self, cgroups: &[u64]) -> Result<Vec<Call>> {
         let (mut listening, mut found) = (Vec::new(), Vec::new());
         let theirs = || cgroups.iter().take(MAX_NAMED).map(|&id| (in_cgroup(id), true));
         self.dump(LISTEN, 0, &filter(theirs(), true), |answer| {
@@ -104,7 +115,7 @@ impl Sockets {
         })?;
         // A kernel before 5.8 refuses that filter, and so shows not even the agent's own listener.
         if listening.is_empty() && !cgroups.is_empty() {
-            return self.callees(inodes, &[]);
+            return self.calls(&[]);
         }
         listening.sort_unstable();
         listening.dedup();
@@ -114,9 +125,7 @@ impl Sockets {
             0,
             &filter(accepted.chain(theirs()), cgroups.is_empty()),
             |answer| {
-                found.extend(
-                    far_end(answer).filter(|(inode, _)| inodes.binary_search(inode).is_ok()),
-                );
+                found.extend(call(answer));
             },
         )?;
         Ok(found)
@@ -210,14 +219,14 @@ fn filter(rules: impl Iterator<Item = (Vec<u8>, bool)>, keep_others: bool) -> Ve
     [bytes, step(INET_DIAG_BC_JMP, 4, 4 + past_end(keep_others))].concat()
 }
 
-/// A socket's inode and its peer.
-fn far_end(message: &[u8]) -> Option<(u32, SocketAddr)> {
+fn call(message: &[u8]) -> Option<Call> {
     let address = message.get(24..)?;
     let address = match i32::from(message[0]) {
         libc::AF_INET => IpAddr::from(*address.first_chunk::<4>()?),
         _ => IpAddr::from(*address.first_chunk::<16>()?).to_canonical(),
     };
-    Some((u32_at(message, 68)?, SocketAddr::new(address, u16::from_be(u16_at(message, 6)?))))
+    let to = SocketAddr::new(address, u16::from_be(u16_at(message, 6)?));
+    Some(Call { inode: u32_at(message, 68)?, user: u32_at(message, 64)?, to })
 }
 
 fn parse(message: &[u8]) -> Option<Socket> {
@@ -283,9 +292,10 @@ mod tests {
         assert_eq!(sockets.get(queue.id).unwrap().unwrap().unread, 0);
         assert_ne!(sockets.get(waiting.id).unwrap().unwrap().inode, 0);
         let mine = socket_inodes(&[std::process::id()], 4096);
-        let callees = sockets.callees(&mine, &[]).unwrap();
-        assert_eq!(callees.iter().filter(|(_, far_end)| *far_end == address).count(), 1);
-        assert!(callees.iter().all(|(_, far_end)| *far_end != client.local_addr().unwrap()));
+        let mut calls = sockets.calls(&[]).unwrap();
+        calls.retain(|call| mine.contains(&call.inode));
+        assert_eq!(calls.iter().filter(|call| call.to == address).count(), 1);
+        assert!(calls.iter().all(|call| call.to != client.local_addr().unwrap()));
         let owner = sockets.owner(client.local_addr().unwrap(), address).unwrap();
         assert_eq!(owner, Some(rustix::process::geteuid().as_raw()));
         accepted.write_all(b"hi").unwrap();

@@ -167,9 +167,28 @@ while True:
     web.urlopen(web.Request(os.environ['OTEL_EXPORTER_OTLP_ENDPOINT'] + '/v1/traces', body, headers))
     time.sleep(0.2)"
     );
+    until_it_waits_for_the_oracle(&cluster, &caller).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dependency_is_learned_from_connections_that_last_for_one_request() {
+    let cluster = common::start(common::small_config(1)).await;
+    let address = start_oracle(&cluster, "class = 'reserved'").await;
+    let caller = format!(
+        "
+import socket
+while True:
+    with socket.create_connection('{address}'.split(':')) as oracle:
+        oracle.send(b'0.0003')
+        oracle.recv(9)"
+    );
+    until_it_waits_for_the_oracle(&cluster, &caller).await;
+}
+
+async fn until_it_waits_for_the_oracle(cluster: &Cluster, caller: &str) {
     let command = format!("command = ['{PYTHON}', '-c', \"\"\"{caller}\"\"\"]");
     let job = format!("name = 'front'\ncpu = 0.1\npromise = 'p99 under 1 s at 1 rps'\n{command}");
-    common::submit(&cluster, &job).await;
+    common::submit(cluster, &job).await;
     eventually("front to wait for the oracle", async || {
         let why = cluster.client().why("front", WhyQuery::default()).await.ok()?;
         format!("{why:?}").contains("it waits for oracle").then_some(())
