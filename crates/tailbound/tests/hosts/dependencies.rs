@@ -4,6 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use tailbound_client::api::WhyQuery;
 use tailbound_devcluster::{Cluster, Config};
+use tailbound_model::TaskState;
 use tailbound_workloads::{
     load::{Client, Plan},
     service::set_delay,
@@ -11,7 +12,7 @@ use tailbound_workloads::{
 
 use crate::{
     common::{self, eventually},
-    support::{Hog, ready_task},
+    support::{Hog, ready_task, task_in},
 };
 
 const DB: &str = r#"
@@ -45,6 +46,7 @@ async fn the_host_of_a_dependency_acts_on_its_slowness_after_the_leader_has_chan
     );
     common::submit(&cluster, &front).await;
     let _hog = Hog::start(&cluster, "cpu = 0.1\nrequire = { host = 'host-2' }").await;
+    task_in(&cluster, "hog", TaskState::Running).await;
     until_why_says(&cluster, "front", "it waits for db, which its hosts protect").await;
 
     let leader = cluster.leader().await.unwrap();

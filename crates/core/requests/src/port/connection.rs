@@ -31,6 +31,8 @@ pub(super) struct Connection {
     knocked: Option<(Mono, u32)>,
     knocking: bool,
     closed: bool,
+    /// Whether this machine opened it, from a declared port that nothing listens on.
+    outbound: bool,
     /// Whether data that comes after the close is a request that failed.
     unwelcome: bool,
     seen: Mono,
@@ -46,6 +48,7 @@ impl Connection {
         let is_local = client.is_loopback() || client == segment.service.ip();
         let mut connection =
             Self { local_end: is_local.then_some(segment.service), ..Self::default() };
+        connection.outbound = segment.opens && segment.acknowledges;
         connection.asks.is_check = segment.is_check;
         let window = if segment.opens { usize::from(segment.window) / 2 } else { ROOM };
         connection.asks.room = window.clamp(1, ROOM);
@@ -71,6 +74,10 @@ impl Connection {
             *self = Self { listed: self.listed, ..Self::new(segment) };
         }
         self.seen = at;
+        if self.outbound {
+            self.closed |= segment.finishes || segment.resets;
+            return;
+        }
         let mut talk = Talk { asks: &mut self.asks, port, at, clock: segment.client_clock };
         let side = usize::from(segment.outgoing);
         if segment.opens {

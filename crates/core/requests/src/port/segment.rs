@@ -7,6 +7,7 @@ use super::Data;
 const FIN: u8 = 1;
 const SYN: u8 = 2;
 const RST: u8 = 4;
+const ACK: u8 = 0x10;
 /// How TCP's options begin when timestamps come first, as RFC 7323 advises.
 const TIMESTAMPS: [u8; 4] = [1, 1, 8, 10];
 
@@ -29,6 +30,7 @@ pub struct Segment<'a> {
     pub(super) data: Data<'a>,
     pub(super) is_check: bool,
     pub(super) opens: bool,
+    pub(super) acknowledges: bool,
     /// Its sender will send no more.
     pub(super) finishes: bool,
     pub(super) resets: bool,
@@ -68,6 +70,7 @@ impl<'a> Segment<'a> {
             },
             is_check: hops == CHECK_HOP_LIMIT && !outgoing,
             opens: flags & SYN != 0,
+            acknowledges: flags & ACK != 0,
             finishes: flags & FIN != 0,
             resets: flags & RST != 0,
         })

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_requests::{CHECK_HOP_LIMIT, Segment};
 
-use crate::wire::{FIN, RST, SYN, Wire};
+use crate::wire::{ACK, FIN, RST, SYN, Wire};
 
 pub const GET: &str = "GET / HTTP/1.1\r\n\r\n";
 pub const OK: &str = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
@@ -109,4 +109,14 @@ fn damaged_traffic_of_any_protocol_is_survived_and_leaves_nothing_waiting() {
         let bytes: Vec<u8> = (0..random.random_range(1..90)).map(|_| random.random()).collect();
         assert!(Segment::parse(&bytes, bytes.len(), true).is_none() || bytes.len() >= 20);
     }
+}
+
+#[test]
+fn a_connection_that_this_machine_opens_from_a_watched_port_carries_no_requests() {
+    let mut wire = Wire::old();
+    wire.flag(0, true, SYN).flag(0, false, SYN | ACK).sequences[0] += 1;
+    assert_eq!(wire.reply(1, GET).ask(2, OK).flag(3, true, FIN).requests(20_000), "");
+    wire.sequences[0] += 1000;
+    wire.flag(21_000, false, SYN).flag(21_000, true, SYN);
+    assert_eq!(wire.ask(21_001, GET).reply(21_003, OK).requests(22_000), "2");
 }

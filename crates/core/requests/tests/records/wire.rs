@@ -12,6 +12,7 @@ pub const START: Mono = Mono(1_000_000_000_000);
 pub const FIN: u8 = 1;
 pub const SYN: u8 = 2;
 pub const RST: u8 = 4;
+pub const ACK: u8 = 0x10;
 
 /// One connection. Each step takes the time in milliseconds.
 pub struct Wire {
