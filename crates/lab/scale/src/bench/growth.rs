@@ -12,6 +12,10 @@ const FILLED: Duration = Duration::from_secs(15 * 60);
 /// A level is the median over this long, which spans several rollups and snapshots. A node that has
 /// just restarted or changed its role gets as long to settle.
 const LEVEL: Duration = Duration::from_secs(5 * 60);
+/// A run of this length has two levels.
+pub(super) const SHORTEST_JUDGED: Duration = FILLED.saturating_add(LEVEL.saturating_mul(2));
+/// In a run of this length, the faults leave some relay that carries hosts in one role for long enough.
+const RELAYS_JUDGED: Duration = Duration::from_secs(55 * 60);
 /// A level is flat if it rises by no more than this share, or this amount where that is more.
 const FLAT_PERCENT: u64 = 5;
 const FLAT_MIB: u64 = 10;
@@ -19,21 +23,6 @@ const FLAT_MIB: u64 = 10;
 const TAKEN_OVER: f64 = 1.2;
 /// The history's file may take this share more than the size that its server was given.
 const HISTORY_SLACK_PERCENT: u64 = 10;
-/// What the manual says that a job's record takes beside its own bytes: of memory, and of disk.
-const RECORD_OVERHEAD: [u64; 2] = [300, 50];
-
-/// The cluster at one reading.
-pub(super) struct Moment<'a> {
-    pub at: Duration,
-    pub leader: &'a str,
-    /// The hosts of each relay that said.
-    pub carried: BTreeMap<String, u64>,
-    /// The number of job records, and their bytes. They are kept for a week, up to limits of their own.
-    pub records: (u64, u64),
-}
-
-/// A node's use, and the MiB of memory and of disk that job records are stated to take there.
-type Reading = (Duration, Usage, [u64; 2]);
 
 /// One process in one role. A leader needs more memory than a follower, and a relay more once it has
 /// carried another's hosts. A restart would hide a leak.
@@ -42,7 +31,7 @@ struct Stint {
     leads: bool,
     /// The hosts that a relay carried at first. It keeps its role when it has fewer again.
     hosts: u64,
-    readings: Vec<Reading>,
+    readings: Vec<(Duration, Usage)>,
 }
 
 impl Stint {
@@ -52,9 +41,9 @@ impl Stint {
         (to >= from + 2 * LEVEL).then_some((from, to))
     }
 
-    fn level(&self, from: Duration, of: fn(&Reading) -> Option<u64>) -> Option<u64> {
-        let within = self.readings.iter().filter(|(at, ..)| (from..=from + LEVEL).contains(at));
-        let mut values: Vec<u64> = within.filter_map(of).collect();
+    fn level(&self, from: Duration, of: fn(&Usage) -> Option<u64>) -> Option<u64> {
+        let within = self.readings.iter().filter(|(at, _)| (from..=from + LEVEL).contains(at));
+        let mut values: Vec<u64> = within.filter_map(|(_, usage)| of(usage)).collect();
         values.sort_unstable();
         values.get(values.len() / 2).copied()
     }
@@ -65,12 +54,14 @@ impl Stint {
 pub(super) struct Growth(BTreeMap<String, Vec<Stint>>);
 
 impl Growth {
-    pub fn record(&mut self, moment: Moment, nodes: BTreeMap<String, Usage>) {
-        let Moment { at, leader, carried, records: (count, bytes) } = moment;
+    /// `carried` has the hosts of each relay that said.
+    pub fn record(
+        &mut self,
+        at: Duration,
+        (leader, carried): (&str, &BTreeMap<String, u64>),
+        nodes: BTreeMap<String, Usage>,
+    ) {
         for (name, usage) in nodes {
-            let is_server = usage.disk_mib.is_some();
-            let records = RECORD_OVERHEAD
-                .map(|each| if is_server { (bytes + count * each) >> 20 } else { 0 });
             let (pid, leads) = (usage.pid, name == leader);
             let hosts = carried.get(&name).copied().unwrap_or(0);
             let goes_on = |last: &&mut Stint| {
@@ -79,10 +70,8 @@ impl Growth {
             };
             let stints = self.0.entry(name).or_default();
             match stints.last_mut().filter(goes_on) {
-                Some(stint) => stint.readings.push((at, usage, records)),
-                None => {
-                    stints.push(Stint { pid, leads, hosts, readings: vec![(at, usage, records)] })
-                }
+                Some(stint) => stint.readings.push((at, usage)),
+                None => stints.push(Stint { pid, leads, hosts, readings: vec![(at, usage)] }),
             }
         }
     }
@@ -94,7 +83,7 @@ impl Growth {
         let most_mib = (history_size.0 >> 20) * (100 + HISTORY_SLACK_PERCENT) / 100;
         for (node, stints) in &self.0 {
             let readings = stints.iter().flat_map(|stint| &stint.readings);
-            if let Some(largest) = readings.filter_map(|(_, usage, _)| usage.history_mib).max() {
+            if let Some(largest) = readings.filter_map(|(_, usage)| usage.history_mib).max() {
                 if largest > most_mib {
                     findings.wrong("history_too_large", format_args!("{node}: {largest} MiB"));
                 }
@@ -102,26 +91,26 @@ impl Growth {
             }
             for (stint, (from, to)) in stints.iter().filter_map(|it| Some((it, it.settled()?))) {
                 let levels = |of| stint.level(from, of).zip(stint.level(to - LEVEL, of));
-                let (memory, disk) = (levels(|it| Some(it.1.rss_mib)), levels(|it| it.1.disk_mib));
-                let records = [levels(|it| Some(it.2[0])), levels(|it| Some(it.2[1]))];
+                let (memory, disk) = (levels(|it| Some(it.rss_mib)), levels(|it| it.disk_mib));
                 let minutes = [from, to].map(|at| at.as_secs() / 60);
                 let line = json!({
                     "node": node, "leads": stint.leads, "hosts": stint.hosts, "minutes": minutes,
                     "rss_mib": memory, "disk_mib": disk,
-                    "records_rss_mib": records[0], "records_disk_mib": records[1],
                 });
-                for (what, levels, records) in
-                    [("memory_grows", memory, records[0]), ("disk_grows", disk, records[1])]
-                {
-                    let added = records.map_or(0, |(first, last)| last.saturating_sub(first));
-                    if levels
-                        .is_some_and(|(first, last)| !is_flat(first, last.saturating_sub(added)))
-                    {
+                for (what, levels) in [("memory_grows", memory), ("disk_grows", disk)] {
+                    if levels.is_some_and(|(first, last)| !is_flat(first, last)) {
                         findings.wrong(what, &line);
                     }
                 }
                 judged.push(line);
             }
+        }
+        let stints = || self.0.values().flatten();
+        let loaded = || stints().filter(|stint| stint.hosts > 0);
+        let is_long =
+            stints().flat_map(|it| it.readings.last()).any(|(at, _)| *at >= RELAYS_JUDGED);
+        if is_long && loaded().all(|stint| stint.settled().is_none()) {
+            findings.wrong("no_loaded_relay_judged", format_args!("{} stints", loaded().count()));
         }
         findings.figure("growth", judged);
         findings.figure("largest_history_mib", histories);
@@ -149,21 +138,17 @@ mod tests {
         })
     }
 
-    /// The same for any node, given the hosts that it carries and its use.
+    /// The same for any node, given the hosts that it carries and its use. One that carries none has a steady relay beside it.
     fn node_passes(node: impl Fn(u64) -> (u64, Usage)) -> bool {
-        passes_with_records(|_| (0, 0), node)
-    }
-
-    fn passes_with_records(
-        records: fn(u64) -> (u64, u64),
-        node: impl Fn(u64) -> (u64, Usage),
-    ) -> bool {
         let (mut growth, findings) = (Growth::default(), Findings::default());
         for minute in 0..=60 {
             let (at, (hosts, usage)) = (Duration::from_secs(minute * 60), node(minute));
-            let carried = [("node".into(), hosts)].into();
-            let moment = Moment { at, leader: "", carried, records: records(minute) };
-            growth.record(moment, [("node".into(), usage)].into());
+            let carried = [("node".into(), hosts), ("relay".into(), u64::from(hosts == 0))].into();
+            growth.record(
+                at,
+                ("", &carried),
+                [("node".into(), usage), ("relay".into(), QUIET)].into(),
+            );
         }
         growth.judge(Memory::mib(200), &findings);
         findings.conclude() == ExitCode::SUCCESS
@@ -190,17 +175,8 @@ mod tests {
     }
 
     #[test]
-    fn a_server_may_grow_by_the_stated_size_of_its_records_and_no_more() {
-        // Each minute adds 2 MiB of memory and 1.05 of disk.
-        let records = |minute| (minute * 4000, minute * 900_000);
-        let grows = |memory: u64, disk: Option<u64>| {
-            passes_with_records(records, |minute| {
-                let disk_mib = disk.map(|disk| 90 + minute * disk / 2);
-                (0, Usage { rss_mib: 500 + minute * memory, disk_mib, ..QUIET })
-            })
-        };
-        assert!(grows(2, Some(2)));
-        assert!(!grows(3, Some(2)) && !grows(2, Some(3)) && !grows(2, None));
+    fn an_hour_fails_if_no_relay_with_hosts_kept_its_role_for_long_enough() {
+        assert!(!node_passes(|minute| (100 << (minute / 12), QUIET)));
     }
 
     #[test]

@@ -66,6 +66,13 @@ pub(super) fn batch(name: String, tasks: u32, seconds: f64, cpu: Millicores) -> 
     spec(name, Shape::Batch { tasks, retries: 0, schedule: None }, cpu, template)
 }
 
+/// A job that waits for a leap day. Its variable makes its record nearly as large as the churn's mean.
+pub(super) fn never_run(name: String) -> JobSpec {
+    let shape = Shape::Batch { tasks: 1, retries: 0, schedule: Some("0 0 29 2 *".into()) };
+    let env = [("INPUT".into(), "x".repeat(175))].into();
+    spec(name, shape, Millicores(250), Template { env, ..Template::new(vec!["true".into()]) })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
-use futures::{StreamExt, stream};
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use serde_json::json;
 use tailbound_client::{Client, api::TaskCounts};
@@ -21,7 +21,7 @@ use super::{
     faults::{self, Fault},
     findings::round,
     fleet::FleetArgs,
-    growth::{Growth, Moment},
+    growth::{self, Growth},
     hosts::Servers,
     mix,
     services::Services,
@@ -39,6 +39,9 @@ const WINDOW_AGE: u64 = 5;
 /// Out of step with the rollups, which come each minute.
 const GROWTH_INTERVAL: Duration = Duration::from_secs(7);
 const DRAIN_PATIENCE: Duration = Duration::from_secs(180);
+/// The servers keep this many job records, and twice as many keys. The churn would take hours to fill them.
+const MOST_RECORDS: u64 = 250_000;
+const ENDED_AT_ONCE: usize = 256;
 
 /// The flags of `lab scale soak`.
 #[derive(Debug, clap::Args)]
@@ -61,6 +64,10 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", default_value = "256MiB",
           value_parser = tailbound_jobfile::parse_memory)]
     history_size: Memory,
+    /// Jobs that are submitted and stopped beforehand, which fill the servers' records, keys and events
+    /// [default: 250000 if the run is long enough to judge growth, else 0]
+    #[arg(long, value_name = "JOBS")]
+    ended_jobs: Option<u64>,
     /// Leave out the deaths of relays and leaders
     #[arg(long)]
     no_faults: bool,
@@ -73,6 +80,8 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         (Writer::new(cluster.target(), findings)?, Servers::new(cluster.target())?);
     let (client, cluster, fault) =
         (cluster.client().clone(), RefCell::new(cluster), Cell::new(None));
+    let usual = if length >= growth::SHORTEST_JUDGED { MOST_RECORDS } else { 0 };
+    leave_records(&writer, args.ended_jobs.unwrap_or(usual), findings).await?;
     let tasks = args.service_tasks.unwrap_or(fleet.hosts as u32 * 15);
     let services = Services::start(&writer, tasks, fleet.random(1), findings).await?;
 
@@ -124,6 +133,22 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     for (node, status) in cluster.borrow_mut().reap() {
         findings.wrong("node_died", format_args!("{}: {status}", node.name));
     }
+    Ok(())
+}
+
+/// Brings the servers to the state of an old cluster, in which each new record and key pushes out another.
+async fn leave_records(writer: &Writer<'_>, jobs: u64, findings: &Findings) -> Result<()> {
+    let began = Instant::now();
+    let end = async |number| {
+        let (client, spec) = (writer.client(), mix::never_run(format!("ended-{number}")));
+        client.apply(&spec, None).await?;
+        client.stop(spec.name.as_str()).await.map(drop)
+    };
+    stream::iter(0..jobs).map(Ok).try_for_each_concurrent(ENDED_AT_ONCE, end).await?;
+    let (state, seconds) = (writer.client().cluster().await?, round(began.elapsed().as_secs_f64()));
+    let records = [state.job_records, state.job_record_bytes];
+    findings.progress(json!({"ended_jobs_after_s": seconds, "job_records": records}));
+    ensure!(state.job_records == jobs.min(MOST_RECORDS), "{} records are kept", state.job_records);
     Ok(())
 }
 
@@ -202,9 +227,7 @@ async fn watch_growth(
             for relay in nodes.iter().filter(|node| node.role == Role::Relay) {
                 carried.extend(hosts_of(relay, &http).await.map(|it| (relay.name.clone(), it)));
             }
-            let records = (state.job_records, state.job_record_bytes);
-            let moment = Moment { at: began.elapsed(), leader: &state.leader, carried, records };
-            growth.record(moment, meter.read(&nodes));
+            growth.record(began.elapsed(), (&state.leader, &carried), meter.read(&nodes));
         }
     }
 }
