@@ -52,9 +52,10 @@ impl Dispatcher {
             return Vec::new();
         }
         openings.follow(ledger, now);
+        let congested = *congested && ledger.counts().placed >= MAX_UNCONFIRMED;
         let (mut round, most) =
-            (Round::new(*survey, rng, claims), most_placements(survey, *congested));
-        openings.focus(ledger.counts().queued, most);
+            (Round::new(*survey, rng, claims), most_placements(survey, congested));
+        openings.focus(ledger.counts().queued, most, congested);
         for job in mover.moving().filter_map(|id| ledger.job(id)) {
             place_moved(&mut round, job);
         }
@@ -105,7 +106,7 @@ impl Dispatcher {
 }
 
 fn most_placements(survey: &Survey, congested: bool) -> usize {
-    if congested && survey.ledger.counts().placed >= MAX_UNCONFIRMED {
+    if congested {
         return MAX_PLACEMENTS_IN_CONGESTION;
     }
     let newest = survey.ledger.tended_from(JobId(0)).next_back();

@@ -14,6 +14,8 @@ const RELIST_ALL: Duration = Duration::from_millis(500);
 const MAX_RELISTED: u32 = 2500;
 /// The most tasks that a host should get from one call.
 const MAX_DEPTH: usize = 16;
+/// And the fewest while reports wait for the log, which then holds up every task more than a worse host would.
+const CONGESTED_DEPTH: usize = 4;
 /// Up to this many hosts, a call gives each of them several tasks without being made to.
 const MIN_FOCUS: usize = 128;
 
@@ -57,10 +59,12 @@ impl Openings {
     /// Chooses the hosts for a call that may place `most` of the `queued` tasks.
     ///
     /// Each host in an entry costs a measurement, a signed assignment and a report, however many tasks it
-    /// gets. So when every host is going to get several anyway, they take turns and get them together.
-    pub(super) fn focus(&mut self, queued: u64, most: usize) {
+    /// gets. So when every host is going to get several anyway, or the log is what holds tasks up, hosts
+    /// take turns and get them together.
+    pub(super) fn focus(&mut self, queued: u64, most: usize, congested: bool) {
         let all = self.hosts.len();
-        let depth = (queued as usize / all.max(1)).min(MAX_DEPTH);
+        let depth = (queued as usize / all.max(1))
+            .clamp(if congested { CONGESTED_DEPTH } else { 1 }, MAX_DEPTH);
         if !self.behind || depth < 2 || all <= MIN_FOCUS {
             return (self.focus, self.depth) = (0..0, 1);
         }
