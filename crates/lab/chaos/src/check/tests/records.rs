@@ -30,7 +30,7 @@ fn a_second_must_keep_its_count_and_end_covered() {
     let window = |count: u64, coverage: f64| json!({ "start": 30, "seconds": 1, "count": count, "coverage": coverage });
     let in_the_end = |count, coverage, silence: Condition| {
         broken(|story| {
-            story.spell(HOST, silence, 30.0..31.0);
+            story.spell(HOST, silence, 31.0..32.0);
             read(story, 35.0, "service", &window(150, 0.5));
             read(story, END + 1.0, "service", &window(count, coverage));
         })
@@ -38,7 +38,8 @@ fn a_second_must_keep_its_count_and_end_covered() {
     assert_eq!(in_the_end(200, 1.0, Condition::CutOff), NONE);
     assert_eq!(in_the_end(150, 0.5, Condition::Down), NONE);
     assert_eq!(in_the_end(150, 0.5, Condition::CutOff), ["history"]);
-    assert_eq!(in_the_end(149, 0.5, Condition::Down), ["history"]);
+    assert_eq!(in_the_end(149, 0.5, Condition::Down), NONE);
+    assert_eq!(in_the_end(149, 0.5, Condition::Stopped), ["history"]);
 }
 
 #[test]
