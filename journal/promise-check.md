@@ -304,3 +304,75 @@ Development builds, several at once, at a load of 15 to 100. Trials that stopped
   then reuses the file system that was shut down. The run now waits until the loop device is free.
 - The whole machine stalled for about 3 s, as the witnesses of three runs at once showed. Two of them failed `guaranteed tasks`, with
   requests that timed out in those seconds, and one `throttling`, for want of samples. We did not find what stalled it, and changed no check.
+
+## A sixth pass
+
+We listed the promises once more. Volumes, full disks, paced senders and finished jobs' records had their checks. These had none.
+
+| Promise | Check | Why so |
+|---|---|---|
+| Never `holding` through a breach, or with a replica unheard | `promise states` | A service that is slowed every 22 s might never be `holding`, and pass for nothing. So each hog has two, which take turns, and the report counts the breaches that began in that state: about three in four |
+| A breach that only packets show is throttled | The second service has no spans | Its windows are compared with its client's too |
+| A paced writer is halved | The kernel's count of its bytes | On a disk of its own, or it would sync the machine's |
+| A kill inside a pipeline fails its task | A quarter of the half-failing jobs | The shell exits with 0 |
+| History is kept, and coverage returns to 1 | `history` | Only the counter had been held to that, and only to its count |
+| `report` is true | `reports` | `/latency` asks the peers, and so hides what one server lacks. A report does not |
+| Wide windows never overstate coverage | Steps of 5 and 60 s | The first such bug was in a 5 s window |
+| Memory is never overbooked | Hoarders | Only CPU had been contested |
+| Faults may overlap; a keeper may die | `storm`, `keeper-kill` | `pile-up` has one fixed order |
+
+Each new check fails on a doctored history. We also put five bugs into one build, for one run (seed 1004).
+
+| Bug | Caught by |
+|---|---|
+| Every promise with a replica is `holding` | `promise states`, for breaches and for silences |
+| A host throttles only on the leader's order | `paced jobs`, for senders and writers. **Not by `throttling`**: a busy machine had starved the hogs |
+| Kills for memory are ignored | `outcomes` and `durability` |
+| A server starts without its checkpoint | `history` and `reports` |
+| No tasks are expected in unsettled seconds | Nothing. Coverage stayed true, by our reading because the ledger's tasks are expected as well |
+
+### What it found
+
+Four of the first five needed overlapping faults, or one that had not been run since the code under it changed.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| One server's report lacked 7,000 requests and two bad windows for good | It was away as an agent died. A peer is copied only if it is far ahead or has fewer holes, and a dead agent's last seconds are neither | Fixed in 78b2f8a |
+| 333 requests where the client sent 215, at an agent's orderly stop | The port went on counting after the receiver had closed, and the next agent counted those requests' spans | Fixed in 0f8bf07 |
+| 24 s of one host were lost on every server | Its agent died just after a split, with half of its backlog resent. The one server that had been on its side then copied a peer's history over its own | Fixed in 6d6f081: agents write down what a server lacks |
+| A paced job that arrived during a breach kept 82% of its rate | It was not metered while on trial, which lasted 4 s | Fixed in 8ff8200. Such jobs then kept at most 37% over their first 5 s |
+| Under `host-busy`, crashing versions were rolled out | Every exit on the machine waited up to 6 s in `synchronize_rcu_expedited`, to free its mount namespace. By our reading, a starved best-effort task held that lock | Fixed in f6d949f: the keeper frees them. No exit then waited there. A container's inner namespace is not covered |
+| After three of five servers' clocks stepped 160 s ahead for 3 s, 45 later seconds or more had exact counts at a coverage of 0.5 | By our reading, their tasks were expected twice | A stated limit |
+
+The lost keeper of the fifth pass did not come back: not in five rounds of its seed, not in 800 stops of one keeper under 640 launches, and not in any run below.
+Its cause is unknown. Agents now log how a keeper ended, and runs keep the keepers' logs. No request to a service failed again either.
+
+### Separate machines
+
+There were 13 VMs: five servers, two relays, four hosts, the depot and the clients. A fixed schedule of 7 minutes had seven partitions, one of them one-way, a lossy link,
+and ten power losses that drop unsynced writes: of one server, of all, of the relays and of the depot. Beside it, each machine killed, stopped and paused its own node at
+random, stepped its clock or filled its disk. Each machine found out for itself when it was cut off, by pinging the servers' machines, so no times had to be guessed.
+
+### The runs before the freeze
+
+Development builds, but for the first row. Those on one machine ran two at a time on eight CPUs, beside builds.
+
+| Program | Runs, by seed | Result |
+|---|---|---|
+| 95d0519, with the old checks | All faults but `host-busy`: 81, 82 | Passed |
+| 95d0519 | Six faults, with `storm`: 1001 | **Failed** `reports` |
+| | Separate machines: 901 | **Failed** `reports` and `latency figures`, and `refusals` by our own mistake |
+| ef74979 | Agents, keepers and storms: 1002. 16 faults: 1003 | **1003 failed** `latency counts`, `history` and `reports` |
+| e4db21a | Storms and splits: 1006. 37 faults: 1007 | Passed |
+| | Separate machines: 902 | **Failed** `paced jobs` |
+| | `host-busy`, on a VM: 1005, 1008 | **Both failed** `deploys` |
+| bcd268a | 1003 again. 1009, 1010 | Passed |
+| | Separate machines: 903 | **Failed** `latency counts` and `history`, as told below |
+| f6d949f | 1008 again | Passed |
+
+### Changes to the check after a failure
+
+- In 901 our schedule logged a server as back before it listened, so its refused connections looked like wrong answers from the minority side.
+- In 903 a second was read as 685 and ended as 185. It lay in the last 3 s before a crash, which the guarantee gives up. `history` now excuses those, as
+  `latency counts` always did, and nothing around a stop or a pause.
+- In 903 the schedule also set a majority of the servers' clocks wrong at once, by chance. That is the last finding above. It now steps only a minority.
