@@ -32,6 +32,10 @@ pub(super) const SATURATED: f64 = 0.9;
 /// On a virtual machine, heavy disk work can stall the network outside the guest, where no measurement
 /// of the host shows it. So this much harm to any promise is assumed, and never unlearned.
 const UNSEEN_HARM: f32 = 0.8;
+/// A host whose services lose windows throttles its tasks about as often, and the floor leaves them half.
+const MAX_TROUBLE: f32 = 0.5;
+/// What an idle host is worth beside a full one that runs a task as fast. Services do better on it.
+const IDLE_WORTH: f32 = 0.2;
 /// Under a millicore.
 const ROUNDING: f32 = 5e-4;
 /// A job that is allowed this share of its use runs freely.
@@ -108,6 +112,8 @@ pub(super) struct Room<'a> {
     pub(super) exposure: PerResource<f32>,
     /// Whether heavy disk work may stall committed work here unseen.
     stalls: bool,
+    /// The share of the last minute's windows that its worst service lost, up to a limit.
+    trouble: f32,
     floored: bool,
     /// Whether all best-effort work together was lately held to fewer cores.
     capped: bool,
@@ -133,6 +139,7 @@ impl<'a> Room<'a> {
             memory: host.spare_memory(),
             exposure: survey.exposure_of(host),
             stalls: host.hello.virtio && host.tasks.values().any(|task| task.class.is_committed()),
+            trouble: 0.0,
             floored: false,
             capped: false,
             undisturbed: 1.0,
@@ -149,6 +156,8 @@ impl<'a> Room<'a> {
         let digest = &view.digest;
         (self.committed, self.wanted) = (cores(digest.committed_cpu), 0.0);
         (self.foreign, self.floored) = (view.foreign_cores, digest.throttle == Throttle::Floor);
+        let bad_shares = digest.residents.iter().map(|it| it.budget.bad_share);
+        self.trouble = bad_shares.fold(0.0, f32::max).min(MAX_TROUBLE);
         let covered = |task: &Task| {
             task.assigned_index <= digest.reflects.index && survey.since(task.assigned) >= RAMP_UP
         };
@@ -255,12 +264,14 @@ impl<'a> Room<'a> {
         1.0 - risk(&need.forecast, &self.exposure)
     }
 
-    /// How far a task is welcome: its safety, and less for heavy disk work beside any promise on a virtual machine.
+    /// How far a task is welcome: its safety, less where services are in trouble, and less for heavy disk
+    /// work beside any promise on a virtual machine.
     pub(super) fn welcome(&self, need: &Need) -> f32 {
         let Forecast { occupies, presses, .. } = need.forecast;
         let heavy =
             (occupies[Resource::Disk] / LEAST_OCCUPIED).min(1.0) * proof(presses[Resource::Disk]);
-        self.safety(need) * if self.stalls { 1.0 - UNSEEN_HARM * heavy } else { 1.0 }
+        let unseen = if self.stalls { UNSEEN_HARM * heavy } else { 0.0 };
+        self.safety(need) * (1.0 - self.trouble) * (1.0 - unseen)
     }
 
     /// The CPU that best-effort tasks can have, over what they want with `more` like this one.
@@ -280,11 +291,11 @@ impl<'a> Room<'a> {
             .fold(self.share(need, more).min(self.undisturbed), f32::min)
     }
 
-    /// How good a place this is for one more task. Idle CPU breaks ties.
+    /// How good a place this is for one more task.
     pub(super) fn appeal(&self, need: &Need) -> f32 {
         let trust = (1.0 - 0.8 * self.lag) * if self.floored { 0.5 } else { 1.0 };
         trust * self.welcome(need) * self.speed(need, 1.0)
-            + 0.05 * (self.idle() / self.capacity).max(0.0)
+            + IDLE_WORTH * self.welcome(need) * (self.idle() / self.capacity).max(0.0)
     }
 
     /// The numbers behind [`Room::takes`].
