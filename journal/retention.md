@@ -181,3 +181,27 @@ with 65,000 bytes of environment each, and refused the next in 4 ms. It then use
 - The snapshot was first put off until 48 MiB of log (251bc70). The log's file grew again in its second round, from about 57 to 68 MiB, and
   at that length the second round ended only after minute 15.
 - mimalloc's sampled profile is good for names and not for sizes. It gave finished tasks 80 MiB, where a count gives about 50.
+
+## Job records, the history's file and relays that take over
+
+A soak of 35 minutes (95d0519 with the burst's fix, on an 8-core virtual machine) failed: a follower's disk went from 113 to 133 MiB between its first and last level, and its memory from 514 to 538.
+The cause was [job records](job-records.md). The soak ends 36 jobs a second, a record takes 315 bytes and about twice that in memory, and their limit is two hours away.
+
+| Option | Verdict |
+|---|---|
+| Smaller records | Their hosts and tasks alone are over the 10 MiB that 45 minutes may add |
+| Records in a file of their own | Memory would be flat and the disk would not. A week of records has to be somewhere |
+| Allow a server the stated size of its records (739cfdd) | Built, and taken back. It loosens the check, and the hour would never see a record pushed out |
+| **Fill the records first** (4259b53) | 250,000 jobs are submitted and stopped, in 69 s. That fills the keys and events too, and the check is as it was |
+
+The filling jobs' records are padded to just under the churn's mean size, or replacing them would itself be growth. The fill has a price: for ten minutes those jobs are
+whole in memory, and the gaps that they leave could hide a small leak.
+
+Two more things were changed:
+
+- **The log counted records twice.** It might grow as large as the snapshot, which passed 40 MiB in twelve minutes. It may now grow to a quarter of it (68203dc).
+- **The history's file was not checked at all.** The soak now gives it 256 MiB, which it reaches in 21 minutes, and fails it a tenth past that (682cc7b). It levelled off at 279 MiB, so the manual's
+  "5% more than its contents" was too low.
+
+A relay now has a new role once it carries a fifth more hosts than it began with, and each role is judged by itself. An hour fails unless it has judged some relay that carries hosts. A role may be
+compared over as little as ten minutes, so a relay's leak of under 1 MiB a minute can pass.
