@@ -9,7 +9,7 @@ use crate::{
     GRACE, Guaranteed, Halver, Limits, Policy, Reading, Use,
     floor::{self, Floor},
     harm::{Host, Search},
-    job::Job,
+    job::{Job, LIGHT},
     notices::{Notices, Topic},
     service::Service,
     windows::Grid,
@@ -114,19 +114,13 @@ impl Controller {
         let floor_on = self.floor.is_on(self.last_tick);
         if first {
             let Self { services, jobs, notices, .. } = self;
-            self.search.set_caps(&mut Host {
-                now,
-                floor_on,
-                excused: false,
-                services,
-                jobs,
-                notices,
-            });
+            self.search.set_caps(&mut Host { now, floor_on, services, jobs, notices });
         }
         // It waits for the next tick to set its other limits, by when it might have done harm, or
         // be done. The floor has no exceptions.
         let job = &self.jobs[&id];
-        let frozen = floor_on || job.allowed() == 0.0 || (first && job.confined);
+        let frozen =
+            floor_on || job.allowed() == 0.0 || (first && (job.confined || job.caps.disk < LIGHT));
         let disk_rate = job.knob(Resource::Disk).map(|rate| rate as u64);
         Limits { frozen, disk_rate, ..Limits::default() }
     }
@@ -160,7 +154,7 @@ impl Controller {
             let victims = self.services.values_mut().filter(|service| service.spec.job == victim);
             victims.for_each(|service| service.spikes.forget(at));
         }
-        self.search.retire(now, id, job);
+        self.search.retire(id);
         self.jobs.remove(&id);
     }
 
@@ -205,7 +199,7 @@ impl Controller {
         let measured = self.judge(now);
         let floor_on = self.floor.is_on(now);
         let Self { services, jobs, notices, .. } = self;
-        let host = &mut Host { now, floor_on, excused: false, services, jobs, notices };
+        let host = &mut Host { now, floor_on, services, jobs, notices };
         let evictions = self.search.step(host, unused);
         if !floor_on && std::mem::take(&mut self.floor_announced) {
             let text = || "the latest window was within its targets, so the floor is lifted".into();

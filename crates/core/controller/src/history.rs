@@ -9,8 +9,6 @@ use crate::{TICK, Use};
 /// It covers a quiet service's sample, whose spans come a few seconds late.
 const KEPT: Duration = Duration::from_secs(8);
 
-const SURGE: f64 = 1.3;
-
 /// By the end of each tick, oldest first.
 #[derive(Debug, Default)]
 pub(crate) struct History(VecDeque<(Mono, Use)>);
@@ -27,17 +25,15 @@ impl History {
         self.0.range(ended(from)..ended(to.max(from) + TICK)).map(|(_, used)| *used)
     }
 
-    pub fn mean(&self, from: Mono, to: Mono) -> Use {
-        let ticks = self.between(from, to);
-        let count = ticks.len() as f64;
-        ticks.fold(Use::default(), |sum, used| sum.zip(used, |sum, used| sum + used / count))
+    /// The mean over all that is kept.
+    pub fn whole(&self) -> Use {
+        self.0.back().map_or(Use::default(), |&(last, _)| self.mean(last - KEPT, last))
     }
 
-    /// The mean, or the use at the end or the disk's just before, if that is far higher. Noise alone
-    /// must not raise it, or use would seem to go with whatever this is asked about.
-    pub fn surge(&self, from: Mono, to: Mono, disk_lag: Duration) -> Use {
-        let mut end = self.mean(to - TICK, to);
-        end.disk = end.disk.max(self.mean(from - disk_lag, from).disk);
-        self.mean(from, to).zip(end, |mean, end| if end > SURGE * mean { end } else { mean })
+    pub fn mean(&self, from: Mono, to: Mono) -> Use {
+        let ticks = self.between(from, to);
+        // A job used nothing before it came.
+        let count = (ticks.len() as f64).max(to.since(from).div_duration_f64(TICK).round());
+        ticks.fold(Use::default(), |sum, used| sum.zip(used, |sum, used| sum + used / count))
     }
 }

@@ -26,11 +26,6 @@ fn window_of(service: &Service, target: &Target) -> (f64, f64) {
     (requests, share * requests)
 }
 
-/// Likewise, for the service's rarest quantile.
-pub(crate) fn window(service: &Service) -> (f64, f64) {
-    service.spec.targets.last().map_or((1.0, 1.0), |target| window_of(service, target))
-}
-
 impl Sample {
     /// Adds what this tick brought of the time after `since`.
     pub fn add(&mut self, now: Mono, since: Mono, service: &Service) {

@@ -1,184 +1,180 @@
-//! The estimator: what harms one service, through which resource, and above what rate.
+//! The estimator: which cause brings a service trouble, and above what rate.
 //!
-//! It is a Bayesian filter over a few slots. Each slot holds one explanation: nothing, or one cause
-//! with one hypothesis. Causes compete within a slot, so evidence against one clears the others.
-//! Only two things are evidence: how the tail changes when use changes, and alarms out of the blue.
-//! Every explanation counts the alarms that it leaves to the service itself.
+//! It is a Bayesian filter. At most one cause is taken to be at work, so evidence against one clears
+//! the others. Under every explanation the service also has trouble of its own, which comes in spells.
 
 use std::collections::BTreeMap;
 
-use super::{
-    Policy,
-    model::{self, Cause, HYPOTHESES, THRESHOLDS},
-};
+use tailbound_model::{JobId, Resource};
 
-/// Each slot's share of the prior. They differ so that no two settle on the same cause.
-const SLOTS: [f32; 3] = [4.0 / 7.0, 2.0 / 7.0, 1.0 / 7.0];
+use super::Policy;
 
-/// An explanation's probability, and that times its own alarms. In this form they merge by addition.
-type Mass = [f32; 2];
+/// One job's use of a resource, or with `None` that of all best-effort work together.
+pub(super) type Cause = (Option<JobId>, Resource);
+pub(super) const ALL_CPU: Cause = (None, Resource::Cache);
+/// Each cause's use, as a multiple of the least that a job can be held to.
+pub(super) type Loads = BTreeMap<Cause, f64>;
 
-fn add(to: &mut Mass, from: Mass, share: f32) {
-    *to = [to[0] + from[0] * share, to[1] + from[1] * share];
+/// A hypothesis is a shape and a threshold, of which there are two to each doubling of the load.
+/// Trouble sets in at the threshold; or each unit of work may bring a stall, as a sync does; or latency
+/// grows with the load, and has doubled at the threshold.
+const THRESHOLDS: usize = 28;
+const STALLS: usize = THRESHOLDS;
+const GRADED: usize = 2 * THRESHOLDS;
+const HYPOTHESES: usize = 3 * THRESHOLDS;
+
+/// The rates of a service's own trouble, a second, and the prior for each.
+const OWN: Spells = [0.002, 0.01, 0.05, 0.3, 2.0, 20.0];
+const USUAL: Spells = [0.35, 0.3, 0.17, 0.1, 0.05, 0.03];
+/// A probability for each rate in [`OWN`].
+type Spells = [f64; 6];
+
+pub(super) fn of(loads: &Loads, cause: Cause) -> f64 {
+    loads.get(&cause).copied().unwrap_or(0.0)
+}
+
+fn threshold(hypothesis: usize) -> f64 {
+    let step = hypothesis % THRESHOLDS;
+    f64::from(1 << (step / 2)) * [1.0, std::f64::consts::SQRT_2][step % 2]
+}
+
+/// The trouble a second that a hypothesis expects of a load.
+fn hazard(hypothesis: usize, load: f64) -> f64 {
+    match (hypothesis, load / threshold(hypothesis)) {
+        (..STALLS, load) => 3.0 * load.min(1.25).powi(8),
+        (..GRADED, load) => (0.3 * load).min(20.0),
+        _ => 0.0,
+    }
+}
+
+/// Harm from a trickle is improbable, and no host is too full at half a core. Writers mostly stall.
+fn prior(cause: Cause) -> [f64; HYPOTHESES] {
+    let (knee, steep) = if cause == ALL_CPU { (48.0, 40) } else { (3.0, 3) };
+    let shapes = [1.0, if cause.1 == Resource::Disk { 2.0 } else { 0.5 }, 1.0];
+    let weight = |it| shapes[it / THRESHOLDS] * (threshold(it) / knee).min(1.0).powi(steep);
+    let sum: f64 = (0..HYPOTHESES).map(weight).sum();
+    std::array::from_fn(|it| weight(it) / sum)
+}
+
+fn blend(to: &mut Spells, kept: f64, added: f64, from: &Spells) {
+    to.iter_mut().zip(from).for_each(|(to, from)| *to = *to * kept + added * from);
 }
 
 #[derive(Debug)]
 struct Suspect {
-    odds: f32,
-    prior: [f32; HYPOTHESES],
-    masses: [[Mass; HYPOTHESES]; SLOTS.len()],
+    /// Its prior odds: when it is first tried, and of having changed since.
+    odds: [f64; 2],
+    prior: [f64; HYPOTHESES],
+    masses: [Spells; HYPOTHESES],
 }
 
 #[derive(Debug)]
 pub(super) struct Belief {
     suspects: BTreeMap<Cause, Suspect>,
-    nothing: [Mass; SLOTS.len()],
+    nothing: Spells,
+    /// The service's own trouble: now, and in the long run.
+    own: Spells,
+    usual: Spells,
+    /// How unlike that the latest trouble was, from 0 to 1.
+    novelty: f64,
 }
 
 impl Default for Belief {
     fn default() -> Self {
-        Self { suspects: BTreeMap::new(), nothing: [[1.0, 0.0]; _] }
+        Self { suspects: BTreeMap::new(), nothing: USUAL, own: USUAL, usual: USUAL, novelty: 0.0 }
     }
 }
 
 impl Belief {
-    /// Each cause, with the probability of each hypothesis about it.
-    pub fn weights(&self) -> impl Iterator<Item = (Cause, [f32; HYPOTHESES])> {
-        let sum =
-            |it: &Suspect| std::array::from_fn(|n| it.masses.iter().map(|slot| slot[n][0]).sum());
-        self.suspects.iter().map(move |(&cause, suspect)| (cause, sum(suspect)))
+    pub fn causes(&self) -> impl Iterator<Item = Cause> {
+        self.suspects.keys().copied()
     }
 
-    /// Begins to suspect a cause with these prior odds, or changes them. Returns whether it did either.
-    pub fn suspect(&mut self, cause: Cause, odds: f32) -> bool {
-        let Some(suspect) = self.suspects.get_mut(&cause) else {
-            let prior = model::prior(cause);
-            self.suspects.insert(cause, Suspect { odds, prior, masses: [[[0.0; _]; _]; _] });
-            self.raise(cause, prior.map(|it| odds * it));
-            return true;
-        };
-        let factor = odds / std::mem::replace(&mut suspect.odds, odds);
-        if factor != 1.0 {
-            suspect
-                .masses
-                .as_flattened_mut()
-                .as_flattened_mut()
-                .iter_mut()
-                .for_each(|it| *it *= factor);
+    /// Sets a cause's prior odds. What they rise by has not been tried yet.
+    pub fn suspect(&mut self, cause: Cause, odds: [f64; 2]) {
+        let new = || Suspect { odds: [0.0; 2], prior: prior(cause), masses: [[0.0; _]; _] };
+        let suspect = self.suspects.entry(cause).or_insert_with(new);
+        let added = odds[0] - std::mem::replace(&mut suspect.odds, odds)[0];
+        if added > 0.0 {
+            let rows = suspect.masses.iter_mut().zip(suspect.prior);
+            rows.for_each(|(row, prior)| blend(row, 1.0, added * prior, &self.own));
             self.normalise();
         }
-        factor != 1.0
     }
 
-    /// Adds to the odds of a suspect's hypotheses.
-    pub fn raise(&mut self, cause: Cause, odds: [f32; HYPOTHESES]) {
-        let slots = self.suspects.get_mut(&cause).into_iter().flat_map(|it| &mut it.masses);
-        for ((masses, nothing), share) in slots.zip(self.nothing).zip(SLOTS) {
-            masses.iter_mut().zip(odds).for_each(|(mass, odds)| add(mass, nothing, share * odds));
+    /// Drops the causes that `matches`. Whatever they explained stays explained.
+    pub fn forget(&mut self, matches: impl Fn(Cause) -> bool) {
+        let rows = self.suspects.extract_if(.., |&it, _| matches(it)).flat_map(|it| it.1.masses);
+        rows.for_each(|row| blend(&mut self.nothing, 1.0, 1.0, &row));
+    }
+
+    /// The probability that trouble comes of a cause at this load, and is not the service's own.
+    /// Graded harm counts in full if it lengthens requests by the share `excess`.
+    pub fn blame(&self, cause: Cause, load: f64, excess: f64) -> f64 {
+        let blame = |(it, row): (usize, &Spells)| {
+            let shares = match (it, hazard(it, load)) {
+                (..GRADED, hazard) => OWN.map(|own| hazard / (hazard + own * (1.0 - self.novelty))),
+                _ => [(load / threshold(it) / excess).min(1.0).powi(2); _],
+            };
+            row.iter().zip(shares).map(|(mass, share)| mass * share).sum::<f64>()
+        };
+        self.suspects.get(&cause).map_or(0.0, |it| it.masses.iter().enumerate().map(blame).sum())
+    }
+
+    /// Bayes' rule, for a sample with no trouble or with trouble of some novelty. Meanwhile a spell
+    /// may have ended, or a job may have changed.
+    pub fn learn(&mut self, policy: &Policy, loads: &Loads, seconds: f64, trouble: Option<f64>) {
+        let [spell, change, memory] =
+            [policy.spell, policy.change, policy.memory].map(|time| seconds / (seconds + time));
+        let (own, usual, alone) = (self.own, self.usual, OWN.map(|rate| (-rate * seconds).exp()));
+        let odds = 1.0 + self.suspects.values().map(|it| it.odds[1]).sum::<f64>();
+        let update = |row: &mut Spells, prior: f64, hazard: f64| {
+            blend(row, 1.0 - change, change * prior / odds, &own);
+            blend(row, 1.0 - spell, spell * row.iter().sum::<f64>(), &usual);
+            let spared = (-hazard * seconds).exp();
+            for (mass, alone) in row.iter_mut().zip(alone) {
+                let calm = (alone * spared).max(policy.outliers);
+                let own = (1.0 - alone) * spared / (1.0 - alone * spared);
+                *mass *= trouble.map_or(calm, |novelty| (1.0 - calm) * (1.0 - novelty * own));
+            }
+        };
+        update(&mut self.nothing, 1.0, 0.0);
+        for (&cause, Suspect { odds, prior, masses }) in &mut self.suspects {
+            let (load, rows) = (of(loads, cause), masses.iter_mut().enumerate());
+            rows.for_each(|(it, row)| update(row, odds[1] * prior[it], hazard(it, load)));
+        }
+        self.normalise();
+        self.novelty = trouble.unwrap_or(self.novelty);
+        blend(&mut self.usual, 1.0 - memory, memory * 0.9, &self.own);
+        blend(&mut self.usual, 1.0, memory * 0.1, &USUAL);
+    }
+
+    /// The same for a latency that has changed by the logarithm `change` since the loads `before`.
+    pub fn compare(&mut self, policy: &Policy, loads: [&Loads; 2], change: f64, noise: f64) {
+        // Student's t, with room for a shape that is not quite right. No one sample settles the matter.
+        let fit = |expected: f64| {
+            let variance = noise.powi(2) + (expected / 5.0).powi(2);
+            policy.outliers + (1.0 + (change - expected).powi(2) / variance / 3.0).powi(-2)
+        };
+        for (&cause, suspect) in &mut self.suspects {
+            let [from, to] = loads.map(|it| of(it, cause));
+            for (it, row) in suspect.masses[GRADED..].iter_mut().enumerate() {
+                let ratio = fit(((threshold(it) + to) / (threshold(it) + from)).ln()) / fit(0.0);
+                *row = row.map(|mass| mass * ratio);
+            }
         }
         self.normalise();
     }
 
-    /// Drops a cause that has left. Whatever it explained stays explained.
-    pub fn forget(&mut self, cause: Cause) {
-        let slots = self.suspects.remove(&cause).into_iter().flat_map(|it| it.masses);
-        slots.zip(&mut self.nothing).for_each(|(all, to)| all.map(|mass| add(to, mass, 1.0))[0]);
-    }
-
     fn normalise(&mut self) {
-        for (slot, nothing) in self.nothing.iter_mut().enumerate() {
-            let all = self.suspects.values_mut().flat_map(|it| &mut it.masses[slot]);
-            let mut all: Vec<_> = all.chain([nothing]).collect();
-            let scale = 1.0 / all.iter().map(|mass| mass[0]).sum::<f32>();
-            // Numbers near the least that a float can hold are slow.
-            all.iter_mut().for_each(|mass| **mass = mass.map(|it| (it * scale).max(1e-20)));
+        let (mut own, suspects) = (self.nothing, &mut self.suspects);
+        suspects.values().flat_map(|it| &it.masses).for_each(|it| blend(&mut own, 1.0, 1.0, it));
+        let scale = 1.0 / own.iter().sum::<f64>();
+        let rows = suspects.values_mut().flat_map(|it| &mut it.masses);
+        // Numbers near the least that a float can hold are slow.
+        for row in rows.chain([&mut self.nothing, &mut own]) {
+            *row = row.map(|mass| (mass * scale).max(1e-30));
         }
-    }
-
-    /// Lets `seconds` pass: evidence fades, and a job that was harmless may have changed. What fades
-    /// returns to the explanation that all the `alarms` were the service's own. A cause that
-    /// is `untried` fades fast, or the calm while it is held would be taken for proof for ever.
-    pub fn age(
-        &mut self,
-        policy: &Policy,
-        seconds: f64,
-        alarms: f32,
-        untried: impl Fn(Cause) -> bool,
-    ) {
-        let [fade, change] =
-            [policy.memory, policy.change].map(|time| (seconds / (seconds + time)) as f32);
-        for (slot, (nothing, share)) in self.nothing.iter_mut().zip(SLOTS).enumerate() {
-            let before = *nothing;
-            for (&cause, Suspect { odds, prior, masses }) in &mut self.suspects {
-                let is_likely = masses.as_flattened().iter().map(|mass| mass[0]).sum::<f32>()
-                    > odds.max(policy.risk as f32 * 0.75);
-                for (it, (mass, prior)) in masses[slot].iter_mut().zip(*prior).enumerate() {
-                    // Harm that is graded can be found again at no cost, and a mere suspicion must be tried.
-                    let graded = if it < THRESHOLDS {
-                        change / 2.0 / (2.0 * seconds as f32).max(1.0)
-                    } else {
-                        fade
-                    };
-                    let fade = match (untried(cause), is_likely) {
-                        (true, _) => 2.0 * change.min(0.25),
-                        (false, true) => graded,
-                        (false, false) => change / 2.0,
-                    };
-                    let lost = (share * prior * odds.min(policy.prior as f32)
-                        - mass[0] / before[0])
-                        .max(0.0);
-                    add(nothing, [1.0, alarms], fade * mass[0]);
-                    *mass = [mass[0] * (1.0 - fade), mass[1] * (1.0 - fade).powi(2)];
-                    add(mass, before, fade * share * prior * *odds + change * lost);
-                }
-            }
-            nothing[1] *= 1.0 - fade;
-        }
-    }
-
-    /// Bayes' rule. `effect` gives what a hypothesis predicts: a factor on the tail, and a chance of an
-    /// alarm. `likelihood` takes both for all slots together, and the alarms left to the service so far.
-    /// It returns the sample's likelihood, and the part of that in which it is one more of those.
-    /// The result is the probability that it was.
-    pub fn learn(
-        &mut self,
-        effect: impl Fn(Cause, usize) -> [f32; 2],
-        likelihood: impl Fn([f32; 2], f32) -> [f32; 2],
-    ) -> f32 {
-        let effects =
-            self.suspects.keys().map(|&cause| std::array::from_fn(|it| effect(cause, it)));
-        let effects: Vec<[[f32; 2]; HYPOTHESES]> = effects.collect();
-        let expected = |belief: &Self, slot: usize| {
-            let masses = belief.suspects.values().flat_map(|it| &it.masses[slot]);
-            masses.zip(effects.as_flattened()).fold([1.0, 0.0], |sum, (mass, [factor, hazard])| {
-                [sum[0] + mass[0] * (factor.min(4.0) - 1.0), sum[1] + mass[0] * hazard]
-            })
-        };
-        let mut slots: [_; SLOTS.len()] = std::array::from_fn(|slot| expected(self, slot));
-        // Only the first slot keeps count, or each would find a culprit for the same old alarms.
-        let (mut sums, mut alarms) = ([0.0; 2], None);
-        for slot in 0..SLOTS.len() {
-            let mut counted = 0.0;
-            sums = [0.0; 2];
-            slots[slot] = [1.0, 0.0];
-            let join = |a: [f32; 2], b: [f32; 2]| [a[0] * b[0], a[1] + b[1] - a[1] * b[1]];
-            let others = slots.into_iter().fold([1.0, 0.0], join);
-            let masses = self.suspects.values_mut().flat_map(|it| &mut it.masses[slot]);
-            for (mass, &effect) in
-                masses.zip(effects.as_flattened()).chain([(&mut self.nothing[slot], &[1.0, 0.0])])
-            {
-                let [all, own] = likelihood(
-                    join(others, effect),
-                    alarms.unwrap_or(mass[1] / mass[0].max(1e-20)),
-                );
-                counted += mass[1] * all;
-                add(&mut sums, [all, own], mass[0]);
-                *mass = [mass[0] * all, mass[1] * all + mass[0] * own];
-            }
-            alarms = alarms.or(Some(counted / sums[0]));
-            self.normalise();
-            slots[slot] = expected(self, slot);
-        }
-        sums[1] / sums[0]
+        self.own = own;
     }
 }

@@ -1,38 +1,25 @@
 //! Saying why each job is held back: as values for the digest, and in words for the log.
 
-use std::collections::BTreeMap;
-
-use tailbound_model::{JobId, Mono, Resource, TaskId};
-use tailbound_sketch::Summary;
+use tailbound_model::{JobId, Resource, TaskId};
 use tailbound_wire::{Ground, Harm, NoticeKind, Restraint};
 
-use super::{Host, Search};
-use crate::{job::Job, notices::Topic, service::Service};
+use super::{ALL_CPU, BOTTOM, Host, Search};
+use crate::{job::Job, notices::Topic, sample::Sample, service::Service};
 
-/// For each job that is capped: since when it has been so as surely as now, and has been frozen; and
-/// whether it is sure, and was told.
-pub(super) type Reports = BTreeMap<JobId, (Mono, Mono, bool, bool)>;
+const HELPED: &str = "best-effort work was frozen until it recovered";
+const IN_VAIN: &str = "freezing best-effort work did not help, so its load is not the cause";
 
 impl Host<'_> {
-    /// Tells how a freeze ended, which followed an alarm in these `requests`.
-    pub(super) fn tell(&mut self, topic: Topic, service: &Service, requests: &Summary) {
-        let (id, (kind, outcome)) = (
-            service.spec.job,
-            match topic {
-                Topic::NotBatch => (
-                    NoticeKind::NotBatch,
-                    "freezing best-effort work did not help, so its load is not the cause",
-                ),
-                _ => (
-                    NoticeKind::Throttled(Some(service.spec.job)),
-                    "best-effort work was frozen until it recovered",
-                ),
-            },
-        );
+    /// Tells whether a freeze `helped`, which followed an alarm in this `sample`.
+    pub(super) fn tell(&mut self, helped: bool, service: &Service, sample: &Sample) {
+        let id = Some(service.spec.job);
+        let (topic, kind, outcome) = match helped {
+            true => (Topic::Frozen, NoticeKind::Throttled(id), HELPED),
+            false => (Topic::NotBatch, NoticeKind::NotBatch, IN_VAIN),
+        };
         if !self.jobs.is_empty() {
-            self.notices.post(self.now, (topic, Some(id)), kind, || {
-                format!("{}; {outcome}", service.describe(requests))
-            });
+            let text = || format!("{}; {outcome}", service.describe(&sample.requests));
+            self.notices.post(self.now, (topic, id), kind, text);
         }
     }
 }
@@ -40,92 +27,63 @@ impl Host<'_> {
 impl Search {
     /// The evidence for the cap that costs a job the most, or else for a freeze.
     fn restraint(&self, host: &Host, id: JobId, job: &Job) -> Option<Restraint> {
-        let frozen = |ground, victim, confidence| Restraint {
-            ground,
-            victim,
-            resource: Resource::Cpu,
-            allowed: 0.0,
-            harmful_rate: 0.0,
-            confidence,
+        let evidence = |ground, victim, resource, rates: [f64; 3]| {
+            let [allowed, harmful_rate, confidence] = rates.map(|it| it as f32);
+            Some(Restraint { ground, victim, resource, allowed, harmful_rate, confidence })
         };
         if let Some(lock) = job.lock.filter(|_| host.floor_on) {
-            return Some(frozen(Ground::SharedLock, lock.victim, 1.0));
+            return evidence(Ground::SharedLock, lock.victim, Resource::Cpu, [0.0, 0.0, 1.0]);
         }
         let Some(resource) = job.tightest() else {
-            let (task, _) =
-                self.watches.iter().find(|(_, it)| it.is_freezing() && job.lock.is_none())?;
-            return Some(frozen(Ground::Experiment, host.services[task].spec.job, 0.0));
+            let mut freezing = self.watches.iter().filter(|(_, it)| it.frozen.is_some());
+            let victim = host.services[freezing.find(|_| job.lock.is_none())?.0].spec.job;
+            return evidence(Ground::Experiment, victim, Resource::Cpu, [0.0; 3]);
         };
         let cap = self.caps.get(&(id, resource))?;
-        let victim = self.victims.get(&cap.victim)?;
-        // At two doublings above its cap. Bytes harm alike whoever moves them, so their total counts too.
-        let estimate = |cause| victim.estimate(cause, cap.step.unwrap_or(0) + 8);
-        let (mut confidence, threshold) = estimate(cap.cause);
-        if resource != Resource::Cache {
-            confidence = (estimate((None, resource)).0 + estimate((Some(id), resource)).0).min(1.0);
+        let rates = [job.caps.of(resource), cap.harmful, cap.confidence];
+        match cap.cause {
+            ALL_CPU => evidence(Ground::TotalUse, cap.victim, Resource::Cpu, rates),
+            _ => evidence(Ground::OwnUse, cap.victim, resource, rates),
         }
-        let is_full = cap.cause == (None, Resource::Cache);
-        Some(Restraint {
-            ground: if is_full { Ground::TotalUse } else { Ground::OwnUse },
-            victim: cap.victim,
-            resource: if is_full { Resource::Cpu } else { resource },
-            allowed: job.caps.of(resource) as f32,
-            harmful_rate: self.ladder.rate(cap.cause, Some(threshold)) as f32,
-            confidence,
-        })
     }
 
     /// Brings each job's evidence up to date, tells of changes, and returns the tasks to evict.
     pub(super) fn explain(&mut self, host: &mut Host) -> Vec<(TaskId, String)> {
         let (now, policy, mut evictions) = (host.now, &self.policy, Vec::new());
-        let restraints: Vec<_> =
-            host.jobs.iter().map(|(&id, job)| self.restraint(host, id, job)).collect();
-        for ((&id, job), restraint) in host.jobs.iter_mut().zip(restraints) {
+        let all: Vec<_> = host.jobs.iter().map(|(&id, it)| self.restraint(host, id, it)).collect();
+        for ((&id, job), restraint) in host.jobs.iter_mut().zip(all) {
             job.restraint = restraint;
-            let cap = restraint.filter(|it| it.ground != Ground::Experiment);
-            let victim =
-                cap.and_then(|cap| host.services.values().find(|it| it.spec.job == cap.victim));
-            let Some((cap, victim)) = cap.zip(victim) else {
+            let mut services = host.services.values();
+            let victim = restraint.and_then(|cap| services.find(|it| it.spec.job == cap.victim));
+            let Some((cap @ Restraint { resource, .. }, victim)) = restraint.zip(victim) else {
                 if self.reports.remove(&id).is_some_and(|(.., told)| told) {
                     let text = || "no cap holds it back any more".to_owned();
                     host.notices.post(now, (Topic::Restored, Some(id)), NoticeKind::Restored, text);
                 }
                 continue;
             };
-            let (since, frozen_since, was_sure, told) =
-                self.reports.entry(id).or_insert((now, now, false, false));
-            let (name, resource) = (victim.spec.name.as_str(), cap.resource);
-            if cap.ground == Ground::SharedLock {
-                let kind = NoticeKind::Throttled(Some(cap.victim));
-                host.notices.post(now, (Topic::Lock, Some(id)), kind, || cap.describe(name));
-                continue;
-            }
+            let (since, crawling, told) = self.reports.entry(id).or_insert((now, now, false));
+            let (name, kind) = (victim.spec.name.as_str(), NoticeKind::Throttled(Some(cap.victim)));
             // A host that is too full is no one job's fault.
-            let sure = f64::from(cap.confidence) >= policy.report
-                && resource != Resource::Cpu
-                && !victim.is_warming(now);
-            if std::mem::replace(was_sure, sure) != sure {
-                *since = now;
-            }
-            if f64::from(cap.allowed) > 2.0 * self.ladder.rate((Some(id), resource), Some(0)) {
-                *frozen_since = now;
-            } else if cap.confidence >= 0.5
-                && now.since(*frozen_since).as_secs_f64() >= policy.evict_after
-            {
+            let is_found = self.caps.get(&(id, resource)).is_some_and(|it| it.proven);
+            let sure = is_found && resource != Resource::Cpu && !victim.is_warming(now);
+            if f64::from(cap.allowed) > if sure { 2.0 } else { 16.0 } * BOTTOM.of(resource) {
+                *crawling = now;
+            } else if sure && now.since(*crawling).as_secs_f64() >= policy.evict_after {
                 let reason = format!("it harms {name} through the {resource} at any speed");
                 evictions.extend(job.tasks.keys().map(|&task| (task, reason.clone())));
-                *frozen_since = now;
+                *crawling = now;
             }
-            if now.since(*since).as_secs_f64() >= policy.longest_sample && (sure || !*told) {
-                let harm =
-                    Harm { culprit: id, victim: cap.victim, resource, kept: job.level() as f32 };
-                let (topic, kind) = match sure {
-                    true => (Topic::Harm, NoticeKind::Harm(harm)),
-                    false => (Topic::Capped, NoticeKind::Throttled(Some(cap.victim))),
-                };
-                job.harmed = job.harmed.or(sure.then_some((cap.victim, *since)));
-                *told |= host.notices.post(now, (topic, Some(id)), kind, || cap.describe(name));
-            }
+            job.harmed = job.harmed.or(sure.then_some((cap.victim, *since)));
+            let harm = Harm { culprit: id, victim: cap.victim, resource, kept: job.level() as f32 };
+            let (topic, kind) = match cap.ground {
+                _ if sure => (Topic::Harm, NoticeKind::Harm(harm)),
+                Ground::SharedLock => (Topic::Lock, kind),
+                Ground::Experiment => continue,
+                _ if *told || now.since(*since).as_secs_f64() < policy.longest_sample => continue,
+                _ => (Topic::Capped, kind),
+            };
+            *told |= host.notices.post(now, (topic, Some(id)), kind, || cap.describe(name));
         }
         evictions
     }

@@ -1,50 +1,62 @@
 //! Finding which job harms a service, through what, and how much of it is safe.
 //!
-//! ```text
-//! requests -> sample -> watch --observation--> belief --risks--> caps -> each job's limits
-//!                         \-- on an alarm, freeze everything until the task recovers
-//! ```
+//! A `watch` cuts a task's requests into samples, and freezes every job after an alarm. Each sample
+//! moves the `victim`'s `belief`, which may end in a `finding`. All `caps` follow from those.
 //!
-//! A freeze is the control experiment: it stops harm through any resource, and if it does not help,
-//! batch work is not the cause. Everything else is inference, and `policy` has its numbers.
+//! A cap is either an experiment or a finding. Experiments share a small credit of lost work. A
+//! finding needs trouble that came and went with the cause, and lapses unless that happens again.
 
 mod belief;
 mod caps;
 mod explain;
-mod model;
+mod finding;
 mod policy;
 mod victim;
 mod watch;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use policy::Policy;
-use tailbound_model::{JobId, Mono, Resource, TaskId};
+use tailbound_model::{JobId, Mono, Resource, Resource::Cache, TaskId};
 use tailbound_wire::Prior;
 
 use self::{
+    belief::{ALL_CPU, Belief, Cause, Loads, of},
     caps::Cap,
-    model::{Cause, Ladder},
-    victim::{Loads, Record, Victim},
-    watch::{Observation, Phase, Watch},
+    finding::{Finding, Trouble},
+    victim::Victim,
+    watch::{Observation, Watch},
 };
 use crate::{
     TICK, Unused, Use,
-    history::History,
     job::{Hold, Job, KNOBS},
     notices::Notices,
     service::Service,
 };
 
+/// A job that may not have even this is frozen.
+const BOTTOM: Use = Use { cpu: 0.012, disk: 2e6, network: 5e4 };
+
 /// The search's view of the host at one tick.
 pub(crate) struct Host<'a> {
     pub now: Mono,
     pub floor_on: bool,
-    /// Whether some task is ill by itself, so that the floor will not lift soon. The search sets it.
-    pub excused: bool,
     pub services: &'a BTreeMap<TaskId, Service>,
     pub jobs: &'a mut BTreeMap<JobId, Job>,
     pub notices: &'a mut Notices,
+}
+
+impl Host<'_> {
+    /// Some rate of each job, and the totals. Light users count in those only if `all` do.
+    fn loads(&self, all: bool, rate: impl Fn(&Job, Resource) -> f64) -> Loads {
+        let mut loads = Loads::new();
+        for ((&id, job), it) in self.jobs.iter().flat_map(|job| KNOBS.map(|it| (job, it))) {
+            let load = rate(job, it) / BOTTOM.of(it);
+            loads.insert((Some(id), it), load);
+            *loads.entry((None, it)).or_default() += load * f64::from(all || !job.is_light(it));
+        }
+        loads
+    }
 }
 
 #[derive(Debug)]
@@ -52,20 +64,22 @@ pub(crate) struct Search {
     /// Whether the kernel can hold a job to a network rate.
     pub shaped: bool,
     policy: Policy,
-    ladder: Ladder,
-    cores: f64,
-    /// The cores that best-effort work used or could have.
-    spare: History,
+    /// The seconds of all batch work that experiments may yet cost.
+    credit: f64,
+    /// The cores that best-effort work used or could have, and all of the host's.
+    cores: (f64, f64),
     watches: BTreeMap<TaskId, Watch>,
     victims: BTreeMap<JobId, Victim>,
     caps: BTreeMap<(JobId, Resource), Cap>,
-    reports: explain::Reports,
+    /// For each job that is held: since when, since when it has crawled, and whether it was told of.
+    reports: BTreeMap<JobId, (Mono, Mono, bool)>,
 }
 
 impl Search {
     pub fn new(policy: Policy) -> Self {
-        let (ladder, spare, watches, victims, caps, reports) = Default::default();
-        Self { shaped: true, cores: 0.0, policy, ladder, spare, watches, victims, caps, reports }
+        let (cores, watches, victims, caps, reports) = Default::default();
+        let (shaped, credit) = (true, policy.debt / 4.0);
+        Self { shaped, credit, policy, cores, watches, victims, caps, reports }
     }
 
     /// Leaves out the requests that end before `time`.
@@ -73,29 +87,21 @@ impl Search {
         self.watches.values_mut().for_each(|watch| watch.since = time);
     }
 
+    /// What other hosts have shown counts as a finding that has lapsed, so the job starts from below.
     pub fn add_prior(&mut self, now: Mono, job: JobId, prior: Prior) {
-        let cause = (
-            Some(job),
-            if prior.resource == Resource::Cpu { Resource::Cache } else { prior.resource },
-        );
-        let step = model::step(2.0 * self.ladder.load(cause, prior.safe_rate.into())).unwrap_or(0);
-        let records = &mut self.victims.entry(prior.victim).or_default().records;
-        if records.iter().all(|it| it.cause != cause) {
-            records.push_back(Record {
-                cause,
-                step,
-                confidence: prior.confidence.clamp(0.0, 1.0),
-                at: now,
-            });
+        let it = if prior.resource == Resource::Cpu { Cache } else { prior.resource };
+        let (victim, cause) = (self.victims.entry(prior.victim).or_default(), (Some(job), it));
+        if f64::from(prior.confidence) > self.policy.risk {
+            victim.findings.entry(cause).or_insert(Finding { until: now, ..Finding::default() });
+            victim.steps.entry(cause).or_insert(f64::from(prior.safe_rate) / BOTTOM.of(it));
         }
     }
 
-    /// Keeps only a record of a job that has no task left.
-    pub fn retire(&mut self, now: Mono, id: JobId, job: &Job) {
-        for cause in KNOBS.map(|resource| (Some(id), resource)) {
-            let wanted =
-                model::step(self.ladder.load(cause, job.unthrottled(cause.1))).unwrap_or(0);
-            self.victims.values_mut().for_each(|it| it.retire(now, cause, wanted));
+    /// Forgets a job that has no task left, except for what was found.
+    pub fn retire(&mut self, id: JobId) {
+        for victim in self.victims.values_mut() {
+            victim.belief.forget(|cause| cause.0 == Some(id));
+            victim.steps.retain(|cause, _| cause.0 != Some(id));
         }
         self.reports.remove(&id);
     }
@@ -103,66 +109,72 @@ impl Search {
     /// Advances by one tick, and returns the tasks to evict.
     pub fn step(&mut self, host: &mut Host, unused: Option<Unused>) -> Vec<(TaskId, String)> {
         let now = host.now;
-        if let Some(Unused { idle, .. }) = unused {
-            let used = host.jobs.values().map(|job| job.history.mean(now - TICK / 2, now).cpu);
-            self.spare.add(now, Use { cpu: idle + used.sum::<f64>(), ..Use::default() });
-            self.ladder =
-                Ladder(Some(self.spare.mean(now - 3 * TICK, now).cpu.max(Use::NOTABLE.cpu)));
+        if let Some(Unused { idle, cores, .. }) = unused {
+            let used = host.jobs.values().map(|it| it.history.mean(now - TICK / 2, now).cpu);
+            self.cores = (self.cores.0 + (idle + used.sum::<f64>() - self.cores.0) / 3.0, cores);
         }
-        self.cores = unused.map_or(self.cores, |it| it.cores);
+        self.charge(host);
         self.watches.retain(|task, _| host.services.contains_key(task));
         self.victims.retain(|id, _| host.services.values().any(|it| it.spec.job == *id));
-        host.excused = self.watches.values().any(|it| matches!(it.phase, Phase::NotBatch { .. }));
+        let (policy, mut alarmed) = (&self.policy, BTreeSet::new());
         for (&task, service) in host.services {
-            let victim = self.victims.entry(service.spec.job).or_default();
-            for seen in
-                self.watches.entry(task).or_default().step(&self.policy, host, service, victim)
-            {
-                let loads = self.loads(host, &seen);
-                let victim = self.victims.entry(service.spec.job).or_default();
-                victim.meet(&self.policy, host, service);
-                victim.learn(&self.policy, now, seen, loads);
+            let (watch, id) = (self.watches.entry(task).or_default(), service.spec.job);
+            // Replicas that suffer together are one incident.
+            let seen = watch.step(policy, host, service);
+            let seen = seen.filter(|it| it.tail <= 1.0 || alarmed.insert(id) || it.is_excuse);
+            let Some(seen) = seen else { continue };
+            let victim = self.victims.entry(id).or_default();
+            victim.meet(policy, host, service);
+            let blame = victim.learn(policy, now, self.credit, &seen);
+            if let Some((_, again)) = watch.alarm {
+                // A second alarm in a row is worth a deeper debt.
+                let blame = blame.max(policy.risk * f64::from(again));
+                if now >= victim.excused && policy.affords(self.credit, blame) {
+                    watch.freeze(now);
+                }
+            } else if victim.conclude(policy, now, &host.loads(false, Job::free)).is_some() {
+                self.credit = self.credit.max(policy.debt / 4.0);
             }
         }
         self.set_caps(host);
         self.explain(host)
     }
 
-    /// What ran during an observation. An alarm may come of its very end, or of earlier writes.
-    fn loads(&self, host: &Host, seen: &Observation) -> Loads {
-        let Some((first, last)) = seen.span else { return Loads::new() };
-        let (lag, mut rates) =
-            (Duration::from_secs_f64(self.policy.disk_lag), BTreeMap::<Cause, f64>::new());
-        for (&id, job) in host.jobs.iter() {
-            let used = match seen.tail > 1.0 {
-                true => job.history.surge(first - TICK / 2, last, lag),
-                false => job.history.mean(first - TICK / 2, last),
-            };
-            for cause in KNOBS.into_iter().flat_map(|it| [(Some(id), it), (None, it)]) {
-                *rates.entry(cause).or_default() += used.of(cause.1);
-            }
-        }
-        let ladder = Ladder(
-            self.ladder
-                .0
-                .map(|_| self.spare.mean(first - TICK / 2, last).cpu.max(Use::NOTABLE.cpu)),
-        );
-        rates.into_iter().map(|(cause, rate)| (cause, ladder.load(cause, rate))).collect()
+    /// Takes from the credit what experiments have cost in this tick.
+    fn charge(&mut self, host: &Host) {
+        let Policy { likely, doubt, debt, .. } = self.policy;
+        let lost = host.jobs.iter().map(|(&id, job)| {
+            let cap = job.tightest().and_then(|it| self.caps.get(&(id, it)));
+            let kept = if job.hold == Hold::None { job.level() } else { 0.0 };
+            if cap.is_some_and(|it| it.proven || it.confidence > likely) { 0.0 } else { 1.0 - kept }
+        });
+        let lost = lost.sum::<f64>() / host.jobs.len().max(1) as f64;
+        self.credit = (self.credit + (doubt - lost) * TICK.as_secs_f64()).clamp(-debt, debt);
     }
 
     /// Sets every job's caps, as at each tick. Call it too when a job arrives.
     pub fn set_caps(&mut self, host: &mut Host) {
+        let (now, policy, mut caps) = (host.now, &self.policy, Vec::new());
         for service in host.services.values() {
-            self.victims.entry(service.spec.job).or_default().meet(&self.policy, host, service);
+            let (victim, (harmful, cores)) = (service.spec.job, self.cores);
+            self.victims.entry(victim).or_default().meet(policy, host, service);
+            caps.extend(service.steal.headroom(now).map(|headroom| {
+                let (rate, least) = ((harmful - headroom * cores).max(harmful / 2.0), BOTTOM.cpu);
+                let (cause, confidence) = (ALL_CPU, policy.certain);
+                Cap { rate, least, cause, victim, proven: true, confidence, harmful }
+            }));
         }
-        let policy = &self.policy;
-        let is_busy = |it: &Victim| host.now.since(it.observed.0).as_secs_f64() < policy.retry;
-        let victims: Vec<_> = self.victims.iter().filter(|(_, it)| is_busy(it)).collect();
-        self.caps = caps::decide(policy, (self.ladder, self.cores), host, &victims);
-        let freezing = || self.watches.values().filter(|watch| watch.is_freezing());
+        let free = host.loads(false, Job::free);
+        for (&id, victim) in &self.victims {
+            if now.since(victim.observed).as_secs_f64() < policy.spell {
+                caps.extend(victim.caps(policy, id, (now, self.credit), &free));
+            }
+        }
+        self.caps = caps::share_out(host, caps);
+        let freezing = || self.watches.values().filter(|watch| watch.frozen.is_some());
         let hold = match freezing().next() {
             None => Hold::None,
-            Some(_) if freezing().any(|watch| watch.nudged == host.now) => Hold::Nudged,
+            Some(_) if freezing().any(|watch| watch.nudged == now) => Hold::Nudged,
             Some(_) => Hold::Frozen,
         };
         for (&id, job) in host.jobs.iter_mut() {
@@ -171,7 +183,8 @@ impl Search {
             // A sender that is paced by freezing fills the link's queue at each run.
             let unpaceable = !self.shaped && network.max(Use::NOTABLE.network) < job.wants.network;
             job.set_caps(Use { cpu, disk, network: if unpaceable { 0.0 } else { network } }, hold);
-            job.confined = caps[0].is_some_and(|cap| cap.confines);
+            // Confined jobs all get the same CPUs, so a share of a total is only a quota.
+            job.confined = caps[0].is_some_and(|it| it.cause.0.is_some()) && cpu < job.free(Cache);
         }
     }
 }

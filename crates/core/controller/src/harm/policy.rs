@@ -19,71 +19,74 @@ macro_rules! policy {
             pub fn tunables(&mut self) -> Vec<(&'static str, &mut f64)> {
                 vec![$((stringify!($name), &mut self.$name),)*]
             }
+
+            /// Whether an experiment may go on with this `credit`, if batch work has this `blame`.
+            pub(super) fn affords(&self, credit: f64, blame: f64) -> bool {
+                blame > self.likely || credit > -self.debt * blame
+            }
         }
     };
 }
 
 policy! {
-    /// The share of windows that batch work may break. A job that would break more is harmful.
-    budget = 0.004,
-    /// With the budget unspent, the greatest probability that the caps are harmful.
-    risk = 0.6,
-    /// How many times each window that is spent halves both of those. Once a cause is certain there is
-    /// little left to gain by taking a risk, and it counts three times.
-    thrift = 0.4,
-    /// The most windows that count as spent.
-    debt = 4.0,
-    /// Where harm is more probable than this, a cap rises only in steps from the use last seen.
-    caution = 0.05,
-    /// The factor of one such step.
-    growth = 2.0,
-    /// The share of its target above which a service's tail is measured afresh at each freeze.
-    comfort = 0.5,
-    /// Jobs that cannot yet be told apart take turns of this many samples.
-    turn = 2.0,
-
     /// A sample holds this many requests,
     sample_requests = 200.0,
     /// but lasts at least this long,
     shortest_sample = 0.2,
     /// and at most this long.
-    longest_sample = 2.5,
+    longest_sample = 1.5,
     /// An alarm is this many standard deviations more misses than a service can afford.
     sigmas = 2.2,
+    /// A tail that has used up this share of its slack is strained. Both are trouble.
+    strain = 0.65,
+    /// An alarm at this many times the target is severe, which the service's own may seldom be.
+    severe = 4.0,
     /// How long a freeze may take to help, before batch work is taken not to be the cause.
-    patience = 1.2,
-    /// How long that stands. A service with no requests is also protected for this long.
-    retry = 20.0,
+    patience = 1.1,
     /// By how long harm through the disk may trail its use.
-    disk_lag = 0.8,
+    lag = 0.8,
 
     /// The prior odds that a host's batch work harms a service through some one resource.
-    prior = 0.02,
+    prior = 0.05,
     /// The same for a disk or link that the service is seen to wait for.
     exposed = 1.0,
-    /// The weight of a departing job's record in the prior for the next.
-    lesson = 0.25,
-    /// The prior for a service's alarms a second with no job to blame.
-    own_alarms = 0.025,
-    /// How many such alarms that guess is worth.
-    own_weight = 0.7,
-    /// Beside batch work, at most this many times its alarms alone are taken for its own.
-    own_most = 5.0,
-    /// How fast the expected tail follows the samples.
-    gain = 0.2,
-    /// How long evidence takes to fade.
-    memory = 500.0,
+    /// What each job that has been found adds to the odds for the others.
+    lesson = 0.15,
+    /// How long a spell of a service's own trouble or calm lasts. A cause is sought for as long.
+    spell = 18.0,
     /// How soon a job that has proved harmless may have changed.
     change = 60.0,
-    /// With the budget unspent, how long the cap of a job that has done harm takes to double.
-    probation = 20.0,
-    /// How steeply bad windows grow as the tail nears the target, for each unit of its noise.
-    steepness = 2.3,
+    /// How long a service's habits are remembered, and a finding after its term.
+    memory = 220.0,
+    /// How fast the latency that a sample is compared with follows the samples.
+    follow = 0.33,
+    /// The chance that a sample belies the right explanation.
+    outliers = 0.04,
+    /// Graded harm matters if it is this many times the noise.
+    matters = 1.2,
 
-    /// Above this probability a cause is certain: its cap rises slowly, and takes no turns.
-    certain = 0.85,
-    /// A job is reported as harmful at this probability.
-    report = 0.7,
-    /// One that has then been frozen for this long gives its memory back, and queues for a host.
+    /// Where harm is more probable than this, use may only grow by steps.
+    caution = 0.035,
+    /// Above this, suspects are stopped by lot.
+    risk = 0.25,
+    /// Above this, both go on when the credit is spent.
+    likely = 0.7,
+    /// Above this, there is a finding.
+    certain = 0.88,
+    /// The share of batch work that experiments may cost,
+    doubt = 0.018,
+    /// and the seconds of it that they may save up, or owe in proportion to the blame.
+    debt = 9.0,
+    /// The first step, as a multiple of the least that a job can be held to.
+    start = 4.0,
+    /// The factor of the largest step.
+    growth = 3.5,
+    /// The share of its use that a cause keeps after strain.
+    trim = 0.78,
+    /// How long a first finding stands,
+    term = 55.0,
+    /// and how many times longer each later one.
+    backoff = 4.2,
+    /// A job that findings have all but frozen for this long gives its memory back, and queues for a host.
     evict_after = 300.0,
 }

@@ -2,178 +2,102 @@
 
 use std::time::Duration;
 
-use tailbound_model::Mono;
+use tailbound_model::{Mono, Quantile, Resource};
 
-use super::{Host, Policy, victim::Victim};
-use crate::{
-    Use,
-    evidence::missed,
-    notices::Topic,
-    sample::{self, Sample},
-    service::Service,
-};
+use super::{BOTTOM, Host, Loads, Policy};
+use crate::{TICK, Use, job::Job, sample::Sample, service::Service};
 
+/// How the task fared in one sample.
 #[derive(Debug, Default)]
-pub(super) enum Phase {
-    #[default]
-    Running,
-    /// It has had an alarm, which is learned from once it is known whether the task recovers. Every
-    /// job is frozen, unless the task is given to pauses and there is no second alarm.
-    Alarmed { sample: Sample, frozen: bool, under_floor: bool },
-    /// It did not recover, so batch work is not the cause.
-    NotBatch { was_well: bool },
-    /// It fell ill under the floor, whose pacing may stop a job that holds its lock. Jobs stay frozen,
-    /// from a moment when the task is well, until the floor lifts.
-    Parked,
-}
-
-/// How the task fared.
-#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Observation {
-    /// When, unless batch work is known not to be to blame.
-    pub span: Option<(Mono, Mono)>,
+    /// Unless no job can be to blame: what ran, what could have shown, and what is shown to be borne.
+    pub ran: Loads,
+    pub loads: Loads,
+    pub borne: Loads,
     pub seconds: f64,
     /// As a share of its target. Above 1 is an alarm.
     pub tail: f64,
-    pub froze: bool,
-    /// The share of a window's requests that it holds, and of the misses that a window allows.
-    pub windows: f64,
-    pub spent: f64,
+    /// Its p90 in seconds, which even a few requests show.
+    pub latency: Option<f64>,
+    /// Whether it was complete with no alarm, and whether it ended a freeze that did not help.
+    pub is_whole: bool,
+    pub is_excuse: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Watch {
-    pub phase: Phase,
-    /// When the phase began.
+    /// Earlier requests are left out.
     pub since: Mono,
-    /// Since when the task has been ill and no better, and its least tail meanwhile.
-    unwell: Option<(Mono, f64)>,
+    sample: Sample,
+    /// The latest sample if it was an alarm, and whether the one before was too.
+    pub alarm: Option<(Sample, bool)>,
+    /// While every job is frozen for it: when the task last got better, and its tail then.
+    pub frozen: Option<(Mono, f64)>,
     /// When frozen jobs last ran for a moment, so that one could let go of a lock.
     pub nudged: Mono,
-    /// Until when it is not parked again, since it last fell ill with every job parked.
-    unparked_until: Mono,
-    sample: Sample,
-    /// The misses since the last observation.
-    missed: u64,
 }
 
 impl Watch {
-    pub fn is_freezing(&self) -> bool {
-        matches!(self.phase, Phase::Alarmed { frozen: true, .. } | Phase::Parked)
-    }
-
-    fn enter(&mut self, now: Mono, phase: Phase) {
-        (self.phase, self.since, self.unwell) = (phase, now, Some((now, f64::MAX)));
+    pub fn freeze(&mut self, now: Mono) {
+        (self.frozen, self.since, self.nudged) = (Some((now, f64::MAX)), now, now - TICK);
     }
 
     /// Takes this tick's requests, and returns what there is to learn from.
-    pub fn step(
-        &mut self,
-        policy: &Policy,
-        host: &mut Host,
-        service: &Service,
-        victim: &Victim,
-    ) -> Vec<Observation> {
-        let (now, running) = (host.now, matches!(self.phase, Phase::Running));
-        self.sample.add(now, self.since, service);
-        self.missed += service.fresh.iter().map(|it| missed(&it.spans)).sum::<u64>();
-        let (alarm, complete) =
-            (self.sample.is_alarm(policy, service), self.sample.is_complete(policy));
-        // Where the tail is high anyway, a freeze lasts for a whole sample, to show what it is alone.
-        let hurried = !running && f64::from(victim.level.0) < policy.comfort;
-        let well = !alarm && (complete || (hurried && self.sample.is_clean(policy, now)));
-        let sample = (alarm || well).then(|| std::mem::take(&mut self.sample));
-        let calm = sample
-            .as_ref()
-            .filter(|_| well && complete && !matches!(self.phase, Phase::NotBatch { .. }));
-        let calm =
-            calm.map(|sample| (sample.span, sample.tail(policy, service), sample.requests.count()));
-        let mut seen = Vec::new();
-        // Jobs are parked while the task is well, so an alarm after that is its own.
-        if let Some(own) = sample.as_ref().filter(|_| alarm && matches!(self.phase, Phase::Parked))
-        {
-            let own = (None, own.tail(policy, service), own.requests.count());
-            seen.push(self.observe(service, own, true));
-        }
-        match sample {
-            Some(sample) if running && alarm => {
-                let (frozen, under_floor) = (now >= victim.pauses_until, host.floor_on);
-                self.enter(now, Phase::Alarmed { sample, frozen, under_floor });
+    pub fn step(&mut self, policy: &Policy, host: &mut Host, of: &Service) -> Option<Observation> {
+        let (now, began, sample) = (host.now, self.since, &mut self.sample);
+        sample.add(now, began, of);
+        let (alarm, complete) = (sample.is_alarm(policy, of), sample.is_complete(policy));
+        let well = !alarm && (complete || (self.frozen.is_some() && sample.is_clean(policy, now)));
+        let (is_silent, is_excuse) = (sample.span.is_none(), self.frozen.is_some() && !well);
+        let sample = if alarm || well { std::mem::take(sample) } else { Sample::default() };
+        let tail = sample.tail(policy, of);
+        if let Some(((better, least), (first, _))) = self.frozen.as_mut().zip(self.alarm.as_ref()) {
+            // A backlog that is draining is given time, and so are writes and queries under way.
+            if alarm && tail < 0.9 * *least {
+                (*better, *least) = (now, tail);
             }
-            _ if running => {}
-            sample => {
-                // A backlog that is draining is given time.
-                if let Some(tail) = sample.map(|it| it.tail(policy, service)) {
-                    let no_better = self.unwell.filter(|(_, least)| tail > 0.9 * least);
-                    self.unwell = no_better.or(Some((now, tail))).filter(|_| alarm);
-                }
-                seen.extend(self.advance(policy, host, service, (well, alarm)));
+            let lags = |it: &Job| it.free(Resource::Disk) > 0.0 || it.latest.cpu > Use::NOTABLE.cpu;
+            let patience = policy.patience + policy.lag * f64::from(host.jobs.values().any(lags));
+            if is_silent && now.since(self.nudged).as_secs_f64() > policy.patience / 3.0 {
+                self.nudged = now;
             }
+            if !(well || (alarm || is_silent) && now.since(*better).as_secs_f64() > patience) {
+                return None;
+            }
+            host.tell(well, of, first);
+            (self.frozen, self.since) = (None, now);
+        } else if !alarm && !well {
+            return None;
         }
-        let is_stuck = self.is_freezing() && self.unwell.is_some() && self.sample.span.is_none();
-        if is_stuck && now.since(self.nudged.max(self.since)).as_secs_f64() > policy.patience / 3.0
-        {
-            self.nudged = now;
+        let tail = if is_excuse { tail.max(1.01) } else { tail };
+        let mut seen =
+            Observation { tail, is_whole: well && complete, is_excuse, ..<_>::default() };
+        seen.seconds = sample.span.map_or(0.0, |(first, last)| last.since(first).as_secs_f64());
+        if let Some((first, last)) = sample.span.filter(|&it| !(alarm && of.steal.explains(it))) {
+            seen.measure(policy, host, (first - TICK / 2).max(began), last);
+            // Alarms in a row would say the same again.
+            let is_new = sample.requests.count() >= 10 && !(alarm && self.alarm.is_some());
+            let latency = sample.requests.quantile(Quantile(900_000)).filter(|_| is_new);
+            seen.latency = latency.map(|it| it.as_secs_f64().max(1e-6));
         }
-        seen.extend(calm.map(|calm| self.observe(service, calm, false)));
-        seen
+        self.alarm = alarm.then(|| (sample, self.alarm.is_some()));
+        Some(seen)
     }
+}
 
-    fn advance(
-        &mut self,
-        policy: &Policy,
-        host: &mut Host,
-        service: &Service,
-        (well, alarm): (bool, bool),
-    ) -> Option<Observation> {
-        let (now, floor_on) = (host.now, host.floor_on);
-        let writes = host.jobs.values().any(|job| job.wants.disk >= Use::NOTABLE.disk);
-        let patience = policy.patience + if writes { policy.disk_lag } else { 0.0 };
-        let failed =
-            self.unwell.is_some_and(|(since, _)| now.since(since).as_secs_f64() > patience);
-        let over = (well && !floor_on) || now.since(self.since).as_secs_f64() > policy.retry;
-        let may_park = floor_on && now >= self.unparked_until;
-        let (next, topic) = match &mut self.phase {
-            Phase::Alarmed { under_floor: true, .. } if well && may_park && !host.excused => {
-                (Phase::Parked, None)
+impl Observation {
+    /// A writer that runs at all may sync what it wrote long before.
+    fn measure(&mut self, policy: &Policy, host: &Host, first: Mono, last: Mono) {
+        let early = first - Duration::from_secs_f64(policy.lag);
+        let rate = |could, job: &Job, it| match (it, job.history.mean(early, last)) {
+            (Resource::Disk, Use { cpu, disk, .. }) if could && cpu > 0.0 => {
+                disk.max(job.wants.disk.min(job.caps.disk)).max(job.history.whole().disk)
             }
-            Phase::Alarmed { frozen, .. } if well => {
-                (Phase::Running, frozen.then_some(Topic::Frozen))
-            }
-            Phase::Alarmed { .. } if failed => {
-                (Phase::NotBatch { was_well: false }, Some(Topic::NotBatch))
-            }
-            Phase::Parked if failed => {
-                self.unparked_until = now + Duration::from_secs_f64(policy.retry);
-                (Phase::NotBatch { was_well: false }, None)
-            }
-            Phase::NotBatch { was_well: true } if alarm && may_park => (Phase::Parked, None),
-            Phase::NotBatch { .. } | Phase::Parked if over => (Phase::Running, None),
-            Phase::Alarmed { frozen: flag, .. } if alarm => return (*flag = true, None).1,
-            Phase::NotBatch { was_well: flag } if well => return (*flag = true, None).1,
-            _ => return None,
+            (Resource::Disk, used) => used.disk.min(job.caps.disk.max(BOTTOM.disk)),
+            _ => job.history.mean(first, last).of(it),
         };
-        let (before, recovered) = (std::mem::take(&mut self.phase), matches!(next, Phase::Running));
-        self.enter(now, next);
-        let Phase::Alarmed { sample, frozen, .. } = before else { return None };
-        topic.into_iter().for_each(|topic| host.tell(topic, service, &sample.requests));
-        let alarm = (
-            sample.span.filter(|&it| recovered && !service.steal.explains(it)),
-            sample.tail(policy, service),
-            sample.requests.count(),
-        );
-        (recovered || failed).then(|| self.observe(service, alarm, frozen))
-    }
-
-    fn observe(
-        &mut self,
-        service: &Service,
-        (span, tail, requests): (Option<(Mono, Mono)>, f64, u64),
-        froze: bool,
-    ) -> Observation {
-        let (window, allowed) = sample::window(service);
-        let seconds = span.map_or(0.0, |(first, last)| last.since(first).as_secs_f64());
-        let spent = std::mem::take(&mut self.missed) as f64 / allowed;
-        Observation { span, seconds, tail, froze, windows: requests as f64 / window, spent }
+        self.loads = host.loads(false, |job, it| rate(true, job, it));
+        self.ran = host.loads(false, |job, it| job.history.mean(first, last).of(it));
+        self.borne = host.loads(true, |job, it| rate(false, job, it));
     }
 }

@@ -1,6 +1,6 @@
 //! Finding culprits, sparing the innocent, and settling.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tailbound_controller::{Guaranteed, Use};
 use tailbound_model::{JobId, Resource, TaskId};
@@ -168,22 +168,6 @@ fn a_disk_cap_that_leaves_too_little_slack_is_tightened_without_an_alarm() {
 }
 
 #[test]
-fn a_sender_that_fills_an_unshaped_link_is_frozen_and_not_paced() {
-    let mut world = World::new(1, 1000.0);
-    world.controller.set_shaped(false);
-    let (hog, sender) = (world.add(CPU, 0.0), world.add(NETWORK, 0.0));
-    for _ in 0..300 {
-        let sent = world.run(0.1)[&sender];
-        world.waits.link = Duration::from_millis(if sent > 0.0 { 30 } else { 0 });
-    }
-    let speeds = world.run(5.0);
-    assert!(speeds[&hog] > 0.99 && speeds[&sender] == 0.0, "{speeds:?}");
-    let held = world.controller.batch().into_iter().find_map(|it| Some((it.job, it.restraint?)));
-    let held = held.map(|(job, it)| (job, it.resource, it.allowed));
-    assert_eq!(held, Some((sender, Resource::Network, 0.0)));
-}
-
-#[test]
 fn a_writer_that_arrives_beside_a_syncing_service_breaks_no_window() {
     for seed in 0..10 {
         let mut world = World::new(seed, 1000.0);
@@ -337,4 +321,95 @@ fn a_full_virtual_machine_that_keeps_being_stopped_gets_headroom_though_no_reque
     assert_eq!(world.controller.batch()[0].restraint.unwrap().ground, Ground::TotalUse);
     world.run(400.0);
     assert!(world.run(10.0)[&job] > 0.99);
+}
+
+#[test]
+fn one_disk_culprit_teaches_the_host_to_cap_the_next_before_it_does_harm() {
+    let mut world = World::new(1, 1000.0);
+    world.service_use.disk = 4e6;
+    let (_, changing) = (world.add(DISK, 30.0), world.add(CPU, 0.0));
+    world.run(30.0);
+    assert!(world.controller.batch().iter().any(|job| job.job == changing && job.allowed == 1.0));
+
+    (world.job(changing).appetite, world.job(changing).harm) = (DISK, 30.0);
+    assert_eq!(world.bad_windows_in(10.0), 0);
+    assert_eq!(world.harms().pop().unwrap().culprit, changing);
+}
+
+#[test]
+fn a_writer_that_takes_a_quiet_service_to_the_edge_is_capped() {
+    let mut world = World::new(1, 75.0);
+    world.service_use.disk = 3e5;
+    let writer = world.add(DISK, 1.9);
+    world.run(60.0);
+    assert!(world.run(10.0)[&writer] < 0.6);
+}
+
+#[test]
+fn innocent_writers_keep_their_speed_beside_a_service_that_is_near_its_target_by_itself() {
+    let mut shares = Vec::new();
+    for seed in 0..8 {
+        let mut world = World::new(seed, 100.0);
+        let usual = Duration::from_millis(5);
+        (world.delay, world.service_use.disk, world.service_use.cpu) = (usual, 4e5, 0.05);
+        world.run(20.0);
+        let jobs = [world.add(DISK, 0.0), world.add(DISK, 0.0)];
+        for round in 0..20 {
+            world.run(20.0 + f64::from((round * 7 + seed as u32) % 20));
+            world.delay = usual * 4;
+            world.run(0.1);
+            world.delay = usual;
+        }
+        shares.extend(jobs.map(|job| world.job(job).work / 592.0));
+    }
+    let mean = shares.iter().sum::<f64>() / shares.len() as f64;
+    assert!(mean > 0.8, "{mean:.2} of {shares:.2?}");
+}
+
+#[test]
+fn a_job_on_trial_is_not_blamed_for_one_that_arrives_meanwhile() {
+    // Each trial of a culprit costs it a moment, and a quiet service's one late request brings the floor.
+    for (seed, rate, least) in [(1, 50.0, 0.85), (2, 400.0, 0.97), (3, 2000.0, 0.97)] {
+        let mut world = World::new(seed, rate);
+        let (innocent, first) = (world.add(CPU, 0.0), world.add(CPU, 20.0));
+        while world.limits[&innocent].cpu_quota.is_none() {
+            world.run(0.1);
+        }
+        let second = world.add(CPU, 20.0);
+        world.run(60.0);
+        let speed = world.run(100.0)[&innocent];
+        assert!(speed > least, "{speed} at {rate} a second");
+        let culprits: BTreeSet<_> = world.harms().iter().map(|harm| harm.culprit).collect();
+        assert_eq!(culprits, [first, second].into(), "at {rate} a second");
+    }
+}
+
+#[test]
+fn one_unlucky_verdict_is_undone_although_a_real_culprit_is_serving_its_time() {
+    let mut world = World::new(1, 1000.0);
+    let guilty = world.add(CPU, 20.0);
+    world.run(120.0);
+    // It harms only until it has been convicted.
+    let unlucky = world.add(CPU, 40.0);
+    while world.harms().iter().all(|harm| harm.culprit != unlucky) {
+        world.run(0.1);
+    }
+    (world.job(unlucky).harm, world.job(guilty).harm) = (0.0, 10.0);
+    world.run(90.0);
+    assert!(world.run(10.0)[&unlucky] > 0.99);
+}
+
+#[test]
+fn a_sender_that_fills_an_unshaped_link_is_frozen_and_not_paced() {
+    let mut world = World::new(1, 1000.0);
+    world.controller.set_shaped(false);
+    let (hog, sender) = (world.add(CPU, 0.0), world.add(NETWORK, 0.0));
+    for _ in 0..300 {
+        let sent = world.run(0.1)[&sender];
+        world.waits.link = Duration::from_millis(if sent > 0.0 { 30 } else { 0 });
+    }
+    let speeds = world.run(5.0);
+    assert!(speeds[&hog] > 0.99 && speeds[&sender] == 0.0, "{speeds:?}");
+    let harm = world.harms().pop().unwrap();
+    assert_eq!((harm.culprit, harm.resource, harm.kept), (sender, Resource::Network, 0.0));
 }
