@@ -60,8 +60,8 @@ impl Victim {
         let confidence = answers.filter(|it| it.0.0 == job).map(|it| it.1).sum::<f64>().min(1.0);
         // Each alarm makes it dearer to wait for certainty, and so does a service that waits for the
         // resource. Not so if all work would pay for an error.
-        let is_known = self.findings.contains_key(&cause);
-        let times = match self.exposed.contains(&it) {
+        let (is_known, waits) = (self.findings.contains_key(&cause), self.exposed.contains(&it));
+        let times = match waits {
             true => f64::MAX,
             false if cause == ALL_CPU || samples > TURNS.1 => 1.0,
             false => (alarms + f64::from(is_known)).max(1.0),
@@ -75,18 +75,22 @@ impl Victim {
         let is_device = it != Resource::Cache && of(loads, (None, it)) >= of(loads, cause);
         let cause = if is_second && is_device { (None, it) } else { cause };
         let earlier = self.findings.get(&cause).copied().unwrap_or_default();
-        let strikes = (earlier.strikes + if tail > 1.0 { 1.0 } else { 0.5 }).min(3.0);
-        // What got past a cap is no reason to raise it.
-        let harmful =
-            of(loads, cause).min(if now < earlier.until { earlier.ceiling } else { f64::MAX });
+        let is_graded =
+            self.belief.blame(cause, of(loads, cause), f64::MAX) < of(&blames, cause) / 2.0;
+        // Alarms alone may come of one bad spell. What got past a cap is no reason to raise it.
+        let (stands, weight) = (now < earlier.until, if tail > 1.0 { 1.0 } else { 0.5 });
+        let strikes =
+            (earlier.strikes + weight * f64::from(!stands || waits || is_graded)).min(3.0);
+        let harmful = of(loads, cause).min(if stands { earlier.ceiling } else { f64::MAX });
         let cut = policy.trim / tail;
         let cut = if tail <= 1.0 || cause == ALL_CPU {
             policy.trim
-        } else if self.belief.blame(cause, of(loads, cause), f64::MAX) < of(&blames, cause) / 2.0 {
-            cut.powf(strikes.min(2.0))
+        } else if is_graded {
+            cut.powf(strikes.clamp(1.0, 2.0))
         } else {
             // Such harm does not show itself from below. The slower it was, the less a deep cut loses.
-            (cut * policy.trim * harmful / of(free, cause).max(harmful).max(1.0)).powf(strikes)
+            (cut * policy.trim * harmful / of(free, cause).max(harmful).max(1.0))
+                .powf(strikes.max(1.0))
         };
         let term = Duration::from_secs_f64(policy.term * policy.backoff.powf(strikes - 1.0));
         let (ceiling, until) = (harmful * cut, now + term);

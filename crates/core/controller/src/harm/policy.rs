@@ -40,14 +40,14 @@ policy! {
     /// A tail that has used up this share of its slack is strained. Both are trouble.
     strain = 0.65,
     /// An alarm at this many times the target is severe, which the service's own may seldom be.
-    severe = 4.0,
+    severe = 5.0,
     /// How long a freeze may take to help, before batch work is taken not to be the cause.
     patience = 1.1,
     /// By how long harm through the disk may trail its use.
     lag = 0.8,
 
     /// The prior odds that a host's batch work harms a service through some one resource.
-    prior = 0.05,
+    prior = 0.04,
     /// The same for a disk or link that the service is seen to wait for.
     exposed = 1.0,
     /// What each job that has been found adds to the odds for the others.
@@ -57,7 +57,7 @@ policy! {
     /// How soon a job that has proved harmless may have changed.
     change = 60.0,
     /// How long a service's habits are remembered, and a finding after its term.
-    memory = 220.0,
+    memory = 170.0,
     /// How fast the latency that a sample is compared with follows the samples.
     follow = 0.33,
     /// The chance that a sample belies the right explanation.
@@ -70,11 +70,11 @@ policy! {
     /// Above this, suspects are stopped by lot.
     risk = 0.25,
     /// Above this, both go on when the credit is spent.
-    likely = 0.7,
+    likely = 0.75,
     /// Above this, there is a finding.
     certain = 0.88,
     /// The share of batch work that experiments may cost,
-    doubt = 0.018,
+    doubt = 0.015,
     /// and the seconds of it that they may save up, or owe in proportion to the blame.
     debt = 9.0,
     /// The first step, as a multiple of the least that a job can be held to.
@@ -82,7 +82,7 @@ policy! {
     /// The factor of the largest step.
     growth = 3.5,
     /// The share of its use that a cause keeps after strain.
-    trim = 0.78,
+    trim = 0.8,
     /// How long a first finding stands,
     term = 55.0,
     /// and how many times longer each later one.
