@@ -77,10 +77,10 @@ impl Victim {
         let earlier = self.findings.get(&cause).copied().unwrap_or_default();
         let is_graded =
             self.belief.blame(cause, of(loads, cause), f64::MAX) < of(&blames, cause) / 2.0;
-        // Alarms alone may come of one bad spell. What got past a cap is no reason to raise it.
+        // Several alarms may come of one bad spell. What got past a cap is no reason to raise it.
         let (stands, weight) = (now < earlier.until, if tail > 1.0 { 1.0 } else { 0.5 });
         let strikes =
-            (earlier.strikes + weight * f64::from(!stands || waits || is_graded)).min(3.0);
+            (earlier.strikes + weight * f64::from(!stands || waits || tail <= 1.0)).min(3.0);
         let harmful = of(loads, cause).min(if stands { earlier.ceiling } else { f64::MAX });
         let cut = policy.trim / tail;
         let cut = if tail <= 1.0 || cause == ALL_CPU {
