@@ -188,9 +188,8 @@ impl Job {
 
     pub fn set_caps(&mut self, caps: Use, hold: Hold) {
         // Whatever slows a job that shares a lock keeps the service waiting for longer.
-        let least = self.wants.map(|wants| if self.lock.is_some() { wants / 2.0 } else { 0.0 });
-        let (caps, hold) =
-            (caps.zip(least, f64::max), if self.lock.is_some() { Hold::None } else { hold });
+        let free = (caps.map(|_| f64::INFINITY), Hold::None);
+        let (caps, hold) = if self.lock.is_some() { free } else { (caps, hold) };
         // A debt is in seconds of the cap, and bytes can get past their knobs in one long run.
         for ((pacer, _), resource) in self.pacers.iter_mut().zip(KNOBS) {
             let (old, new) = (self.caps.of(resource), caps.of(resource));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tailbound_controller::{Guaranteed, Use};
+use tailbound_controller::{Guaranteed, SharedLock, Use};
 use tailbound_model::{JobId, Resource, TaskId};
 use tailbound_wire::{Ground, Prior};
 
@@ -412,4 +412,15 @@ fn a_sender_that_fills_an_unshaped_link_is_frozen_and_not_paced() {
     assert!(speeds[&hog] > 0.99 && speeds[&sender] == 0.0, "{speeds:?}");
     let harm = world.harms().pop().unwrap();
     assert_eq!((harm.culprit, harm.resource, harm.kept), (sender, Resource::Network, 0.0));
+}
+
+#[test]
+fn a_job_that_shares_a_lock_gets_no_quota_that_would_stop_it_with_the_lock() {
+    let mut world = World::new(1, 1000.0);
+    let job = world.add(CPU, 1.9);
+    world.locks.insert(job, SharedLock { victim: SERVICE.1, held: false });
+    for _ in 0..600 {
+        world.run(0.1);
+        assert_eq!((world.limits[&job].cpu_quota, world.limits[&job].run_for), (None, None));
+    }
 }

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_controller::{
-    Clocks, Controller, Guaranteed, Intake, Limits, Reading, ServiceReading, TICK, Unused, Use,
-    Waits,
+    Clocks, Controller, Guaranteed, Intake, Limits, Reading, ServiceReading, SharedLock, TICK,
+    Unused, Use, Waits,
 };
 use tailbound_model::{JobId, Mono, Quantile, Target, TaskId};
 use tailbound_wire::{Harm, Notice, NoticeKind, Tail};
@@ -48,6 +48,7 @@ pub struct World {
     pub late_share: f64,
     pub service_use: Use,
     pub waits: Waits,
+    pub locks: BTreeMap<JobId, SharedLock>,
     /// The cores that the service leaves, if the host says what is idle; and those stolen.
     pub spare: Option<f64>,
     pub stolen: f64,
@@ -75,6 +76,7 @@ impl World {
             late_share: 0.0,
             service_use: Use { cpu: 1.0, ..Use::default() },
             waits: Waits::default(),
+            locks: BTreeMap::new(),
             spare: None,
             stolen: 0.0,
             export_every: 1,
@@ -152,6 +154,7 @@ impl World {
         }
         let (busy, stolen) = (reading.jobs.values().map(|it| it.cpu).sum::<f64>(), self.stolen);
         reading.unused = self.spare.map(|it| Unused { cores: it + 1.0, idle: it - busy, stolen });
+        reading.locks = self.locks.clone();
         // An export holds what had ended by the start of this tick.
         let mut intake = Intake::new(vec![TARGET]);
         self.ticks += 1;
