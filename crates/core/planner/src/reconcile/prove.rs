@@ -99,7 +99,8 @@ impl Planner {
         let cores = Survey::least_host(roster.filled());
         let (each, mut replicas) = (model.rate(cores), job.current.replicas);
         let mut serving = Losses::of(job).survivors(replicas);
-        if model.knee().is_some() && even_rate(promise, serving) > each.low {
+        // A test that ended for want of room found no miss, and may still rule the rate out.
+        if even_rate(promise, serving) > if model.knee().is_some() { each.low } else { each.high } {
             let enough = survey.replicas_for(spec, promise.rate as f32, each.low);
             let held =
                 profile.points.iter().rfind(|point| point.held).map_or(0.0, |point| point.rate);

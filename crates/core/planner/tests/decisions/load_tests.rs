@@ -129,3 +129,16 @@ fn a_test_proves_nothing_once_real_requests_turn_out_far_dearer() {
         assert_eq!(assessment.state == Some(PromiseState::Holding), is_proven, "{assessment:?}");
     }
 }
+
+#[test]
+fn a_test_that_ran_out_of_room_still_fails_a_rate_that_one_thread_cannot_serve() {
+    for (rate, is_published) in [(2000, true), (9000, false)] {
+        let mut world = World::new(1, 8.0);
+        world.programs.insert("web", Program { workers: Some(1), cramped: true, ..TESTED });
+        world.accept(&job("web", rate, ""));
+        world.run(6);
+        let failure = &world.job("web").failed_version;
+        assert_eq!(world.ready("web").len(), usize::from(is_published), "{failure:?}");
+        assert!(failure.iter().all(|it| it.reason.contains("one thread")), "{failure:?}");
+    }
+}

@@ -41,6 +41,8 @@ pub struct Program {
     pub workers: Option<u16>,
     /// What its load test finds, if that ends: the CPU time of a request, and the most that hold.
     pub tested: Option<(f32, f32)>,
+    /// Whether that test runs out of room before it misses.
+    pub cramped: bool,
     pub syncs: bool,
     /// Bytes a second, if it is best-effort.
     pub disk: u64,
@@ -63,6 +65,7 @@ pub const IDLE: Program = Program {
     doubt: None,
     workers: None,
     tested: None,
+    cramped: false,
     syncs: false,
     disk: 0,
     starts: true,
@@ -314,8 +317,7 @@ impl World {
             task.desired == Desired::Stop || self.program(task).heard
         };
         let results = tasks.iter().filter(|(_, task)| task.load_test.is_some());
-        let results =
-            results.filter_map(|(id, task)| Some(test_result(*id, self.program(task).tested?)));
+        let results = results.filter_map(|(id, task)| test_result(*id, self.program(task)));
         let notices = results.map(|notice| (host.report_sequence + 1, notice)).collect();
         Report { tasks: statuses.filter(heard).collect(), notices, ..blank_report(host) }
     }
@@ -416,7 +418,8 @@ impl World {
     }
 }
 
-fn test_result(task: TaskId, (cost, most): (f32, f32)) -> Notice {
+fn test_result(task: TaskId, program: Program) -> Option<Notice> {
+    let (cost, most) = program.tested?;
     let point = |(share, tail): (f32, f32)| Point {
         rate: most * share,
         cores: most * share * cost,
@@ -430,13 +433,15 @@ fn test_result(task: TaskId, (cost, most): (f32, f32)) -> Notice {
         origin: Origin::LoadTest,
         at: 0,
     };
-    let points = [(0.2, 0.1), (0.9, 0.7), (1.06, 2.0)].map(point).into();
+    let points = [(0.2, 0.1), (0.9, 0.7), (1.06, 2.0)].map(point);
+    let points = points.into_iter().filter(|point| point.held || !program.cramped).collect();
     let result = TestResult {
         task,
-        profile: Profile { points, ..Profile::default() },
-        end: TestEnd::Target,
+        profile: Profile { points, workers: program.workers, ..Profile::default() },
+        end: if program.cramped { TestEnd::Room } else { TestEnd::Target },
     };
-    Notice { kind: NoticeKind::LoadTested(Box::new(result)), job: None, evidence: String::new() }
+    let kind = NoticeKind::LoadTested(Box::new(result));
+    Some(Notice { kind, job: None, evidence: String::new() })
 }
 
 fn blank_report(host: &Host) -> Report {
