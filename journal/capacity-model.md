@@ -59,15 +59,54 @@ A cost is trusted after 30 windows of traffic, and the means start again at 15. 
 replica grows only to that. A cold cost never replaces a warm one, so a deploy changes no size. The exception is a service that misses its target on a host
 that other jobs crowd and has no warm figure, where waiting half a minute would keep every promise broken.
 
+Half a minute was not enough for Node.js with tracing at 100 requests a second. It used 0.45, 0.33 and 0.27 cores after 5, 30 and 150 s, was sized at 1.14 by the second, and could then not be restarted on its
+3-core host. So the cost is compared each time that a replica's age doubles. While it fell by over a tenth, it is still cold, and the next fall is taken to be like the last (93acaf1). That replica now keeps the core that it declared.
+With the promised traffic from its start, and 0.3 declared, it went to 0.46 and then 0.57 cores for a use of 0.51.
+
+What is left is light traffic and not cold: warm at a third of its rate it would get 0.9 cores, and needs 0.6. A fit of CPU to each window's requests, as 0.1.0 had, would by our arithmetic have an error
+as large as the gain at this rate, and was not built. In its stead a deploy may start at the low end of the range.
+
 The price is that an honest program which declared too little gets its full size after 30 s, where it took 8. It may overrun meanwhile, and newcomers are judged by its upper end.
 
 ## What `holding` takes
 
 Direct proof is traffic within a tenth of the promised rate. That alone was not enough: services that each hold in turn on their idle neighbours' CPU all break together. So
-the CPU must also be reserved or free, and the verdict goes through the log before it is shown. That record is what keeps a job from ever being set aside.
+the CPU must also be its own, and the verdict goes through the log before it is shown. That record is what keeps a job from ever being set aside.
+
+At first free CPU counted as its own, since newcomers are judged by a resident's use. The first real run (`lab packing --declare 0.25x --distinct --traffic some`) broke that. Four services held, cold, on reservations
+of a quarter of their use. Ten idle ones that declared as little then got their traffic, and shared the free CPU by weight: three of the four were broken for 21 to 24 s, and one for good. Now the CPU must be reserved, unless the
+service is alone, and one that was alone reserves it when a neighbour comes (07b0f74). All four then held. The price is half a minute or more of `probation` for a service that declares too little.
 
 An overload was excused as `over_rate` even when 97% of requests failed. Now the promised rate must still be answered in time. We took
 answers in time, and not answers at all, since a queue that is late for everyone breaks the promise for the promised requests too.
+
+## What real programs found
+
+We put other promises of the same kinds to the Node.js service, with its database and a real client. Each of these now has a test.
+
+| Tried | Happened | Cause |
+|---|---|---|
+| A median of 0.5 ms, where it measured 2.6 | Accepted, and rolled back after it had served | A point had no median |
+| A second target | Everything proven was forgotten, and p99's wait was held to the median's limit | The model knew one target |
+| `stop`, then `apply` at 50,000 a second | Accepted | A stopped job's profile was not read |
+| 1,700 a second, which broke, and then 600 again | Refused, since the replicas had grown to fill the host | Outgoing replicas kept their size |
+| 1,700 once more | Not ruled out | The miss had been at 1,712 |
+| Twenty replicas on a host that fits 16 | The advice was a rate fifteen times that asked for | It took the size for the obstacle. The test of 0.1.0 that shows it had been dropped |
+
+## Which rules are needless
+
+We switched 24 rules of sizing and admission off, one at a time. The tests noticed 11. Of the other 13, one is covered by the model's ceiling and went: adding a replica when traffic nears it. Two never fired, though they are needed: a changed cost
+at a low rate was to rescale the higher ones, and void their proof, but a cold replica's cost crept in under their threshold. A load test with a cheap request thus stayed proof against any real traffic (46a3baa). They and three more got tests. Seven remain with none, of a line or two each.
+
+So the model has made few rules needless. Most of the code is about what it cannot know: services with no traffic, hosts that took too many, and where to get the CPU.
+
+One test of 0.1.0 could not be restored. A trickle with 0.04 cores of timers that run only under traffic was sized at 1.2 to 1.3 cores for a need of 1.2, and now gets 2, since there is no fit of CPU to requests.
+
+## The estimate from light traffic
+
+It is low because requests get cheaper under load. From a quarter of the limit to the limit, their CPU time fell by a factor of about 1.1 for gunicorn, 1.3 for Node.js and Go, and 1.5 for nginx. For nginx even a core that is always busy would give
+only 0.6 to 0.8 of the limit at the cost that was measured. Dropping the margin of a tenth would put the waiting pool at 1.03 and leave Go and nginx under 0.7. Counting on a saving would make `holding` untrue for a program that has none. Both were worked out on
+the measured points, and not built.
 
 ## Wrong guesses
 

@@ -43,10 +43,41 @@ nginx was tested without its port being timed, which real requests pay for. No o
   some programs' tails are long at any rate.
 - A replica that is alone on its host has its port timed during the test. Beside others it has not, since its packets could overflow the ring that they share.
 
-On a machine that was busy with builds, as a check of function only, the new rule's offers held in 6 runs of 6, and were 1.0, 1.0, 0.89, 0.79, 0.75 and 0.44 of the sweep's best. In the
-last, one bad moment cut four confirmations short within seconds. A miss is now followed by half a second's rest, and the first is tried again at the same rate.
-After that Go was offered 1.0 and Node.js 0.94, and both held. nginx was offered 1.12 and did not, where the run before had given 0.75: its best rate was 31,000 both times, and its
-test's highest step 27,000 and 47,000. We could not tell the rule from the machine there. **The new rule has not been run on a quiet machine.**
+On an otherwise idle 32-core VM that rule (`crates/core/lifecycle/src/load_search.rs` in 95d0519) then missed in 3 of 18 trials, and was under 80% of the best in 2 more.
+
+### Where the failures come from
+
+Each program ran bare on two CPUs of an 8-core VM for 7 minutes, at random rates in steps of 5 s, and we noted the CPU time of its requests in each step.
+
+| Suspect | Found |
+|---|---|
+| **The machine's drift** | At one rate, a request's CPU time had a standard deviation of 9% for gunicorn and the JVM, 6% for Node.js and 2 to 4% for Go and nginx. gunicorn's ranged from 0.67 to 1.16 of its median. It held at 417 a second in two steps, and had seven times its target at 328 in another. We take it for other guests on sibling threads |
+| **One lucky or unlucky step** | The rule rested on two: the highest that held, and its confirmation. A Node.js test ended at two misses at 390 a second, and the sweep then held 443 |
+| **The judge** | It goes on until two misses in a row, so its best is a lucky step too. In 34 trials it lay between 0.75 and 1.17 of the limit that the test had found a minute earlier. The must allows a span of 1.25, so no rule can pass them all |
+| **The trial next door** | With two trials on a VM, 5 of 18 offers missed (0de4636). With one, and offers about 2% lower, none of 18 did. The rules differed a little too |
+| Too few requests in the tail | A step of gunicorn has about seven beyond its p99. Longer and fewer steps scored worse in the model below, and shorter ones about the same |
+| Cold against warm | Only the first steps. The search starts again if a step holds well above the rate that ended the doubling |
+| The sender, and port timing | No bias in cost: a request took 1,094 µs in Go's test and 972 to 1,084 for the client, and 26 to 29 against 25 to 30 in nginx's. One nginx test ended early on a busy sender, which now has more threads |
+| A tail that is near its target at any rate | The JVM has pauses of about 18 ms against a target of 25 in a task's default memory, and a fifth of the limit that it has bare. The judge then tosses a coin at every rate |
+
+### One estimate from all the steps
+
+The test now spends most of a minute about the limit, rising after a step that holds and falling after a miss. Each step estimates the limit, as its rate over the fourth root of its tail's share of the target.
+The offer lies 1.8 standard deviations under their mean, within 78 and 85% of it. There is no confirmation and no retreat.
+
+`crates/core/lifecycle/tests/offers.rs` has six modelled programs on a machine that drifts, under the same judge. With a drift of a tenth the old rule fails there about as often as it did on real programs.
+Cells are the percentages of offers that missed, and that held but were under 80% of the best, from 120 to 200 seeds for each program (60 in the last row). The rivals were settings of a trial build, and were not committed.
+
+| Rule | Drift of 2% | 5% | 10% |
+|---|---|---|---|
+| The highest step, confirmed, with retreats | 1.8, 3.8 | 3.9, 5.8 | 12.7, 12.1 |
+| Steps in proportion to the tail, and a fixed 83% of a fitted line's crossing | 0.6, 1.1 | 1.9, 3.7 | 11.7, 9.9 |
+| The same at 77% | 0, 34.3 | 0.6, 31.9 | 4.6, 30.4 |
+| Steps up and down, a line with a fitted slope, and a bound from its residuals | 0.3, 1.7 | 1.4, 5.6 | 8.5, 16.1 |
+| **Steps up and down, a fixed slope, and a bound** | 0.3, 0.3 | 3.9, 3.6 | 5.6, 18.1 |
+
+Steps in proportion never climb a flat tail. A fitted slope gained nothing: the rate follows the drift, which flattens it. Where the drift leaves no rate that meets both halves of the must, the bound
+gives up the 80% and keeps the offer true. It costs time: a test takes about 70 s, where it took 40. And for a program whose tail is always long it is under 80% in half of the modelled trials, against a third before.
 
 Beside a service that reserved 0.9 of two cores, a test ended at 0.54 cores, and the neighbour's client saw a p99 of 2 to 10 ms in each second of it, against 2 to 14 before
 (one run, on the busy machine).
@@ -66,4 +97,6 @@ only its own room, and so reaches about nine tenths of its rate; its size is ext
 ## Wrong guesses
 
 - A step that was cut off for room was followed by one a fifth lower, three times at most. When a newcomer took most of the room in the middle of a test, nothing was proven. The next step now follows the room that there is.
+- Four steps in a row that held were taken to show a program that had warmed, and began the search again. On real machines that was drift, and threw the steps away in 8 of 12 tests.
+- A version was failed only if its test had found a miss. Beside the old version, a Node.js test ran out of room first, and a promise of six times its limit replaced the good one. Its workers' ceiling now counts too.
 - The sizes of the first short steps are a cold program's. They are thrown away, and the promised rate is measured again at the end.
