@@ -40,7 +40,13 @@ const BUILT_IN: &[(&str, &str)] = &built_in![
     "real-wide",
     "real-flushes",
     "real-stream",
-    "real-exports"
+    "real-exports",
+    "real-kept-tight",
+    "real-kept-syncs",
+    "real-kept-flushes",
+    "real-kept-stream",
+    "real-kept-roomy",
+    "real-kept-wide"
 ];
 
 /// Stands for a service's own p99 while that is being measured.
@@ -190,6 +196,8 @@ impl Service {
             "promise": self.promise(UNCALIBRATED),
             "replicas": self.replicas,
             "cpu": self.cpu,
+            // A threaded server that is stalled by the disk starts a thread for each waiting request.
+            "memory": if self.command.is_some() { "2GiB" } else { "512MiB" },
             "ready": { "http": "/ready" },
             "warmup": format!("{}s", self.warmup),
         }))
@@ -270,7 +278,7 @@ pub(crate) fn print(name: Option<&str>) -> Result<()> {
     }
     for (_, text) in BUILT_IN {
         let Scenario { name, hosts, about, .. } = Scenario::parse(text)?;
-        println!("{name:12} hosts: {hosts}  {about}");
+        println!("{name:17} hosts: {hosts}  {about}");
     }
     Ok(())
 }
