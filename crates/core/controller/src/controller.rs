@@ -9,8 +9,7 @@ use crate::{
     GRACE, Guaranteed, Halver, Limits, Policy, Reading, Use,
     floor::{self, Floor},
     harm::{Host, Search},
-    headroom::Headroom,
-    job::Job,
+    job::{Job, LIGHT},
     notices::{Notices, Topic},
     service::Service,
     windows::Grid,
@@ -51,7 +50,6 @@ pub struct Controller {
     /// Whether a notice has told of the floor that is in force.
     floor_announced: bool,
     search: Search,
-    headroom: Headroom,
     notices: Notices,
     last_tick: Mono,
     /// Since when ticks have come without a pause.
@@ -81,7 +79,6 @@ impl Controller {
             floor,
             floor_announced: false,
             search: Search::new(policy),
-            headroom: Headroom::default(),
             notices: Notices::default(),
             last_tick: now,
             // With no tasks to adopt, nothing can have been missed.
@@ -116,14 +113,14 @@ impl Controller {
         job.tasks.insert(task, false);
         let floor_on = self.floor.is_on(self.last_tick);
         if first {
-            let share = self.headroom.share(now, &self.services, &self.jobs);
             let Self { services, jobs, notices, .. } = self;
-            self.search.set_caps(&mut Host { now, floor_on, share, services, jobs, notices });
+            self.search.set_caps(&mut Host { now, floor_on, services, jobs, notices });
         }
         // It waits for the next tick to set its other limits, by when it might have done harm, or
         // be done. The floor has no exceptions.
         let job = &self.jobs[&id];
-        let frozen = floor_on || job.allowed() == 0.0 || (first && job.confined);
+        let frozen =
+            floor_on || job.allowed() == 0.0 || (first && (job.confined || job.caps.disk < LIGHT));
         let disk_rate = job.knob(Resource::Disk).map(|rate| rate as u64);
         Limits { frozen, disk_rate, ..Limits::default() }
     }
@@ -199,13 +196,11 @@ impl Controller {
             job.lock = reading.locks.get(id).copied();
             job.waiting_cpu = reading.waiting_cpu.get(id).copied().unwrap_or(job.waiting_cpu);
         }
-        unused.into_iter().for_each(|it| self.headroom.observe(now, it, &self.jobs));
         let measured = self.judge(now);
         let floor_on = self.floor.is_on(now);
-        let share = self.headroom.share(now, &self.services, &self.jobs);
         let Self { services, jobs, notices, .. } = self;
-        let host = &mut Host { now, floor_on, share, services, jobs, notices };
-        let evictions = self.search.step(host);
+        let host = &mut Host { now, floor_on, services, jobs, notices };
+        let evictions = self.search.step(host, unused);
         if !floor_on && std::mem::take(&mut self.floor_announced) {
             let text = || "the latest window was within its targets, so the floor is lifted".into();
             self.notices.post(now, (Topic::FloorLifted, None), NoticeKind::Restored, text);

@@ -19,19 +19,21 @@ impl History {
         self.0.push_back((now, used));
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// The ticks that overlap this time.
     fn between(&self, from: Mono, to: Mono) -> impl ExactSizeIterator<Item = Use> {
         let ended = |by: Mono| self.0.partition_point(|(at, _)| *at <= by);
         self.0.range(ended(from)..ended(to.max(from) + TICK)).map(|(_, used)| *used)
     }
 
+    /// The mean over all that is kept.
+    pub fn whole(&self) -> Use {
+        self.0.back().map_or(Use::default(), |&(last, _)| self.mean(last - KEPT, last))
+    }
+
     pub fn mean(&self, from: Mono, to: Mono) -> Use {
         let ticks = self.between(from, to);
-        let count = ticks.len() as f64;
+        // A job used nothing before it came.
+        let count = (ticks.len() as f64).max(to.since(from).div_duration_f64(TICK).round());
         ticks.fold(Use::default(), |sum, used| sum.zip(used, |sum, used| sum + used / count))
     }
 }

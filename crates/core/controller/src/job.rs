@@ -15,6 +15,9 @@ use crate::{
 /// What a job can be capped on. Fewer cores spare the caches and the CPU alike.
 pub(crate) const KNOBS: [Resource; 3] = [Resource::Cache, Resource::Disk, Resource::Network];
 
+/// Bytes, in all or a second, that a program may need to read its own files and keep scratch ones.
+pub(crate) const LIGHT: f64 = 3.2e7;
+
 /// A process cannot die until its queued writes are done, so a stopping job gets at least this many
 /// bytes a second. Lifting the cap altogether would let them all hit the disk at once.
 const STOPPING_DISK_RATE: f64 = 5e7;
@@ -81,6 +84,8 @@ pub(crate) struct Job {
     /// Bytes that its disk cap has yet to let through. A buffered write counts when it is made, so a
     /// job that then waits for it in a sync seems to use nothing.
     backlog: f64,
+    /// Bytes to and from the disk so far.
+    moved: f64,
     slice: Slice,
     /// The share of this tick for which it runs.
     running: f64,
@@ -105,6 +110,7 @@ impl Job {
             halver: Halver::default(),
             pacers: Default::default(),
             backlog: 0.0,
+            moved: 0.0,
             slice: Slice::WHOLE,
             running: 1.0,
         }
@@ -118,6 +124,7 @@ impl Job {
         let seconds = elapsed.as_secs_f64();
         self.latest.blend(used, seconds / LATEST);
         self.used.blend(used, seconds);
+        self.moved += used.disk * seconds;
         self.mean_tasks += (self.tasks.len() as f64 - self.mean_tasks) * seconds.min(1.0);
         self.halver.set_context(self.tasks.len(), used, self.caps);
         self.halver.observe(seconds, self.running, used);
@@ -136,13 +143,13 @@ impl Job {
                 && uses(self.used, resource)
                 && self.used.of(resource) > PRESSING * self.wants.of(resource)
                 && self.wants.of(resource) < PRESSING * cap;
-            *owed = if pacer.debt() > BURST && self.hold == Hold::None { cap } else { 0.0 };
+            let waits = pacer.debt() > BURST || (resource == Resource::Disk && self.backlog > cap);
+            *owed = if waits && self.hold == Hold::None { cap } else { 0.0 };
             let allowed = SLACK * cap.max(LEAST_RATE.of(resource) / 2.0);
             cost = cost.max(pacer.charge(used.of(resource), allowed, seconds, MAX_DEBT));
         }
         let [cpu, disk, network] = owed;
-        self.history
-            .add(now, used.zip(Use { cpu, disk, network }, f64::max).zip(self.caps, f64::min));
+        self.history.add(now, used.zip(Use { cpu, disk, network }, f64::max));
         if self.running > 0.0 {
             self.slice.adapt(cost);
         }
@@ -162,27 +169,34 @@ impl Job {
         self.wants.of(resource).max(if known { 0.0 } else { ASSUMED.of(resource) })
     }
 
-    /// What it would use next if it could. One that presses on a cap may want `growth` times that.
-    pub fn demand(&self, growth: f64) -> Use {
-        let [cpu, disk, network] = KNOBS.map(|it| {
-            self.wants.of(it).max(if self.presses(it) { growth * self.caps.of(it) } else { 0.0 })
-        });
-        Use { cpu, disk, network }
+    /// The same, if it uses `resource` at all.
+    pub fn free(&self, resource: Resource) -> f64 {
+        let is_used = resource == Resource::Cache || self.wants.is_notable(resource);
+        if is_used { self.unthrottled(resource) } else { 0.0 }
+    }
+
+    /// What it would use next if it could. One that presses on a cap may want twice that.
+    pub fn demand(&self, resource: Resource) -> f64 {
+        let more = if self.presses(resource) { 2.0 * self.caps.of(resource) } else { 0.0 };
+        self.wants.of(resource).max(more)
+    }
+
+    /// Whether `resource` is the disk, and it needs no more of that than any program may.
+    pub fn is_light(&self, resource: Resource) -> bool {
+        resource == Resource::Disk && (self.moved < LIGHT || self.wants.disk < LIGHT / 2.0)
     }
 
     pub fn set_caps(&mut self, caps: Use, hold: Hold) {
         // Whatever slows a job that shares a lock keeps the service waiting for longer.
         let free = (caps.map(|_| f64::INFINITY), Hold::None);
-        // Nearly every job writes a little, so no cap on the disk stops one outright.
-        let held = (Use { disk: caps.disk.max(Use::NOTABLE.disk), ..caps }, hold);
-        let (caps, hold) = if self.lock.is_some() { free } else { held };
+        let (caps, hold) = if self.lock.is_some() { free } else { (caps, hold) };
         // A debt is in seconds of the cap, and bytes can get past their knobs in one long run.
         for ((pacer, _), resource) in self.pacers.iter_mut().zip(KNOBS) {
             let (old, new) = (self.caps.of(resource), caps.of(resource));
             pacer.scale(if new > old { old / new } else { 1.0 });
             if resource != Resource::Cache
                 && new < old
-                && new < self.wants.of(resource) / 2.0
+                && (new < self.wants.of(resource) / 2.0 || (old.is_infinite() && caps.disk < LIGHT))
                 && self.slice.share() == 1.0
             {
                 self.slice = Slice::CAUTIOUS;

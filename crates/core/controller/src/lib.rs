@@ -5,8 +5,8 @@
 //!
 //! - The **floor** (`floor`) is the promise: after two bad windows in a row, every best-effort job
 //!   is held to under half of its unthrottled use. It needs no judgement and has no exceptions.
-//! - The **search** (`harm`) acts sooner and more narrowly. It finds by experiment which job
-//!   harms which service, and caps that job so that the service keeps within its budget (`spending`).
+//! - The **search** (`harm`) acts sooner and more narrowly. It estimates which job harms which
+//!   service, through what and above what rate, and sets the caps that keep each within its budget.
 //!
 //! `service`, `windows` and `budget` judge each guaranteed task's requests. `job` holds a best-effort
 //! job to its caps, and `pacer` enforces a rate by freezing where no knob can.
@@ -17,7 +17,6 @@ mod evidence;
 mod floor;
 mod halver;
 mod harm;
-mod headroom;
 mod history;
 mod job;
 mod notices;
@@ -26,7 +25,6 @@ mod reading;
 mod recurring;
 mod sample;
 mod service;
-mod spending;
 mod spikes;
 mod steal;
 mod windows;

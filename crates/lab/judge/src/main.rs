@@ -10,7 +10,7 @@ use tailbound_judge::scorecard::{self, Choice};
 struct Options {
     #[command(flatten)]
     choice: Choice,
-    /// Score a policy with other tunables, as in `comfort=0.3,growth=3`. It may be given several times.
+    /// Score a policy with other tunables, as in `risk=0.2,growth=3`. It may be given several times.
     #[arg(long, value_parser = policy)]
     set: Vec<Policy>,
     /// Score the rivals, for `rivals.txt`.

@@ -1,156 +1,89 @@
 //! Saying why each job is held back: as values for the digest, and in words for the log.
 
-use std::{collections::BTreeMap, time::Duration};
-
-use tailbound_model::{JobId, Mono, Resource, TaskId};
-use tailbound_sketch::Summary;
+use tailbound_model::{JobId, Resource, TaskId};
 use tailbound_wire::{Ground, Harm, NoticeKind, Restraint};
 
-use super::{Host, Search, seconds};
-use crate::{
-    job::{Hold, Job},
-    notices::Topic,
-    service::Service,
-};
+use super::{ALL_CPU, BOTTOM, Host, Search};
+use crate::{job::Job, notices::Topic, sample::Sample, service::Service};
 
-/// A job is reported as harmful from this confidence up.
-const SURE: f32 = 0.7;
-
-/// One that is held for this long is named, if only as a suspect. Most freezes end sooner.
-const NAMED_AFTER: Duration = Duration::from_millis(1800);
-
-/// For each job that is capped: since when it has been so, and stopped; and whether it was told.
-pub(super) type Reports = BTreeMap<JobId, (Mono, Mono, bool)>;
+const HELPED: &str = "best-effort work was frozen until it recovered";
+const IN_VAIN: &str = "freezing best-effort work did not help, so its load is not the cause";
 
 impl Host<'_> {
-    /// Tells how a freeze ended, which followed an alarm in these `requests`.
-    pub(super) fn tell(&mut self, topic: Topic, service: &Service, requests: &Summary) {
-        let (id, (kind, outcome)) = (
-            service.spec.job,
-            match topic {
-                Topic::NotBatch => (
-                    NoticeKind::NotBatch,
-                    "freezing best-effort work did not help, so its load is not the cause",
-                ),
-                _ => (
-                    NoticeKind::Throttled(Some(service.spec.job)),
-                    "best-effort work was frozen until it recovered",
-                ),
-            },
-        );
+    /// Tells whether a freeze `helped`, which followed an alarm in this `sample`.
+    pub(super) fn tell(&mut self, helped: bool, service: &Service, sample: &Sample) {
+        let id = Some(service.spec.job);
+        let (topic, kind, outcome) = match helped {
+            true => (Topic::Frozen, NoticeKind::Throttled(id), HELPED),
+            false => (Topic::NotBatch, NoticeKind::NotBatch, IN_VAIN),
+        };
         if !self.jobs.is_empty() {
-            self.notices.post(self.now, (topic, Some(id)), kind, || {
-                format!("{}; {outcome}", service.describe(requests))
-            });
+            let text = || format!("{}; {outcome}", service.describe(&sample.requests));
+            self.notices.post(self.now, (topic, id), kind, text);
         }
     }
 }
 
 impl Search {
+    /// The evidence for the cap that costs a job the most, or else for a freeze.
     fn restraint(&self, host: &Host, id: JobId, job: &Job) -> Option<Restraint> {
-        let (cap, tightest, is_stopped) =
-            (self.caps.all.get(&id), job.tightest(), job.hold != Hold::None);
-        let restraint =
-            |ground, victim, resource, [allowed, harmful_rate, confidence]: [f64; 3]| {
-                let [allowed, harmful_rate, confidence] =
-                    [allowed, harmful_rate, confidence].map(|it| it as f32);
-                Some(Restraint { ground, victim, resource, allowed, harmful_rate, confidence })
-            };
+        let evidence = |ground, victim, resource, rates: [f64; 3]| {
+            let [allowed, harmful_rate, confidence] = rates.map(|it| it as f32);
+            Some(Restraint { ground, victim, resource, allowed, harmful_rate, confidence })
+        };
         if let Some(lock) = job.lock.filter(|_| host.floor_on) {
-            return restraint(Ground::SharedLock, lock.victim, Resource::Cpu, [0.0, 0.0, 1.0]);
+            return evidence(Ground::SharedLock, lock.victim, Resource::Cpu, [0.0, 0.0, 1.0]);
         }
-        let cap = cap.filter(|it| {
-            tightest == Some(it.resource) || it.rate < job.wants.of(it.resource) || it.rate == 0.0
-        });
-        if let Some((cap, proof)) = cap.and_then(|cap| Some((cap, cap.proof?))) {
-            let allowed = if job.caps.network == 0.0 { 0.0 } else { cap.rate };
-            return restraint(
-                proof.ground,
-                cap.victim,
-                cap.resource,
-                [allowed, proof.harmful_rate, proof.confidence],
-            );
+        let Some(resource) = job.tightest() else {
+            let mut freezing = self.watches.iter().filter(|(_, it)| it.frozen.is_some());
+            let victim = host.services[freezing.find(|_| job.lock.is_none())?.0].spec.job;
+            return evidence(Ground::Experiment, victim, Resource::Cpu, [0.0; 3]);
+        };
+        let cap = self.caps.get(&(id, resource))?;
+        let rates = [job.caps.of(resource), cap.harmful, cap.confidence];
+        match cap.cause {
+            ALL_CPU => evidence(Ground::TotalUse, cap.victim, Resource::Cpu, rates),
+            _ => evidence(Ground::OwnUse, cap.victim, resource, rates),
         }
-        if let Some(it) =
-            host.share.filter(|it| !is_stopped && tightest.is_some() && it.cores == job.caps.cpu)
-        {
-            return restraint(
-                Ground::TotalUse,
-                it.victim,
-                Resource::Cpu,
-                [it.cores, it.full, SURE.into()],
-            );
-        }
-        let task = self.check.as_ref().map(|it| it.task).or(self.trial.as_ref().map(|it| it.task));
-        let is_tried = self.trial.as_ref().is_some_and(|it| it.jobs.contains(&id));
-        let cap = self.caps.all.get(&id).filter(|it| is_tried || it.rate == 0.0).or(cap);
-        let victim = cap.map(|it| it.victim).or(task.map(|it| host.services[&it].spec.job))?;
-        let is_held = is_stopped || is_tried || cap.is_some_and(|it| it.rate == 0.0);
-        let resource = tightest.or(is_held.then_some(Resource::Cpu))?;
-        restraint(
-            Ground::Experiment,
-            victim,
-            resource,
-            [
-                if is_stopped { 0.0 } else { job.caps.of(resource).min(job.unthrottled(resource)) },
-                0.0,
-                0.0,
-            ],
-        )
     }
 
     /// Brings each job's evidence up to date, tells of changes, and returns the tasks to evict.
     pub(super) fn explain(&mut self, host: &mut Host) -> Vec<(TaskId, String)> {
         let (now, policy, mut evictions) = (host.now, &self.policy, Vec::new());
-        let restraints: Vec<_> =
-            host.jobs.iter().map(|(&id, job)| self.restraint(host, id, job)).collect();
-        for ((&id, job), restraint) in host.jobs.iter_mut().zip(restraints) {
+        let all: Vec<_> = host.jobs.iter().map(|(&id, it)| self.restraint(host, id, it)).collect();
+        for ((&id, job), restraint) in host.jobs.iter_mut().zip(all) {
             job.restraint = restraint;
-            let is_victim = |it: &Service| restraint.is_some_and(|cap| it.spec.job == cap.victim);
-            let victim = host.services.iter().find(|(_, it)| is_victim(it));
-            let Some((cap, (task, victim))) = restraint.zip(victim) else {
+            let mut services = host.services.values();
+            let victim = restraint.and_then(|cap| services.find(|it| it.spec.job == cap.victim));
+            let Some((cap @ Restraint { resource, .. }, victim)) = restraint.zip(victim) else {
                 if self.reports.remove(&id).is_some_and(|(.., told)| told) {
                     let text = || "no cap holds it back any more".to_owned();
                     host.notices.post(now, (Topic::Restored, Some(id)), NoticeKind::Restored, text);
                 }
                 continue;
             };
-            let (since, stopped, told) = self.reports.entry(id).or_insert((now, now, false));
-            let (name, resource) = (victim.spec.name.as_str(), cap.resource);
-            let sure =
-                cap.ground == Ground::OwnUse && cap.confidence >= SURE && !victim.is_warming(now);
-            if cap.allowed > 0.0 || cap.ground != Ground::OwnUse {
-                *stopped = now;
-            } else if seconds(*stopped, now) >= policy.evict_after {
+            let (since, crawling, told) = self.reports.entry(id).or_insert((now, now, false));
+            let (name, kind) = (victim.spec.name.as_str(), NoticeKind::Throttled(Some(cap.victim)));
+            // A host that is too full is no one job's fault.
+            let is_found = self.caps.get(&(id, resource)).is_some_and(|it| it.proven);
+            let sure = is_found && resource != Resource::Cpu && !victim.is_warming(now);
+            if f64::from(cap.allowed) > if sure { 2.0 } else { 16.0 } * BOTTOM.of(resource) {
+                *crawling = now;
+            } else if sure && now.since(*crawling).as_secs_f64() >= policy.evict_after {
                 let reason = format!("it harms {name} through the {resource} at any speed");
                 evictions.extend(job.tasks.keys().map(|&task| (task, reason.clone())));
-                *stopped = now;
+                *crawling = now;
             }
-            // A cap is told of once the victim has been well under it for a while.
-            let watch = &self.watches[task];
-            let is_well = seconds(watch.since.max(*since), now) >= policy.longest_sample
-                && watch.spending.recent.share() < 1.0 - f64::from(SURE);
-            let kept = (f64::from(cap.allowed) / job.unthrottled(resource)).min(1.0) as f32;
+            job.harmed = job.harmed.or(sure.then_some((cap.victim, *since)));
+            let harm = Harm { culprit: id, victim: cap.victim, resource, kept: job.level() as f32 };
             let (topic, kind) = match cap.ground {
-                Ground::SharedLock => (Topic::Lock, NoticeKind::Throttled(Some(cap.victim))),
-                _ if sure && is_well => {
-                    job.harmed = job.harmed.or(Some((cap.victim, *since)));
-                    (
-                        Topic::Harm,
-                        NoticeKind::Harm(Harm { culprit: id, victim: cap.victim, resource, kept }),
-                    )
-                }
-                _ if !*told && now.since(*since) > NAMED_AFTER => {
-                    (Topic::Capped, NoticeKind::Throttled(Some(cap.victim)))
-                }
-                _ => continue,
+                _ if sure => (Topic::Harm, NoticeKind::Harm(harm)),
+                Ground::SharedLock => (Topic::Lock, kind),
+                Ground::Experiment => continue,
+                _ if *told || now.since(*since).as_secs_f64() < policy.longest_sample => continue,
+                _ => (Topic::Capped, kind),
             };
-            *told |= host.notices.post(now, (topic, Some(id)), kind, || match cap.ground {
-                Ground::Experiment => {
-                    format!("held back as a suspect, while trials show whether it harms {name}")
-                }
-                _ => cap.describe(name),
-            });
+            *told |= host.notices.post(now, (topic, Some(id)), kind, || cap.describe(name));
         }
         evictions
     }

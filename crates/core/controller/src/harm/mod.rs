@@ -1,221 +1,190 @@
-//! Finding by experiment which job harms a service, and how much of it is safe.
+//! Finding which job harms a service, through what, and how much of it is safe.
 //!
-//! ```text
-//! alarm -> check: does a freeze help? -> trials of room, from below -----> caps, tried again later
-//! budget overspent -> survey: are more requests late while jobs run? -> trials of stalls -^
-//! ```
+//! A `watch` cuts a task's requests into samples, and freezes every job after an alarm. Each sample
+//! moves the `victim`'s `belief`, which may end in a `finding`. All `caps` follow from those.
 //!
-//! No job is held for long on a suspicion. Experiments that find nothing may cost a few percent of
-//! batch work, and become rare beyond that. `policy` has the numbers.
+//! A cap is either an experiment or a finding. Experiments share a small credit of lost work. A
+//! finding needs trouble that came and went with the cause, and lapses unless that happens again.
 
+mod belief;
 mod caps;
-mod check;
 mod explain;
+mod finding;
 mod policy;
-mod search;
-mod trial;
+mod victim;
 mod watch;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use policy::Policy;
-use tailbound_model::{JobId, Mono, Resource, TaskId};
-use tailbound_wire::{Ground, Prior};
+use tailbound_model::{JobId, Mono, Resource, Resource::Cache, TaskId};
+use tailbound_wire::Prior;
 
 use self::{
-    caps::{Cap, Caps, Proof},
-    check::Check,
-    trial::{Question, Trial},
-    watch::Watch,
+    belief::{ALL_CPU, Belief, Cause, Loads, of},
+    caps::Cap,
+    finding::{Finding, Trouble},
+    victim::Victim,
+    watch::{Observation, Watch},
 };
 use crate::{
-    TICK, Use,
-    headroom::Share,
+    TICK, Unused, Use,
     job::{Hold, Job, KNOBS},
     notices::Notices,
     service::Service,
 };
 
+/// A job that may not have even this is frozen.
+const BOTTOM: Use = Use { cpu: 0.012, disk: 2e6, network: 5e4 };
+
 /// The search's view of the host at one tick.
 pub(crate) struct Host<'a> {
     pub now: Mono,
     pub floor_on: bool,
-    pub share: Option<Share>,
     pub services: &'a BTreeMap<TaskId, Service>,
     pub jobs: &'a mut BTreeMap<JobId, Job>,
     pub notices: &'a mut Notices,
 }
 
-#[derive(Debug, Default)]
+impl Host<'_> {
+    /// Some rate of each job, and the totals. Light users count in those only if `all` do.
+    fn loads(&self, all: bool, rate: impl Fn(&Job, Resource) -> f64) -> Loads {
+        let mut loads = Loads::new();
+        for ((&id, job), it) in self.jobs.iter().flat_map(|job| KNOBS.map(|it| (job, it))) {
+            let load = rate(job, it) / BOTTOM.of(it);
+            loads.insert((Some(id), it), load);
+            *loads.entry((None, it)).or_default() += load * f64::from(all || !job.is_light(it));
+        }
+        loads
+    }
+}
+
+#[derive(Debug)]
 pub(crate) struct Search {
     /// Whether the kernel can hold a job to a network rate.
     pub shaped: bool,
     policy: Policy,
+    /// The seconds of all batch work that experiments may yet cost.
+    credit: f64,
+    /// The cores that best-effort work used or could have, and all of the host's.
+    cores: (f64, f64),
     watches: BTreeMap<TaskId, Watch>,
-    caps: Caps,
-    /// A check interrupts a trial.
-    check: Option<Check>,
-    trial: Option<Trial>,
-    /// The seconds of batch work that experiments have cost, beyond their share.
-    cost: f64,
-    /// When batch work last used anything.
-    busy: Mono,
-    reports: explain::Reports,
-}
-
-fn seconds(from: Mono, to: Mono) -> f64 {
-    to.since(from).as_secs_f64()
-}
-
-fn after(time: Mono, seconds: f64) -> Mono {
-    time + Duration::from_secs_f64(seconds)
+    victims: BTreeMap<JobId, Victim>,
+    caps: BTreeMap<(JobId, Resource), Cap>,
+    /// For each job that is held: since when, since when it has crawled, and whether it was told of.
+    reports: BTreeMap<JobId, (Mono, Mono, bool)>,
 }
 
 impl Search {
     pub fn new(policy: Policy) -> Self {
-        Self { shaped: true, policy, ..Self::default() }
+        let (cores, watches, victims, caps, reports) = Default::default();
+        let (shaped, credit) = (true, policy.debt / 4.0);
+        Self { shaped, credit, policy, cores, watches, victims, caps, reports }
     }
 
     /// Leaves out the requests that end before `time`.
     pub fn disregard_until(&mut self, time: Mono) {
-        self.watches.values_mut().for_each(|watch| watch.restart(time));
+        self.watches.values_mut().for_each(|watch| watch.since = time);
     }
 
+    /// What other hosts have shown counts as a finding that has lapsed, so the job starts from below.
     pub fn add_prior(&mut self, now: Mono, job: JobId, prior: Prior) {
-        let resource =
-            if prior.resource == Resource::Cpu { Resource::Cache } else { prior.resource };
-        let (rate, confidence, ground) =
-            (f64::from(prior.safe_rate), prior.confidence.into(), Ground::OwnUse);
-        let mut cap = Cap::new(prior.victim, resource, 0.0);
-        cap.proof = Some(Proof {
-            ground,
-            confidence,
-            harmful_rate: 2.0 * rate,
-            is_grave: true,
-            lowered: now,
-        });
-        cap.hold(&self.policy, now, rate);
-        cap.due = if cap.rate > 0.0 { now } else { cap.due };
-        self.caps.all.entry(job).or_insert(cap);
+        let it = if prior.resource == Resource::Cpu { Cache } else { prior.resource };
+        let (victim, cause) = (self.victims.entry(prior.victim).or_default(), (Some(job), it));
+        if f64::from(prior.confidence) > self.policy.risk {
+            victim.findings.entry(cause).or_insert(Finding { until: now, ..Finding::default() });
+            victim.steps.entry(cause).or_insert(f64::from(prior.safe_rate) / BOTTOM.of(it));
+        }
     }
 
-    /// Takes note that a job has no task left. A proven cap waits for its next.
+    /// Forgets a job that has no task left, except for what was found.
     pub fn retire(&mut self, id: JobId) {
-        self.caps.all.retain(|job, cap| *job != id || cap.proof.is_some());
+        for victim in self.victims.values_mut() {
+            victim.belief.forget(|cause| cause.0 == Some(id));
+            victim.steps.retain(|cause, _| cause.0 != Some(id));
+        }
         self.reports.remove(&id);
     }
 
     /// Advances by one tick, and returns the tasks to evict.
-    pub fn step(&mut self, host: &mut Host) -> Vec<(TaskId, String)> {
-        let (now, policy) = (host.now, self.policy);
-        let used =
-            host.jobs.values().fold(Use::default(), |sum, it| sum.zip(it.latest, |a, b| a + b));
-        self.busy = if KNOBS.iter().any(|&it| used.is_notable(it)) { now } else { self.busy };
-        let is_alone = host.jobs.is_empty()
-            || (self.check.is_none() && seconds(self.busy, now) > policy.patience);
-        let (steady, mut alarms) = (self.check.is_none() && self.trial.is_none(), Vec::new());
+    pub fn step(&mut self, host: &mut Host, unused: Option<Unused>) -> Vec<(TaskId, String)> {
+        let now = host.now;
+        if let Some(Unused { idle, cores, .. }) = unused {
+            let used = host.jobs.values().map(|it| it.history.mean(now - TICK / 2, now).cpu);
+            self.cores = (self.cores.0 + (idle + used.sum::<f64>() - self.cores.0) / 3.0, cores);
+        }
+        self.charge(host);
         self.watches.retain(|task, _| host.services.contains_key(task));
+        self.victims.retain(|id, _| host.services.values().any(|it| it.spec.job == *id));
+        let (policy, mut alarmed) = (&self.policy, BTreeSet::new());
         for (&task, service) in host.services {
-            let watch = self.watches.entry(task).or_default();
-            watch.spending.add(&policy, service, is_alone);
-            alarms.extend(watch.step(&policy, host, service, steady).map(|alarm| (task, alarm)));
-        }
-        self.forget(host);
-        if let Some(check) = &mut self.check {
-            if let Some(recovered) = check.step(&policy, host, self.busy)
-                && let Some(check) = self.check.take()
-            {
-                self.on_check(host, &check, recovered);
+            let (watch, id) = (self.watches.entry(task).or_default(), service.spec.job);
+            // Replicas that suffer together are one incident.
+            let seen = watch.step(policy, host, service);
+            let seen = seen.filter(|it| it.tail <= 1.0 || alarmed.insert(id) || it.is_excuse);
+            let Some(seen) = seen else { continue };
+            let victim = self.victims.entry(id).or_default();
+            victim.meet(policy, host, service);
+            let blame = victim.learn(policy, now, self.credit, &seen);
+            if let Some((_, again)) = watch.alarm {
+                // A second alarm in a row is worth a deeper debt.
+                let blame = blame.max(policy.risk * f64::from(again));
+                if now >= victim.excused && policy.affords(self.credit, blame) {
+                    watch.freeze(now);
+                }
+            } else if victim.conclude(policy, now, &host.loads(false, Job::free)).is_some() {
+                self.credit = self.credit.max(policy.debt / 4.0);
             }
-        } else if !is_alone {
-            self.check =
-                alarms.into_iter().find_map(|(task, alarm)| self.on_alarm(host, task, alarm));
-        }
-        if self.check.is_none() {
-            if let Some(trial) = &mut self.trial
-                && let Some(verdict) =
-                    trial.step(&policy, host, &self.watches[&trial.task], &mut self.caps)
-                && let Some(trial) = self.trial.take()
-            {
-                self.on_verdict(host, &trial, verdict);
-            }
-            self.review(host);
-            self.watches.values_mut().for_each(|watch| watch.spending.latest = Default::default());
         }
         self.set_caps(host);
-        let tried = host
-            .jobs
-            .values()
-            .filter(|job| job.restraint.is_some_and(|it| it.ground == Ground::Experiment));
-        let lost = tried.map(|job| if job.hold == Hold::None { 1.0 - job.level() } else { 1.0 });
-        let lost = lost.sum::<f64>() / host.jobs.len().max(1) as f64 - policy.trial_share;
-        self.cost = (self.cost + lost * TICK.as_secs_f64()).clamp(0.0, policy.longest_wait);
         self.explain(host)
     }
 
-    /// The replica of a service that is nearest its target, of those that have had requests lately.
-    fn nearest(&self, host: &Host, service: JobId) -> Option<(&TaskId, &Watch)> {
-        let busy =
-            self.watches.iter().filter(|(_, it)| seconds(it.heard, host.now) < self.policy.retry);
-        let replicas = busy.filter(|(task, _)| host.services[task].spec.job == service);
-        replicas.max_by(|a, b| a.1.tail.total_cmp(&b.1.tail))
-    }
-
-    /// Drops whatever is for a service that has left or fallen silent, or a job that has left.
-    fn forget(&mut self, host: &Host) {
-        let mut caps = std::mem::take(&mut self.caps);
-        caps.forget(&self.policy, host, |service| self.nearest(host, service).is_some());
-        self.check.take_if(|it| !host.services.contains_key(&it.task));
-        self.trial.take_if(|trial| {
-            let may_run = |cap: &Cap| !host.floor_on || cap.proof.is_none();
-            trial
-                .jobs
-                .retain(|it| host.jobs.contains_key(it) && caps.all.get(it).is_some_and(may_run));
-            let is_busy = self
-                .watches
-                .get(&trial.task)
-                .is_some_and(|it| seconds(it.heard, host.now) < self.policy.retry);
-            !is_busy || (trial.jobs.is_empty() && trial.question != Question::Survey)
+    /// Takes from the credit what experiments have cost in this tick.
+    fn charge(&mut self, host: &Host) {
+        let Policy { likely, doubt, debt, .. } = self.policy;
+        let lost = host.jobs.iter().map(|(&id, job)| {
+            let cap = job.tightest().and_then(|it| self.caps.get(&(id, it)));
+            let kept = if job.hold == Hold::None { job.level() } else { 0.0 };
+            if cap.is_some_and(|it| it.proven || it.confidence > likely) { 0.0 } else { 1.0 - kept }
         });
-        self.caps = caps;
+        let lost = lost.sum::<f64>() / host.jobs.len().max(1) as f64;
+        self.credit = (self.credit + (doubt - lost) * TICK.as_secs_f64()).clamp(-debt, debt);
     }
 
     /// Sets every job's caps, as at each tick. Call it too when a job arrives.
     pub fn set_caps(&mut self, host: &mut Host) {
-        let (first, trial) = (self.caps.meet(&self.policy, host), self.trial.as_ref());
-        let is_off = self.check.is_some() || trial.is_some_and(|it| !it.is_on);
-        let is_wide = self.check.as_ref().is_some_and(|it| !it.is_narrow);
-        // A stopped job may hold a lock, so it runs for a moment now and then while a task is stuck.
-        let is_stuck = self.check.as_ref().is_some_and(|it| it.is_stuck(&self.policy, host.now))
-            || self.watches.values().any(|it| it.not_batch.is_some() && it.ill.is_some());
-        let nudges = is_stuck && (host.now.0 / TICK.as_nanos() as u64).is_multiple_of(5);
-        for (id, job) in host.jobs.iter_mut() {
-            let (cap, is_tried) =
-                (self.caps.all.get(id), trial.is_some_and(|it| it.jobs.contains(id)));
-            let is_proven = cap.is_some_and(|it| it.proof.is_some());
-            let is_surveyed = !is_proven && trial.is_some_and(|it| it.question == Question::Survey);
-            let [cpu, disk, network] =
-                KNOBS.map(|resource| match cap.filter(|it| it.resource == resource) {
-                    Some(cap) if is_tried => cap.next,
-                    // A sender that is paced by freezing fills the link's queue at each run.
-                    Some(_) if is_proven && resource == Resource::Network && !self.shaped => 0.0,
-                    cap => cap.map_or(first.of(resource), |cap| cap.rate),
-                });
-            let hold = match is_wide
-                || (is_off && (is_tried || is_surveyed))
-                || cpu.min(disk).min(network) == 0.0
-            {
-                true if nudges && disk.min(network) > 0.0 => Hold::Nudged,
-                true => Hold::Frozen,
-                false => Hold::None,
-            };
-            // Jobs that are confined share the same cores, so a group would never reach its rates.
-            job.confined =
-                cpu.is_finite() && !(is_tried && trial.is_some_and(|it| it.jobs.len() > 1));
-            job.set_caps(
-                Use { cpu: host.share.map_or(cpu, |it| cpu.min(it.cores)), disk, network },
-                hold,
-            );
+        let (now, policy, mut caps) = (host.now, &self.policy, Vec::new());
+        for service in host.services.values() {
+            let (victim, (harmful, cores)) = (service.spec.job, self.cores);
+            self.victims.entry(victim).or_default().meet(policy, host, service);
+            caps.extend(service.steal.headroom(now).map(|headroom| {
+                let (rate, least) = ((harmful - headroom * cores).max(harmful / 2.0), BOTTOM.cpu);
+                let (cause, confidence) = (ALL_CPU, policy.certain);
+                Cap { rate, least, cause, victim, proven: true, confidence, harmful }
+            }));
+        }
+        let free = host.loads(false, Job::free);
+        for (&id, victim) in &self.victims {
+            if now.since(victim.observed).as_secs_f64() < policy.spell {
+                caps.extend(victim.caps(policy, id, (now, self.credit), &free));
+            }
+        }
+        self.caps = caps::share_out(host, caps);
+        let freezing = || self.watches.values().filter(|watch| watch.frozen.is_some());
+        let hold = match freezing().next() {
+            None => Hold::None,
+            Some(_) if freezing().any(|watch| watch.nudged == now) => Hold::Nudged,
+            Some(_) => Hold::Frozen,
+        };
+        for (&id, job) in host.jobs.iter_mut() {
+            let caps = KNOBS.map(|resource| self.caps.get(&(id, resource)));
+            let [cpu, disk, network] = caps.map(|cap| cap.map_or(f64::INFINITY, |cap| cap.rate));
+            // A sender that is paced by freezing fills the link's queue at each run.
+            let unpaceable = !self.shaped && network.max(Use::NOTABLE.network) < job.wants.network;
+            job.set_caps(Use { cpu, disk, network: if unpaceable { 0.0 } else { network } }, hold);
+            // Confined jobs all get the same CPUs, so a share of a total is only a quota.
+            job.confined = caps[0].is_some_and(|it| it.cause.0.is_some()) && cpu < job.free(Cache);
         }
     }
 }

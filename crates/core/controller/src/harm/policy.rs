@@ -19,76 +19,74 @@ macro_rules! policy {
             pub fn tunables(&mut self) -> Vec<(&'static str, &mut f64)> {
                 vec![$((stringify!($name), &mut self.$name),)*]
             }
+
+            /// Whether an experiment may go on with this `credit`, if batch work has this `blame`.
+            pub(super) fn affords(&self, credit: f64, blame: f64) -> bool {
+                blame > self.likely || credit > -self.debt * blame
+            }
         }
     };
 }
 
 policy! {
-    /// The share of windows that batch work may break,
-    budget = 0.005,
-    /// and how many times the share that the service breaks by itself.
-    leniency = 2.0,
-    /// This many windows beyond that start a survey.
-    overspent = 1.7,
-    /// The share of a service's slack that one job may take.
-    comfort = 0.44,
-    /// A slowdown of less than this share is never held against a job.
-    least_effect = 0.08,
-
-    /// A sample holds this many requests, and a trial's slice half as many,
+    /// A sample holds this many requests,
     sample_requests = 200.0,
     /// but lasts at least this long,
     shortest_sample = 0.2,
     /// and at most this long.
-    longest_sample = 2.5,
+    longest_sample = 1.5,
     /// An alarm is this many standard deviations more misses than a service can afford.
     sigmas = 2.2,
+    /// A tail that has used up this share of its slack is strained. Both are trouble.
+    strain = 0.65,
+    /// An alarm at this many times the target is severe, which the service's own may seldom be.
+    severe = 5.0,
     /// How long a freeze may take to help, before batch work is taken not to be the cause.
-    patience = 1.2,
-    /// How long that stands. A service with no requests is also protected for this long.
-    retry = 20.0,
+    patience = 1.1,
     /// By how long harm through the disk may trail its use.
-    disk_lag = 0.6,
-    /// A service whose level changes by this much from sample to sample must recover in two freezes.
-    restless = 0.2,
+    lag = 0.8,
 
-    /// The most often that a trial finds harm where jobs have no effect.
-    false_alarms = 0.05,
-    /// A trial that is undecided after this many pairs of slices goes on to the next rate.
-    most_pairs = 5.0,
-    /// A survey makes little of a difference in strain that is smaller than this.
-    least_strain = 0.002,
-    /// The longest that a trial may wait for bad windows to stay away.
-    longest_wait = 30.0,
-    /// The share of batch work that may go on experiments which find no harm,
-    trial_share = 0.025,
-    /// and the seconds of it beyond which they become rare.
-    savings = 4.0,
+    /// The prior odds that a host's batch work harms a service through some one resource.
+    prior = 0.04,
+    /// The same for a disk or link that the service is seen to wait for.
+    exposed = 1.0,
+    /// What each job that has been found adds to the odds for the others.
+    lesson = 0.15,
+    /// How long a spell of a service's own trouble or calm lasts. A cause is sought for as long.
+    spell = 18.0,
+    /// How soon a job that has proved harmless may have changed.
+    change = 60.0,
+    /// How long a service's habits are remembered, and a finding after its term.
+    memory = 170.0,
+    /// How fast the latency that a sample is compared with follows the samples.
+    follow = 0.33,
+    /// The chance that a sample belies the right explanation.
+    outliers = 0.04,
+    /// Graded harm matters if it is this many times the noise.
+    matters = 1.2,
 
-    /// The share of its use at which a stopped job comes back.
-    first_step = 0.125,
-    /// The bytes a second at which a writer starts, beside a service that waits for the disk.
-    first_disk = 12e6,
-    /// The most by which a cap rises in one step.
-    growth = 4.0,
-    /// The share of its cap that a harmful job keeps when the service suffers again.
-    cut = 0.35,
-    /// How long a cap stands before it is tried again. That doubles with each strike.
-    probation = 40.0,
-    /// How long a lesson takes to fade.
-    memory = 400.0,
-    /// A job that has been stopped for this long gives its memory back, and queues for a host.
+    /// Where harm is more probable than this, use may only grow by steps.
+    caution = 0.035,
+    /// Above this, suspects are stopped by lot.
+    risk = 0.25,
+    /// Above this, both go on when the credit is spent.
+    likely = 0.75,
+    /// Above this, there is a finding.
+    certain = 0.88,
+    /// The share of batch work that experiments may cost,
+    doubt = 0.015,
+    /// and the seconds of it that they may save up, or owe in proportion to the blame.
+    debt = 9.0,
+    /// The first step, as a multiple of the least that a job can be held to.
+    start = 4.0,
+    /// The factor of the largest step.
+    growth = 3.5,
+    /// The share of its use that a cause keeps after strain.
+    trim = 0.8,
+    /// How long a first finding stands,
+    term = 55.0,
+    /// and how many times longer each later one.
+    backoff = 4.2,
+    /// A job that findings have all but frozen for this long gives its memory back, and queues for a host.
     evict_after = 300.0,
-}
-
-impl Policy {
-    /// The log likelihood ratio at which a trial finds harm.
-    pub(crate) fn proof(&self) -> f64 {
-        -self.false_alarms.ln()
-    }
-
-    /// The share of a lesson that is left after `time`.
-    pub(crate) fn kept(&self, time: std::time::Duration) -> f64 {
-        (-time.as_secs_f64() / self.memory).exp()
-    }
 }

@@ -1,130 +1,103 @@
-//! Watching one task: its alarms, its noise, and how much slowdown it can bear.
+//! Watching one task: its samples, and the freeze that follows an alarm.
 
-use tailbound_model::Mono;
+use std::time::Duration;
 
-use super::{Host, Policy};
-use crate::{TICK, sample::Sample, service::Service, spending::Spending};
+use tailbound_model::{Mono, Quantile, Resource};
 
-/// How fast the running figures follow the samples, and the noise that is assumed at first.
-const GAIN: f64 = 0.1;
+use super::{BOTTOM, Host, Loads, Policy};
+use crate::{TICK, Use, job::Job, sample::Sample, service::Service};
 
-/// A slice with some jobs running, against one with them stopped.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Pair {
-    /// The difference of their levels, and its mean size by chance.
-    pub rise: f64,
-    pub noise: f64,
-    /// The slowdown that would take the tail to its target, and the part that one job may cause.
-    pub slack: f64,
-    pub room: f64,
-}
-
-impl Pair {
-    /// The log likelihood ratio that the jobs take over half of their room. With no effect and Laplace
-    /// noise, a sum of these reaches `x` at most once in `exp(x)` trials.
-    pub fn evidence(self, policy: &Policy) -> f64 {
-        let line = (self.room / 2.0).max(policy.least_effect).ln_1p().max(self.noise / 2.0);
-        (self.rise - line) * line / (self.noise * self.noise.hypot(line))
-    }
+/// How the task fared in one sample.
+#[derive(Debug, Default)]
+pub(super) struct Observation {
+    /// Unless no job can be to blame: what ran, what could have shown, and what is shown to be borne.
+    pub ran: Loads,
+    pub loads: Loads,
+    pub borne: Loads,
+    pub seconds: f64,
+    /// As a share of its target. Above 1 is an alarm.
+    pub tail: f64,
+    /// Its p90 in seconds, which even a few requests show.
+    pub latency: Option<f64>,
+    /// Whether it was complete with no alarm, and whether it ended a freeze that did not help.
+    pub is_whole: bool,
+    pub is_excuse: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Watch {
-    /// Requests that ended before this are left out.
+    /// Earlier requests are left out.
     pub since: Mono,
-    pub heard: Mono,
     sample: Sample,
-    pub spending: Spending,
-    /// Since when every sample has been an alarm, and when a freeze last failed to help.
-    pub ill: Option<Mono>,
-    pub not_batch: Option<Mono>,
-    pub calm: Sample,
-    /// Smoothed: the change of level between samples, the tail, and the logarithm of that over the level.
-    noise: f64,
-    pub tail: f64,
-    shape: f64,
-    /// The evidence from the latest freezes, and the searches since one last found anything.
-    pub suspicion: f64,
-    pub fruitless: f64,
-    /// The most room that a job gets, once the task has suffered from less than its slack suggests.
-    pub most: Option<f64>,
-    pub capped: Option<Capped>,
-}
-
-/// What the caps that protect a task are expected to do.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Capped {
-    pub tail: f64,
-    /// Its share of bad windows before them, and the evidence that this has not fallen.
-    pub before: f64,
-    pub no_help: f64,
+    /// The latest sample if it was an alarm, and whether the one before was too.
+    pub alarm: Option<(Sample, bool)>,
+    /// While every job is frozen for it: when the task last got better, and its tail then.
+    pub frozen: Option<(Mono, f64)>,
+    /// When frozen jobs last ran for a moment, so that one could let go of a lock.
+    pub nudged: Mono,
 }
 
 impl Watch {
-    /// Takes this tick's requests, and returns them if they complete an alarm. Noise is learned only
-    /// while the limits are `steady`.
-    pub fn step(
-        &mut self,
-        policy: &Policy,
-        host: &Host,
-        service: &Service,
-        steady: bool,
-    ) -> Option<Sample> {
-        self.suspicion *= 1.0 - TICK.as_secs_f64() / (2.0 * policy.longest_sample);
-        self.fruitless *= policy.kept(TICK);
-        self.most = self.most.map(|most| most / policy.kept(TICK));
-        self.heard = if service.fresh.is_empty() { self.heard } else { host.now };
-        self.sample.add(host.now, (self.since, host.now + TICK), service);
-        if self.sample.is_alarm(policy, service) {
-            self.ill.get_or_insert(host.now);
-            let alarm = std::mem::take(&mut self.sample);
-            return Some(alarm).filter(|it| !it.span.is_some_and(|it| service.steal.explains(it)));
-        }
-        if self.sample.is_complete(policy, 1.0) {
-            let before = std::mem::replace(&mut self.calm, std::mem::take(&mut self.sample));
-            let (level, tail) = (self.calm.level(service)?, self.calm.tail(policy, service));
-            let shape = (tail.ln() - level).max(0.0);
-            match before.level(service) {
-                None => (self.noise, self.shape, self.tail) = (GAIN, shape, tail),
-                Some(before) if steady => {
-                    let change = (level - before).abs().min(3.0 * self.noise).max(0.01);
-                    self.noise += GAIN / 2.0 * (change - self.noise);
-                    self.shape += GAIN * (shape - self.shape);
-                    self.tail += GAIN * (tail - self.tail);
-                }
-                Some(_) => {}
+    pub fn freeze(&mut self, now: Mono) {
+        (self.frozen, self.since, self.nudged) = (Some((now, f64::MAX)), now, now - TICK);
+    }
+
+    /// Takes this tick's requests, and returns what there is to learn from.
+    pub fn step(&mut self, policy: &Policy, host: &mut Host, of: &Service) -> Option<Observation> {
+        let (now, began, sample) = (host.now, self.since, &mut self.sample);
+        sample.add(now, began, of);
+        let (alarm, complete) = (sample.is_alarm(policy, of), sample.is_complete(policy));
+        let well = !alarm && (complete || (self.frozen.is_some() && sample.is_clean(policy, now)));
+        let (is_silent, is_excuse) = (sample.span.is_none(), self.frozen.is_some() && !well);
+        let sample = if alarm || well { std::mem::take(sample) } else { Sample::default() };
+        let tail = sample.tail(policy, of);
+        if let Some(((better, least), (first, _))) = self.frozen.as_mut().zip(self.alarm.as_ref()) {
+            // A backlog that is draining is given time, and so are writes and queries under way.
+            if alarm && tail < 0.9 * *least {
+                (*better, *least) = (now, tail);
             }
-            (self.ill, self.not_batch) = (None, self.not_batch.filter(|_| host.floor_on));
+            let lags = |it: &Job| it.free(Resource::Disk) > 0.0 || it.latest.cpu > Use::NOTABLE.cpu;
+            let patience = policy.patience + policy.lag * f64::from(host.jobs.values().any(lags));
+            if is_silent && now.since(self.nudged).as_secs_f64() > policy.patience / 3.0 {
+                self.nudged = now;
+            }
+            if !(well || (alarm || is_silent) && now.since(*better).as_secs_f64() > patience) {
+                return None;
+            }
+            host.tell(well, of, first);
+            (self.frozen, self.since) = (None, now);
+        } else if !alarm && !well {
+            return None;
         }
-        None
+        let tail = if is_excuse { tail.max(1.01) } else { tail };
+        let mut seen =
+            Observation { tail, is_whole: well && complete, is_excuse, ..<_>::default() };
+        seen.seconds = sample.span.map_or(0.0, |(first, last)| last.since(first).as_secs_f64());
+        if let Some((first, last)) = sample.span.filter(|&it| !(alarm && of.steal.explains(it))) {
+            seen.measure(policy, host, (first - TICK / 2).max(began), last);
+            // Alarms in a row would say the same again.
+            let is_new = sample.requests.count() >= 10 && !(alarm && self.alarm.is_some());
+            let latency = sample.requests.quantile(Quantile(900_000)).filter(|_| is_new);
+            seen.latency = latency.map(|it| it.as_secs_f64().max(1e-6));
+        }
+        self.alarm = alarm.then(|| (sample, self.alarm.is_some()));
+        Some(seen)
     }
+}
 
-    /// Forgets the requests up to `since`.
-    pub fn restart(&mut self, since: Mono) {
-        (self.since, self.sample, self.ill) = (self.since.max(since), Sample::default(), None);
-    }
-
-    pub fn pair(
-        &self,
-        policy: &Policy,
-        service: &Service,
-        on: &Sample,
-        off: &Sample,
-    ) -> Option<Pair> {
-        let (high, low, usual) =
-            (on.level(service)?, off.level(service)?, self.calm.requests.count());
-        let fewer = [on, off].map(|it| (usual as f64 / it.requests.count() as f64).max(1.0));
-        let noise = if usual > 0 { self.noise * fewer[0].midpoint(fewer[1]).sqrt() } else { GAIN };
-        let slack = (-low - self.shape).exp_m1().max(0.0);
-        // One that breaks windows by itself gains little from a small cut.
-        let room = (policy.comfort * slack).max(policy.leniency * self.spending.own.share());
-        let room = room.min(self.most.unwrap_or(room)).max(policy.least_effect);
-        Some(Pair { rise: high - low, noise, slack, room })
-    }
-
-    /// The evidence that freezes must give, after so many searches that were `fruitless`.
-    pub fn needed(&self, policy: &Policy, fruitless: f64) -> f64 {
-        let doubt = fruitless.max(0.0) + (self.noise / policy.restless).powi(4).min(1.0);
-        policy.proof() * (0.5 + 0.75 * doubt.min(2.0))
+impl Observation {
+    /// A writer that runs at all may sync what it wrote long before.
+    fn measure(&mut self, policy: &Policy, host: &Host, first: Mono, last: Mono) {
+        let early = first - Duration::from_secs_f64(policy.lag);
+        let rate = |could, job: &Job, it| match (it, job.history.mean(early, last)) {
+            (Resource::Disk, Use { cpu, disk, .. }) if could && cpu > 0.0 => {
+                disk.max(job.wants.disk.min(job.caps.disk)).max(job.history.whole().disk)
+            }
+            (Resource::Disk, used) => used.disk.min(job.caps.disk.max(BOTTOM.disk)),
+            _ => job.history.mean(first, last).of(it),
+        };
+        self.loads = host.loads(false, |job, it| rate(true, job, it));
+        self.ran = host.loads(false, |job, it| job.history.mean(first, last).of(it));
+        self.borne = host.loads(true, |job, it| rate(false, job, it));
     }
 }

@@ -424,29 +424,3 @@ fn a_job_that_shares_a_lock_gets_no_quota_that_would_stop_it_with_the_lock() {
         assert_eq!((world.limits[&job].cpu_quota, world.limits[&job].run_for), (None, None));
     }
 }
-
-#[test]
-fn a_writer_gains_nothing_from_trials_while_its_victim_is_swamped_anyway() {
-    let mut world = World::new(1, 1000.0);
-    world.service_use.disk = 4e6;
-    world.run(3.0);
-    world.delay = Duration::from_secs(1);
-    let writer = world.add(DISK, 40.0);
-    world.run(30.0);
-    world.delay = Duration::ZERO;
-    assert!(world.limits[&writer].disk_rate.is_some_and(|rate| rate < 50_000_000));
-    assert!(world.bad_windows_in(30.0) <= 1);
-}
-
-#[test]
-fn each_of_several_culprits_is_named_within_five_seconds() {
-    for rate in [100.0, 1000.0] {
-        let mut world = World::new(1, rate);
-        world.service_use.disk = 4e6;
-        world.run(3.0);
-        let jobs = [DISK; 3].map(|appetite| world.add(appetite, 200.0));
-        world.run(5.0);
-        let is_named = |job| world.notices.iter().any(|it| it.job == Some(job));
-        assert!(jobs.into_iter().all(is_named), "{rate}: {:?}", world.notices);
-    }
-}
