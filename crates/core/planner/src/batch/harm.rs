@@ -20,6 +20,9 @@ const TAIL_SHARES: (f32, f32) = (0.25, 0.75);
 /// A target of this many seconds or less leaves as little to spare.
 const TIGHT_TARGET: f32 = 0.005;
 
+/// A host's blame counts from this confidence.
+pub(super) const LIKELY: f32 = 0.5;
+
 /// The chance of harm, going by `tally`, and by `assumed` while that is short.
 pub(super) fn chance(tally: Tally, assumed: f32) -> f32 {
     (tally.harmed + ASSUMED_SECONDS * assumed) / (tally.met + ASSUMED_SECONDS)
@@ -71,7 +74,7 @@ pub(super) fn restraint(used: &BatchUse) -> Option<Restraint> {
         Ground::TotalUse => !caps_all_cpu(it),
         Ground::Experiment => false,
     };
-    used.restraint.filter(|it| blames(it) && it.confidence >= 0.5)
+    used.restraint.filter(|it| blames(it) && it.confidence >= LIKELY)
 }
 
 /// Whether it is a job's part of a cap on the CPU of all batch work together.

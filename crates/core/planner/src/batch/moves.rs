@@ -13,7 +13,7 @@ use tailbound_wire::{BatchUse, Digest, Ground, Throttle};
 use super::{
     dispatch::SAMPLE,
     forecast::{expected, length},
-    harm::restraint,
+    harm::{LIKELY, restraint},
     room::{FREE, Need, Room},
 };
 use crate::{Survey, placement::eligible_hosts};
@@ -33,6 +33,8 @@ const SLOW: f32 = 0.75;
 /// For how long it must have been held to blame, or been slow otherwise. Each further move of a task waits twice as long.
 const HELD: Duration = Duration::from_secs(1);
 const CROWDED: Duration = Duration::from_secs(4);
+/// The same for one that is held on a mere suspicion, which its host will most likely drop.
+const SUSPECTED: Duration = Duration::from_secs(30);
 /// The seconds that a stop and a start take.
 const RESTART: f32 = 1.0;
 /// A move must cut the time left to this share, since both times are guesses.
@@ -171,7 +173,11 @@ impl Mover {
             let since = before.iter().find(|it| it.0 == job.id).map_or(survey.now, |it| it.1);
             all.push((job.id, since));
             let lasted = survey.now.since(since).min(survey.since(task.assigned));
-            let least = if victim.is_some_and(|it| it.blame.is_some()) { HELD } else { CROWDED };
+            let least = match victim {
+                Some(Hold { blame: Some(_), .. }) => HELD,
+                Some(_) if used.restraint.is_some_and(|it| it.confidence < LIKELY) => SUSPECTED,
+                _ => CROWDED,
+            };
             if lasted >= least * 2_u32.pow(task.moves.min(9).into())
                 && !tasks().any(|it| it.is_stopping())
             {

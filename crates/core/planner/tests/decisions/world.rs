@@ -104,6 +104,8 @@ pub struct World {
     pub link_rate: Option<u64>,
     /// Hosts that hold each best-effort job to this many cores, as part of a cap on all of them.
     pub capped: BTreeMap<String, f32>,
+    /// How sure they are that this is needed.
+    pub cap_confidence: f32,
     /// Whether hosts that register are virtual machines.
     pub virtio: bool,
     /// Whether digests tell of a report that has not come.
@@ -132,6 +134,7 @@ impl World {
             allowed: BTreeMap::new(),
             link_rate: None,
             capped: BTreeMap::new(),
+            cap_confidence: 0.9,
             virtio: false,
             report_lost: false,
             threads_per_core: None,
@@ -334,7 +337,7 @@ impl World {
             resource: Resource::Cpu,
             allowed,
             harmful_rate: allowed,
-            confidence: 0.2,
+            confidence: self.cap_confidence,
         });
         digest.throttle = if allowed < 1.0 { Throttle::Selective } else { digest.throttle };
         digest.best_effort_cpu += cpu;
