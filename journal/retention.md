@@ -200,8 +200,8 @@ whole in memory, and the gaps that they leave could hide a small leak.
 Two more things were changed:
 
 - **The log counted records twice.** It might grow as large as the snapshot, which passed 40 MiB in twelve minutes. It may now grow to a quarter of it (68203dc).
-- **The history's file was not checked at all.** The soak now gives it 256 MiB, which it reaches in 21 minutes, and fails it a tenth past that (682cc7b). It levelled off at 279 MiB, so the manual's
-  "5% more than its contents" was too low.
+- **The history's file was not checked at all.** The soak now gives it 256 MiB, which it reaches in 21 minutes, and fails it a tenth past that (682cc7b). It levelled off at 279 MiB, and on a server that
+  had been killed at 284, which failed. The size had applied to the file's contents alone. They now get seven eighths of it.
 
 A relay now has a new role once it carries a fifth more hosts than it began with, and each role is judged by itself. An hour fails unless it has judged some relay that carries hosts. A role may be
 compared over as little as ten minutes, so a relay's leak of under 1 MiB a minute can pass.

@@ -66,7 +66,8 @@ pub async fn run(options: Options, feed: &Handle) -> Result<()> {
         let _on_feed = feed.enter();
         let listener = Listener::bind(ports.feed.bind, &identity, Hub::CALLERS)
             .with_context(|| busy("--feed", &ports.feed))?;
-        let archive = Archive::new(folder.dir.path(), options.history_size.0);
+        // The rest is for the file's index, its partly filled pages and those that await reuse.
+        let archive = Archive::new(folder.dir.path(), options.history_size.0 / 8 * 7);
         Hub::start(identity.clone(), listener, archive)
     };
     let (admission, submissions) = lanes::queue();
