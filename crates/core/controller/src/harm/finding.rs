@@ -6,7 +6,7 @@ use tailbound_model::{Mono, Resource};
 
 use super::{ALL_CPU, Cause, Loads, Observation, Policy, Victim, of};
 
-/// Jobs take turns for this many samples before mere strain, or their total CPU, makes a finding. An
+/// Jobs take turns for this many samples before a first finding, or one on their total CPU. An
 /// inquiry that lasts for the second number has had too many chances to be trusted short of certainty.
 const TURNS: (u64, u64) = (7, 60);
 
@@ -66,7 +66,8 @@ impl Victim {
             false if cause == ALL_CPU || samples > TURNS.1 => 1.0,
             false => (alarms + f64::from(is_known)).max(1.0),
         };
-        let is_early = samples < TURNS.0 && (cause == ALL_CPU || (tail <= 1.0 && !is_known));
+        let is_early =
+            samples < TURNS.0 && (cause == ALL_CPU || !(is_known || waits && tail > 1.0));
         if is_early || confidence < policy.certain.powf(times).max(policy.likely) {
             return None;
         }
