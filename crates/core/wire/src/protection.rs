@@ -71,6 +71,10 @@ impl Restraint {
         let who = match self.ground {
             Ground::OwnUse => "it",
             Ground::TotalUse => "all best-effort work together",
+            Ground::Experiment if self.allowed > 0.0 => {
+                let held = amount(self.allowed);
+                return format!("held to {held} for now, to see whether it harms {victim}");
+            }
             Ground::Experiment => {
                 return format!("frozen for a moment, to see whether {victim} recovers");
             }
@@ -97,7 +101,7 @@ pub enum Ground {
     OwnUse,
     /// That of all best-effort work together may.
     TotalUse,
-    /// It is frozen for a moment, to see whether the victim recovers.
+    /// It is only a suspect, and is slowed or frozen for a moment to see how the victim fares.
     Experiment,
     /// It holds a lock that the victim needs, so it is kept frozen without it, and not paced.
     SharedLock,

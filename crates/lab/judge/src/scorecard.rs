@@ -148,8 +148,7 @@ pub fn totals(rows: &str, rivals: &str, earlier: &str) -> String {
         (own.holds && best > 0.0).then(|| own.harvest / best)
     });
     format!(
-        "held: {} of {}; where static priority does not: {} of {}\n\
-         held of those that the earlier controller ran: {} of {} (earlier: {})\n\
+        "held: {} of {}; where static priority does not: {} of {} (earlier: {} in all)\n\
          extra bad windows: {:.2}% (earlier: {:.2}%)\n\
          harvest where both hold: {:.3} (earlier: {:.3})\n\
          of static priority's work, where that holds: {:.3}; least {:.3}; {} of {} under {LEAST_OF_STATIC}\n\
@@ -158,8 +157,6 @@ pub fn totals(rows: &str, rivals: &str, earlier: &str) -> String {
         floor.len(),
         floor.iter().filter(|(own, it)| own.holds && !it.holds).count(),
         floor.len() - of_static.len(),
-        then.iter().filter(|(own, _)| own.holds).count(),
-        then.len(),
         then.iter().filter(|(_, then)| then.holds).count(),
         mean(then.iter().map(|(own, _)| own.bad)),
         mean(then.iter().map(|(_, then)| then.bad)),

@@ -41,10 +41,9 @@ impl Search {
         };
         let cap = self.caps.get(&(id, resource))?;
         let rates = [job.caps.of(resource), cap.harmful, cap.confidence];
-        match cap.cause {
-            ALL_CPU => evidence(Ground::TotalUse, cap.victim, Resource::Cpu, rates),
-            _ => evidence(Ground::OwnUse, cap.victim, resource, rates),
-        }
+        let ground = if cap.cause == ALL_CPU { Ground::TotalUse } else { Ground::OwnUse };
+        let resource = if cap.cause == ALL_CPU { Resource::Cpu } else { resource };
+        evidence(if cap.proven { ground } else { Ground::Experiment }, cap.victim, resource, rates)
     }
 
     /// Brings each job's evidence up to date, tells of changes, and returns the tasks to evict.
@@ -65,8 +64,7 @@ impl Search {
             let (since, crawling, told) = self.reports.entry(id).or_insert((now, now, false));
             let (name, kind) = (victim.spec.name.as_str(), NoticeKind::Throttled(Some(cap.victim)));
             // A host that is too full is no one job's fault.
-            let is_found = self.caps.get(&(id, resource)).is_some_and(|it| it.proven);
-            let sure = is_found && resource != Resource::Cpu && !victim.is_warming(now);
+            let sure = cap.ground == Ground::OwnUse && !victim.is_warming(now);
             if f64::from(cap.allowed) > if sure { 2.0 } else { 16.0 } * BOTTOM.of(resource) {
                 *crawling = now;
             } else if sure && now.since(*crawling).as_secs_f64() >= policy.evict_after {
@@ -79,7 +77,7 @@ impl Search {
             let (topic, kind) = match cap.ground {
                 _ if sure => (Topic::Harm, NoticeKind::Harm(harm)),
                 Ground::SharedLock => (Topic::Lock, kind),
-                Ground::Experiment => continue,
+                _ if job.tightest().is_none() => continue,
                 _ if *told || now.since(*since).as_secs_f64() < policy.longest_sample => continue,
                 _ => (Topic::Capped, kind),
             };

@@ -66,9 +66,7 @@ impl Victim {
     /// Takes an observation, and returns the probability that batch work brought it trouble.
     pub fn learn(&mut self, policy: &Policy, now: Mono, credit: f64, seen: &Observation) -> f64 {
         let (alarm, tail, loads) = (seen.tail > 1.0, seen.tail, &seen.loads);
-        if self.samples == 0 {
-            self.level = tail.min(policy.strain);
-        }
+        self.level = if self.samples == 0 { tail.min(policy.strain) } else { self.level };
         // A tail that has used up most of its slack is trouble too, and breaks no window.
         let strain = (tail - self.level) / (1.0 - self.level) / policy.strain;
         let (trouble, severe) = (alarm || strain > 1.0, f64::from(tail > policy.severe));

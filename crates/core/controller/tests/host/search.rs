@@ -424,3 +424,24 @@ fn a_job_that_shares_a_lock_gets_no_quota_that_would_stop_it_with_the_lock() {
         assert_eq!((world.limits[&job].cpu_quota, world.limits[&job].run_for), (None, None));
     }
 }
+
+#[test]
+fn a_mere_suspect_is_held_as_an_experiment_for_which_no_server_moves_it() {
+    let mut world = World::new(1, 2000.0);
+    world.add(CPU, 0.0);
+    world.run(1.0);
+    world.delay = Duration::from_millis(20);
+    world.run(0.1);
+    world.delay = Duration::ZERO;
+    let mut held = Vec::new();
+    for _ in 0..100 {
+        world.run(0.1);
+        held.extend(world.controller.batch()[0].restraint);
+    }
+    assert!(held.iter().any(|it| it.allowed > 0.0), "{held:?}");
+    let is_gentle = |allowed: f32| allowed == 0.0 || f64::from(allowed) > 0.2 * CPU.cpu;
+    assert!(
+        held.iter().all(|it| it.ground == Ground::Experiment && is_gentle(it.allowed)),
+        "{held:?}"
+    );
+}
