@@ -96,7 +96,7 @@ while few tasks are being placed, which has not been timed.
 
 On 12 VMs at two thirds load, in single runs of 240 s, kills now take 0 to 1.8% of batch CPU time. **Harmless tasks are still too slow:** 2.23 times their time alone before
 that last change and 2.05 after it, against 1.48 to 1.62 under static priority. Hosts capped all their batch work 69 times in that run, and tasks ran 1.9 to 2.8
-times slower than alone on seven of the nine hosts with promises. Placement cannot avoid that many hosts. The model's controller has no such caps, and so missed this.
+times slower than alone on seven of the nine hosts with promises. Placement cannot avoid that many hosts. The model's controller has no such caps, and so missed this. [The planner had a part in it too](crowded-hosts.md).
 
 ## What gained nothing
 
@@ -106,4 +106,4 @@ exposed hosts first, which slowed them. Swaps with an innocent task, and moves t
 ## Limits
 
 A command that says nothing of what it does costs bad windows at each first meeting through the cache. Programs that churn huge pages stall a VM's network too,
-and nothing here recognises them. A number that sets a task's length is not understood as such. Services are never moved to make a tolerant host.
+and nothing here recognises them. Services are never moved to make a tolerant host.
