@@ -13,7 +13,7 @@ with the benchmark. Times are over the task's time alone, in `market` at two thi
 | Caps on all batch work together | 21% of the tasks' seconds, and 44% with a backlog. Most were at a likelihood of harm under 4%, or were headroom for stalls that broke no window | [The controller](estimator.md) |
 | The floor | 6% of their seconds, mostly on one sick host | It is owed |
 | Cold reads beside a service that syncs | 3 to 5 s at each start, under the disk's first cap | The controller |
-| **Sharing a CPU with other batch tasks** | Three to seven tasks on two CPUs, in a fifth of the hosts' busy seconds | Here |
+| **Sharing a CPU with other batch tasks** | Three or more tasks on two CPUs, in 31% of the seconds in which a host had any. With no caps, half, and up to six | Here |
 | Waiting in the queue | 0.84 against 0.23. It follows from the rest: the hosts were 70% busy, with tasks queued | |
 
 With the controller's caps on CPU switched off, the planner of 95d0519 still gave 2.96, against 2.03. So both had to change.
@@ -36,10 +36,10 @@ Each row adds to the one above. The model's figures are the harmless tasks' time
 | Change | In the model | On VMs |
 |---|---|---|
 | A full host lowers no forecast; a task's speed is at most what other work leaves of one CPU; each CPU may have a task | 1.90 to 1.86 | 2.96 to 2.26, at the same time |
-| A host's tasks count at no less than their forecasts together. Disk jobs and moved tasks crowd less | No change | 0.58 to 0.61 cores a task became 0.70 to 0.72, and hosts with five or more tasks all but went |
+| A host's tasks count at no less than their forecasts together. Disk jobs and moved tasks crowd less | No change | 0.55 to 0.74 cores a task became 0.69 to 0.72, and hosts with five or more tasks all but went |
 | A length follows a number in the command, if three relatives' lengths did | 2.11 to 2.03, with arrays of equal tasks. Knowing every length gives 1.90 | Not told apart |
-| One host of every four is kept empty, whichever that is | None of its services is pinned | 1 to 3 of 12 became 6 of 24 in every run |
-| No replica moves for a stall every few seconds | It moves none | 1 to 5 moves in a run became 0 to 4, the last beside stolen time |
+| One host of every four is kept empty, whichever that is | None of its services is pinned | 1 to 3 of 12 became 6 of 24 |
+| No replica moves for a stall every few seconds | It moves none | 0 to 4 moves in 200 s on 12 hosts became 0 to 4 on 24 |
 | Idle hosts first, and those that lose windows last | 2.04 | 1.68 and 1.68: no gain that could be told. Kept for the third finding above |
 | A cap on a suspicion moves a task only after 30 s | | Such caps had set off 16 and 31 moves in 200 s on 24 hosts |
 
