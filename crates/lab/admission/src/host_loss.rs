@@ -49,9 +49,11 @@ pub async fn run(&Options { ref service, cpus, declare }: &Options) -> Result<bo
         sleep(LEARNING).await;
         let used = mean_use(&client, "host-1", 5).await?;
         let reserved = reservations(&client).await?;
+        let mut filled = Vec::new();
         for task in client.job("service").await?.tasks {
             let host = task.host.context("a replica has no host")?;
-            fill_host(&client, host.as_str(), f64::from(cpus) - task.cpu, false).await?;
+            filled
+                .push(fill_host(&client, host.as_str(), f64::from(cpus) - task.cpu, false).await?);
         }
         let judged = async || {
             let (first, seconds) = (traffic.windows().len(), service.seconds as usize);
@@ -66,7 +68,8 @@ pub async fn run(&Options { ref service, cpus, declare }: &Options) -> Result<bo
         let job = client.job("service").await?;
         let met = before.held && after.held;
         let found = json!({
-            "reserved": reserved, "used": used, "before": before, "after": after, "met": met,
+            "reserved": reserved, "used": used, "filled": filled,
+            "before": before, "after": after, "met": met,
             "reserved_after": reservations(&client).await?, "ready_after": job.summary.ready,
             "shown": job.summary.promise_state, "reason": job.promise_reason,
         });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tailbound_client::Client;
 use tailbound_devcluster::{Cluster, Config};
@@ -58,15 +58,20 @@ pub fn hog(threads: u32) -> String {
     format!("command = ['tailbound', 'lab', 'batch', '--kind', 'cpu', '--threads', '{threads}']")
 }
 
-/// Gives the `rest` of a host's cores to committed work that uses them, or if `greedy` every CPU.
-pub async fn fill_host(client: &Client, host: &str, rest: f64, greedy: bool) -> Result<()> {
+/// Gives as much of the `rest` of a host's cores as is admitted to committed work, and returns how much.
+/// It has a busy thread for each core of that `rest`, or if `greedy` for every CPU.
+pub async fn fill_host(client: &Client, host: &str, rest: f64, greedy: bool) -> Result<f64> {
     let threads = if greedy { client.host(host).await?.budget.cpu } else { rest };
-    let job = format!(
-        "name = 'rest-of-{host}'\nclass = 'reserved'\ncpu = {rest:.3}\nrequire = {{ host = '{host}' }}\n{}",
-        hog((threads.round() as u32).max(1))
-    );
-    ensure!(rest > 0.0 && submit(client, &job).await?, "the rest of {host} could not be filled");
-    Ok(())
+    for cpu in (0..).map(|step| rest - 0.02 * f64::from(step)).take_while(|cpu| *cpu > 0.0) {
+        let job = format!(
+            "name = 'rest-of-{host}'\nclass = 'reserved'\ncpu = {cpu:.3}\nrequire = {{ host = '{host}' }}\n{}",
+            hog((threads.round() as u32).max(1))
+        );
+        if submit(client, &job).await? {
+            return Ok(cpu);
+        }
+    }
+    bail!("the rest of {host} could not be filled")
 }
 
 /// The cores that the host's committed tasks use over the next `seconds`.

@@ -42,6 +42,8 @@ pub(super) struct Bursts {
     guessed: Pool,
     /// Cores that are reserved beyond the expected use.
     slack: f32,
+    /// The cores of work with no promise, which may use them all, and leave none for a burst.
+    reserved: f32,
 }
 
 impl Bursts {
@@ -54,7 +56,9 @@ impl Bursts {
         measured: Option<f32>,
         count: u32,
     ) -> Self {
-        let Some(promise) = &template.promise else { return self };
+        let Some(promise) = &template.promise else {
+            return Self { reserved: self.reserved + cpu.cores() as f32 * count as f32, ..self };
+        };
         let (held, rate) = (cpu.cores() as f32, even_rate(promise, job.current.replicas));
         let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
         let cores = measured.unwrap_or(PLAUSIBLE * rate * target.as_secs_f32()).min(held);
@@ -70,12 +74,13 @@ impl Bursts {
     /// What must stay free in the budget. The largest service is left out of its limits, so that one
     /// may take a whole host.
     pub(super) fn headroom(self) -> Millicores {
-        let Self { known, guessed, slack } = self;
+        let Self { known, guessed, slack, reserved } = self;
         if known.count == 0 && guessed.count <= 2 && guessed.largest <= DEFAULT_CPU {
             return Millicores(0);
         }
         let wanted = |pool: Pool| BASE_SHARE * (known.sum + guessed.sum) + pool.idle;
-        let for_known = wanted(known).min((known.sum - known.largest) / 2.0);
+        let others = known.sum - known.largest + if known.count > 0 { reserved } else { 0.0 };
+        let for_known = wanted(known).min(others / 2.0);
         let for_guessed =
             wanted(guessed).min(MAX_GUESS_FACTOR * (guessed.sum - guessed.largest).sqrt());
         Millicores::from_cores((for_known.max(for_guessed) - slack).max(0.0).into())

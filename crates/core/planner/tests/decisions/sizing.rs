@@ -317,3 +317,13 @@ fn an_owner_who_raises_cpu_beyond_the_measurements_gets_it() {
         assert_eq!(world.job("web").current.cpu, Millicores(cpu));
     }
 }
+
+#[test]
+fn reserved_work_leaves_a_measured_service_room_for_its_bursts() {
+    let mut world = World::new(1, 2.0);
+    world.programs.insert("web", Program { cores: 0.88, requests: 650, ..HEALTHY });
+    world.accept("web web; promise = 'p99 under 25 ms at 650 rps'");
+    world.run(40);
+    world.refuse("cache c; class = 'reserved'; cpu = 1");
+    world.accept("cache c; class = 'reserved'; cpu = 0.75");
+}
