@@ -38,7 +38,7 @@ pub(crate) struct Losses {
 
 impl Losses {
     /// If `replicas` are spread evenly over `hosts`. With one host there is nothing to size for.
-    fn spread(replicas: u32, hosts: u32) -> Self {
+    pub(crate) fn spread(replicas: u32, hosts: u32) -> Self {
         let most = if replicas >= REDUNDANT && hosts > 1 { replicas.div_ceil(hosts) } else { 0 };
         Self { most, fullest: None }
     }

@@ -8,7 +8,7 @@ use tailbound_model::{Millicores, Template};
 
 use crate::{
     Survey,
-    capacity::{Model, even_rate},
+    capacity::{Losses, Model, even_rate},
 };
 
 /// The idle CPU that even the cheapest requests need, as a share of the services' use.
@@ -59,7 +59,12 @@ impl Bursts {
         let Some(promise) = &template.promise else {
             return Self { reserved: self.reserved + cpu.cores() as f32 * count as f32, ..self };
         };
-        let (held, rate) = (cpu.cores() as f32, even_rate(promise, job.current.replicas));
+        // What it has reserved for a lost host's traffic is not to spare.
+        let replicas = job.current.replicas;
+        let serving = Losses::spread(replicas, replicas).survivors(replicas);
+        let measured = measured.map(|cores| cores * replicas as f32 / serving as f32);
+        let sharing = if measured.is_some() { serving } else { replicas };
+        let (held, rate) = (cpu.cores() as f32, even_rate(promise, sharing));
         let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
         let cores = measured.unwrap_or(PLAUSIBLE * rate * target.as_secs_f32()).min(held);
         let pool = if measured.is_some() { &mut self.known } else { &mut self.guessed };

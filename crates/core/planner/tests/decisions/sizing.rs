@@ -319,11 +319,16 @@ fn an_owner_who_raises_cpu_beyond_the_measurements_gets_it() {
 }
 
 #[test]
-fn reserved_work_leaves_a_measured_service_room_for_its_bursts() {
-    let mut world = World::new(1, 2.0);
-    world.programs.insert("web", Program { cores: 0.88, requests: 650, ..HEALTHY });
-    world.accept("web web; promise = 'p99 under 25 ms at 650 rps'");
-    world.run(40);
-    world.refuse("cache c; class = 'reserved'; cpu = 1");
-    world.accept("cache c; class = 'reserved'; cpu = 0.75");
+fn reserved_work_leaves_a_measured_service_room_for_its_bursts_even_with_a_host_lost() {
+    for (replicas, rate) in [(1, 650), (3, 1300)] {
+        let mut world = World::new(replicas, 2.0);
+        let requests = rate / replicas;
+        let cores = 0.88 * f64::from(requests) / 650.0;
+        world.programs.insert("web", Program { cores, requests, ..HEALTHY });
+        let promise = format!("promise = 'p99 under 25 ms at {rate} rps'");
+        world.accept(&format!("web web; {promise}; replicas = {replicas}"));
+        world.run(40);
+        world.refuse("cache c; class = 'reserved'; cpu = 1");
+        world.accept("cache c; class = 'reserved'; cpu = 0.75");
+    }
 }
