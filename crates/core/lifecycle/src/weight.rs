@@ -15,8 +15,11 @@ const MAX_DEBT: f64 = 2.0;
 /// Reserved work overruns from this share of its reservation on. The agent and other processes take
 /// some of a full host, so even a job that wants every CPU may get a little less than it reserved.
 const RESERVED_SHARE: f64 = 0.9;
-/// No weight at all marks a task as idle, which is only for one that has no reservation.
+/// No weight at all marks a task as idle, which is for one that has no reservation, or the next.
 const LEAST: Millicores = Millicores(1);
+/// A task hogs once it has overrun for this long, and used at least these cores all the while.
+const HOG_TIME: Duration = Duration::from_secs(3);
+const HOG_CORES: f64 = 0.3;
 
 /// How far one committed task has run ahead of its reservation.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,6 +29,8 @@ pub struct Overrun {
     /// In seconds of its reservation.
     debt: f64,
     yielding: bool,
+    /// For how long it has both yielded and been busy.
+    hogged: Duration,
 }
 
 impl Overrun {
@@ -46,6 +51,12 @@ impl Overrun {
             let spent = used.saturating_sub(before).as_secs_f64() / reserved.cores().max(0.001);
             let due = share * now.since(then).as_secs_f64();
             self.debt = (self.debt + spent - due).clamp(0.0, MAX_DEBT);
+            let is_busy = used.saturating_sub(before) >= now.since(then).mul_f64(HOG_CORES);
+            self.hogged = if self.yielding && is_busy {
+                self.hogged + now.since(then)
+            } else {
+                Duration::ZERO
+            };
         }
         self.yielding = self.debt > if self.yielding { 0.0 } else { grace };
         if self.yielding {
@@ -53,6 +64,13 @@ impl Overrun {
         } else {
             reserved
         }
+    }
+
+    /// Whether to mark it idle in place of that weight. However little a task that never sleeps weighs,
+    /// the kernel leaves it a whole CPU, and queues a service's threads on the others. What a promise
+    /// waits for is never marked, since services would then be woken on its CPU.
+    pub fn comes_last(&self, class: Class, is_waited_for: bool) -> bool {
+        class == Class::Reserved && !is_waited_for && self.yielding && self.hogged >= HOG_TIME
     }
 }
 
@@ -98,6 +116,26 @@ mod tests {
                 |time| overrun.weigh(Mono(0) + time, time, Class::Reserved, Millicores(reserved));
             weigh(Duration::ZERO);
             assert_eq!(weigh(Duration::from_secs(1)), Millicores(least));
+        }
+    }
+
+    #[test]
+    fn only_reserved_work_that_keeps_a_cpu_busy_and_that_nothing_waits_for_comes_last() {
+        for (class, is_waited_for, cores, last) in [
+            (Class::Reserved, false, vec![1.0; 6], true),
+            (Class::Reserved, false, vec![1.0; 2], false),
+            (Class::Reserved, false, vec![0.2; 60], false),
+            (Class::Reserved, false, [vec![1.0; 6], vec![0.0]].concat(), false),
+            (Class::Reserved, true, vec![1.0; 60], false),
+            (Class::Guaranteed, false, vec![1.0; 60], false),
+        ] {
+            let (mut overrun, mut now, mut used) = (Overrun::default(), Mono(0), Duration::ZERO);
+            for cores in [0.0].iter().chain(&cores) {
+                (now, used) =
+                    (now + Duration::from_secs(1), used + Duration::from_secs_f64(*cores));
+                overrun.weigh(now, used, class, Millicores(100));
+            }
+            assert_eq!(overrun.comes_last(class, is_waited_for), last, "{class:?} {cores:?}");
         }
     }
 

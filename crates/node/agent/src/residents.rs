@@ -181,7 +181,10 @@ impl Residents {
         for Resident { record, group, overrun, weight, weight_failing, .. } in running {
             let Some(Ok(used)) = group.key().committed.then(|| group.cpu_time()) else { continue };
             let assignment = &record.memo.assignment;
-            let wanted = overrun.weigh(now, used, assignment.template.class, assignment.cpu);
+            let class = assignment.template.class;
+            let weighs = overrun.weigh(now, used, class, assignment.cpu);
+            let is_last = overrun.comes_last(class, assignment.reliance.is_some());
+            let wanted = if is_last { Millicores(0) } else { weighs };
             if *weight == Some(wanted) {
                 continue;
             }
