@@ -62,6 +62,8 @@ pub enum Entry {
     Received { host: String, bytes: u64 },
     /// For each second from `from` on, the requests due at a job and those that missed its target.
     Felt { job: String, from: u64, seconds: Vec<[u64; 2]> },
+    /// Requests that were due at a job in this second failed. It is for whoever looks into that.
+    Unserved { job: String, second: u64, requests: u64, slowest_ms: Option<u64> },
     /// Every write has a definite outcome. What follows is the last look at the cluster.
     Settled { requests_served: u64, requests_failed: u64 },
 }

@@ -145,7 +145,7 @@ impl<'a> Facts<'a> {
                 Entry::Sample { host, tasks } if at < facts.settled => {
                     facts.samples.entry(host).or_default().push((at, tasks));
                 }
-                Entry::Sample { .. } => {}
+                Entry::Sample { .. } | Entry::Unserved { .. } => {}
                 Entry::Fault { name } => facts.faults.push((at, name)),
                 Entry::Condition { node, condition, active } => {
                     facts.note(node, *condition, *active, at);

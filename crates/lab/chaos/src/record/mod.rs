@@ -190,7 +190,12 @@ impl Recorder {
         let (mut requests_served, mut requests_failed) = (0, 0);
         for Load { job, from, client } in self.residents.load.drain(..) {
             let mut seconds = Vec::new();
-            for window in client.finish() {
+            for (second, window) in (from..).zip(client.finish()) {
+                if let requests @ 1.. = window.errors() {
+                    let (job, slowest_ms) =
+                        (job.clone(), window.max().map(|it| it.as_millis() as u64));
+                    api.journal.log(Entry::Unserved { job, second, requests, slowest_ms });
+                }
                 requests_served += window.count() - window.errors();
                 requests_failed += window.errors();
                 seconds.push([window.count(), window.tallies().iter().map(|it| it.missed).sum()]);
