@@ -36,6 +36,9 @@ const LUMP: f64 = 0.4;
 /// So a job that moves bytes first waits for this many seconds.
 const HANDOVER_WAIT: f64 = 2.0;
 
+/// The seconds between brief runs of a job with no baseline. It halves one that catches up on two.
+const UNMEASURED_WAIT: f64 = 4.0;
+
 /// A job's unthrottled use is the least of its means over these numbers of ticks, so that it is
 /// halved by any reasonable account of how fast it was.
 const BASELINES: [usize; 3] = [20, 30, 50];
@@ -180,6 +183,19 @@ impl Halver {
                 free.into_iter().for_each(|used| self.history.push_front(Speed { used, tasks }));
                 self.history.truncate(BASELINES[2]);
             }
+        }
+    }
+
+    /// Takes a tick like [`Halver::observe`], from a caller whose runs are too short for a trial. What
+    /// the job used with no baseline may have been its whole backlog, so it then waits.
+    pub fn observe_briefly(&mut self, seconds: f64, ran: f64, used: Use) {
+        let cpu = if used.is_notable(Resource::Cpu) { used.cpu } else { 0.0 };
+        let counted = metered(Use { cpu, ..used });
+        self.observe(seconds, ran, used);
+        if let Some(hold) = &mut self.hold
+            && METERED.iter().any(|&it| counted.of(it) > 0.0 && hold.baseline.used.of(it) == 0.0)
+        {
+            hold.time = Pacer::owing(UNMEASURED_WAIT);
         }
     }
 

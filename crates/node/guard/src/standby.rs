@@ -48,7 +48,7 @@ impl Standby {
             job.tasks.iter().for_each(|task| job.meter.disk.follow(&task.recent_pids()));
             let sent = job.meter.sent(&job.group).unwrap_or(0);
             let used = job.meter.take(job.group.cpu_time(), sent, cycle);
-            job.halver.observe(cycle.as_secs_f64(), part.div_duration_f64(cycle), used);
+            job.halver.observe_briefly(cycle.as_secs_f64(), part.div_duration_f64(cycle), used);
             if job.halver.share() > 0.0 { job.group.set_frozen(false) } else { Ok(()) }
         };
         self.0.values_mut().map(thaw).fold(Ok(()), Result::and)

@@ -116,6 +116,21 @@ fn a_newcomer_that_catches_up_is_halved_from_its_start() {
     }
 }
 
+#[test]
+fn so_is_one_that_the_keeper_finds_with_no_known_speed() {
+    for catches_up in [1.0, 2.0] {
+        let (mut halver, mut backlog, mut work) = (Halver::default(), 0f64, 0.0);
+        halver.set(true);
+        for _ in 0..120 {
+            backlog = (backlog + 0.5).min(catches_up);
+            let done = if halver.share() > 0.0 { std::mem::take(&mut backlog) } else { 0.0 };
+            halver.observe_briefly(0.5, 0.12, RATE.map(|rate| rate * done / 0.5));
+            work += done;
+        }
+        assert!((3.0..=30.0).contains(&work), "it did {work} of 60 s");
+    }
+}
+
 const NO_CAPS: Use = Use { cpu: f64::INFINITY, disk: f64::INFINITY, network: f64::INFINITY };
 
 /// The mean cores that a job which runs flat out gets. `each` gives a tick's tasks, the cores that
