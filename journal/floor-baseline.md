@@ -13,6 +13,17 @@ Under the floor, real jobs with no cap and no freeze often got 0 to 0.3 cores, w
 
 We had read the first two from the code, and found the third while mending them. Each has a test in `halver/tests.rs`, where a job that runs flat out keeps 40 to 46%.
 
+## Two holes in guarantee 4
+
+The independent fault check then found two ways for a paced sender that *starts* in a breach to keep its rate.
+
+| Hole | Now |
+|---|---|
+| It was not metered until its trial ended, and our longer trial made that 4 s. It kept 82% | Two runs in a row that begin with a burst end the trial, after 0.9 s. Its mean use is its baseline, and it pays for what it kept |
+| The keeper's runs of 60 ms are too short for a trial, so with no baseline it cleared its backlog in each. It kept 68 to 71% under repeated pauses of the agent | The keeper lets such a job run once in 4.5 s. One that runs flat out then keeps about 1%, until an agent is back |
+
+Keeping it frozen would be certain, but then no new task could end without its agent. A job that catches up on more than 2 s, and whose speed was never measured, can still pass half under the keeper.
+
 ## Left as it was
 
 | Option | Why not |
