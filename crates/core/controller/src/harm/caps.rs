@@ -43,16 +43,12 @@ impl Victim {
         let most = blames.iter().filter(|it| it.0.0.is_some()).fold(0.0, |most, it| it.1.max(most));
         let blame: f64 = blames.values().sum();
         let draws = blame > policy.risk && policy.affords(credit, blame);
-        // On a weak suspicion a job keeps a quarter of its CPU.
-        let kept = if self.trouble.is_some() && blame < policy.risk { 0.25 } else { 0.0 };
         for cause @ (job, resource) in causes {
             caution -= of(&doubts, cause);
             let found = self.findings.get(&cause).filter(|it| now < it.until);
             let mut load = found.map_or(f64::INFINITY, |it| it.ceiling);
             if caution < 0.0 || (job.is_none() && self.exposed.contains(&resource)) {
-                let step = self.steps.get(&cause).copied().unwrap_or(policy.start);
-                let keeps = resource == Resource::Cache && !self.findings.contains_key(&cause);
-                load = load.min(step.max(kept * f64::from(keeps) * of(free, cause)));
+                load = load.min(self.steps.get(&cause).copied().unwrap_or(policy.start));
             }
             let is_drawn = |job| 2.0 * most * lot(job, self.samples / 2) < of(&blames, cause);
             let load = if load < 1.0 || (draws && job.is_some_and(is_drawn)) { 0.0 } else { load };

@@ -127,8 +127,9 @@ impl Search {
             victim.meet(policy, host, service);
             let blame = victim.learn(policy, now, self.credit, &seen);
             if let Some((_, again)) = watch.alarm {
-                // A second alarm in a row is worth a deeper debt.
-                let blame = blame.max(policy.risk * f64::from(again));
+                // A second alarm in a row is worth a deeper debt, and any debt if it is severe.
+                let worth = if seen.tail > policy.severe { 1.0 } else { policy.risk };
+                let blame = blame.max(worth * f64::from(again));
                 if now >= victim.excused && policy.affords(self.credit, blame) {
                     watch.freeze(now);
                 }

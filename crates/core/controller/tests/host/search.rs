@@ -439,9 +439,20 @@ fn a_mere_suspect_is_held_as_an_experiment_for_which_no_server_moves_it() {
         held.extend(world.controller.batch()[0].restraint);
     }
     assert!(held.iter().any(|it| it.allowed > 0.0), "{held:?}");
-    let is_gentle = |allowed: f32| allowed == 0.0 || f64::from(allowed) > 0.2 * CPU.cpu;
-    assert!(
-        held.iter().all(|it| it.ground == Ground::Experiment && is_gentle(it.allowed)),
-        "{held:?}"
-    );
+    assert!(held.iter().all(|it| it.ground == Ground::Experiment), "{held:?}");
+}
+
+#[test]
+fn severe_harm_is_cut_at_once_although_hiccups_have_spent_the_credit() {
+    let mut world = World::new(1, 2000.0);
+    let job = world.add(CPU, 0.0);
+    for _ in 0..40 {
+        world.delay = Duration::from_millis(20);
+        world.run(0.2);
+        world.delay = Duration::ZERO;
+        world.run(2.8);
+    }
+    world.job(job).harm = 30.0;
+    world.run(0.4);
+    assert!(world.limits[&job].frozen);
 }
