@@ -7,10 +7,10 @@ use reqwest::{Method, RequestBuilder, header::IF_MATCH};
 use serde::de::DeserializeOwned;
 use tailbound_api::{
     Applied, Capacity, CapacityQuery, Cluster, Committed, Endpoints, EventList, EventQuery, Fleet,
-    Health, Host, HostList, IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery,
-    Logs, NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery, Plan, Report, ReportQuery,
-    Scale, SecretList, TokenList, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery,
-    VolumeRemoval, WatchQuery, Why, WhyQuery, Window,
+    Health, Host, HostList, HostUsage, IssuedToken, Job, JobList, JobSummary, Latency,
+    LatencyQuery, LogQuery, Logs, NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery,
+    Plan, Report, ReportQuery, Scale, SecretList, TokenList, VolumeAbandonment, VolumeList,
+    VolumeMove, VolumeQuery, VolumeRemoval, WatchQuery, Why, WhyQuery, Window,
 };
 use tailbound_model::{JobName, JobSpec, Secret};
 
@@ -148,6 +148,11 @@ impl Client {
     /// One host, with whatever blocks its drain.
     pub async fn host(&self, host: &str) -> Result<Host, Error> {
         self.get(&["hosts", host], NO_QUERY).await
+    }
+
+    /// A host's tasks, and what they use.
+    pub async fn host_usage(&self, host: &str) -> Result<HostUsage, Error> {
+        self.get(&["hosts", host, "usage"], NO_QUERY).await
     }
 
     /// Moves a host's tasks away, replacements first.
