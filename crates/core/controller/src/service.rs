@@ -22,7 +22,7 @@ const RECENT_WINDOWS: i64 = 5;
 const COLD_WINDOWS: i64 = 10;
 
 /// Requests that have been heard of within this long may be followed by more of their window.
-const PATIENCE: Duration = Duration::from_millis(2500);
+const STRAGGLER_WAIT: Duration = Duration::from_millis(2500);
 /// A task that uses this many cores is serving someone.
 const BUSY: f64 = 0.05;
 /// Bytes a request. A sync writes at least a page, and a line in a log far less.
@@ -133,7 +133,7 @@ impl Service {
             self.syncing_windows =
                 self.syncing_windows.saturating_add_signed(change).min(2 * SYNCING_WINDOWS);
         }
-        let exporting = self.heard.is_some_and(|at| now.since(at) <= PATIENCE);
+        let exporting = self.heard.is_some_and(|at| now.since(at) <= STRAGGLER_WAIT);
         self.work = self.windows.take_work(exporting || self.used.cpu >= BUSY);
         let cold =
             self.served_windows < COLD_WINDOWS + RECENT_WINDOWS || self.is_warming(now - lately);

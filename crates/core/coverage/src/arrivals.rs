@@ -7,7 +7,7 @@ use tailbound_model::{Mono, WINDOW};
 use crate::Flow;
 
 /// Spans older than this on arrival, or none for this long, leave a busy task unmeasured.
-const PATIENCE: Duration = Duration::from_millis(2500);
+const MAX_SPAN_AGE: Duration = Duration::from_millis(2500);
 /// The longest that an exporter is expected to wait before it tries a lost agent again.
 const EXPORT_BACKOFF: Duration = Duration::from_secs(10);
 /// By this long after any moment of a window, that window has been closed.
@@ -28,7 +28,7 @@ impl Arrivals {
     /// Notes spans that `ended` then.
     pub fn hear(&mut self, now: Mono, ended: Mono) {
         self.heard_again.get_or_insert(now);
-        let timely = now.since(ended) <= PATIENCE;
+        let timely = now.since(ended) <= MAX_SPAN_AGE;
         *(if timely { &mut self.last_timely } else { &mut self.last_tardy }) = Some(now);
     }
 
@@ -37,11 +37,11 @@ impl Arrivals {
     }
 
     pub fn flow(&self, now: Mono) -> Flow {
-        let silent = now.since(self.last_timely.unwrap_or(self.started)) > PATIENCE;
+        let silent = now.since(self.last_timely.unwrap_or(self.started)) > MAX_SPAN_AGE;
         let since_tardy = self.last_tardy.map_or(Duration::MAX, |at| now.since(at));
-        if silent && self.busy && since_tardy > PATIENCE {
+        if silent && self.busy && since_tardy > MAX_SPAN_AGE {
             Flow::Silent
-        } else if since_tardy <= 2 * PATIENCE {
+        } else if since_tardy <= 2 * MAX_SPAN_AGE {
             Flow::Late
         } else {
             Flow::Timely

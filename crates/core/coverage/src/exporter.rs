@@ -10,7 +10,7 @@ use tailbound_model::JobId;
 use crate::{Basis, Sender};
 
 /// A task that is not known to be late is waited for this many seconds at most.
-const PATIENCE: u64 = 3;
+const MAX_WAIT_SECONDS: u64 = 3;
 /// An exporter that was late is expected to be as late for this many seconds, and its late spans are
 /// waited for as long.
 const MEMORY: u64 = 60;
@@ -122,9 +122,9 @@ impl Exporter {
     /// that stops is taken for a stalled exporter until it has been silent for long enough.
     fn has_sent(&self, second: u64, closing: u64) -> bool {
         let moved_on = self.newest.is_some_and(|(newest, steady)| {
-            newest > second || !steady || closing >= newest + PATIENCE
+            newest > second || !steady || closing >= newest + MAX_WAIT_SECONDS
         });
-        closing >= second + PATIENCE || moved_on && closing >= second + self.lag.0
+        closing >= second + MAX_WAIT_SECONDS || moved_on && closing >= second + self.lag.0
     }
 
     /// Whether spans have come from over `margin` seconds after a second that is in doubt. If the

@@ -1,7 +1,7 @@
 //! Decisions of the measurement hierarchy: ages, merging and exactly-once delivery.
 //!
 //! ```text
-//! HostFeed --Up--> Router, Merger --> (more relays) --> Desk, History (in every replica)
+//! HostFeed --Up--> Router, Merger --> (more relays) --> Tracker, History (in every replica)
 //!          <-Down-                <--               <--
 //! ```
 //!
@@ -24,12 +24,12 @@ pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
 pub use host::{HostEvent, HostFeed, Lease, Spill, Unsent};
 pub use hub::{
-    Account, Checkpoint, Desk, DeskEvent, Excerpt, Header, History, HistoryCounts, HistoryPiece,
-    Measured, Named, Reading, Recent, Request, Service, Shelf, Slice, Snapshot, Spell, Stored,
-    Tier, Verdicts, Window, Worst,
+    Account, Checkpoint, Excerpt, Header, History, HistoryCounts, HistoryPiece, Measured, Named,
+    Reading, Recent, Request, Service, Shelf, Slice, Snapshot, Spell, Stored, Tier, Tracker,
+    TrackerEvent, Verdicts, Window, Worst,
 };
 pub use message::{
-    BEACON_INTERVAL, Beacon, Down, Echo, FloorOrder, FromHost, Lane, LinkId, LogChunk, LogQuery,
+    BEACON_INTERVAL, Beacon, Channel, Down, Echo, FloorOrder, FromHost, LinkId, LogChunk, LogQuery,
     Member, Opening, Progress, TimeAnswer, ToHost, Up, WindowQuery,
 };
 pub use relay::{Child, MERGE_INTERVAL, Merger, Pace, Router};

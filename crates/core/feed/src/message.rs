@@ -17,9 +17,9 @@ pub const BEACON_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-/// Above the hosts each lane has its own connection, so urgent messages never wait for bulk ones.
+/// Above the hosts each channel has its own connection, so urgent messages never wait for bulk ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lane {
+pub enum Channel {
     /// Hellos, reports and digests up; beacons, assignments and orders down.
     Urgent,
     /// Sketches and logs up, and receipts down from a server.
@@ -29,8 +29,8 @@ pub enum Lane {
 /// The first message on a connection, from the node that opened it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Opening {
-    /// One of a relay's lanes. A host opens only the urgent one, and sends everything on it.
-    Lane(Lane),
+    /// One of a relay's channels. A host opens only the urgent one, and sends everything on it.
+    Channel(Channel),
     /// A replica wants a copy of the latency history.
     History,
     /// A replica lacks some hosts' part of these windows, and asks for a peer's.
@@ -90,11 +90,11 @@ pub enum Up {
 }
 
 impl Up {
-    /// The lane that it takes.
-    pub fn lane(&self) -> Lane {
+    /// The channel that it takes.
+    pub fn channel(&self) -> Channel {
         match self {
-            Up::Host(..) | Up::Beacons(_) => Lane::Urgent,
-            Up::Bundle(_) | Up::Resent(..) | Up::Logs { .. } => Lane::Bulk,
+            Up::Host(..) | Up::Beacons(_) => Channel::Urgent,
+            Up::Bundle(_) | Up::Resent(..) | Up::Logs { .. } => Channel::Bulk,
         }
     }
 

@@ -80,7 +80,7 @@ impl<Client> AdmissionLane<Client> {
         !self.unplanned.is_empty()
     }
 
-    /// Drafts one command for each write, then tends the jobs that the scout found `needy`. It takes
+    /// Drafts one command for each write, then tends the jobs that the reconciler found `needy`. It takes
     /// no more from either than it has time for. The quorum must have been confirmed since each
     /// write arrived, or just now if there is none.
     pub fn plan(

@@ -14,11 +14,11 @@
 
 mod admission;
 mod batch;
-mod scout;
+mod reconciler;
 
 pub use admission::{AdmissionLane, Answer, Write};
 pub use batch::{Asker, BatchLane, Reply};
-pub use scout::Scout;
+pub use reconciler::Reconciler;
 use tailbound_ledger::{Draft, Ledger};
 use tailbound_model::{Mono, UnixMillis};
 use tailbound_planner::{Fleet, Tenure};

@@ -15,10 +15,10 @@ const PRIVATE: [&str; 6] = ["admin", "debug", "health", "management", "metrics",
 const EAGER: Duration = Duration::from_secs(30);
 const SLOW_INTERVAL: Duration = Duration::from_secs(5);
 /// A program that has not opened `PORT` by now is taken never to.
-const PATIENCE: Duration = Duration::from_secs(600);
+const PORT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Asks `PORT` and one named port in turn, until `PORT` answers.
-pub struct Search {
+pub struct PortSearch {
     named: String,
     /// Whether its `ready` check asks that port, which then is its address until `PORT` answers.
     checked: bool,
@@ -31,7 +31,7 @@ pub struct Search {
     over: bool,
 }
 
-impl Search {
+impl PortSearch {
     /// `None` if the address can only be `PORT`.
     pub fn new(task: &TaskAssignment, started: Mono) -> Option<Self> {
         let checked = task.template.ready.as_ref().map(|check| check.port.as_ref());
@@ -74,7 +74,7 @@ impl Search {
             }
             let age = now.since(self.started);
             self.due = Some(now + if age < EAGER { port_check().interval } else { SLOW_INTERVAL });
-            self.over = age >= PATIENCE;
+            self.over = age >= PORT_TIMEOUT;
         }
     }
 }

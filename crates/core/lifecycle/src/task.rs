@@ -7,7 +7,7 @@ use tailbound_wire::{Ending, Phase, TaskAssignment, TaskStatus};
 
 use super::{
     Action, Answer, Conditions, Exit, Memo, Process, Purpose, Reached, Reply,
-    address::Search,
+    address::PortSearch,
     health::{Health, port_check},
     limits::out_of_memory,
 };
@@ -36,7 +36,7 @@ pub struct Task {
     /// Short runs in a row.
     crashes: u32,
     /// For its present launch, if it may serve on a named port.
-    search: Option<Search>,
+    search: Option<PortSearch>,
     reached: Reached,
     remembered: Option<Memo>,
     reported: Option<TaskStatus>,
@@ -156,7 +156,7 @@ impl Task {
         match &self.stage {
             Stage::Running { health, .. } => {
                 !health.has_checks()
-                    && self.search.as_ref().is_none_or(Search::is_over)
+                    && self.search.as_ref().is_none_or(PortSearch::is_over)
                     && self.memo.assignment.timeout.is_none()
             }
             Stage::Ended => true,
@@ -278,7 +278,7 @@ impl Task {
         }
         let assignment = &self.memo.assignment;
         self.search =
-            Search::new(assignment, process.started).filter(|_| self.memo.verdict.is_none());
+            PortSearch::new(assignment, process.started).filter(|_| self.memo.verdict.is_none());
         self.stage = if self.memo.verdict.is_some() {
             // The last agent was stopping it, and may not have got as far as SIGTERM.
             Stage::Exiting(Exiting::stop(now, process, assignment, drain_delay))

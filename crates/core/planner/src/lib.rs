@@ -17,6 +17,7 @@ mod measured;
 mod placement;
 mod prepared;
 mod reconcile;
+mod silence;
 mod tenure;
 mod withdrawal;
 

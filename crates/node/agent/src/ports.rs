@@ -88,17 +88,17 @@ impl Claim {
 
     fn first_of(ports: impl Iterator<Item = u16>) -> Option<Self> {
         let claims =
-            ports.filter(|port| !is_set_aside(*port)).filter_map(|port| Self::exactly(port).ok());
+            ports.filter(|port| !is_held(*port)).filter_map(|port| Self::exactly(port).ok());
         claims.into_iter().find(|claim| is_free(claim.port))
     }
 }
 
 /// Keeps [`Claim::any`] off a port until dropped, so that its owner can claim it again after a restart.
-pub fn set_aside(port: u16) -> io::Result<UnixDatagram> {
+pub fn hold(port: u16) -> io::Result<UnixDatagram> {
     UnixDatagram::bind_addr(&aside(port)?)
 }
 
-fn is_set_aside(port: u16) -> bool {
+fn is_held(port: u16) -> bool {
     UnixDatagram::unbound().and_then(|probe| probe.connect_addr(&aside(port)?)).is_ok()
 }
 
@@ -138,9 +138,9 @@ mod tests {
     }
 
     #[test]
-    fn a_port_that_is_set_aside_goes_only_to_who_asks_for_it() {
+    fn a_port_that_is_held_goes_only_to_who_asks_for_it() {
         let claim = any();
-        let (port, _aside) = (claim.port, set_aside(claim.port).unwrap());
+        let (port, _held) = (claim.port, hold(claim.port).unwrap());
         drop(claim);
         assert!(Claim::first_of([port].into_iter()).is_none());
         Claim::exactly(port).unwrap();

@@ -33,7 +33,7 @@ use crate::{
 /// Begins the name of a folder that is being deleted.
 const DISCARDED: &str = "discarded-";
 
-struct Resident {
+struct Tenant {
     record: Record,
     group: TaskGroup,
     claims: Vec<Claim>,
@@ -56,7 +56,7 @@ pub struct Residents {
     isolation: Isolation,
     guard: Guard,
     launcher: Launcher,
-    residents: BTreeMap<TaskId, Resident>,
+    residents: BTreeMap<TaskId, Tenant>,
     /// Groups from before this agent that no record explains.
     strays: Vec<TaskGroup>,
     retention: Retention,
@@ -85,7 +85,7 @@ impl Residents {
             let ports = record.ports.iter().flat_map(|p| p.named.values().chain([&p.main]));
             let claims = ports.filter_map(|port| Claim::exactly(*port).ok()).collect();
             let group = isolation.task(launch::key(task, &record.memo.assignment));
-            residents.insert(task, Resident::new(record, group, claims));
+            residents.insert(task, Tenant::new(record, group, claims));
         }
         let known = |key| residents.values().any(|resident| resident.group.key() == key);
         let strays = isolation.tasks().into_iter().filter(|key| !known(*key));
@@ -132,7 +132,7 @@ impl Residents {
         Some((self.holder(resident), resident.aftermath?))
     }
 
-    fn holder(&self, resident: &Resident) -> Holder {
+    fn holder(&self, resident: &Tenant) -> Holder {
         let TaskKey { task, job, .. } = resident.group.key();
         let folders =
             [self.folder.work(task)].into_iter().chain(container::layer(&self.folder, task));
@@ -166,7 +166,7 @@ impl Residents {
             let token = Secret::new(tailbound_ingest::new_token());
             let group = self.isolation.task(launch::key(task, &memo.assignment));
             let record = Record { memo: memo.clone(), ports: None, token };
-            Resident::new(record, group, Vec::new())
+            Tenant::new(record, group, Vec::new())
         });
         resident.record.memo = memo;
         if resident.record.ports.is_some() {
@@ -178,7 +178,7 @@ impl Residents {
     /// Makes each committed task's CPU weight follow its reservation and its use.
     pub fn weigh(&mut self, now: Mono) {
         let running = self.residents.values_mut().filter(|resident| resident.watched);
-        for Resident { record, group, overrun, weight, weight_failing, .. } in running {
+        for Tenant { record, group, overrun, weight, weight_failing, .. } in running {
             let Some(Ok(used)) = group.key().committed.then(|| group.cpu_time()) else { continue };
             let assignment = &record.memo.assignment;
             let class = assignment.template.class;
@@ -345,7 +345,7 @@ impl Residents {
     }
 }
 
-impl Resident {
+impl Tenant {
     fn new(record: Record, group: TaskGroup, claims: Vec<Claim>) -> Self {
         let (watched, overrun, weight, weight_failing, aftermath, overflowing) = Default::default();
         Self {

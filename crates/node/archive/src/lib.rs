@@ -39,7 +39,7 @@ pub enum Error {
     #[error("its disk has only {0} MiB free, which is left to the log")]
     NoRoom(u64),
     /// The file is of no more use, and has been replaced by an empty one.
-    #[error("its file is damaged ({0}), and was set aside")]
+    #[error("its file is damaged ({0}), and was quarantined")]
     Damaged(String),
     /// Trying again may help.
     #[error("{0}")]
@@ -102,12 +102,12 @@ impl Archive {
         }
         match self.attempt(|database| View::new(self, database.begin_read()?)?.load()) {
             // An empty history would be written over it.
-            Err(Error::Failed(cause)) => self.set_aside().and(Err(Error::Damaged(cause))),
+            Err(Error::Failed(cause)) => self.quarantine().and(Err(Error::Damaged(cause))),
             loaded => loaded,
         }
     }
 
-    fn set_aside(&self) -> Result<(), Error> {
+    fn quarantine(&self) -> Result<(), Error> {
         Ok(fs::rename(self.path(), self.path().with_extension("damaged"))?)
     }
 
@@ -188,7 +188,7 @@ impl Archive {
             let database = self.database.lock().take();
             drop(catch_unwind(AssertUnwindSafe(|| drop(database))));
             if let Error::Damaged(_) = error {
-                self.set_aside()?;
+                self.quarantine()?;
             }
         }
         result

@@ -4,12 +4,11 @@
 //! of its own, so that a busy server cannot delay its heartbeats:
 //!
 //! - `lifecycle` opens the data folder and runs a `session` on it, again after a storage failure.
-//! - `admission` takes each session through the restart gate before Raft starts.
+//! - `rejoin` takes each session through the restart gate before Raft starts.
 //! - `upkeep` and `membership` then schedule snapshots and seat or unseat servers.
 //! - `reads` turns concurrent reads into one quorum check.
 //! - `peers` carries all of it between servers, and `disk` stores it.
 
-mod admission;
 mod disk;
 mod handle;
 mod history;
@@ -21,6 +20,7 @@ mod outcome;
 mod peers;
 mod raft_types;
 mod reads;
+mod rejoin;
 mod replica;
 mod session;
 mod status;

@@ -12,12 +12,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::Instrument;
 
 use crate::{
-    Config, Hold, StartError, StateMachine, admission,
+    Config, Hold, StartError, StateMachine,
     disk::Folder,
     history,
     machine::{Machine, Replicated},
     membership, peers,
     reads::ReadQueue,
+    rejoin,
     replica::Replica,
     session::{RESERVE_BYTES, Session},
     upkeep,
@@ -147,7 +148,7 @@ async fn run_session(
         let _ = session.save_record(replica).await;
     };
     let take_part = async {
-        admission::pass_gate(replica, session, founded).await?;
+        rejoin::pass_gate(replica, session, founded).await?;
         let raft = session.start_raft(replica, machine).await?;
         replica.set_hold(None);
         let mut namesake = replica.namesake.subscribe();
@@ -156,8 +157,8 @@ async fn run_session(
             error = upkeep::run(replica, session, &raft) => Err(error),
             () = membership::keep_seat(replica, &raft) => Ok(Hold::Removed),
             never = membership::tidy(session, &raft) => match never {},
-            never = admission::catch_up(replica, session, &raft) => match never {},
-            never = admission::fence_predecessors(replica) => match never {},
+            never = rejoin::catch_up(replica, session, &raft) => match never {},
+            never = rejoin::fence_predecessors(replica) => match never {},
         }
     };
     tokio::select! {

@@ -18,11 +18,12 @@ use tailbound_gate::ServerId;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Member, ProposeError, Refusal, admission,
+    Member, ProposeError, Refusal,
     member::server_id,
     peers::{self, Request, Response},
     raft_types::{Raft, Types},
     reads::confirm_as_leader,
+    rejoin,
     replica::Replica,
     session::Session,
 };
@@ -70,7 +71,7 @@ pub(crate) async fn keep_seat(replica: &Replica, raft: &Raft) {
         let known = replica.leader.borrow().clone().filter(|_| in_touch);
         let leader = match known {
             Some(leader) => Some(leader.member),
-            None => admission::call_roll(replica).await.leader,
+            None => rejoin::call_roll(replica).await.leader,
         };
         let Some(leader) = leader.or(now.state.is_leader().then(|| replica.me.clone())) else {
             continue;

@@ -25,7 +25,7 @@ use crate::{
     freezer::Freezer,
     handle::{Command, Published},
     handover::Handover,
-    knobs::Knobs,
+    knobs::Enforcer,
     locks::Locks,
     reporter::Reporter,
     sensors::Sensors,
@@ -49,7 +49,7 @@ pub(crate) struct Control {
     committed: BTreeMap<TaskId, (Option<Watched>, bool)>,
     dependencies: Dependencies,
     reporter: Reporter,
-    knobs: BTreeMap<JobId, Knobs>,
+    knobs: BTreeMap<JobId, Enforcer>,
     freezer: Freezer,
     chores: Chores,
     locks: Locks,
@@ -123,8 +123,8 @@ impl Control {
                 }
                 continue;
             }
-            let spent = |knobs: &&mut Knobs| knobs.freeze_at.is_some_and(|at| at <= now);
-            self.knobs.values_mut().filter(spent).for_each(Knobs::freeze);
+            let spent = |knobs: &&mut Enforcer| knobs.freeze_at.is_some_and(|at| at <= now);
+            self.knobs.values_mut().filter(spent).for_each(Enforcer::freeze);
             let wake =
                 self.knobs.values().filter_map(|knobs| knobs.freeze_at).fold(tick, Mono::min);
             match inbox.recv_timeout(wake.since(clock::now())) {
@@ -228,7 +228,7 @@ impl Control {
             }
             let (group, helpers) =
                 (self.isolation.batch_job(key.job), (&self.freezer, &self.chores));
-            let fresh = || Knobs::new(group, helpers, *job_is_new);
+            let fresh = || Enforcer::new(group, helpers, *job_is_new);
             let knobs = self.knobs.entry(key.job).or_insert_with(fresh);
             knobs.add(key.task);
             knobs.cap_disk(limits.disk_rate);
@@ -292,7 +292,7 @@ impl Control {
         let with_spans =
             self.committed.keys().filter(|&&task| self.reporter.windows.has_spans(task));
         let (health, with_spans) = (self.controller.health(), with_spans.copied().collect());
-        let unapplied_limits = self.knobs.values().map(Knobs::unapplied).sum::<usize>()
+        let unapplied_limits = self.knobs.values().map(Enforcer::unapplied).sum::<usize>()
             + self.freezer.unapplied()
             + usize::from(self.chores.is_link_failing());
         let mut published = self.published.lock();
@@ -332,6 +332,6 @@ impl Control {
     /// The keeper freezes best-effort work as a whole, and may have been killed before thawing it.
     fn undo_keeper(&mut self) {
         self.freezer.set(None, false);
-        self.knobs.values_mut().for_each(Knobs::take_over);
+        self.knobs.values_mut().for_each(Enforcer::take_over);
     }
 }

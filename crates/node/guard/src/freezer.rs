@@ -17,7 +17,7 @@ use tailbound_isolation::Result;
 use tailbound_model::JobId;
 
 /// A write usually takes microseconds, and is awaited so that the limits change in order.
-const PATIENCE: Duration = Duration::from_millis(20);
+const WRITE_WAIT: Duration = Duration::from_millis(20);
 /// A write that took longer than this is logged.
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 
@@ -119,7 +119,7 @@ impl Freezer {
         }
         let _awake_already = MutexGuard::unlocked(&mut state, || self.wake.try_send(()));
         if !was_stuck {
-            self.shared.done.wait_while_for(&mut state, |state| state.is_busy(), PATIENCE);
+            self.shared.done.wait_while_for(&mut state, |state| state.is_busy(), WRITE_WAIT);
         }
         !state.unsettled().contains(&target)
     }

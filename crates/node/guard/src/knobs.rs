@@ -45,7 +45,7 @@ impl<T: Copy + Default + PartialEq> Knob<T> {
     }
 }
 
-pub(crate) struct Knobs {
+pub(crate) struct Enforcer {
     group: JobGroup,
     /// Listing them would wait for whoever is adding one.
     tasks: BTreeSet<TaskId>,
@@ -65,7 +65,7 @@ pub(crate) struct Knobs {
     pub freeze_at: Option<Mono>,
 }
 
-impl Knobs {
+impl Enforcer {
     /// A group that `is_new` has no limits. Any other may have been left with some.
     pub fn new(group: JobGroup, (freezer, chores): (&Freezer, &Chores), is_new: bool) -> Self {
         Self {
@@ -165,7 +165,7 @@ impl Knobs {
     }
 }
 
-impl Drop for Knobs {
+impl Drop for Enforcer {
     fn drop(&mut self) {
         self.freezer.forget(self.group.job());
     }

@@ -3,7 +3,7 @@
 //! ```text
 //!   receiver thread:  OTLP --> spans ---------+
 //!   tap thread:       packets --> exchanges --+
-//!   census thread:    sockets --> queues -----+
+//!   listing thread:    sockets --> queues -----+
 //!                                             |
 //!   control thread:   counters, records --> Controller --> knobs
 //!                                             +--> digests, sketches and notices --> uplink
@@ -16,7 +16,6 @@
 
 mod borrowing;
 mod calls;
-mod census;
 mod chores;
 mod control;
 mod dependencies;
@@ -24,6 +23,7 @@ mod freezer;
 mod handle;
 mod handover;
 mod knobs;
+mod listing;
 mod locks;
 mod meters;
 mod network;

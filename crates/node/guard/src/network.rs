@@ -1,7 +1,7 @@
 //! Sampling the queues that spans miss, and what each job sends.
 //!
 //! A task that is timed at its ports needs no samples, unless its replies wait for a link. For the rest,
-//! a census of the sockets comes about once a second, and sooner only when connections wait to be
+//! a listing of the sockets comes about once a second, and sooner only when connections wait to be
 //! accepted or packets for a link. In between, a few sockets of each task are looked up by name.
 
 use std::{
@@ -14,7 +14,7 @@ use std::{
 use tailbound_isolation::{Qdiscs, Socket, SocketId, Sockets};
 use tailbound_requests::{AcceptQueue, CLOSE_WAIT, LinkQueue};
 
-use crate::census::Census;
+use crate::listing::Poller;
 
 /// The sockets of one task or job that are looked up at each tick.
 const FOLLOWED: usize = 6;
@@ -75,7 +75,7 @@ pub(crate) struct Connections {
     /// What each had sent when it was last seen.
     sent: BTreeMap<SocketId, u64>,
     followed: Vec<SocketId>,
-    /// Whether a census has been seen, before which totals are history rather than growth.
+    /// Whether a listing has been seen, before which totals are history rather than growth.
     primed: bool,
 }
 
@@ -93,7 +93,7 @@ impl Connections {
             seen.sort_by_cached_key(|socket| Reverse((socket.unread > 0, growth(socket))));
             self.primed = true;
         }
-        // A census is a little older than the last look at the followed sockets.
+        // A listing is a little older than the last look at the followed sockets.
         let most =
             |socket: &Socket| socket.sent.max(self.sent.get(&socket.id).copied().unwrap_or(0));
         let totals: Vec<_> = seen.iter().map(|socket| (socket.id, most(socket))).collect();
@@ -105,7 +105,7 @@ impl Connections {
         (sent, seen)
     }
 
-    /// The bytes sent since the last call by a job, of which a census may have found `all` sockets.
+    /// The bytes sent since the last call by a job, of which a listing may have found `all` sockets.
     pub fn sent_by(&mut self, network: &mut Network, all: Option<Vec<Socket>>) -> u64 {
         self.sample(network, all).0
     }
@@ -118,7 +118,7 @@ pub(crate) struct Port {
     listeners: Vec<SocketId>,
     unaccepted: u32,
     accept: AcceptQueue,
-    /// Whether the last census found replies still leaving, which the few followed sockets may miss.
+    /// Whether the last listing found replies still leaving, which the few followed sockets may miss.
     sending: bool,
     /// The overdue requests that have been counted: each one's connection, and what it had sent.
     overdue: BTreeSet<(SocketId, u64)>,
@@ -140,14 +140,14 @@ pub(crate) struct PortSample {
 }
 
 impl Port {
-    /// Whether connections wait to be accepted, so that a census should time them.
+    /// Whether connections wait to be accepted, so that a listing should time them.
     pub fn has_accept_queue(&mut self, network: &mut Network) -> bool {
         let listeners = network.look_up(self.listeners.iter().copied());
         self.unaccepted = listeners.iter().map(|listener| listener.unread).sum();
         self.unaccepted > 0
     }
 
-    /// Whether a request was lately slow, so that a census should look for overdue ones.
+    /// Whether a request was lately slow, so that a listing should look for overdue ones.
     pub fn is_wary(&self) -> bool {
         self.wary_ticks > 0
     }
@@ -157,15 +157,15 @@ impl Port {
         &mut self,
         network: &mut Network,
         ports: &[u16],
-        census: Option<&Census>,
+        listing: Option<&Poller>,
         limit: Option<Duration>,
     ) -> PortSample {
         let at_port = |sockets: &[Socket]| -> Vec<Socket> {
             sockets.iter().filter(|socket| ports.contains(&socket.port)).copied().collect()
         };
-        let census =
-            census.and_then(|census| Some((&census.listeners, census.connections.as_ref()?)));
-        let (sent, seen) = self.connections.sample(network, census.map(|(_, all)| at_port(all)));
+        let listing =
+            listing.and_then(|listing| Some((&listing.listeners, listing.connections.as_ref()?)));
+        let (sent, seen) = self.connections.sample(network, listing.map(|(_, all)| at_port(all)));
         let oldest = |counts: fn(&Socket) -> bool| {
             let waiting = seen.iter().filter(|socket| socket.unread > 0 && counts(socket));
             waiting.map(|socket| socket.since_received).max().unwrap_or_default()
@@ -175,7 +175,7 @@ impl Port {
         let reply = seen.iter().filter(|socket| socket.sending).map(|s| s.since_received).max();
 
         let mut head = Duration::ZERO;
-        if let Some((listeners, _)) = census {
+        if let Some((listeners, _)) = listing {
             let listeners = at_port(listeners);
             let places: u32 = listeners.iter().map(|listener| listener.unread).sum();
             self.listeners = listeners.iter().take(FOLLOWED).map(|listener| listener.id).collect();
@@ -191,7 +191,7 @@ impl Port {
             wait: unread.max(unaccepted),
             reply: reply.map(|age| age.saturating_sub(Sockets::resolution() / 2)),
             active: seen.iter().any(|socket| socket.since_received < ACTIVE),
-            overdue: self.count_overdue(&seen, census.is_some(), limit),
+            overdue: self.count_overdue(&seen, listing.is_some(), limit),
         }
     }
 

@@ -17,8 +17,8 @@ use crate::{
     Stats, Watched,
     borrowing::{Borrowed, user_of},
     calls::Callees,
-    census::{Caller, Census, Taker, Wanted},
     handover::Watches,
+    listing::{Caller, Poller, Taker, Wanted},
     meters::UseMeter,
     network::{Connections, Network},
     service::Service,
@@ -100,7 +100,7 @@ struct Job {
 pub(crate) struct Sensors {
     isolation: Isolation,
     network: Network,
-    census: Taker,
+    listing: Taker,
     pub timing: Timing,
     tasks: BTreeMap<TaskId, Task>,
     jobs: BTreeMap<JobId, Job>,
@@ -117,7 +117,7 @@ impl Sensors {
         Ok(Self {
             isolation,
             network: Network::open(),
-            census: Taker::start()?,
+            listing: Taker::start()?,
             timing: Timing::start()?,
             tasks: BTreeMap::new(),
             jobs: BTreeMap::new(),
@@ -245,7 +245,7 @@ impl Sensors {
     ) -> Reading {
         let since_listed = now.since(self.relisted);
         let newcomer = self.relist(now);
-        let (mut census, link_wait) = self.survey(now, elapsed, newcomer);
+        let (mut listing, link_wait) = self.survey(now, elapsed, newcomer);
         let (mut traffic, mut reading) = (self.timing.take(), Reading::default());
         let clocks = clocks(fleet);
         for (key, records) in self.retired.drain(..) {
@@ -261,7 +261,7 @@ impl Sensors {
             };
             let traffic = traffic.remove(&id);
             let (queues, sent) = (
-                (&mut self.network, census.as_ref(), link_wait),
+                (&mut self.network, listing.as_ref(), link_wait),
                 traffic.as_ref().map(|it| it.sent),
             );
             let mut read = service.read(&task.group, queues, sent, elapsed);
@@ -283,7 +283,7 @@ impl Sensors {
         self.reserved_disk += weight * (reserved_disk.min(RESERVED_DISK_MOST) - self.reserved_disk);
         for (&id, job) in &mut self.jobs {
             let sent = job.meter.sent(&job.group).unwrap_or_else(|| {
-                let own = census.as_mut().and_then(|census| census.jobs.as_mut()?.remove(&id));
+                let own = listing.as_mut().and_then(|listing| listing.jobs.as_mut()?.remove(&id));
                 job.connections.sent_by(&mut self.network, own)
             });
             let used = job.meter.take(job.group.cpu_time(), sent, elapsed);
@@ -340,7 +340,7 @@ impl Sensors {
         now: Mono,
         elapsed: Duration,
         newcomer: bool,
-    ) -> (Option<Census>, Duration) {
+    ) -> (Option<Poller>, Duration) {
         let (mut any, mut urgent) = (false, newcomer);
         for service in self.tasks.values_mut().filter_map(|task| task.service.as_mut()) {
             any = true;
@@ -368,22 +368,22 @@ impl Sensors {
                 callers: committed.map(|task| task.as_caller(&self.tasks)).collect(),
             }
         };
-        let mut census = self.census.poll(now, urgent || link_wait >= NOTABLE_LINK_WAIT, wanted);
-        if let Some(census) = &mut census {
-            self.watch_listeners(now, census);
-            census.calls.drain(..).for_each(|(caller, to)| self.callees.connected(caller, to));
+        let mut listing = self.listing.poll(now, urgent || link_wait >= NOTABLE_LINK_WAIT, wanted);
+        if let Some(listing) = &mut listing {
+            self.watch_listeners(now, listing);
+            listing.calls.drain(..).for_each(|(caller, to)| self.callees.connected(caller, to));
         }
-        (census, link_wait)
+        (listing, link_wait)
     }
 
     /// Watches the ports of the tasks that listen or are starting, and no others.
-    fn watch_listeners(&mut self, now: Mono, census: &Census) {
+    fn watch_listeners(&mut self, now: Mono, listing: &Poller) {
         for (&id, task) in &mut self.tasks {
             let Some(service) = &mut task.service else { continue };
             let ports = service.ports();
-            service.has_listened |= census.listeners.iter().any(|it| ports.contains(&it.port));
-            let is_shared = |port| census.listening.iter().any(|it| it.0 != id && it.1 == port);
-            let own = census.listening.iter().filter(|it| it.0 == id && !is_shared(it.1));
+            service.has_listened |= listing.listeners.iter().any(|it| ports.contains(&it.port));
+            let is_shared = |port| listing.listening.iter().any(|it| it.0 != id && it.1 == port);
+            let own = listing.listening.iter().filter(|it| it.0 == id && !is_shared(it.1));
             let own = BTreeSet::from_iter(own.map(|(_, port)| *port));
             service.is_watched &= !service.listens_on(own.into_iter().collect());
             let wanted = service.wants_watching(now);

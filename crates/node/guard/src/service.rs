@@ -10,7 +10,7 @@ use tailbound_wire::{Caveat, Doubt};
 
 use crate::{
     Watched,
-    census::Census,
+    listing::Poller,
     meters::UseMeter,
     network::{Network, Port, PortSample},
     spans::Spans,
@@ -155,7 +155,7 @@ impl Service {
     pub fn read(
         &mut self,
         group: &TaskGroup,
-        (network, census, link_wait): (&mut Network, Option<&Census>, Duration),
+        (network, listing, link_wait): (&mut Network, Option<&Poller>, Duration),
         sent: Option<u64>,
         elapsed: Duration,
     ) -> ServiceReading {
@@ -163,7 +163,7 @@ impl Service {
         let sampled = sent.is_none() || self.join.is_by_spans();
         self.is_sampled = sampled;
         let sample = match sampled || !link_wait.is_zero() {
-            true => self.queues.sample(network, &self.ports(), census, limit),
+            true => self.queues.sample(network, &self.ports(), listing, limit),
             false => PortSample::default(),
         };
         self.join.sampled_overdue(sample.overdue);

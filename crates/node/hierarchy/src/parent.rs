@@ -8,7 +8,7 @@ use std::{io, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tailbound_feed::{Attachment, Beacon, Down, Lane, Opening, Quality};
+use tailbound_feed::{Attachment, Beacon, Channel, Down, Opening, Quality};
 use tailbound_transport::{Connection, Identity, Receiver, Role, Sender, clock, connect};
 use tokio::time::{sleep, timeout};
 
@@ -189,7 +189,7 @@ impl Parents {
         let attach = async {
             let mut connection =
                 connect(&self.addresses[index], &self.identity, &[self.role]).await?;
-            connection.send(&Opening::Lane(Lane::Urgent)).await?;
+            connection.send(&Opening::Channel(Channel::Urgent)).await?;
             let hung_up = |_| io::Error::other("it hung up; it may be full, or stopping");
             let first_pulse = loop {
                 if let Down::Pulse(beacons) =

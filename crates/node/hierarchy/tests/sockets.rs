@@ -7,7 +7,7 @@ use std::{
 };
 
 use tailbound_archive::Archive;
-use tailbound_feed::{Down, FromHost, Lane, Opening, Up};
+use tailbound_feed::{Channel, Down, FromHost, Opening, Up};
 use tailbound_hierarchy::{
     Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, Member, Request, Uplink, WindowQuery,
     relay::{Above, Relay},
@@ -216,7 +216,7 @@ async fn a_host_that_speaks_for_another_is_cut_off_and_cannot_go_round_the_relay
     let identity = authority.identity(Role::Agent, "ours");
     let say_hello = async |name: &str| {
         let mut connection = connect(&relay.address, &identity, &[Role::Relay]).await.unwrap();
-        connection.send(&Opening::Lane(Lane::Urgent)).await.unwrap();
+        connection.send(&Opening::Channel(Channel::Urgent)).await.unwrap();
         connection.recv::<Down>().await.unwrap();
         let hello = hello(name);
         let up = Up::Host(hello.host.clone(), hello.incarnation, FromHost::Hello(hello));

@@ -1,7 +1,7 @@
 //! The server replica and its HTTP API: a thin shell around the ledger and the planner.
 //!
 //! ```text
-//! clients --> http (gate: quorum, token, leader) --> routes --reads--> views of a Ledger clone
+//! clients --> http (preflight: quorum, token, leader) --> routes --reads--> views of a Ledger clone
 //!                                                      | writes
 //!                                                      v
 //! relays --> Hub --digests--> measurements --> admission lane --+
@@ -9,7 +9,7 @@
 //!             +------------------ publisher <-------------------------------------+
 //! ```
 //!
-//! Every replica runs all of these. The lanes, their scout and the publisher act only while it leads.
+//! Every replica runs all of these. The lanes, their reconciler and the publisher act only while it leads.
 
 mod credentials;
 mod dashboard;

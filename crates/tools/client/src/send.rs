@@ -22,7 +22,7 @@ use crate::{
     retry::{Attempts, Failure},
 };
 
-const SCOUT_TIMEOUT: Duration = Duration::from_secs(1);
+const RECONCILER_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server answers within 5 s even without a quorum, so a longer silence means that it is stuck.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(7);
@@ -108,7 +108,7 @@ impl Client {
         decode: impl Fn(Bytes) -> serde_json::Result<T>,
     ) -> Result<T, Error> {
         if self.servers.len() > 1 {
-            self.scouted.get_or_init(|| self.scout()).await;
+            self.scouted.get_or_init(|| self.reconciler()).await;
         }
         let started = Instant::now();
         let mut attempts =
@@ -149,8 +149,9 @@ impl Client {
     /// Returns once this server has stopped answering. A read that it holds would not show that.
     async fn falls_silent(&self, position: usize) -> Failure {
         loop {
-            tokio::time::sleep(SCOUT_TIMEOUT).await;
-            let request = self.http.get(self.url(position, &["health"])).timeout(SCOUT_TIMEOUT);
+            tokio::time::sleep(RECONCILER_TIMEOUT).await;
+            let request =
+                self.http.get(self.url(position, &["health"])).timeout(RECONCILER_TIMEOUT);
             if let Err(cause) = request.send().await {
                 return Failure::Unanswered(root_cause(&cause));
             }
@@ -159,10 +160,11 @@ impl Client {
 
     /// Prefers the first server to say that it knows a leader. A frozen server still accepts
     /// connections, so starting with it would cost a time-out and leave a write in doubt.
-    async fn scout(&self) {
+    async fn reconciler(&self) {
         let mut answers = JoinSet::new();
         for position in 0..self.servers.len() {
-            let request = self.http.get(self.url(position, &["health"])).timeout(SCOUT_TIMEOUT);
+            let request =
+                self.http.get(self.url(position, &["health"])).timeout(RECONCILER_TIMEOUT);
             answers.spawn(async move {
                 let health: Health = request.send().await.ok()?.json().await.ok()?;
                 health.leader.map(|_| position)

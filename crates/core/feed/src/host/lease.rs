@@ -15,7 +15,7 @@ const RENEWAL: std::ops::Range<u64> = 30_000..90_000;
 const REPEAT: Duration = Duration::from_secs(5);
 const REPEAT_URGENTLY: Duration = Duration::from_secs(1);
 /// A relay that brings a host no lease for this long is left for another.
-const PATIENCE: Duration = Duration::from_secs(20);
+const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One host's lease. It starts without one.
 #[derive(Debug, Default)]
@@ -35,7 +35,7 @@ impl Lease {
 
     /// Whether the relay should be given up.
     pub fn is_withheld(&self, now: Mono) -> bool {
-        now >= self.until.max(self.attached) + PATIENCE
+        now >= self.until.max(self.attached) + LEASE_TIMEOUT
     }
 
     /// The host has a new relay, and a question through the last one may be lost.

@@ -1,13 +1,13 @@
-//! The bulk lane at a replica: every service's merged latency, and how much of it is known.
+//! The bulk channel at a replica: every service's merged latency, and how much of it is known.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use tailbound_model::{HostName, Incarnation, JobId, Mono};
 
 use super::{
-    admission::Admission,
     breach::Breaches,
     checkpoint::{Checkpoint, Header},
+    dedup::Dedup,
     expected::Gap,
     names::Service,
     reading::{Reading, Window},
@@ -79,11 +79,11 @@ pub struct History {
     totalled: u64,
     /// The deltas of the histories that copies have replaced. A copy may lack some, which then come
     /// again but are in the totals already.
-    replaced: Admission,
+    replaced: Dedup,
     /// The last second that was totalled from those histories.
     totalled_from_replaced: u64,
     /// The deltas that are on the disk, if there is one.
-    written: Option<Admission>,
+    written: Option<Dedup>,
     /// Whether the last checkpoint was taken from this history, and not from one that a copy replaced.
     checkpoint_stands: bool,
     max_bytes: usize,
@@ -112,7 +112,7 @@ impl History {
             offered: 0,
             totals: BTreeMap::new(),
             totalled: settled,
-            replaced: Admission::default(),
+            replaced: Dedup::default(),
             totalled_from_replaced: 0,
             max_bytes: MAX_BYTES,
             written: None,
@@ -129,7 +129,7 @@ impl History {
             (history.state, history.began) = (kept, None);
         }
         history.state.store.attach_disk(history.began.is_none());
-        history.written = Some(history.state.books.admission.clone());
+        history.written = Some(history.state.books.dedup.clone());
         history
     }
 
@@ -145,14 +145,14 @@ impl History {
             self.settle(now_second);
         }
         let contributors = &bundle.contributors;
-        let skipped = self.state.books.admission.skipped;
+        let skipped = self.state.books.dedup.skipped;
         let has_a_past = |one: &Contributor| {
             one.sequence > SETTLE_SECONDS && !self.state.books.rosters.knows(&one.host)
         };
         let stranger = contributors.iter().any(has_a_past);
-        let vouches = self.state.books.admission.admit(now_second, contributors);
+        let vouches = self.state.books.dedup.admit(now_second, contributors);
         let receipt = |one: &Contributor| {
-            let (replica, through) = (self.replica, self.state.books.admission.through(one));
+            let (replica, through) = (self.replica, self.state.books.dedup.through(one));
             let stored = self.written.as_ref().map_or(through, |it| it.through(one).min(through));
             Down::Host(
                 one.host.clone(),
@@ -169,7 +169,7 @@ impl History {
 
         // Hosts were reporting before they heard of this replica, and it cannot tell how much.
         if let Some(began) = self.began
-            && (stranger || self.state.books.admission.skipped > skipped)
+            && (stranger || self.state.books.dedup.skipped > skipped)
         {
             let until = if now_second < began + STARTING_SECONDS { now_second } else { began };
             self.state.store.blind_until = self.state.store.blind_until.max(until);
@@ -266,7 +266,7 @@ impl History {
 
     fn settle(&mut self, now_second: u64) {
         let Snapshot { books, store } = &mut self.state;
-        let Books { admission, rosters, debts, gaps, settled, .. } = books;
+        let Books { dedup, rosters, debts, gaps, settled, .. } = books;
         let due = now_second.saturating_sub(SETTLE_SECONDS);
         if due == *settled {
             return;
@@ -297,10 +297,10 @@ impl History {
             rosters.sweep(second);
         }
         *settled = due;
-        if store.blind_until > 0 && !self.inherited && admission.is_whole() {
+        if store.blind_until > 0 && !self.inherited && dedup.is_whole() {
             store.blind_until = 0;
         }
-        admission.sweep(now_second);
+        dedup.sweep(now_second);
         debts.sweep(due);
         self.replaced.sweep(now_second);
         store.trim(self.max_bytes, due);
@@ -359,7 +359,7 @@ impl History {
     /// Whether the disk lacks any delta or window.
     pub fn has_news(&self) -> bool {
         let admitted = self.written.as_ref().map(|written| written.admitted);
-        self.state.store.has_unwritten() || admitted != Some(self.state.books.admission.admitted)
+        self.state.store.has_unwritten() || admitted != Some(self.state.books.dedup.admitted)
     }
 
     /// What has changed since the last checkpoint that was written.
@@ -373,13 +373,13 @@ impl History {
         if self.checkpoint_stands {
             self.state.store.handle_written();
         }
-        self.written = Some(header.books.admission);
+        self.written = Some(header.books.dedup);
     }
 
     /// The disk has lost what was written to it.
     pub fn handle_disk_lost(&mut self) {
         self.state.store.attach_disk(false);
-        self.written = Some(Admission::default());
+        self.written = Some(Dedup::default());
     }
 
     /// Every job's requests in some of the newest seconds.
@@ -399,11 +399,11 @@ impl History {
 
     /// For this replica's beacons.
     pub fn progress(&self) -> Progress {
-        let admission @ Admission { admitted, skipped, .. } = &self.state.books.admission;
+        let dedup @ Dedup { admitted, skipped, .. } = &self.state.books.dedup;
         Progress {
             admitted: *admitted,
             skipped: *skipped,
-            aged: admission.aged(),
+            aged: dedup.aged(),
             filling: self.is_filling(),
         }
     }
@@ -448,7 +448,7 @@ impl History {
         self.comparison = Comparison::default();
         // The peer may have restarted since it was chosen.
         let offered = std::mem::take(&mut self.offered);
-        let copy = copy.filter(|copy| copy.books.admission.admitted >= offered);
+        let copy = copy.filter(|copy| copy.books.dedup.admitted >= offered);
         match copy {
             Some(_) => self.counts.refills += 1,
             None => (self.copy_began, self.meanwhile) = (None, Meanwhile::default()),
@@ -464,7 +464,7 @@ impl History {
         if self.written.is_some() {
             self.state.store.attach_disk(false);
         }
-        self.replaced.absorb(&replaced.books.admission);
+        self.replaced.absorb(&replaced.books.dedup);
         self.totalled_from_replaced = self.totalled;
         Some(replaced)
     }

@@ -1,10 +1,9 @@
-//! A replica's end of the feed: the [`Desk`] serves the urgent lane, and [`History`] the bulk lane.
+//! A replica's end of the feed: the [`Tracker`] serves the urgent channel, and [`History`] the bulk channel.
 
-mod admission;
 mod breach;
 mod checkpoint;
 mod debts;
-mod desk;
+mod dedup;
 mod expected;
 mod hearing;
 mod history;
@@ -15,9 +14,9 @@ mod rosters;
 mod slice;
 mod store;
 mod stored;
+mod tracker;
 
 pub use checkpoint::{Checkpoint, Header};
-pub use desk::{Desk, DeskEvent, Measured, Request};
 pub use history::{History, HistoryCounts};
 pub use names::{Named, Service};
 pub use reading::{Account, Reading, Shelf, Window};
@@ -25,3 +24,4 @@ pub use refill::{HistoryPiece, Snapshot};
 pub use slice::{Slice, Tier};
 pub use store::{Excerpt, Recent};
 pub use stored::{Spell, Stored, Verdicts, Worst};
+pub use tracker::{Measured, Request, Tracker, TrackerEvent};

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Mono};
 
 use super::{
-    admission::Admission, checkpoint::Header, debts::Debts, expected::Gap, names::Names,
-    rosters::Rosters, slice::Slice, store::Store,
+    checkpoint::Header, debts::Debts, dedup::Dedup, expected::Gap, names::Names, rosters::Rosters,
+    slice::Slice, store::Store,
 };
 use crate::{Beacon, Bundle, Progress};
 
@@ -98,7 +98,7 @@ impl Meanwhile {
 /// What a history knows beside its windows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Books {
-    pub admission: Admission,
+    pub dedup: Dedup,
     pub rosters: Rosters,
     pub debts: Debts,
     pub gaps: Arc<Vec<Gap>>,

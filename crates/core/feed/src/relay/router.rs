@@ -26,7 +26,7 @@ const MAX_WAITING: usize = 64;
 pub enum Child {
     /// A host, which may speak only for itself.
     Host(HostName),
-    /// A lower relay's urgent lane.
+    /// A lower relay's urgent channel.
     Relay,
 }
 

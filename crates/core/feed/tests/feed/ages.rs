@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use tailbound_feed::{Beacon, DeskEvent, FleetClock, FleetTime, FromHost, HostFeed, Measured, Up};
+use tailbound_feed::{
+    Beacon, FleetClock, FleetTime, FromHost, HostFeed, Measured, TrackerEvent, Up,
+};
 use tailbound_model::{Incarnation, Millicores, Mono};
 
 use crate::fleet::{Fleet, digest, wall};
 
 fn digests(fleet: &Fleet, replica: usize) -> Vec<Measured> {
-    let measured = |event: &DeskEvent| match event {
-        DeskEvent::Measured(measured) => Some(measured.clone()),
-        DeskEvent::Request(_) => None,
+    let measured = |event: &TrackerEvent| match event {
+        TrackerEvent::Measured(measured) => Some(measured.clone()),
+        TrackerEvent::Request(_) => None,
     };
     fleet.replicas[replica].events.iter().filter_map(measured).collect()
 }

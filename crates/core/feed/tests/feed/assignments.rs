@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use rand::RngExt;
-use tailbound_feed::{DeskEvent, FromHost, HostEvent, Request, ToHost, Up};
+use tailbound_feed::{FromHost, HostEvent, Request, ToHost, TrackerEvent, Up};
 use tailbound_model::{Incarnation, JobId, Millicores, TaskId, Template, Version};
 use tailbound_wire::{Assignment, Desired, Digest, Ending, Phase, TaskAssignment, TaskStatus};
 
@@ -35,8 +35,9 @@ impl Ledger {
     }
 
     fn publish(&self, fleet: &mut Fleet) {
-        let (desk, host) = (&mut fleet.replicas[self.leader].desk, &fleet.hosts[0].hello.host);
-        self.assignment.iter().for_each(|latest| desk.publish(fleet.now, host, latest.clone()));
+        let (tracker, host) =
+            (&mut fleet.replicas[self.leader].tracker, &fleet.hosts[0].hello.host);
+        self.assignment.iter().for_each(|latest| tracker.publish(fleet.now, host, latest.clone()));
     }
 
     fn run(&mut self, fleet: &mut Fleet, millis: u64) {
@@ -45,19 +46,19 @@ impl Ledger {
             for event in mem::take(&mut fleet.replicas[self.leader].events) {
                 let registered = self.assignment.as_ref().map(|latest| latest.incarnation);
                 match event {
-                    DeskEvent::Request(Request::Hello(hello))
+                    TrackerEvent::Request(Request::Hello(hello))
                         if registered != Some(hello.incarnation) =>
                     {
                         self.change(fleet, |next| next.incarnation = hello.incarnation);
                     }
-                    DeskEvent::Request(Request::Report(report)) => {
+                    TrackerEvent::Request(Request::Report(report)) => {
                         if report.sequence > self.last_report {
                             self.last_report = report.sequence;
                             self.restarts.extend(report.tasks.iter().map(|t| (t.task, t.restarts)));
                         }
-                        let (desk, start) =
-                            (&mut fleet.replicas[self.leader].desk, Some(report.incarnation));
-                        desk.send(&report.host, start, ToHost::Confirmed(report.sequence));
+                        let (tracker, start) =
+                            (&mut fleet.replicas[self.leader].tracker, Some(report.incarnation));
+                        tracker.send(&report.host, start, ToHost::Confirmed(report.sequence));
                     }
                     _ => {}
                 }
@@ -104,9 +105,9 @@ fn through_loss_and_failovers_a_host_sees_only_published_assignments_in_order() 
             let id = TaskId(fleet.random.random_range(0..8));
             match fleet.random.random_range(0..10) {
                 0 => {
-                    fleet.replicas[ledger.leader].desk.set_leading(fleet.now, false);
+                    fleet.replicas[ledger.leader].tracker.set_leading(fleet.now, false);
                     ledger.leader = (ledger.leader + 1) % 3;
-                    fleet.replicas[ledger.leader].desk.set_leading(fleet.now, true);
+                    fleet.replicas[ledger.leader].tracker.set_leading(fleet.now, true);
                     ledger.publish(&mut fleet);
                 }
                 1 => fleet.restart_relay(fleet.hosts[0].relay),
@@ -146,7 +147,7 @@ fn a_host_that_was_displaced_or_forgotten_introduces_itself_again() {
     ledger.change(&mut fleet, |next| next.incarnation = Incarnation(99));
     ledger.run(&mut fleet, 3000);
     ledger.assignment = None;
-    fleet.replicas[0].desk.forget(&hello.host);
+    fleet.replicas[0].tracker.forget(&hello.host);
     ledger.run(&mut fleet, 3000);
 
     let seen: Vec<_> =
@@ -163,9 +164,9 @@ fn a_leader_of_an_older_epoch_is_ignored_however_long_its_log() {
     ledger.run(&mut fleet, 1000);
 
     old.version.index = 1000;
-    let (desk, host) = (&mut fleet.replicas[1].desk, &fleet.hosts[0].hello.host);
-    desk.set_leading(fleet.now, true);
-    desk.publish(fleet.now, host, old);
+    let (tracker, host) = (&mut fleet.replicas[1].tracker, &fleet.hosts[0].hello.host);
+    tracker.set_leading(fleet.now, true);
+    tracker.publish(fleet.now, host, old);
     ledger.run(&mut fleet, 3000);
     assert_eq!(held(&fleet).last(), ledger.assignment.as_ref());
 }

@@ -55,11 +55,11 @@ impl Host {
 
 pub struct Replica {
     pub id: Incarnation,
-    pub desk: Desk,
+    pub tracker: Tracker,
     pub history: History,
     pub reachable: bool,
     pub skew_seconds: i64,
-    pub events: Vec<DeskEvent>,
+    pub events: Vec<TrackerEvent>,
     /// While it drops all sketches, how many of those were resent ones.
     pub swamped: Option<usize>,
     /// How many resent deltas have come.
@@ -124,18 +124,18 @@ impl Fleet {
         };
         fleet.replicas = (0..3).map(|_| fleet.new_replica()).collect();
         fleet.hosts = (0..hosts).map(|index| fleet.new_host(index)).collect();
-        fleet.replicas[0].desk.set_leading(fleet.now, true);
+        fleet.replicas[0].tracker.set_leading(fleet.now, true);
         (0..RELAYS).for_each(|relay| fleet.restart_relay(relay));
         fleet
     }
 
     pub fn new_replica(&mut self) -> Replica {
         let id = Incarnation(self.random.random());
-        let (desk, history) = (Desk::new(id), History::new(id, self.second()));
+        let (tracker, history) = (Tracker::new(id), History::new(id, self.second()));
         let events = Vec::new();
         Replica {
             id,
-            desk,
+            tracker,
             history,
             reachable: true,
             skew_seconds: 0,
@@ -259,7 +259,7 @@ impl Fleet {
                 match up {
                     Up::Host(host, start, message) => {
                         let link = LinkId(relay as u64);
-                        replica.events.extend(replica.desk.handle_host(
+                        replica.events.extend(replica.tracker.handle_host(
                             now,
                             link,
                             (host, start),
@@ -315,19 +315,19 @@ impl Fleet {
                 .handle_ledger(second, hosts.map(|it| (&it.hello.host, [JOB].into_iter())));
         }
         for (host, order) in replica.history.poll(second) {
-            replica.desk.send(&host, None, ToHost::Floor(order));
+            replica.tracker.send(&host, None, ToHost::Floor(order));
         }
         let pulse = Down::Pulse(vec![Beacon {
             name: server(index),
             replica: replica.id,
             sent: now,
             wall: wall(now, replica.skew_seconds),
-            leading: replica.desk.is_leading(),
+            leading: replica.tracker.is_leading(),
             servers: 3,
             progress: replica.history.progress(),
         }]);
         let pulses = (0..RELAYS).map(|relay| (LinkId(relay as u64), pulse.clone()));
-        for (link, down) in replica.desk.poll().into_iter().chain(pulses) {
+        for (link, down) in replica.tracker.poll().into_iter().chain(pulses) {
             if self.replicas[index].reachable && !self.cuts.contains(&(link.0 as usize, index)) {
                 self.send(Packet::ToRelay(link.0 as usize, down));
             }

@@ -226,7 +226,7 @@ fn floors(fleet: &Fleet, host: usize) -> Vec<FloorOrder> {
 /// Host 0 has `late` requests in one second, and host 1 in the next.
 fn hop(late: u64) -> (Fleet, u64) {
     let mut fleet = Fleet::new(1, 3);
-    fleet.replicas[0].desk.set_leading(fleet.now, false);
+    fleet.replicas[0].tracker.set_leading(fleet.now, false);
     steady(&mut fleet, 5);
     for bad in [0, 1] {
         fleet.run(1000);

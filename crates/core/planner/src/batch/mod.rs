@@ -12,7 +12,6 @@ mod openings;
 mod overfill;
 mod room;
 mod round;
-mod silence;
 mod spread;
 
 use std::time::Duration;
@@ -21,6 +20,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 use tailbound_ledger::{Change, Draft, Ledger, Lesson};
 use tailbound_model::{JobId, Mono};
 
+use crate::silence::Silence;
 use crate::{Fleet, Survey};
 pub(crate) use harm::caps_all_cpu;
 use learn::Learner;
@@ -28,7 +28,6 @@ use line::Line;
 use moves::Mover;
 use openings::Openings;
 use overfill::Claim;
-use silence::Silence;
 
 /// The time between looks at every host.
 const PATROL_INTERVAL: Duration = Duration::from_millis(500);

@@ -36,7 +36,7 @@ const CPU_STEP: u64 = 50;
 
 /// What to find.
 #[derive(Clone, Copy)]
-pub(crate) struct Search<'a> {
+pub(crate) struct Query<'a> {
     pub(crate) job: &'a Job,
     pub(crate) count: u32,
     pub(crate) urgency: Urgency,
@@ -111,9 +111,9 @@ pub(crate) fn zone_of(job: &Job, host: &Host) -> Option<String> {
 pub(crate) fn choose_hosts(
     survey: &Survey,
     rng: &mut SmallRng,
-    search: Search,
+    search: Query,
 ) -> (Vec<(HostId, u32)>, Option<NoRoom>) {
-    let Search { job, count, .. } = search;
+    let Query { job, count, .. } = search;
     let zone_of = |host: &Host| zone_of(job, host);
     let mut zones: BTreeMap<Option<String>, Zone> = BTreeMap::new();
     let mut held: BTreeMap<HostId, u32> = BTreeMap::new();
@@ -180,7 +180,7 @@ pub(crate) fn choose_hosts(
 pub(super) fn fit_replicas<'a>(
     survey: &Survey<'a>,
     host: &Host,
-    search: Search<'a>,
+    search: Query<'a>,
 ) -> Result<Fit, Miss<'a>> {
     if search.avoid.contains(&host.id) {
         return Err(Miss::Leaving);
@@ -215,7 +215,7 @@ impl<'a> Misses<'a> {
         }
     }
 
-    fn explain(&self, survey: &Survey, search: Search, fitting: u32) -> NoRoom {
+    fn explain(&self, survey: &Survey, search: Query, fitting: u32) -> NoRoom {
         let size = search.job.size();
         let exclusions = self.0.iter().map(|(&obstacle, (hosts, closest, miss))| Exclusion {
             obstacle,
@@ -227,8 +227,8 @@ impl<'a> Misses<'a> {
         NoRoom { wanted: search.count, fitting, size, exclusions: exclusions.collect(), advice }
     }
 
-    fn advise(&self, survey: &Survey, search: Search, fitting: u32) -> String {
-        let Search { job, count, .. } = search;
+    fn advise(&self, survey: &Survey, search: Query, fitting: u32) -> String {
+        let Query { job, count, .. } = search;
         let mut options = Vec::new();
         let replicas = job.current.replicas;
         let outgoing = survey.ledger.tasks_of(job).any(|(task, _)| !job.is_current(task));
@@ -268,8 +268,8 @@ impl<'a> Misses<'a> {
     }
 
     /// The largest `cpu` or `memory`, or failing that a pair, at which every replica would fit.
-    fn smaller_size(&self, survey: &Survey, search: Search) -> Option<String> {
-        let Search { job, count, urgency, avoid } = search;
+    fn smaller_size(&self, survey: &Survey, search: Query) -> Option<String> {
+        let Query { job, count, urgency, avoid } = search;
         let size = job.size();
         let lacks_room =
             |obstacle| matches!(obstacle, &Obstacle::Cpu | &Obstacle::Memory | &Obstacle::Load);

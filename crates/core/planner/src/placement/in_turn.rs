@@ -9,7 +9,7 @@ use tailbound_ledger::{
 };
 use tailbound_model::Resources;
 
-use super::{Opening, Search, Urgency, choose_hosts, fit::Miss};
+use super::{Opening, Query, Urgency, choose_hosts, fit::Miss};
 use crate::Survey;
 
 /// Grants as many of the openings as it can, and says why it cannot grant the rest.
@@ -47,7 +47,7 @@ pub(super) fn grant_in_turn(
     let mut no_room = None;
     if !homeless.is_empty() {
         let avoid: Vec<_> = homeless.iter().filter_map(|(it, _)| Some(it.replaces?.host)).collect();
-        let search = Search { job, count: homeless.len() as u32, urgency, avoid: &avoid };
+        let search = Query { job, count: homeless.len() as u32, urgency, avoid: &avoid };
         let hosts;
         (hosts, no_room) = choose_hosts(&survey.of(transaction.ledger()), rng, search);
         for ((opening, before), host) in homeless.into_iter().zip(hosts) {

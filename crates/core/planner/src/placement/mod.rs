@@ -8,7 +8,7 @@ mod link;
 mod staff;
 mod walk;
 
-pub(crate) use choose::{Search, choose_hosts, zone_of};
+pub(crate) use choose::{Query, choose_hosts, zone_of};
 pub(crate) use fit::{USE_TOLERANCE, Urgency, fixed_ports};
 pub(crate) use staff::{Opening, grant_on, grant_openings, staff_version};
 pub(crate) use walk::{eligible_hosts, shuffled};

@@ -9,7 +9,7 @@ use tailbound_ledger::{
 };
 use tailbound_model::{JobId, Resources};
 
-use super::{Search, Urgency, choose::fit_replicas, choose_hosts, in_turn::grant_in_turn};
+use super::{Query, Urgency, choose::fit_replicas, choose_hosts, in_turn::grant_in_turn};
 use crate::Survey;
 
 /// A new version starts one replica in this many beside the old ones.
@@ -79,7 +79,7 @@ fn find_room(
     }
     let avoid: Vec<_> =
         openings.iter().filter_map(|opening| Some(opening.replaces?.host)).collect();
-    let search = Search { job, count: openings.len() as u32, urgency, avoid: &avoid };
+    let search = Query { job, count: openings.len() as u32, urgency, avoid: &avoid };
     let (hosts, no_room) = choose_hosts(survey, rng, search);
     let grants = openings.iter().zip(hosts).map(|(opening, host)| opening.grant(job.id, host));
     (grants.map(Change::Grant).collect(), no_room)
@@ -93,7 +93,7 @@ pub(crate) fn grant_on(
     opening: &Opening,
     host: &Host,
 ) -> bool {
-    let search = Search { job, count: 1, urgency: Urgency::New, avoid: &[] };
+    let search = Query { job, count: 1, urgency: Urgency::New, avoid: &[] };
     fit_replicas(survey, host, search).is_ok_and(|fit| {
         let grant = opening.grant(job.id, (host.id, fit.measurement_age_ms));
         transaction.push(Change::Grant(grant)).is_ok()

@@ -19,7 +19,7 @@ impl Planner {
         transaction: &mut Transaction,
         roster: &Roster,
     ) -> Result<(), String> {
-        let empty = (0..).zip(&roster.keepers).filter(|(_, keeper)| keeper.is_none());
+        let empty = (0..).zip(&roster.holders).filter(|(_, holder)| holder.is_none());
         let openings = empty.map(|(index, _)| {
             let before =
                 roster.surplus.iter().rev().find(|(replica, _)| replica.task.index == index);

@@ -29,7 +29,7 @@ const DOWN_PATIENCE: Duration = Duration::from_secs(60);
 pub(super) struct Roster<'a> {
     pub(super) job: &'a Job,
     /// For each place, the replica that fills it.
-    pub(super) keepers: Vec<Option<Replica<'a>>>,
+    pub(super) holders: Vec<Option<Replica<'a>>>,
     pub(super) surplus: Vec<(Replica<'a>, Surplus)>,
     /// Whether most serving surplus replicas are over target, so that new ones are no worse.
     pub(super) was_breaching: bool,
@@ -95,7 +95,7 @@ fn stays_ready(survey: &Survey, replica: &Replica) -> bool {
 
 impl<'a> Roster<'a> {
     pub(super) fn new(survey: &Survey<'a>, job: &'a Job) -> Self {
-        let mut keepers = vec![None::<Replica>; job.current.replicas as usize];
+        let mut holders = vec![None::<Replica>; job.current.replicas as usize];
         let mut surplus = Vec::new();
         for replica in survey.replicas(job) {
             if let Some(cause) = Surplus::of(survey, job, replica) {
@@ -103,7 +103,7 @@ impl<'a> Roster<'a> {
                 continue;
             }
             // Replicas come oldest first. The newer wins, unless only the older is ready.
-            let place = &mut keepers[replica.task.index as usize];
+            let place = &mut holders[replica.task.index as usize];
             let older_wins = place.is_some_and(|older| older.is_ready() && !replica.is_ready());
             let loser = if older_wins { Some(replica) } else { place.replace(replica) };
             surplus.extend(loser.map(|loser| (loser, Surplus::Duplicate)));
@@ -111,15 +111,15 @@ impl<'a> Roster<'a> {
         let serving = surplus.iter().map(|(replica, _)| replica).filter(|r| r.tail().is_some());
         let (count, bad) =
             serving.fold((0, 0), |(n, bad), r| (n + 1, bad + u32::from(r.is_breaching())));
-        Self { job, keepers, surplus, was_breaching: 2 * bad > count, had_traffic: count > 0 }
+        Self { job, holders, surplus, was_breaching: 2 * bad > count, had_traffic: count > 0 }
     }
 
     pub(super) fn filled(&self) -> impl Iterator<Item = &Replica<'a>> {
-        self.keepers.iter().flatten()
+        self.holders.iter().flatten()
     }
 
     fn is_staffed(&self) -> bool {
-        self.keepers.iter().all(|keeper| keeper.is_some_and(|keeper| keeper.is_ready()))
+        self.holders.iter().all(|holder| holder.is_some_and(|holder| holder.is_ready()))
     }
 
     /// Whether every place has a ready replica, and no other replica runs on a reachable host.
@@ -129,7 +129,7 @@ impl<'a> Roster<'a> {
 
     /// Whether it is whole, and every replica has outlived a crash at start-up.
     pub(super) fn is_rolled_out(&self, survey: &Survey) -> bool {
-        self.is_whole() && self.filled().all(|keeper| stays_ready(survey, keeper))
+        self.is_whole() && self.filled().all(|holder| stays_ready(survey, holder))
     }
 
     /// Whether no rollout or move is under way.
@@ -138,18 +138,18 @@ impl<'a> Roster<'a> {
             && self.surplus.iter().all(|(_, cause)| *cause == Surplus::Lost)
     }
 
-    /// Whether `keeper` has shown that it can take an older replica's traffic.
-    pub(super) fn is_proven(&self, survey: &Survey, keeper: &Replica) -> bool {
-        if !stays_ready(survey, keeper) {
+    /// Whether `holder` has shown that it can take an older replica's traffic.
+    pub(super) fn is_proven(&self, survey: &Survey, holder: &Replica) -> bool {
+        if !stays_ready(survey, holder) {
             return false;
         }
-        let ready_for = survey.since(keeper.task.since);
+        let ready_for = survey.since(holder.task.since);
         // A version that is being undone, or is already in breach, sets no bar.
         let lenient = self.was_breaching || self.job.rollout == Rollout::RollingBack;
-        if keeper.task.class != Class::Guaranteed || lenient {
+        if holder.task.class != Class::Guaranteed || lenient {
             return true;
         }
-        keeper.measured.is_some_and(|(resident, usage)| {
+        holder.measured.is_some_and(|(resident, usage)| {
             let patient = !self.had_traffic || ready_for >= TRAFFIC_PATIENCE;
             let shown = match resident.tail {
                 Tail::Unmeasured => !self.had_traffic && ready_for >= TRAFFIC_PATIENCE,
@@ -162,18 +162,18 @@ impl<'a> Roster<'a> {
     /// How many more replicas may be stopped for successors that wait for them.
     fn turns(&self, survey: &Survey) -> usize {
         let rolling = matches!(self.job.rollout, Rollout::Rolling | Rollout::RollingBack);
-        let is_down = |keeper: &&Replica| match keeper.task.intent {
+        let is_down = |holder: &&Replica| match holder.task.intent {
             Intent::Wait(task) => self
                 .job
                 .live
                 .get(&task)
                 .is_some_and(|host| survey.ledger.host(*host).tasks[&task].is_stopping()),
-            _ if rolling || survey.since(keeper.task.assigned) < DOWN_PATIENCE => {
-                !self.is_proven(survey, keeper)
+            _ if rolling || survey.since(holder.task.assigned) < DOWN_PATIENCE => {
+                !self.is_proven(survey, holder)
             }
             _ => false,
         };
-        (self.keepers.len() / DOWN_DIVISOR)
+        (self.holders.len() / DOWN_DIVISOR)
             .max(1)
             .saturating_sub(self.filled().filter(is_down).count())
     }
@@ -184,8 +184,8 @@ impl<'a> Roster<'a> {
         if self.surplus.is_empty() {
             return;
         }
-        let proven = |keeper: &Option<Replica>| keeper.is_some_and(|k| self.is_proven(survey, &k));
-        let all_proven = self.keepers.iter().all(proven);
+        let proven = |holder: &Option<Replica>| holder.is_some_and(|k| self.is_proven(survey, &k));
+        let all_proven = self.holders.iter().all(proven);
         let rolled_out = self.job.rollout == Rollout::Complete && self.is_staffed();
         let nothing_ending = self.job.live.len() == self.filled().count() + self.surplus.len();
         let mut make_way = self.job.queued() > 0
@@ -196,7 +196,7 @@ impl<'a> Roster<'a> {
         for (replica, cause) in &self.surplus {
             let best_effort = !replica.task.class.is_committed();
             let requeue = best_effort && matches!(cause, Surplus::Labels | Surplus::Draining);
-            let stop = match (cause, self.keepers.get(replica.task.index as usize)) {
+            let stop = match (cause, self.holders.get(replica.task.index as usize)) {
                 (Surplus::Lost, _) => false,
                 (Surplus::ScaledDown, _) => true,
                 _ if requeue => true,
@@ -210,7 +210,7 @@ impl<'a> Roster<'a> {
                     turns = turns.saturating_sub(its_turn.into());
                     its_turn
                 }
-                (_, Some(keeper)) => proven(keeper) || !replica.is_ready(),
+                (_, Some(holder)) => proven(holder) || !replica.is_ready(),
             };
             if stop {
                 let afterwards =

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, iter::from_fn, time::Duration};
 use rand::RngExt;
 use tailbound_feed::{Request, ToHost};
 use tailbound_gate::Ballot;
-use tailbound_lanes::{AdmissionLane, Answer, Asker, BatchLane, Outlook, Scout, Turn, Write};
+use tailbound_lanes::{AdmissionLane, Answer, Asker, BatchLane, Outlook, Reconciler, Turn, Write};
 use tailbound_ledger::{Draft, Ledger, Outcome};
 use tailbound_model::{JobId, Mono, UnixMillis};
 use tailbound_planner::{Fleet, Tenure};
@@ -30,7 +30,7 @@ pub struct Lanes {
     pub from_hosts: VecDeque<Request>,
     admission: AdmissionLane<Client>,
     batch: BatchLane,
-    scout: Scout,
+    reconciler: Reconciler,
     from_clients: VecDeque<Write<Client>>,
     needy: VecDeque<JobId>,
     /// Each lane's entry in flight, and who waits for its first outcomes.
@@ -69,7 +69,7 @@ impl Lanes {
             from_hosts: VecDeque::new(),
             admission: AdmissionLane::begin(tenure, io.random.random()),
             batch: BatchLane::begin(tenure, io.random.random(), now),
-            scout: Scout::begin(tenure, io.random.random()),
+            reconciler: Reconciler::begin(tenure, io.random.random()),
             from_clients: VecDeque::new(),
             needy: VecDeque::new(),
             admitting: None,
@@ -97,7 +97,7 @@ impl Lanes {
 
     pub fn turn(&mut self, io: &mut Io, raft: &mut Raft, view: &mut View) {
         self.refuse_unplanned(io, io.now.saturating_sub(QUORUM_DEADLINE));
-        self.needy.extend(self.scout.search(&Instant(view, io.now)));
+        self.needy.extend(self.reconciler.search(&Instant(view, io.now)));
         let admission_first: bool = io.random.random();
         for admission in [admission_first, !admission_first] {
             match raft.confirmed() {
@@ -192,10 +192,10 @@ fn tell(io: &Io, view: &mut View, replies: Vec<tailbound_lanes::Reply>) {
             Confirm(host, start, sequence) => (host, start, ToHost::Confirmed(sequence)),
             Refuse(host, start, reason) => (host, start, ToHost::Refused(reason)),
             Dismiss(host, nothing) => {
-                view.desk.publish(view.clock.mono(io.now), &host, nothing);
+                view.tracker.publish(view.clock.mono(io.now), &host, nothing);
                 continue;
             }
         };
-        view.desk.send(&host, Some(start), message);
+        view.tracker.send(&host, Some(start), message);
     }
 }

@@ -1,4 +1,4 @@
-//! A server's loop around the real desk, history and planner.
+//! A server's loop around the real tracker, history and planner.
 
 mod lanes;
 pub mod raft;
@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use tailbound_feed::{
-    Beacon, Desk, DeskEvent, Down, FleetClock, FromHost, History, LinkId, Snapshot, ToHost, Up,
+    Beacon, Down, FleetClock, FromHost, History, LinkId, Snapshot, ToHost, Tracker, TrackerEvent,
+    Up,
 };
 use tailbound_ledger::{Ledger, Standing};
 use tailbound_model::{HostName, Incarnation, Mono};
@@ -51,7 +52,7 @@ pub struct View {
     pub clock: Clock,
     pub ledger: Ledger,
     pub fleet: Fleet,
-    desk: Desk,
+    tracker: Tracker,
     /// For the oracle: when the newest digest that has arrived from each host was really measured.
     newest: BTreeMap<HostName, Time>,
 }
@@ -65,7 +66,7 @@ impl Server {
             size,
             raft: Raft::new(io, index, size, disk),
             lanes: None,
-            view: View { clock, ledger, fleet, desk: Desk::new(id), newest },
+            view: View { clock, ledger, fleet, tracker: Tracker::new(id), newest },
             id,
             time: FleetClock::new(own),
             history: History::new(id, own.second(clock.mono(io.now))),
@@ -108,12 +109,16 @@ impl Server {
                     let newest = self.view.newest.entry(host.clone()).or_default();
                     *newest = io.oracle.measured[&(start, sequence)].max(*newest);
                 }
-                match self.view.desk.handle_host(now, LinkId(relay as u64), (host, start), message)
-                {
-                    Some(DeskEvent::Measured(new)) => {
+                match self.view.tracker.handle_host(
+                    now,
+                    LinkId(relay as u64),
+                    (host, start),
+                    message,
+                ) {
+                    Some(TrackerEvent::Measured(new)) => {
                         self.view.fleet.observe(new.digest, new.not_before)
                     }
-                    Some(DeskEvent::Request(request)) => {
+                    Some(TrackerEvent::Request(request)) => {
                         self.lanes
                             .iter_mut()
                             .for_each(|lanes| lanes.from_hosts.push_back(request.clone()));
@@ -150,7 +155,7 @@ impl Server {
             replica: self.id,
             sent: now,
             wall: self.view.clock.wall(io.now),
-            leading: self.view.desk.is_leading(),
+            leading: self.view.tracker.is_leading(),
             servers: self.size,
             progress: self.history.progress(),
         }];
@@ -168,7 +173,7 @@ impl Server {
     fn settle_history(&mut self, io: &Io, now: Mono) {
         self.history.handle_beacons(&std::mem::take(&mut self.peer_beacons));
         for (host, order) in self.history.poll(self.time.time().second(now)) {
-            self.view.desk.send(&host, None, ToHost::Floor(order));
+            self.view.tracker.send(&host, None, ToHost::Floor(order));
         }
         if let Some(peer) = self.history.poll_refill(now) {
             let peer = peer.as_str().strip_prefix("server-").and_then(|n| n.parse().ok());
@@ -190,7 +195,7 @@ impl Server {
                 .take()
                 .into_iter()
                 .for_each(|mut lanes| lanes.refuse_unplanned(io, Time::MAX));
-            self.view.desk.set_leading(now, false);
+            self.view.tracker.set_leading(now, false);
         }
         while self.applied < self.raft.commit {
             self.applied += 1;
@@ -203,14 +208,14 @@ impl Server {
         }
         if let (None, Some(ballot)) = (&self.lanes, leading) {
             self.lanes = Some(Lanes::begin(io, ballot, &self.view));
-            self.view.desk.set_leading(now, true);
+            self.view.tracker.set_leading(now, true);
             self.unpublished = 0;
         }
-        let View { ledger, desk, .. } = &mut self.view;
+        let View { ledger, tracker, .. } = &mut self.view;
         for host in ledger.assignments_changed_from(self.unpublished) {
-            desk.publish(now, host.name(), ledger.assignment(host));
+            tracker.publish(now, host.name(), ledger.assignment(host));
             if host.standing == Standing::Forgotten {
-                desk.forget(host.name());
+                tracker.forget(host.name());
                 self.history.forget(host.name());
             }
         }
@@ -218,7 +223,7 @@ impl Server {
     }
 
     fn flush(&mut self, io: &mut Io) {
-        for (link, down) in self.view.desk.poll() {
+        for (link, down) in self.view.tracker.poll() {
             io.send(Node::Server(self.index), Node::Relay(link.0 as usize), Packet::Down(down));
         }
     }

@@ -19,7 +19,7 @@ use super::{Identity, Request, Update, protocol};
 use crate::folder::{self, Folder};
 
 /// How long a keeper may take to start, answer or die, on a host that is very busy.
-const PATIENCE: Duration = Duration::from_secs(20);
+const KEEPER_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY: Duration = Duration::from_millis(10);
 /// Far more than the heartbeats and kills that can gather while a keeper is given time to answer.
 const QUEUE: usize = 4096;
@@ -44,7 +44,7 @@ impl Client {
     /// Connects to the host's keeper, and returns its first update. A keeper that does not answer,
     /// or speaks another format, is replaced; its tasks carry on.
     pub async fn connect(folder: &Folder) -> anyhow::Result<(Self, Update)> {
-        if let Ok(Ok(greeted)) = timeout(PATIENCE / 4, Self::greet(folder)).await {
+        if let Ok(Ok(greeted)) = timeout(KEEPER_TIMEOUT / 4, Self::greet(folder)).await {
             return Ok(greeted);
         }
         let dismissed = folder.clone();
@@ -67,7 +67,8 @@ impl Client {
                 tokio::time::sleep(RETRY).await;
             }
         };
-        let greeted = timeout(PATIENCE, greeting).await.context("the keeper does not answer")?;
+        let greeted =
+            timeout(KEEPER_TIMEOUT, greeting).await.context("the keeper does not answer")?;
         tokio::spawn(async move {
             keeper.wait().await.inspect(|status| tracing::warn!("the keeper ended with {status}"))
         });
@@ -101,7 +102,7 @@ impl Client {
 
     /// The next update, or `None` once the connection has failed.
     pub async fn next(&mut self) -> Option<Update> {
-        if Self::HEARTBEAT * self.unanswered > PATIENCE {
+        if Self::HEARTBEAT * self.unanswered > KEEPER_TIMEOUT {
             return None;
         }
         let update = self.updates.next().await?.ok()?;
@@ -130,7 +131,7 @@ fn start(folder: &Folder) -> io::Result<tokio::process::Child> {
 pub fn dismiss(folder: &Folder) -> anyhow::Result<()> {
     let began = Instant::now();
     while folder::try_lock(&folder.keeper_lock())?.is_none() {
-        ensure!(began.elapsed() < PATIENCE, "the keeper does not die");
+        ensure!(began.elapsed() < KEEPER_TIMEOUT, "the keeper does not die");
         if let Ok(keeper) = folder::load::<Identity>(&folder.keeper_lock()) {
             keeper.kill();
         }

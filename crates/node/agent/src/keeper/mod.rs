@@ -154,7 +154,7 @@ impl Keeper {
         // An agent that found no tasks has chosen another port.
         self.span_port = None;
         self.span_port = folder::load::<Setup>(&self.folder.setup())
-            .and_then(|setup| crate::ports::set_aside(setup.otlp_port))
+            .and_then(|setup| crate::ports::hold(setup.otlp_port))
             .ok();
         let (mut outgoing, requests) = protocol::split(stream);
         // It holds three updates for each task at most, and one for each heartbeat and each lifted floor.

@@ -31,7 +31,7 @@ const HOPELESS: f32 = 10.0;
 /// The pause after a miss, in which the replica works off what was given up.
 const REST: Duration = Duration::from_millis(200);
 /// How long a step waits for its neighbours to recover.
-const PATIENCE: Duration = Duration::from_secs(5);
+const RECOVERY_WAIT: Duration = Duration::from_secs(5);
 
 /// The cores that a test may use, sender included. `None` once it is called off.
 pub(super) type Room = Arc<Mutex<Option<f32>>>;
@@ -69,7 +69,7 @@ impl Trial {
         let (mut senders, mut workers) = (Vec::new(), WorkerCounter::default());
         while let Some(step) = search.next_step() {
             let waited = Instant::now();
-            while self.neighbours_object() && waited.elapsed() < PATIENCE {
+            while self.neighbours_object() && waited.elapsed() < RECOVERY_WAIT {
                 thread::sleep(LOOK_EVERY);
             }
             let outcome = self.take(step, request.as_bytes(), &mut senders)?;

@@ -97,7 +97,7 @@ impl Folder {
     }
 
     /// Opens the contents for the server named `owner`. If they are damaged and other servers may
-    /// have a copy, they are set aside, and the server starts empty.
+    /// have a copy, they are quarantined, and the server starts empty.
     pub fn open_or_start_empty(&self, owner: &str) -> Result<Disk, StorageError> {
         let blank = Record { owner: owner.into(), ..Record::default() };
         let record = self.record();

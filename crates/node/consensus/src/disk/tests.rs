@@ -137,7 +137,7 @@ async fn no_flipped_bit_or_truncation_goes_unnoticed() {
 }
 
 #[test]
-fn a_newer_format_is_refused_and_not_set_aside() {
+fn a_newer_format_is_refused_and_not_quarantined() {
     let (dir, folder) = founded();
     let path = dir.path().join("state/snapshot");
     let mut bytes = fs::read(&path).unwrap();

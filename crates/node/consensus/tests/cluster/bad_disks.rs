@@ -60,7 +60,7 @@ fn flip_a_bit(cluster: &Cluster, server: usize, file: &str) {
 }
 
 #[tokio::test]
-async fn a_damaged_folder_is_set_aside_and_refilled() {
+async fn a_damaged_folder_is_quarantined_and_refilled() {
     let mut cluster = Cluster::of(3).await;
     cluster.write("kept").await;
     for (server, file) in ["snapshot", "record"].into_iter().enumerate() {

@@ -33,12 +33,12 @@ impl Host {
     }
 
     /// Unless the freezer `works`, its writes reach nothing.
-    fn knobs(&self, is_new: bool, works: bool) -> Knobs {
+    fn knobs(&self, is_new: bool, works: bool) -> Enforcer {
         let group = self.isolation.batch_job(TASK.job);
         let own = group.clone();
         let write = move |_, frozen| if works { own.set_frozen(frozen) } else { Ok(()) };
         let chores = Chores::start(self.isolation.clone(), "/dev/null".into()).unwrap();
-        let mut knobs = Knobs::new(group, (&Freezer::start(write).unwrap(), &chores), is_new);
+        let mut knobs = Enforcer::new(group, (&Freezer::start(write).unwrap(), &chores), is_new);
         knobs.add(TASK.task);
         knobs
     }

@@ -1,7 +1,7 @@
 //! A server's end of the feed.
 //!
-//! Tasks (in `tasks`): one for each lane of each relay, one for beacons, one that settles windows and
-//! orders floors, one that copies a peer's history (`refill`), and two for the `disk`. The two lanes share no lock.
+//! Tasks (in `tasks`): one for each channel of each relay, one for beacons, one that settles windows and
+//! orders floors, one that copies a peer's history (`refill`), and two for the `disk`. The two channels share no lock.
 
 mod disk;
 mod peers;
@@ -21,9 +21,9 @@ use std::{
 use parking_lot::Mutex;
 use tailbound_archive::Archive;
 use tailbound_feed::{
-    Account, Beacon, Cell, Desk, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId,
-    LogChunk, LogQuery, Measured, Member, Named, Progress, Reading, Request, Service, Spell,
-    ToHost, Window, WindowQuery,
+    Account, Beacon, Cell, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId, LogChunk,
+    LogQuery, Measured, Member, Named, Progress, Reading, Request, Service, Spell, ToHost, Tracker,
+    Window, WindowQuery,
 };
 use tailbound_model::{HostName, Incarnation, JobId, JobName, UnixMillis};
 use tailbound_transport::{Identity, Listener, Role, clock};
@@ -87,7 +87,7 @@ pub struct Hub {
 
 #[derive(Debug)]
 struct Urgent {
-    desk: Desk,
+    tracker: Tracker,
     relays: HashMap<LinkId, Arc<Outlet<Down>>>,
     members: Vec<Member>,
     /// A copy of the history's, so that beacons need not wait for its lock.
@@ -112,7 +112,7 @@ struct Shared {
     /// Whether it has had the time to copy a peer's history since it started.
     caught_up: watch::Sender<bool>,
     clock: Mutex<FleetClock>,
-    /// The latest from any relay, on their way from the urgent lane to the history.
+    /// The latest from any relay, on their way from the urgent channel to the history.
     peer_beacons: Mutex<Vec<Beacon>>,
     log_queries: Mutex<HashMap<(HostName, u64), LogReply>>,
     requests: mpsc::Sender<Request>,
@@ -136,7 +136,7 @@ impl Hub {
             identity,
             replica,
             urgent: Mutex::new(Urgent {
-                desk: Desk::new(replica),
+                tracker: Tracker::new(replica),
                 relays: HashMap::new(),
                 members: Vec::new(),
                 progress: Progress::default(),
@@ -162,7 +162,7 @@ impl Hub {
 
     /// After becoming the leader, [`Hub::publish`] every host's assignment.
     pub fn set_leading(&self, leading: bool) {
-        self.shared.at_desk(|desk| desk.set_leading(clock::now(), leading));
+        self.shared.at_tracker(|tracker| tracker.set_leading(clock::now(), leading));
     }
 
     /// Tells relays which servers to attach to, and this replica where its peers are.
@@ -172,33 +172,36 @@ impl Hub {
 
     /// Sets what a host should hold, and sees to it that the host learns it. Only a leader's count.
     pub fn publish(&self, host: &HostName, assignment: Assignment) {
-        self.shared.at_desk(|desk| desk.publish(clock::now(), host, assignment));
+        self.shared.at_tracker(|tracker| tracker.publish(clock::now(), host, assignment));
     }
 
     /// Drops a host that the ledger has forgotten. Call it on every replica.
     pub fn forget(&self, host: &HostName) {
-        self.shared.at_desk(|desk| desk.forget(host));
+        self.shared.at_tracker(|tracker| tracker.forget(host));
         self.shared.history.lock().forget(host);
     }
 
     /// Has a host of the ledger's count as absent even if this replica never hears it.
     pub fn listen_for(&self, host: &HostName) {
-        self.shared.urgent.lock().desk.hearing.expect(clock::now(), host);
+        self.shared.urgent.lock().tracker.hearing.expect(clock::now(), host);
     }
 
     /// The hosts that this replica does not hear. It looks at every host.
     pub fn absences(&self) -> Absences {
-        self.shared.urgent.lock().desk.hearing.poll(clock::now())
+        self.shared.urgent.lock().tracker.hearing.poll(clock::now())
     }
 
     /// Tells a host that its report is committed. Confirm a repeated report again.
     pub fn confirm(&self, host: &HostName, incarnation: Incarnation, sequence: u64) {
-        self.shared.at_desk(|desk| desk.send(host, Some(incarnation), ToHost::Confirmed(sequence)));
+        self.shared.at_tracker(|tracker| {
+            tracker.send(host, Some(incarnation), ToHost::Confirmed(sequence))
+        });
     }
 
     /// Tells a host why its Hello was refused.
     pub fn refuse(&self, host: &HostName, incarnation: Incarnation, reason: String) {
-        self.shared.at_desk(|desk| desk.send(host, Some(incarnation), ToHost::Refused(reason)));
+        self.shared
+            .at_tracker(|tracker| tracker.send(host, Some(incarnation), ToHost::Refused(reason)));
     }
 
     /// Fetches part of a task's output from its host. Any replica can.
@@ -213,7 +216,7 @@ impl Hub {
             waiting.insert((host.clone(), number), reply);
         }
         let message = ToHost::Logs { replica: shared.replica, number, query };
-        if shared.at_desk(|desk| desk.send(host, None, message))
+        if shared.at_tracker(|tracker| tracker.send(host, None, message))
             && let Ok(Ok(answer)) = tokio::time::timeout(LOG_TIMEOUT, answer).await
         {
             return answer.map_err(LogError::Refused);
@@ -301,11 +304,11 @@ impl Hub {
 }
 
 impl Shared {
-    /// Does something at the desk, and sends whatever comes of it.
-    fn at_desk<T>(&self, action: impl FnOnce(&mut Desk) -> T) -> T {
+    /// Does something at the tracker, and sends whatever comes of it.
+    fn at_tracker<T>(&self, action: impl FnOnce(&mut Tracker) -> T) -> T {
         let mut urgent = self.urgent.lock();
-        let result = action(&mut urgent.desk);
-        for (id, down) in urgent.desk.poll() {
+        let result = action(&mut urgent.tracker);
+        for (id, down) in urgent.tracker.poll() {
             if let Some(relay) = urgent.relays.get(&id) {
                 self.count_drop(relay.push(down, 1));
             }

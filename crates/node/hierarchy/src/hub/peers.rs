@@ -16,7 +16,7 @@ use super::Shared;
 use crate::link::Broken;
 
 /// What a peer that is paused or cut off adds to a query for short windows.
-const PATIENCE: Duration = Duration::from_millis(500);
+const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Shared {
     pub(super) async fn fullest_windows(self: &Arc<Self>, query: WindowQuery) -> Vec<Window> {
@@ -24,7 +24,7 @@ impl Shared {
         if !short {
             return windows;
         }
-        let ask = |peer| timeout(PATIENCE, self.clone().ask_peer(peer, query.clone()));
+        let ask = |peer| timeout(PEER_TIMEOUT, self.clone().ask_peer(peer, query.clone()));
         let mut answers: JoinSet<_> = self.peers().into_iter().map(ask).collect();
         while let Some(answer) = answers.join_next().await {
             if let Ok(Ok(Ok(theirs))) = answer {
@@ -64,7 +64,7 @@ impl Shared {
         receiver: Receiver,
     ) -> Broken {
         let (windows, _) = self.own_windows(query).await;
-        timeout(PATIENCE, sender.send(&windows)).await??;
+        timeout(PEER_TIMEOUT, sender.send(&windows)).await??;
         until_hang_up(receiver).await
     }
 }

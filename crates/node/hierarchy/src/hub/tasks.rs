@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use tailbound_feed::{
-    BEACON_INTERVAL, Beacon, DeskEvent, Down, FromHost, Lane, LinkId, Opening, ToHost, Up,
+    BEACON_INTERVAL, Beacon, Channel, Down, FromHost, LinkId, Opening, ToHost, TrackerEvent, Up,
 };
 use tailbound_transport::{Connection, Listener, Receiver, Role, clock};
 use tokio::task::JoinSet;
@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use super::Shared;
 use crate::link::{Broken, Outlet, SHARED_LINGER, every, read_clocks};
 
-/// Messages that may wait for one lane of one relay: a few for each host of the largest cell.
+/// Messages that may wait for one channel of one relay: a few for each host of the largest cell.
 const RELAY_QUEUE: usize = 100_000;
 const BEACONS_PER_MEMBER_LIST: u64 = 5;
 const BEACONS_PER_SWEEP: u64 = 1200;
@@ -43,12 +43,12 @@ impl Shared {
         let Connection { peer, mut sender, mut receiver, .. } = connection;
         let outlet = Arc::new(Outlet::new(RELAY_QUEUE));
         let revocations = match (peer.role, receiver.recv().await?) {
-            (Role::Relay, Opening::Lane(Lane::Urgent)) => {
+            (Role::Relay, Opening::Channel(Channel::Urgent)) => {
                 let revocations = crate::revoked::announce(&self.identity, peer.role, &outlet);
                 self.urgent.lock().relays.insert(id, outlet.clone());
                 revocations.left_future()
             }
-            (Role::Relay, Opening::Lane(Lane::Bulk)) => std::future::pending().right_future(),
+            (Role::Relay, Opening::Channel(Channel::Bulk)) => std::future::pending().right_future(),
             (Role::Server, Opening::History) => return self.send_history(sender, receiver).await,
             (Role::Server, Opening::Archive) => return self.send_slices(sender, receiver).await,
             (Role::Server, Opening::Windows(query)) => {
@@ -77,10 +77,11 @@ impl Shared {
                         );
                     }
                     let (now, sender) = (clock::now(), (host, incarnation));
-                    let event = self.at_desk(|desk| desk.handle_host(now, id, sender, message));
+                    let event =
+                        self.at_tracker(|tracker| tracker.handle_host(now, id, sender, message));
                     self.count_drop(match event {
-                        Some(DeskEvent::Request(one)) => self.requests.try_send(one).is_ok(),
-                        Some(DeskEvent::Measured(one)) => self.digests.try_send(one).is_ok(),
+                        Some(TrackerEvent::Request(one)) => self.requests.try_send(one).is_ok(),
+                        Some(TrackerEvent::Measured(one)) => self.digests.try_send(one).is_ok(),
                         None => true,
                     });
                 }
@@ -96,7 +97,7 @@ impl Shared {
                 }
                 Up::Beacons(beacons) => {
                     let (now, own) = read_clocks();
-                    self.urgent.lock().desk.hearing.handle_relay(now, id);
+                    self.urgent.lock().tracker.hearing.handle_relay(now, id);
                     self.clock.lock().handle_relayed(now, own, self.replica, &beacons);
                     self.peer_beacons.lock().clone_from(&beacons);
                 }
@@ -117,7 +118,7 @@ impl Shared {
                 replica: self.replica,
                 sent: now,
                 wall: own.millis(now),
-                leading: urgent.desk.is_leading(),
+                leading: urgent.tracker.is_leading(),
                 servers: urgent.members.len(),
                 progress: urgent.progress,
             }];
@@ -129,7 +130,7 @@ impl Shared {
                 }
             }
             if round.is_multiple_of(BEACONS_PER_SWEEP) {
-                urgent.desk.sweep(now);
+                urgent.tracker.sweep(now);
             }
         }
     }
@@ -146,7 +147,7 @@ impl Shared {
             };
             self.urgent.lock().progress = progress;
             for (host, order) in orders {
-                self.at_desk(|desk| desk.send(&host, None, ToHost::Floor(order)));
+                self.at_tracker(|tracker| tracker.send(&host, None, ToHost::Floor(order)));
             }
         }
     }

@@ -13,7 +13,7 @@ pub use command::Args;
 pub(crate) use command::run;
 use parking_lot::{Mutex, RwLock};
 use tailbound_feed::{
-    BEACON_INTERVAL, Child, Down, FromHost, Lane, LinkId, MERGE_INTERVAL, Merger, Opening, Pace,
+    BEACON_INTERVAL, Channel, Child, Down, FromHost, LinkId, MERGE_INTERVAL, Merger, Opening, Pace,
     Router, Up,
 };
 use tailbound_transport::{Connection, Identity, Labels, Listener, Receiver, Role, clock};
@@ -114,13 +114,13 @@ impl Relay {
     async fn converse(&self, id: LinkId, connection: Connection) -> Broken {
         let Connection { peer, labels, mut sender, mut receiver, .. } = connection;
         let (child, limit, linger) = match (peer.role, receiver.recv().await?) {
-            (Role::Agent, Opening::Lane(Lane::Urgent)) => {
+            (Role::Agent, Opening::Channel(Channel::Urgent)) => {
                 (Child::Host(peer.name), HOST_QUEUE, Duration::ZERO)
             }
-            (Role::Relay, Opening::Lane(Lane::Urgent)) => {
+            (Role::Relay, Opening::Channel(Channel::Urgent)) => {
                 (Child::Relay, RELAY_QUEUE, SHARED_LINGER)
             }
-            (Role::Relay, Opening::Lane(Lane::Bulk)) => loop {
+            (Role::Relay, Opening::Channel(Channel::Bulk)) => loop {
                 self.handle_up(receiver.recv().await?);
             },
             (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),

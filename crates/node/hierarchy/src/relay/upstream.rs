@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tailbound_feed::{Down, Lane, Member, Opening, RELAY_PATIENCE, Up};
+use tailbound_feed::{Channel, Down, Member, Opening, RELAY_PATIENCE, Up};
 use tailbound_model::{Incarnation, Mono};
 use tailbound_transport::{Role, Sender, clock, connect};
 use tokio_util::task::AbortOnDropHandle;
@@ -65,12 +65,12 @@ impl Upstream {
         if for_another || !self.is_live(now) {
             return true;
         }
-        match up.lane() {
-            Lane::Urgent => self.urgent.push(up.clone(), up.weight()),
-            Lane::Bulk if matches!(**up, Up::Resent(..)) => {
+        match up.channel() {
+            Channel::Urgent => self.urgent.push(up.clone(), up.weight()),
+            Channel::Bulk if matches!(**up, Up::Resent(..)) => {
                 self.bulk.push_below(RESEND_QUEUE, up.clone(), up.weight())
             }
-            Lane::Bulk => self.bulk.push(up.clone(), up.weight()),
+            Channel::Bulk => self.bulk.push(up.clone(), up.weight()),
         }
     }
 }
@@ -96,7 +96,7 @@ impl Session for (Arc<Relay>, Arc<Upstream>) {
         let (relay, upstream) = self;
         let bulk = async {
             let mut connection = connect(address, &relay.identity, &[upstream.role]).await?;
-            connection.send(&Opening::Lane(Lane::Bulk)).await?;
+            connection.send(&Opening::Channel(Channel::Bulk)).await?;
             let (mut sender, mut receiver) = connection.split();
             let receipts = async {
                 loop {

@@ -4,10 +4,10 @@ mod aside;
 mod error;
 mod extract;
 mod forward;
-mod gate;
 pub mod listen;
 pub mod openapi;
 pub mod paging;
+mod preflight;
 mod route;
 mod stall;
 
@@ -15,5 +15,5 @@ pub use aside::{aside, json_aside, one_by_one};
 pub use error::{ApiError, ApiResult};
 pub use extract::{Input, Name, Query, parse_json, read_body};
 pub use forward::Forwarder;
-pub use gate::{Cleared, MAX_REQUESTS, deadline};
+pub use preflight::{Cleared, MAX_REQUESTS, deadline};
 pub use route::{Access, Route, router};

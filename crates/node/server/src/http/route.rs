@@ -12,7 +12,7 @@ use axum::{
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use tailbound_api::Role;
 
-use super::{ApiError, gate};
+use super::{ApiError, preflight};
 use crate::replica::Replica;
 
 type SchemaOf = fn(&mut SchemaGenerator) -> Schema;
@@ -93,14 +93,14 @@ impl Route {
     }
 }
 
-/// Puts each route behind its gate.
+/// Puts each route behind its preflight.
 pub fn router(routes: Vec<Route>, replica: &Arc<Replica>) -> Router {
-    let gated = routes.into_iter().fold(Router::new(), |router, route| {
-        let gate = gate::Gate::new(replica, &route);
-        let layer = middleware::from_fn_with_state(Arc::new(gate), gate::pass);
+    let checked = routes.into_iter().fold(Router::new(), |router, route| {
+        let preflight = preflight::Preflight::new(replica, &route);
+        let layer = middleware::from_fn_with_state(Arc::new(preflight), preflight::pass);
         router.route(route.path, route.handler.route_layer(layer))
     });
-    gated.fallback(no_route).method_not_allowed_fallback(no_method).with_state(replica.clone())
+    checked.fallback(no_route).method_not_allowed_fallback(no_method).with_state(replica.clone())
 }
 
 async fn no_route(uri: Uri) -> ApiError {

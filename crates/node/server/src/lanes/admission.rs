@@ -18,7 +18,7 @@ const IDLE_CHECK: Duration = Duration::from_millis(100);
 /// What the lane works on.
 struct Queues {
     submissions: Submissions,
-    /// The jobs that the scout has found.
+    /// The jobs that the reconciler has found.
     needy: mpsc::Receiver<JobId>,
 }
 
@@ -52,7 +52,7 @@ pub async fn run(replica: Arc<Replica>, submissions: Submissions, needy: mpsc::R
     }
 }
 
-/// Sends writes back to the gate, which looks for the leader again.
+/// Sends writes back to the preflight, which looks for the leader again.
 async fn turn_away(replica: &Replica, submissions: &mut Submissions) {
     let mut leaders = replica.consensus.leader();
     while leaders.wait_for(|now| now.as_ref().is_none_or(|now| !now.is_me)).await.is_ok() {
@@ -71,7 +71,7 @@ fn not_leading(client: Client) {
 }
 
 impl Queues {
-    /// Waits for work, and for a confirmed quorum, after which ages may be taken. A client's gate
+    /// Waits for work, and for a confirmed quorum, after which ages may be taken. A client's preflight
     /// has just confirmed it, so tending needs a confirmation of its own only when it travels alone.
     async fn wait(&mut self, replica: &Replica) -> Option<First> {
         let mut needy = None;

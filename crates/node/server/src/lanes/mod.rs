@@ -3,7 +3,7 @@
 mod admission;
 mod batch;
 mod prepare;
-mod scout;
+mod reconciler;
 mod submission;
 
 use std::{
@@ -37,9 +37,9 @@ pub fn spawn(
     requests: mpsc::Receiver<Request>,
     stopped: &CancellationToken,
 ) {
-    let (found, needy) = mpsc::channel(scout::MAX_FOUND);
-    let scout = until(stopped.clone(), scout::run(replica.clone(), found));
-    parts.spawn_blocking(|| run_giving_way(scout));
+    let (found, needy) = mpsc::channel(reconciler::MAX_FOUND);
+    let reconciler = until(stopped.clone(), reconciler::run(replica.clone(), found));
+    parts.spawn_blocking(|| run_giving_way(reconciler));
     let admission = until(stopped.clone(), admission::run(replica.clone(), submissions, needy));
     parts.spawn_blocking(|| Handle::current().block_on(admission));
     let batch = until(stopped.clone(), batch::run(replica.clone(), requests));

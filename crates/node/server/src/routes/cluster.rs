@@ -81,7 +81,7 @@ pub async fn remove_member(
         );
         return Err(ApiError::not_found(message));
     }
-    // Only a leader can write the revocation, so the gate must take this request to the next one.
+    // Only a leader can write the revocation, so the preflight must take this request to the next one.
     if replica.me.name == name.as_str() && members.iter().filter(|seat| seat.voter).count() > 1 {
         tokio::spawn(async move { replica.consensus.hand_over().await });
         return Err(ApiError::no_quorum(format!("{name} is handing over the lead")));

@@ -51,7 +51,7 @@ pub struct Watch {
 impl Watch {
     pub fn new(replica: &Replica, patience: Duration) -> Self {
         let mut applied = replica.consensus.applied();
-        // Something may have been applied since the gate took its ledger.
+        // Something may have been applied since the preflight took its ledger.
         applied.mark_changed();
         Self { applied, deadline: Instant::now() + patience, looked: Instant::now(), slot: None }
     }

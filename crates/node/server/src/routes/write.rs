@@ -20,7 +20,7 @@ use crate::{
 
 const MAX_KEY_BYTES: usize = 256;
 
-/// A write that has passed the gate, on the leader.
+/// A write that has passed the preflight, on the leader.
 pub struct Write {
     pub cleared: Cleared,
     /// A hash of the `Idempotency-Key`.
@@ -37,7 +37,7 @@ impl FromRequestParts<Arc<Replica>> for Write {
 
     async fn from_request_parts(parts: &mut Parts, replica: &Arc<Replica>) -> ApiResult<Self> {
         Ok(Self {
-            cleared: parts.extensions.remove().expect("the gate clears every write"),
+            cleared: parts.extensions.remove().expect("the preflight clears every write"),
             key: parts.headers.get(IDEMPOTENCY_KEY).map(key).transpose()?,
             if_version: parts.headers.get(header::IF_MATCH).map(version).transpose()?,
             line: format!("{} {}", parts.method, parts.uri.path()),

@@ -59,7 +59,7 @@ impl Seen {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Admission {
+pub(super) struct Dedup {
     seen: BTreeMap<(Incarnation, HostName), Seen>,
     pub admitted: u64,
     pub skipped: u64,
@@ -68,7 +68,7 @@ pub(super) struct Admission {
     young_from: u64,
 }
 
-impl Admission {
+impl Dedup {
     /// Admits all of a bundle's deltas, or none: a merged sketch cannot be taken apart. If it
     /// does, it yields the vouches that have come to hold.
     pub fn admit(&mut self, now_second: u64, contributors: &[Contributor]) -> Option<Vec<Vouch>> {
@@ -153,7 +153,7 @@ mod tests {
 
     #[test]
     fn no_vouch_holds_for_a_second_whose_spans_may_have_been_in_a_lost_delta() {
-        let mut admission = Admission::default();
+        let mut dedup = Dedup::default();
         let mut admit = |sequence: u64, kept_from, seconds: &[u64]| {
             let vouch =
                 |&second: &u64| Vouch { second, job: JobId(1), measured: 1000, spans_measured: 0 };
@@ -167,7 +167,7 @@ mod tests {
                 bad: Vec::new(),
                 vouches: seconds.iter().map(vouch).collect(),
             };
-            Vec::from_iter(admission.admit(120, &[delta]).unwrap().iter().map(|it| it.second))
+            Vec::from_iter(dedup.admit(120, &[delta]).unwrap().iter().map(|it| it.second))
         };
         (1..20).filter(|it| *it != 5).for_each(|it| drop(admit(it, 1, &[])));
         assert_eq!(admit(20, 6, &[104, 105, 106, 119]), [106, 119]);

@@ -5,15 +5,15 @@ use tailbound_planner::{Planner, Tenure};
 
 use crate::{Outlook, begin_draft};
 
-/// Nearly all visits find nothing to do, and one to a large service takes milliseconds. The scout
+/// Nearly all visits find nothing to do, and one to a large service takes milliseconds. The reconciler
 /// makes them on a draft that it throws away, and names the jobs that needed something. The
 /// admission lane then decides those again, in order with everything else that grants room.
-pub struct Scout {
+pub struct Reconciler {
     tenure: Tenure,
     planner: Planner,
 }
 
-impl Scout {
+impl Reconciler {
     /// The same seed and inputs give the same decisions.
     pub fn begin(tenure: Tenure, seed: u64) -> Self {
         Self { tenure, planner: Planner::new(seed) }

@@ -1,4 +1,4 @@
-//! The urgent lane at a replica: ages of digests, requests to the leader, and assignments out.
+//! The urgent channel at a replica: ages of digests, requests to the leader, and assignments out.
 
 use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 
@@ -35,7 +35,7 @@ pub struct Measured {
 
 /// What the rest of the server must hear of.
 #[derive(Clone, Debug, PartialEq)]
-pub enum DeskEvent {
+pub enum TrackerEvent {
     /// Only while it leads.
     Request(Request),
     /// Never older than the last one of the same host.
@@ -56,16 +56,16 @@ struct Host {
 
 /// One replica's dealings with every host.
 #[derive(Debug)]
-pub struct Desk {
+pub struct Tracker {
     replica: Incarnation,
     leading_since: Option<Mono>,
     hosts: HashMap<HostName, Host>,
     out: Vec<(LinkId, Down)>,
-    /// Who is silent. The desk tells it of hosts' messages.
+    /// Who is silent. The tracker tells it of hosts' messages.
     pub hearing: Hearing,
 }
 
-impl Desk {
+impl Tracker {
     /// For the start of a server that its beacons call `replica`.
     pub fn new(replica: Incarnation) -> Self {
         let (hosts, out, hearing) = Default::default();
@@ -92,7 +92,7 @@ impl Desk {
         link: LinkId,
         (name, incarnation): (HostName, Incarnation),
         message: FromHost,
-    ) -> Option<DeskEvent> {
+    ) -> Option<TrackerEvent> {
         self.hearing.handle_host(now, link, &name);
         let leading = self.is_leading();
         let settled = self.leading_since.is_some_and(|since| now.since(since) >= PUBLISHING);
@@ -108,7 +108,7 @@ impl Desk {
                 });
                 return newer.then(|| {
                     host.digest = Some((incarnation, sequence, not_before));
-                    DeskEvent::Measured(Measured { digest, not_before })
+                    TrackerEvent::Measured(Measured { digest, not_before })
                 });
             }
             (FromHost::AskTime(asked), _) => {
@@ -117,10 +117,10 @@ impl Desk {
             // The hub answers, since it holds the key.
             (FromHost::Challenge(_), _) => return None,
             (FromHost::Report(report), _) => {
-                return leading.then_some(DeskEvent::Request(Request::Report(report)));
+                return leading.then_some(TrackerEvent::Request(Request::Report(report)));
             }
             (FromHost::Hello(hello), None) => {
-                return leading.then_some(DeskEvent::Request(Request::Hello(hello)));
+                return leading.then_some(TrackerEvent::Request(Request::Hello(hello)));
             }
             (FromHost::Hello(_), Some(latest)) => ToHost::Assignment(latest.clone()),
             (FromHost::Holding { version, interrupted }, Some(latest)) => {

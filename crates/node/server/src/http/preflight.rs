@@ -25,7 +25,7 @@ use crate::{credentials, metrics::RouteMeter, replica::Replica};
 pub const MAX_REQUESTS: usize = 10_000;
 
 /// A request that has not been handed on by now is refused.
-const PATIENCE: Duration = Duration::from_secs(4);
+const HANDOFF_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The follower that forwarded a request has used some of its patience, and will try again.
 const FORWARDED_PATIENCE: Duration = Duration::from_millis(750);
@@ -39,7 +39,7 @@ const LATEST_REFUSAL: Duration = Duration::from_millis(4_900);
 /// The pause before looking for the leader again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// What the gate hands to a handler.
+/// What the preflight hands to a handler.
 #[derive(Clone)]
 pub struct Cleared {
     /// Holds every write acknowledged before the request arrived, if `confirmed`.
@@ -52,26 +52,30 @@ pub struct Cleared {
     pub deadline: Instant,
 }
 
-/// The gate of one route.
-pub struct Gate {
+/// The preflight of one route.
+pub struct Preflight {
     replica: Arc<Replica>,
     access: Access,
     meter: RouteMeter,
 }
 
-/// Runs one request through its route's gate.
-pub async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
+/// Runs one request through its route's preflight.
+pub async fn pass(
+    State(preflight): State<Arc<Preflight>>,
+    request: Request,
+    next: Next,
+) -> Response {
     let arrived = Instant::now();
-    let answer = match gate.replica.request_slots.try_acquire() {
-        Ok(_slot) => gate.answer(request, next, arrived).await,
+    let answer = match preflight.replica.request_slots.try_acquire() {
+        Ok(_slot) => preflight.answer(request, next, arrived).await,
         Err(_) => Err(ApiError::overloaded("requests in progress", MAX_REQUESTS)),
     };
     let response = answer.into_response();
-    gate.meter.record(response.status(), arrived.elapsed());
+    preflight.meter.record(response.status(), arrived.elapsed());
     response
 }
 
-impl Gate {
+impl Preflight {
     pub fn new(replica: &Arc<Replica>, route: &Route) -> Self {
         let meter = replica.metrics.route(route.request);
         Self { replica: replica.clone(), access: route.access, meter }
@@ -186,7 +190,8 @@ impl Gate {
 
 /// When a request that has just arrived is refused, if it has not been handed on.
 pub fn deadline(headers: &HeaderMap) -> Instant {
-    Instant::now() + if headers.contains_key(FORWARDED) { FORWARDED_PATIENCE } else { PATIENCE }
+    Instant::now()
+        + if headers.contains_key(FORWARDED) { FORWARDED_PATIENCE } else { HANDOFF_TIMEOUT }
 }
 
 fn bearer(headers: &HeaderMap) -> ApiResult<&str> {

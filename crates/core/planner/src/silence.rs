@@ -21,7 +21,7 @@ const MAX_GAP: Duration = Duration::from_secs(3);
 const BRAKE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
-pub(super) struct Silence {
+pub(crate) struct Silence {
     began: Mono,
     listening_since: Mono,
     patrolled: Mono,
@@ -29,11 +29,11 @@ pub(super) struct Silence {
 }
 
 impl Silence {
-    pub(super) fn new(now: Mono) -> Self {
+    pub(crate) fn new(now: Mono) -> Self {
         Self { began: now, listening_since: now, patrolled: now, braked: None }
     }
 
-    pub(super) fn patrol(&mut self, survey: &Survey) -> Vec<Change> {
+    pub(crate) fn patrol(&mut self, survey: &Survey) -> Vec<Change> {
         let Survey { ledger, now, .. } = *survey;
         let hosts = (0..ledger.host_slots()).map(|id| ledger.host(HostId(id)));
         let (mut all, mut silent, mut overdue, mut changes) = (0, 0, Vec::new(), Vec::new());

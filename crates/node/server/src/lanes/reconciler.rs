@@ -1,8 +1,8 @@
-//! Drives the scout, and passes what it finds to the admission lane.
+//! Drives the reconciler, and passes what it finds to the admission lane.
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_lanes::Scout;
+use tailbound_lanes::Reconciler;
 use tailbound_model::JobId;
 use tokio::{sync::mpsc, time::sleep};
 
@@ -19,9 +19,9 @@ const REST: Duration = Duration::from_millis(10);
 pub async fn run(replica: Arc<Replica>, found: mpsc::Sender<JobId>) {
     loop {
         let lead = Lead::begin(&replica).await;
-        let mut scout = Scout::begin(lead.tenure, rand::random());
+        let mut reconciler = Reconciler::begin(lead.tenure, rand::random());
         while lead.is_current() {
-            for job in scout.search(&*replica) {
+            for job in reconciler.search(&*replica) {
                 found.try_send(job).ok();
             }
             sleep(REST).await;

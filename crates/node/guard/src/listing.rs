@@ -49,7 +49,7 @@ pub(crate) struct Caller {
 
 /// What was found. A part is `None` if it was not due.
 #[derive(Debug, Default)]
-pub(crate) struct Census {
+pub(crate) struct Poller {
     pub listeners: Vec<Socket>,
     pub connections: Option<Vec<Socket>>,
     pub jobs: Option<BTreeMap<JobId, Vec<Socket>>>,
@@ -59,10 +59,10 @@ pub(crate) struct Census {
     pub listening: Vec<(TaskId, u16)>,
 }
 
-/// Asks for one census at a time, and never waits for it.
+/// Asks for one listing at a time, and never waits for it.
 pub(crate) struct Taker {
     ask: mpsc::Sender<Wanted>,
-    answers: mpsc::Receiver<Census>,
+    answers: mpsc::Receiver<Poller>,
     asked: Mono,
     waiting: bool,
 }
@@ -70,7 +70,7 @@ pub(crate) struct Taker {
 impl Taker {
     pub fn start() -> io::Result<Self> {
         let ((ask, asks), (answer, answers)) = (mpsc::channel(), mpsc::channel());
-        thread::Builder::new().name("census".into()).spawn(move || {
+        thread::Builder::new().name("listing".into()).spawn(move || {
             let Ok(sockets) = Sockets::open() else { return };
             let mut lister = Lister { sockets, due: Default::default(), callees: BTreeMap::new() };
             while asks.recv().is_ok_and(|wanted| answer.send(lister.list(&wanted)).is_ok()) {}
@@ -78,19 +78,19 @@ impl Taker {
         Ok(Self { ask, answers, asked: Mono(0), waiting: false })
     }
 
-    /// Gives a census that has come, and asks for the next if that is due or `urgent`.
+    /// Gives a listing that has come, and asks for the next if that is due or `urgent`.
     pub fn poll(
         &mut self,
         now: Mono,
         urgent: bool,
         wanted: impl FnOnce() -> Wanted,
-    ) -> Option<Census> {
-        let census = self.answers.try_recv().ok();
-        self.waiting &= census.is_none();
+    ) -> Option<Poller> {
+        let listing = self.answers.try_recv().ok();
+        self.waiting &= listing.is_none();
         if !self.waiting && (urgent || now.since(self.asked) >= LIST_EVERY) {
             (self.asked, self.waiting) = (now, self.ask.send(wanted()).is_ok());
         }
-        census
+        listing
     }
 }
 
@@ -103,38 +103,38 @@ struct Lister {
 }
 
 impl Lister {
-    fn list(&mut self, wanted: &Wanted) -> Census {
-        let mut census = Census::default();
+    fn list(&mut self, wanted: &Wanted) -> Poller {
+        let mut listing = Poller::default();
         if !wanted.ports.is_empty() {
-            census.listeners = self.sockets.listeners(&wanted.ports).unwrap_or_default();
+            listing.listeners = self.sockets.listeners(&wanted.ports).unwrap_or_default();
         }
         let cpu = clock::thread_cpu();
         if clock::now() >= self.due[0] {
-            let is_in_use = !census.listeners.is_empty();
-            census.connections = if is_in_use {
+            let is_in_use = !listing.listeners.is_empty();
+            listing.connections = if is_in_use {
                 self.sockets.connections(&wanted.ports).ok()
             } else {
                 Some(Vec::new())
             };
-            census.jobs = Some(self.of_jobs(&wanted.jobs));
+            listing.jobs = Some(self.of_jobs(&wanted.jobs));
             self.due[0] = clock::now() + (clock::thread_cpu() - cpu) * THRIFT;
         }
         let cpu = clock::thread_cpu();
-        if clock::now() >= self.due[1] && census.connections.is_some() {
+        if clock::now() >= self.due[1] && listing.connections.is_some() {
             let held = wanted.callers.iter().map(|it| socket_inodes(&it.pids, CALLER_DESCRIPTORS));
             let held = Vec::from_iter(held);
             let listeners = self.sockets.all_listeners().unwrap_or_default();
             for (Caller { group, .. }, inodes) in wanted.callers.iter().zip(&held) {
                 let own = listeners.iter().filter(|it| inodes.binary_search(&it.inode).is_ok());
-                census.listening.extend(own.map(|it| (group.key().task, it.port)));
+                listing.listening.extend(own.map(|it| (group.key().task, it.port)));
             }
-            let at_ports = listeners.iter().chain(census.connections.iter().flatten());
-            census.calls = self.calls(&wanted.callers, held, at_ports);
+            let at_ports = listeners.iter().chain(listing.connections.iter().flatten());
+            listing.calls = self.calls(&wanted.callers, held, at_ports);
             let cost = clock::thread_cpu() - cpu;
             let [eager, patient] = CALLS.map(|(period, thrift)| period.max(cost * thrift));
             self.due[1] = clock::now() + eager.min(patient);
         }
-        census
+        listing
     }
 
     fn of_jobs(&mut self, jobs: &[(JobId, Vec<u32>)]) -> BTreeMap<JobId, Vec<Socket>> {
