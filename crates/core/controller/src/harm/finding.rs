@@ -59,12 +59,12 @@ impl Victim {
         let (cause @ (job, it), _) = answers.clone().max_by(|a, b| rank(a).total_cmp(&rank(b)))?;
         let confidence = answers.filter(|it| it.0.0 == job).map(|it| it.1).sum::<f64>().min(1.0);
         // Each alarm makes it dearer to wait for certainty, and so does a service that waits for the
-        // resource. Not so if all work would pay for an error.
+        // resource. Not so if all work would pay for an error, or it would bring a longer term.
         let (is_known, waits) = (self.findings.contains_key(&cause), self.exposed.contains(&it));
         let times = match waits {
             true => f64::MAX,
-            false if cause == ALL_CPU || samples > TURNS.1 => 1.0,
-            false => (alarms + f64::from(is_known)).max(1.0),
+            false if cause == ALL_CPU || is_known || samples > TURNS.1 => 1.0,
+            false => alarms.max(1.0),
         };
         let is_early =
             samples < TURNS.0 && (cause == ALL_CPU || !(is_known || waits && tail > 1.0));

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::rngs::SmallRng;
 use tailbound_ledger::{Afterwards, Change, Host, HostId, Job, Task};
 use tailbound_model::{JobId, Mono, Resource};
-use tailbound_wire::{BatchUse, Digest, Ground, Throttle};
+use tailbound_wire::{BatchUse, Digest, Ground, Restraint, Throttle};
 
 use super::{
     dispatch::SAMPLE,
@@ -175,7 +175,7 @@ impl Mover {
             let lasted = survey.now.since(since).min(survey.since(task.assigned));
             let least = match victim {
                 Some(Hold { blame: Some(_), .. }) => HELD,
-                Some(_) if used.restraint.is_some_and(|it| it.confidence < LIKELY) => SUSPECTED,
+                Some(_) if used.restraint.is_some_and(is_suspicion) => SUSPECTED,
                 _ => CROWDED,
             };
             if lasted >= least * 2_u32.pow(task.moves.min(9).into())
@@ -191,7 +191,11 @@ impl Mover {
     }
 }
 
-/// The service of the host that the job is held back for. A brief experiment does not count.
+fn is_suspicion(held: Restraint) -> bool {
+    held.ground == Ground::Experiment || held.confidence < LIKELY
+}
+
+/// The service of the host that the job is held back for.
 fn hold(host: &Host, job: &Job, used: &BatchUse) -> Option<Hold> {
     let Some(held) = used.restraint else {
         let (victim, harm) =
@@ -199,7 +203,7 @@ fn hold(host: &Host, job: &Job, used: &BatchUse) -> Option<Hold> {
         return Some(Hold { victim: *victim, blame: Some(harm.resource) });
     };
     let blame = restraint(used).map(|it| it.resource);
-    (held.ground != Ground::Experiment).then_some(Hold { victim: held.victim, blame })
+    Some(Hold { victim: held.victim, blame })
 }
 
 impl<'a> Slow<'a> {
