@@ -1,12 +1,108 @@
 # One estimator in place of the search's rules
 
-**Decision.** A Bayesian filter holds what may harm each service, and one function turns that into caps (`controller/src/harm`).
+**Decision.** A Bayesian filter holds what may harm each service (`controller/src/harm`). Every cap is either a *finding*, which lapses
+unless the harm comes back, or an *experiment*, and all experiments share a small credit of lost work. This is the second estimator (30dd7ab to f18a4a8).
+It was [narrowly preferred](real-scenarios.md) to [paired trials](paired-trials.md). [The first](#the-first-estimator) won on the judge and not on real programs.
 
-## Two designs
+## Real programs
+
+To see why, we logged every request of six real services for 240 s on EPYC VMs, while their jobs were stopped, pinned, paced or left free at random every 1.5 s.
+
+- **A service alone is far noisier than the judge's were.** With every job stopped, the p90 of the Node.js service ranged from 0.7 to 7.9 ms between such blocks on one VM, and from 0.7 to 2.5 on another.
+  Its trouble came in spells of a few seconds. So a freeze after an alarm nearly always seems to help.
+- **Computing jobs did little.** Together they moved the median block's p99 by -18 to +42%, and did not raise the p50.
+- **A writer that syncs does enormous harm at any speed.** SQLite's p99 went from 2.8 ms to 260 ms and more, and was still 60 to 90 ms with the writer running a tenth of the time.
+- **Such harm does not come when the bytes are counted.** In the agent's traces, alarms beside a paced `dd` often came in samples where it wrote nothing.
+
+The first estimator spread its caution over all that it could not rule out, and never tested a job that it held. It also took a paced writer's late sync for the service's own pause.
+Seven [new families](judge.md) reproduce both: it held 1 of the 12 `flushes` cases, and kept 0.60 of the work beside a harmless writer where static priority keeps 0.95.
+
+## The design
+
+| Part | What it does | Why |
+|---|---|---|
+| Trouble | An alarm, or a tail that has used up most of its slack | The second breaks no window |
+| Own trouble | One of six rates, which changes in spells | Or every spell convicts someone |
+| One cause | A job's use of a resource, or the total. Its harm sets in at a threshold, comes as stalls, or is graded | Evidence against one clears the others. After a finding the search starts afresh |
+| Lots | Suspects are stopped at random, two samples at a time | Jobs that move together cannot be told apart |
+| Credit | Freezes, lots and slow starts may cost 1.5% of the work, and more only as the blame grows | It bounds the loss beside a noisy service |
+| Findings | A ceiling for 55 s, then a trial from below. Each further strike lasts about four times as long | A false one ends by itself, and a true one is seldom paid for again |
+
+**What each part gains.** Each row switches one off at 304e949, on the 196 tuning cases. Three cases either way is noise.
+
+| | Held | Extra bad windows | Of static priority's work, where that holds |
+|---|--:|--:|--:|
+| All of it | 153 | 0.89% | 0.978 |
+| No graded harm (`matters=1000`) | 83 | 22.8% | 0.975 |
+| No findings (`certain` over 1) | 86 | 10.6% | 0.984 |
+| No lots (`risk=2`) | 110 | 5.45% | 0.966 |
+| No credit (`doubt=0,debt=0`) | 121 | 2.39% | 0.985 |
+| Boundless credit (`doubt=1`) | 158 | 0.81% | 0.939 |
+| Terms that do not grow (`backoff=1`) | 130 | 1.49% | 0.979 |
+| Only alarms are trouble (`strain=1`) | 141 | 1.06% | 0.976 |
+| Severe alarms count as any other | 152 | 1.18% | 0.979 |
+| No higher prior for a disk that the service waits for | 153 | 1.05% | 0.979 |
+| One culprit teaches nothing of the next | 150 | 1.01% | 0.979 |
+
+## Results
+
+Kept-back cases of seeds 71 and 72, at f18a4a8. Nothing was tuned on them, though two slightly earlier builds were scored too. Some fixed caps hold all 196, and static priority holds 69.
+
+| | 0.1.0 | First estimator | This one |
+|---|--:|--:|--:|
+| Held, of 196 | 150 | 147 | **157** |
+| Extra bad windows | 3.56% | 1.95% | **0.94%** |
+| Harvest where 0.1.0 holds too, and 0.1.0's there | | 0.796, 0.794 | **0.801, 0.779** |
+| Of static priority's work, where that holds: mean and least | 0.939, 0.54 | 0.912, 0.46 | **0.977, 0.81** |
+| Cases under 0.95 of it, of 69 | 19 | 20 | **7** |
+| Of the best fixed caps' work, where held | 0.905 | 0.917 | **0.929** |
+
+- **Nine in ten held is missed,** at eight in ten. Of the 39 that break, 10 are syncing writers, 7 are VMs that stall when full, 5 are culprits beside a noisy service, and 3 are rare stalls.
+  The worst, one of those, breaks 28% of windows. Beside a quiet service one bad window is already too many.
+- **Size.** `harm` has 996 lines and 29 tunables. `sample.rs` and `history.rs`, which only it uses, add 121. It also has some 60 fixed numbers, many of them the shapes of its priors, which no sweep varies.
+  Doubling each tunable at 304e949 changed 3 to 154 rows. `longest_sample` changed the fewest.
+- **A shared lock.** In three runs of the reproduction on VMs, with d128f32's change, a hiccup of 2.5 s gave 4, 3 and 4 bad seconds, all of them during the hiccup or just after. `why` names the lock.
+  Before that change the job was found, rightly, and given a quota that stopped it with the lock.
+- **The simulator.** Seeds 0 to 9,999 pass at f18a4a8, as do 24519, 33625, 36502 and 44844, which the first estimator failed.
+- **Real programs** are compared in [their own entry](real-scenarios.md). Beside writers it finishes more than 0.1.0, and in `real-commits` breaks more windows. Beside computing jobs on a noisy VM it loses work and gains no windows.
+
+## What failed
+
+| Tried | What happened |
+|---|---|
+| Only counts of trouble as evidence, since real tails are so noisy | 103 and then 125 held. Harm under bursts or in phases looks just like a spell, and broke up to 42% of windows. Graded evidence took it to 145 |
+| Giving each suspect the rate at which its risk was just bearable | A job at 80% sat at a trickle for ever, since nothing there could confirm or refute it |
+| Unbounded evidence from one sample | When no hypothesis fitted, the nearest won at once, and harmless jobs were named |
+| Comparing mean latency, and not the p90 | No better: 79 against 84 of 120 |
+| Taking a job's highest recent use for an alarm, and its mean for a calm | On a real host `gcc`'s few scratch files seemed to cause the alarms |
+| A slow start for every new job | The first harm then broke no window, but harmless short jobs paid for it. It now needs a reason |
+| Barring a finding on all CPU at a low load | The blame stayed there, nobody was held, and 27 to 40% of windows broke. Its prior now rules that out |
+| Leaving every suspect a quarter of its CPU | Harmless jobs named went from 5 to 25. For weak suspects only (304e949) it made little difference |
+| A strike for each finding within a term | Nine simulator seeds in 4,000 left a harmless job frozen |
+| Less certainty for a second finding | Four seeds in 8,000 did. We first blamed the quarter, wrongly |
+
+## Still weak
+
+- **Two culprits at once** break the model's one assumption. Beside a quiet service it takes a minute to sort them out, and a harmless job can be named meanwhile.
+- **A cause on another host.** When a dependency's host freezes its own culprit, the caller recovers just as its host freezes too. Harmless jobs there were named in all four runs of an earlier build.
+  Suspects now take turns before a first finding, and we have not shown that this is enough.
+- **Regular pauses** fool it a little, since the calm after each coincides with the experiment.
+- **A writer that stalls** is cut deeply after an alarm, where a fixed cap of 100 MiB/s sometimes nearly holds.
+- **The false-alarm rate is measured, not derived:** 9 harmless jobs were named in those 196 cases.
+- Knobs still know nothing of sibling threads, caches or NUMA nodes, and keeping cores free of batch work was not tried here.
+
+Of the tests that the first estimator failed, four are back unchanged. `a_job_on_trial` is back with less asked of it: the harmless job keeps 0.97 of its speed over 100 s, or 0.85 beside a quiet service,
+where it was 0.99 over 10 s. `a_writer_that_still_breaks_windows_at_a_trickle` is not, since its misses were the service's own. The `flushes` families stand for it, and mostly break.
+The test of an unshaped link asks for a finding again. Two stay looser than in 0.1.0: a service must be seen to sync for two windows before a writer is slowed for it, and
+a cap that leaves too little slack need only fall by a tenth, and not by half.
+
+## The first estimator
+
+### Two models
 
 - **A** (3543e4a) explained the level of the tail, with a histogram of the service's own tail for each hypothesis. That histogram and
   a moving baseline absorbed real harm or invented it: with two culprits it finished 0.03 of the work.
-- **B** (efe197c, kept) takes as evidence only how the tail changes when use changes, and alarms out of the blue.
+- **B** (efe197c, kept then) takes as evidence only how the tail changes when use changes, and alarms out of the blue.
 
 Each step, on about 100 of [the judge's](judge.md) tuning cases:
 
@@ -27,7 +123,7 @@ Its worst case, a quiet service, broke 31% of windows. The aim was nine in ten h
 Doubling each of the 29 tunables in turn, on half of the tuning cases, gave 53 to 62 held of 76 (default 59), and harvests of 0.81 to 0.84.
 `sample_requests`, `own_alarms` and `steepness` matter most. Five changed nothing there.
 
-## Real programs
+### On real programs
 
 Python and Node services on four cores of a quiet EPYC VM, under an open-loop client: three alternating runs of 45 s, of a6806c9 and 4879963.
 A window here pools 1,000 requests. Work is the sum over the jobs, in each run. `mixed` and `lookups` had not been tuned to.
@@ -45,9 +141,9 @@ So it is **not better on real programs as a whole**: better on `mixed`, worse on
 also missed their targets in some runs alone. There the estimator held jobs to 0.01 cores on suspicions of 4 to 24%.
 Letting no weak suspicion take a job below a quarter of its speed was tried, and dropped: the judge then held 104 cases of 152, and not 122.
 
-## Starved batch work
+### Starved batch work
 
-### A suspicion that was never tried again
+#### A suspicion that was never tried again
 
 Four of 8,000 simulator seeds (517, 5754, 7170, 7734) left a harmless job unfinished at 0.01 to 0.08 cores. Seeds 783, 1589 and 1884 had been
 reported too, but already passed. A slow dependency had spent the budget, which a service of 50 requests a second takes hours to earn back.
@@ -68,7 +164,7 @@ Seeds 0 to 8,299 pass. The rows below include the change to parking, except the 
 
 The bound was chosen on these cases, and a few cases either way is noise. Of the 76 that were kept back, 58 hold, where the figure above is 60.
 
-### A service that misses its target alone
+#### A service that misses its target alone
 
 The guess was that its own bad windows are charged to batch work. That is a small part: with `thrift` at 0, `swamped` went from 0.311 to 0.315.
 The traces showed a loop. Under the floor, jobs were parked, the service fell ill anyway, and they were parked again at once. Those alarms were never
@@ -89,7 +185,3 @@ The last was dropped, since `cache-restless` then held 0 of 4 and not 1, with 4.
 On real programs, with fixed targets that the service misses alone, old and new ran once each, side by side on a busy machine. That is only a
 functional check. `real-bursts` at 1.2 ms harvested 0.08 before and 0.29 after, and `real-lookups` at 2.6 ms 0.12 and 0.09. Every window was bad in all four.
 With their calibrated targets neither starved here, so the long holds on suspicions of 4 to 24% were not reproduced on real programs.
-
-**Still open.** In those runs jobs with no cap and no freeze often got 0 to 0.3 cores under the floor, where 44% is about 0.55. They had started under it.
-The halver takes its baseline from the least of four trial ticks, and counts ticks under a cap as free. Either may set it too low for as long as the floor
-stays on. That is read from the code, and not tested. Caps on the whole class on virtual machines were not looked at.
