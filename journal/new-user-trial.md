@@ -1,6 +1,6 @@
 # New users' trials
 
-All three trials were model-run, not a person's.
+All four trials were model-run, not a person's.
 
 ## Moving a real service
 
@@ -123,3 +123,22 @@ would go unread in a script. So a line is refused only if the job would be valid
 
 Left open: a refused `scale` counts only the added replicas ("4 of 18 fit", of 20), and `scale` on a stopped job says that there is no
 such job.
+
+## The manual against the frozen build
+
+The fourth trial took a fresh clone and the release program of f18a4a8. It followed the README, the walk-through, and the pages on volumes, capacity,
+reports and the dashboard, on `tailbound dev` with other ports and folders. It did not build the program or run the tests, and tried neither
+the package nor TLS. The machine was busy, so nothing was timed.
+
+Every step worked. No request failed, of 43,431, through two deploys, three drains and a server's replacement. The demo met its target in 37 of 40 seconds
+as root and in all 40 as an ordinary user. Redis kept its data through a restart, a move and a return to a spare copy, and PostgreSQL through restarts of itself and of the cluster.
+
+The code was frozen, so these were left, and the manual now tells of the first three.
+
+| What it said | What was true |
+|---|---|
+| The demo: "RESTORED: backup: no cap holds it back any more" | It was held for the remaining 23 s. A cap that lapses for a moment is logged, but a second `harm` notice within a minute is not |
+| `report`: `unmeasured`, with 20% and 32% coverage, just after a first version's load test | Nothing was missing. `/latency` leaves the test's seconds out, and after a restart of the cluster the 32% read 78% |
+| The walk-through's own job: its `GET /ready` pattern "matches no span or request" | The pattern is needless, since the agent's checks never count. The examples should drop it |
+| `why`: a new 60 s disk writer "wants 0.2 cores for about 10.2 s" | The only finished runs were of a 10 s computing job, with the same program and other arguments |
+| `status`: `running` and `holding`, with "version 1 failed" below | The first version could not start, was repaired on the host, and had since been logged as rolled out |
