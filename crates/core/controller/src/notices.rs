@@ -25,14 +25,19 @@ impl Topic {
         Duration::from_secs(match self {
             Self::Frozen | Self::Capped => 300,
             Self::Harm => 60,
+            // It follows only a notice that went out.
+            Self::Restored => 0,
             _ => 20,
         })
     }
 }
 
+/// A job that is held again after it was said to be restored is told of within this time.
+const CORRECTION: Duration = Duration::from_secs(5);
+
 #[derive(Debug, Default)]
 pub(crate) struct Notices {
-    last: BTreeMap<(Topic, Option<JobId>), Mono>,
+    quiet_until: BTreeMap<(Topic, Option<JobId>), Mono>,
     due: Vec<Notice>,
 }
 
@@ -45,10 +50,16 @@ impl Notices {
         kind: NoticeKind,
         evidence: impl FnOnce() -> String,
     ) -> bool {
-        let fresh = self.last.get(&(topic, job)).is_none_or(|at| now.since(*at) >= topic.quiet());
+        let fresh = self.quiet_until.get(&(topic, job)).is_none_or(|until| now >= *until);
         if fresh {
-            self.last.retain(|(topic, _), at| now.since(*at) < topic.quiet());
-            self.last.insert((topic, job), now);
+            self.quiet_until.retain(|_, until| now < *until);
+            self.quiet_until.insert((topic, job), now + topic.quiet());
+            let undone = [Topic::Harm, Topic::Capped, Topic::Lock];
+            for held in undone.into_iter().filter(|_| topic == Topic::Restored) {
+                self.quiet_until
+                    .entry((held, job))
+                    .and_modify(|it| *it = (*it).min(now + CORRECTION));
+            }
             self.due.push(Notice { kind, job, evidence: evidence() });
         }
         fresh
@@ -56,5 +67,24 @@ impl Notices {
 
     pub fn take(&mut self) -> Vec<Notice> {
         std::mem::take(&mut self.due)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_word_on_a_job_is_soon_true_and_repeats_stay_quiet() {
+        let mut notices = Notices::default();
+        let mut post = |seconds, topic| {
+            let (now, about) = (Mono(0) + Duration::from_secs(seconds), (topic, Some(JobId(1))));
+            notices.post(now, about, NoticeKind::Restored, String::new)
+        };
+        assert!(post(0, Topic::Harm) && !post(10, Topic::Harm));
+        assert!(post(11, Topic::Restored));
+        assert!(!post(12, Topic::Harm) && post(16, Topic::Harm));
+        assert!(post(17, Topic::Restored));
+        assert!(post(22, Topic::Harm) && !post(80, Topic::Harm));
     }
 }
