@@ -1,6 +1,8 @@
 //! Load tests of real replicas, and the refusals that follow from them.
 
-use tailbound_client::api::{CapacityQuery, EventQuery, JobState, RolloutState, WatchQuery};
+use tailbound_client::api::{
+    CapacityQuery, EventQuery, JobState, LatencyQuery, RolloutState, WatchQuery,
+};
 
 use crate::common::{self, eventually, small_config};
 
@@ -31,6 +33,26 @@ async fn a_version_is_tested_in_the_room_that_is_free_before_it_takes_traffic() 
     let events = client.events(EventQuery::default()).await.unwrap().events;
     let result = events.iter().find(|event| event.kind == "load_tested").unwrap();
     assert!(result.reason.as_ref().unwrap().contains("other tasks have reserved"), "{result:?}");
+
+    // One long window, as in a report, must expect no more than its seconds do.
+    let (from, to) = (events[0].time.floor(), result.time.floor() + 10.0);
+    let coverage = async |step: f64| {
+        let query = LatencyQuery {
+            from: Some(from),
+            to: Some(to),
+            step: Some(step as u64),
+            ..Default::default()
+        };
+        Vec::from_iter(client.latency("web", query).await.unwrap().iter().map(|it| it.coverage))
+    };
+    let seconds = eventually("the first seconds to be covered", async || {
+        let is_over = tailbound_transport::clock::wall().seconds() > to + 5.0;
+        Some(coverage(1.0).await).filter(|seconds| is_over && seconds.ends_with(&[1.0]))
+    })
+    .await;
+    let (mean, whole) =
+        (seconds.iter().sum::<f64>() / seconds.len() as f64, coverage(to - from).await);
+    assert!(whole[0] >= mean - 0.1, "{whole:?} for {seconds:?}");
 
     let greedy = common::job(&cluster, &web(5_000_000, 0));
     let refusal = client.apply(&greedy, None).await.unwrap_err();

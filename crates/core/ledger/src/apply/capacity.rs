@@ -51,9 +51,9 @@ impl Ledger {
         let tasks = self.tasks_of(job).map(|(task, _)| task);
         let held =
             tasks.filter(|task| task.trial.is_some() && task.revision == job.current.revision);
-        let now = self.stamp.steady;
+        let now = (self.stamp.steady, Some(self.stamp.wall));
         for task in held.map(|task| task.reference()).collect::<Vec<_>>() {
-            self.edit_task(task, |task| (task.trial, task.since) = (None, now));
+            self.edit_task(task, |task| (task.trial, (task.since, task.since_wall)) = (None, now));
             self.reassign(task.host);
         }
         self.job_mut(id).current.untested = false;
