@@ -13,6 +13,8 @@ use crate::{
 
 /// The idle CPU that even the cheapest requests need, as a share of the services' use.
 const BASE_SHARE: f32 = 0.08;
+/// Requests cost about this share more on a full host than in a load test, which has idle CPUs beside it.
+const CROWDING: f32 = 0.08;
 /// A declaration that has requests compute for more of their target than this is not the bare use.
 const PLAUSIBLE: f32 = 0.5;
 /// A declaration can make requests look far heavier than they are. On its word alone, a host keeps
@@ -44,6 +46,8 @@ pub(super) struct Bursts {
     slack: f32,
     /// The cores of work with no promise, which may use them all, and leave none for a burst.
     reserved: f32,
+    /// What load-tested services may use beyond that.
+    crowding: f32,
 }
 
 impl Bursts {
@@ -72,6 +76,8 @@ impl Bursts {
         pool.count += count;
         pool.largest = pool.largest.max(cores);
         pool.idle = pool.idle.max(Model::idle_cores(promise, cores / rate));
+        let is_tested = measured.is_some() && job.spec().load_test.is_some();
+        self.crowding += if is_tested { CROWDING * cores * count as f32 } else { 0.0 };
         self.slack += (held - cores) * count as f32;
         self
     }
@@ -79,13 +85,13 @@ impl Bursts {
     /// What must stay free in the budget. The largest service is left out of its limits, so that one
     /// may take a whole host.
     pub(super) fn headroom(self) -> Millicores {
-        let Self { known, guessed, slack, reserved } = self;
+        let Self { known, guessed, slack, reserved, crowding } = self;
         if known.count == 0 && guessed.count <= 2 && guessed.largest <= DEFAULT_CPU {
             return Millicores(0);
         }
         let wanted = |pool: Pool| BASE_SHARE * (known.sum + guessed.sum) + pool.idle;
         let others = known.sum - known.largest + if known.count > 0 { reserved } else { 0.0 };
-        let for_known = wanted(known).min(others / 2.0);
+        let for_known = (wanted(known) + crowding).min(others / 2.0);
         let for_guessed =
             wanted(guessed).min(MAX_GUESS_FACTOR * (guessed.sum - guessed.largest).sqrt());
         Millicores::from_cores((for_known.max(for_guessed) - slack).max(0.0).into())

@@ -142,3 +142,17 @@ fn a_test_that_ran_out_of_room_still_fails_a_rate_that_one_thread_cannot_serve()
         assert!(failure.iter().all(|it| it.reason.contains("one thread")), "{failure:?}");
     }
 }
+
+/// Seven real services of this cost used 86% of their host in their tests, and broke together.
+#[test]
+fn tested_services_leave_room_for_requests_that_cost_more_on_a_full_host() {
+    let mut world = World::new(1, 4.0);
+    let admitted =
+        ["s0", "s1", "s2", "s3", "s4", "s5", "s6", "s7"].into_iter().take_while(|name| {
+            world.programs.insert(name, Program { tested: Some((0.000_612, 2000.0)), ..IDLE });
+            let outcome = world.request(submit(&job(name, 800, "cpu = 0.5")));
+            world.run(5);
+            matches!(outcome, Outcome::Accepted(_)) && world.ready(name).len() == 1
+        });
+    assert_eq!(admitted.count(), 6);
+}
