@@ -19,6 +19,9 @@ pub type Time = f64;
 /// What a replica runs that is never to stay ready for the 2 s that a rollout needs.
 pub const SHORT_LIVED: [&str; 2] = ["sleep", "1"];
 
+/// The restraint of a task that only has its own job marked idle, and not its whole class.
+pub const LAST_OF_ITS_CLASS: &str = "cpu.idle=1 on its job";
+
 /// A batch job of two tasks. Both need room on the disk, and the second then fails.
 pub const HALF_FAILING: [&str; 3] =
     ["sh", "-c", "sleep 1; echo done > result && exit $TAILBOUND_TASK_INDEX"];

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 
-use crate::history::{Entry, Journal, Process};
+use crate::history::{Entry, Journal, LAST_OF_ITS_CLASS, Process};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A root agent runs each job as this user plus the job's id.
@@ -104,14 +104,17 @@ fn cgroup_restraint(memberships: &str) -> Option<String> {
         .iter()
         .flat_map(|group| group.ancestors())
         .filter(|group| group.iter().any(|part| part.to_string_lossy().starts_with("tailbound-")));
-    made.flat_map(|group| UNRESTRAINED.map(|(file, free)| (group.join(file), free))).find_map(
-        |(file, free)| {
-            let setting = fs::read_to_string(&file).ok()?;
-            let name = file.file_name()?.display();
-            (setting.split_whitespace().next() != free)
-                .then(|| format!("{name}={}", setting.trim()))
-        },
-    )
+    let files = made.flat_map(|group| UNRESTRAINED.map(|(name, free)| (group, name, free)));
+    let restraints = files.filter_map(|(group, name, free)| {
+        let setting = fs::read_to_string(group.join(name)).ok()?;
+        let is_job = group.file_name()?.to_str()?.starts_with("job-");
+        (setting.split_whitespace().next() != free).then(|| match name {
+            "cpu.idle" if is_job => LAST_OF_ITS_CLASS.to_owned(),
+            _ => format!("{name}={}", setting.trim()),
+        })
+    });
+    // That one may be excused, so it must hide no other.
+    restraints.min_by_key(|restraint| restraint == LAST_OF_ITS_CLASS)
 }
 
 fn group_folder(membership: &str) -> Option<PathBuf> {

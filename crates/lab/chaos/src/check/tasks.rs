@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     CLOCK_SLACK, Finding,
-    facts::{Facts, text},
+    facts::{Facts, Job, text},
 };
-use crate::history::{Process, Time};
+use crate::history::{LAST_OF_ITS_CLASS, Process, Time};
 
 /// A host is given up after "about 15 s", counted from its last measurement.
 const LOST_SECONDS: f64 = 12.0;
+/// A job "keeps a CPU busy" if it has used this many cores for so many seconds.
+const BUSY_CORES: f64 = 0.3;
+const BUSY_SECONDS: f64 = 3.0;
 
 pub fn check(facts: &Facts, finding: &mut Finding) {
     let mut ran = BTreeSet::new();
@@ -51,6 +54,20 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
         format!("{tasks} processes watched; the services answered {served} requests");
 }
 
+/// "Reserved work that keeps a CPU busy beyond its reservation comes last of all committed work."
+/// The samples end with the one that shows the process.
+fn may_come_last(job: &Job, process: &Process, samples: &[(Time, &[Process])]) -> bool {
+    let now = samples.last().map_or(0.0, |(at, _)| *at);
+    let earlier = samples.iter().rfind(|(at, _)| now - at >= BUSY_SECONDS);
+    let cores = earlier.and_then(|(at, tasks)| {
+        Some((process.used - tasks.iter().find(|it| it.pid == process.pid)?.used) / (now - at))
+    });
+    let least = job.spec["cpu"].as_f64().unwrap_or(1.0).max(BUSY_CORES);
+    process.restraint.as_deref() == Some(LAST_OF_ITS_CLASS)
+        && !job.is_guaranteed()
+        && cores.is_some_and(|cores| cores > least)
+}
+
 /// Gives the committed tasks that ran on the host.
 fn watch(
     facts: &Facts,
@@ -63,14 +80,18 @@ fn watch(
     for (position, (at, tasks)) in samples.iter().enumerate() {
         for process in *tasks {
             let job = facts.jobs.get(process.job.as_str());
-            if !job.is_some_and(|job| job.is_committed() && !job.is_short_lived()) {
+            let Some(job) = job.filter(|job| job.is_committed() && !job.is_short_lived()) else {
                 continue;
-            }
+            };
             let before = last.insert(process.task, (process, position)).map(|(before, _)| before);
             if before.is_some_and(|before| before.pid != process.pid) {
                 finding.fail(*at, format!("{process:?} on {host} was restarted"));
             }
-            if process.restraint.is_some() && before.is_none_or(|it| it.restraint.is_none()) {
+            let is_new = before.is_none_or(|it| it.restraint != process.restraint);
+            if process.restraint.is_some()
+                && is_new
+                && !may_come_last(job, process, &samples[..=position])
+            {
                 finding.fail(*at, format!("{process:?} on {host} is held back"));
             }
         }

@@ -6,7 +6,7 @@ use super::{
     NONE, broken,
     story::{END, HOST, PACE, process},
 };
-use crate::history::{Condition, Entry, Process, Request};
+use crate::history::{Condition, Entry, LAST_OF_ITS_CLASS, Process, Request};
 
 #[test]
 fn windows_must_hold_what_the_client_felt() {
@@ -93,6 +93,25 @@ fn no_promise_may_be_holding_through_a_breach_or_a_silence() {
         assert_eq!(is_caught(at, "holding"), [due; 2], "{at}");
         assert_eq!(is_caught(at, "at_risk"), [false; 2], "{at}");
     }
+}
+
+#[test]
+fn only_a_reserved_task_that_hogs_may_come_last() {
+    let is_caught = |job: &'static str, cores: f64, restraint: &'static str| {
+        let failed = broken(|story| {
+            let spec = json!({ "name": "reserved", "class": "reserved", "cpu": 0.1 });
+            story.answer(2.0, Request::submit(spec), 504, Value::Null);
+            story.kernel = Box::new(move |at| {
+                let restraint = (at > 20.0).then(|| restraint.to_owned());
+                vec![Process { used: cores * at, restraint, ..process(job, 2) }]
+            });
+        });
+        failed.contains(&"guaranteed tasks")
+    };
+    assert!(!is_caught("reserved", 1.0, LAST_OF_ITS_CLASS));
+    assert!(is_caught("reserved", 0.2, LAST_OF_ITS_CLASS));
+    assert!(is_caught("reserved", 1.0, "cpu.idle=1"));
+    assert!(is_caught("service", 1.0, LAST_OF_ITS_CLASS));
 }
 
 #[test]
