@@ -70,3 +70,26 @@ and the estimator of that time, in two runs each:
 | After | 3.6, 3.6, 7.0 s; 2.9, 2.9, 2.9 s | Found harmful in 3 to 15 s | 21, 21; 21, 21 | 0.15; 0.22% |
 
 Those runs blamed the disk, which the scans' temporary files made the database seem to wait for. So what is charged to a job now leaves the task's own use.
+
+## With each search
+
+Four runs of each on two 8-core virtual machines, in turn, each on a new cluster. The estimator's candidate was a little older than the one that landed.
+
+| | The last scan named after | Bad seconds of 30 | `gcc` and `xz` | `dd` named after | Bad seconds of 20 |
+|---|---|---|---|---|---|
+| The estimator | 2.4, 7.1, 1.7, 2.3 s | 6, 12, 4, 4 | 24, 17, 22, 38 | 1.1 to 2.9 s | 3, 5, 3, 2 |
+| [Paired trials](paired-trials.md), just before 76f4252 | 7.1, 7.1, 3.9, 12.5 s | 0, 5, 2, 2 | 38, 31, 40, 43 | 2.6 to 3.4 s | 4, 4, 4, 3 |
+
+Paired trials protected the front end better and never suspected its harmless neighbours of the scans' harm. They lost on other cases.
+
+[The docs](../docs/dependencies.md#how-well-it-works) have nine runs of f18a4a8, in which the scans were always named in time and the rest was worse. Five were on a slow machine, where the front end's median was 10.6 ms with no batch work, against 7.
+So the other four took turns with the estimator as it was ten minutes before. That had 7, 17, 3 and 12 bad seconds beside the scans, against 23, 19, 13 and 5, and named `dd` in time in four runs against three.
+That is too few to blame the last changes, or to clear them. In the run that never named it, `dd` finished 171 units, and the database's host wrote no event. We did not trace that.
+
+**What is missing** is on the caller's host, which takes a dependency's delay for its own and experiments on its own jobs. The time inside a request's client spans could tell it apart, and was not built: a
+starved event loop lengthens those spans too.
+
+## Brief connections
+
+A proxy or a PHP worker connects for each request. Its socket was gone between the reading of the task's descriptors and the listing, so without spans it was never found. Any connection of the
+task's user now counts, if no other job on the host has that user (8e0530f).

@@ -65,6 +65,11 @@ connection that is older than the agent. One relative remains: gRPC over TLS tha
 
 TLS 1.3's session tickets come after the first request and look like its reply, which would hide a queue from any client that opens a connection for each waiting request. Their lengths are learned for each port.
 
+## Requests that nobody sent
+
+On one machine the matrix counted a few requests too many, one of them failed, in a healthy server. A capture showed no stranger. That machine's ephemeral ports overlapped the tasks', so an outgoing connection could leave
+from a declared port that nothing listened on, and its replies looked like requests. Such a connection is now known by its handshake (1684227). No healthy server had a failure in the next run.
+
 ## Across a restart of the agent
 
 The fault check saw 333 requests in a second in which 215 were sent. An agent counts at the port until it stops, and the exporter gives those requests' spans to the next one, which took them
@@ -114,6 +119,9 @@ The first rose by 56% in the median, where we had allowed half. The third run be
 
 On an 8-core virtual machine, in one run each, the agent went from 9.5 to 6.5% of a core, where a6806c9 took 6.1%. The control thread fell from 3.9 to 2.4, the tap's from 2.7 to 1.1, and the listings from 0.16 to 0.04.
 With two services at 600 requests a second and two batch jobs, it went from 2.45 to 2.06%, against 1.67. What is left has no peak: the receiver's share is mostly the kernel's work for each export.
+
+At 100,000 requests a second f18a4a8 took 0.47 cores on the first machine and 0.55 on a slower one, so the aim of half a core holds on one. Two thirds of that is the kernel's: in a profile, 13% of the load's time was
+`tpacket_rcv`, which writes every CPU's packets into one ring. A ring for each CPU would lose the order of a connection's packets, and was not built.
 
 We found no build of Beyla in Debian, in conda-forge or among the language packages that we can install, so it has still not been run.
 
