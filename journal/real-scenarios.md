@@ -54,3 +54,31 @@ mean work as a share of static priority's. The builds were each design's state a
 
 The estimator before its rewrite (8ff8200) had one run of 45 s on each VM. It gave the writers of `real-commits`, `real-exports` and `real-orders` next to nothing, and
 broke 16 windows of `real-orders`, where 0.1.0 broke 4.
+
+## The measured build
+
+f18a4a8, once. No run was repeated or left out. [The manual](../docs/harvest.md#on-a-few-hosts) has the main tables. Each kept-back scenario had a VM of six vCPUs and seeds 71 to 73. Before the freeze
+each had been run once under static priority and once alone, to check that it was fair, and never under Tailbound.
+
+| `real-kept-` | Target | f18a4a8: work in each run | a6806c9 | 6a8d3c5: bad seconds; work | f18a4a8 for 600 s: bad windows of 1,000 requests |
+|---|--:|---|---|---|--:|
+| `tight` | 9.6 ms | 0.75, 0.87, 0.89 | 0.95, 1.01, 1.01 | 2, 12, 7; 1.10, 1.01, 1.07 | 19 of 156 |
+| `syncs` | 12.1 ms | 0.49, 0.48, 0.50 | 0.53, 0.50, 0.48 | 3, 2, 4; 0.53, 0.51, 0.48 | 3 of 243 |
+| `flushes` | 4.2 ms | 0.16, 0.46, 0.48 | 0.13, 0.27, 0.40 | 7, 25, 6; 0.33, 0.01, 0.08 | 12 of 180 |
+| `stream` | 8.1 and 24 ms | 0.60, 0.65, 0.68 | 0.45, 0.50, 0.54 | 4, 7, 11; 0.35, 0.47, 0.39 | 7 of 150 for SQLite, 0 of 391 for Node.js |
+| `roomy` | 11 to 33 ms | 1.06, 0.95, 0.94 | 0.83, 1.01, 0.97 | 1, 0, 0; 0.83, 1.04, 1.00 | 1 of 440 |
+
+Over those five, the bad seconds were 65 for f18a4a8, 78 for a6806c9, 91 for 6a8d3c5, 502 for static priority and 29 with no batch work. The mean work was 0.66, 0.64 and 0.61.
+A third of a6806c9's are one run of `roomy`, and without that scenario it has fewer, 52 against 64. Over 600 s only `roomy` clearly holds, and `syncs` is at the limit.
+We did not sweep fixed caps for these, and the long runs had no run alone beside them.
+
+**The judge flatters the search again.** There it has a quarter of 0.1.0's bad windows. On real programs it trades windows for work beside a service that syncs, in these scenarios and in the suite's `fsync`.
+It tries a culprit again after each term, which a6806c9 did not, and we guess that is the cost. No trace was read to confirm it.
+
+- **`real-many`,** on the steady machine, in three alternating runs of 45 s: 0, 1 and 0 bad windows of 675, against 3, 0 and 0 for static priority, and 0.87, 0.88 and 0.97 of its work. All five jobs lost alike.
+  How much of that is the search, and how much the agent's and the exporters' own CPU, is not known.
+- **The suite** ran on VMs of four vCPUs with seed 17, and with 45 s alone before, amid and after the policies. `spike` had 1,560 s, so one spike of each job was scored: 5 bad windows of 426.
+  Runs were short for want of machine time, and a job's first seconds weigh more in them. `cpu` was left out after we saw it: its VM lost up to 1.3 cores to other tenants. Tailbound harvested 0.10 and 0.76 there with
+  86% bad windows, and `floor` held with 1.00.
+- **Reaction times.** A first alarm is as quick as in 0.1.0. Repeated ones take up to 2.3 s, where 0.1.0 took at most 0.4 s, so the aim of keeping its times is missed. By the code, mild alarms are skipped once the credit for freezes is spent.
+- **The shared lock:** 3, 3 and 4 bad seconds, against 4, 3 and 4 with no scheduler. `why` named the lock each time.
