@@ -63,6 +63,8 @@ This was measured by overloading an 8-core machine: 8,000 hosts, 30,000 service 
 | Before | 123,700 | 87,900 | **22,900** |
 | After | **33,300** | **43,500** | 28,600 |
 
+[The measured build](measured-at-scale.md) has the final figures.
+
 ## Wrong guesses
 
 - Reading the code, we took signatures for the whole cause, since one task signs for each relay. That task was never busy all the time, and neither was the batch lane.

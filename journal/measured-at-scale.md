@@ -1,0 +1,73 @@
+# The measured build at scale
+
+Release builds of f18a4a8, on AMD EPYC virtual machines whose hosts have other guests. Every run is listed.
+
+## The burst and admission (simulated hosts)
+
+```sh
+tailbound lab scale burst --seed N                            # and with --hosts 20000 --relays 8
+tailbound lab scale api --seconds 10 --snapshots 0 --samples 0 --seed N
+```
+
+The builds ran in turn, each under its own benchmark. 6a8d3c5 has no `api`, so a6806c9's drove it, with `--program`. No check failed. Times are p50 and p99, in ms.
+
+| Machine | Commit | Seed | Placed a second: 4,000 hosts | 20,000 hosts | Light | Busy | Unconnected |
+|---|---|--:|--:|--:|---|---|---|
+| 32 cores | a6806c9 | 1 | 49,976 | 27,326 | 4.3, 10.9 | 5.5, 10.9 | 4.2, 6.9 |
+| | f18a4a8 | 1 | 61,980 | 45,941 | 4.0, 9.0 | 5.7, 17.2 | 5.2, 11.4 |
+| | a6806c9 | 2 | 48,842 | 23,608 | 3.7, 7.4 | 4.8, 9.2 | 4.2, 8.1 |
+| | f18a4a8 | 2 | 60,567 | 46,981 | 4.3, 8.4 | 5.7, 15.8 | 4.9, 20.5 |
+| | a6806c9 | 3 | 46,341 | 18,255 | 4.1, 8.8 | 5.8, 10.7 | 5.4, 9.0 |
+| | f18a4a8 | 3 | 62,903 | 36,153 | 4.5, 9.8 | 6.0, 15.8 | 5.7, 20.5 |
+| 8 cores | 6a8d3c5 | 1 | 15,090 | | 6.4, 43.7 | 11.9, 126 | |
+| | a6806c9 | 1 | 26,834 | | 5.4, 24.9 | 11.9, 47.7 | |
+| | f18a4a8 | 1 | 38,760 | | 5.8, 29.0 | 13.3, 75.1 | |
+| | 6a8d3c5 | 2 | 14,453 | | 6.1, 41.0 | 13.6, 109 | |
+| | a6806c9 | 2 | 22,097 | | 5.7, 24.9 | 11.2, 48.7 | |
+| | f18a4a8 | 2 | 35,343 | | 5.8, 29.0 | 11.9, 55.5 | |
+| | 6a8d3c5 | 3 | 13,981 | | 6.2, 29.0 | 9.2, 59.2 | |
+| | a6806c9 | 3 | 26,166 | | 5.0, 19.6 | 11.4, 50.9 | |
+| | f18a4a8 | 3 | 34,658 | | 5.7, 24.9 | 15.8, 73.5 | |
+
+- **[The burst](burst.md) is 27% faster than 0.1.0's** at 4,000 hosts on 32 cores, by the medians, and nearly twice as fast at 20,000. On 8 cores it is 2.4 times as fast as 6a8d3c5's.
+- **Busy admission's p99 is worse than 0.1.0's in all six pairs,** by about half in the medians. Unconnected clients' is worse too, on about 100 requests a run. Neither was profiled. Two pairs on a full 8-core
+  machine, before the freeze, gave 62 and 28 ms against 52 and 49, and we wrongly took that for no change.
+- In the third pair on 32 cores the machine's host withheld 130 and 70 s of CPU, against 2 to 49 s in the others.
+
+One run each at 20,000 hosts, on the 32 cores:
+
+| | |
+|---|---|
+| `api --relays 12 --top-relays 3`: light; busy | 5.5, 20.0; 8.3, 38.4. 0.1.0 [once had](measurements-of-0.1.0.md#scale) p99s of 10 to 14 and 18 to 22 |
+| `soak --relays 8 --seconds 120 --no-faults` | 1,200,140 tasks each succeeded once. In its four half minutes 7,571, 10,218, 9,728 and 10,437 ended a second, and 38, 0, 56 and 265 were left queued |
+
+The manual's operations and reads are from one run with `--snapshots 2 --samples 3 --failovers 2 --operations` on the 8 cores, and one with `--operations --deploys 4`. One `GET` of logs took the 4 s after which a server
+gives up on a host. We did not trace it.
+
+## 4,000 real agents
+
+One run of the manual's command. Twenty-five machines of 8 cores ran 160 agents each, and were 48 to 68% idle. Each server had 4 cores, and seven relays shared two such machines. At 238 s the leader and a lower relay
+were killed, and the one relay of 480 hosts was paused, for 45 s. That is not a partition of the network, as [the last run's](forty-million-spans-again.md) was: the hosts' connections stayed open.
+
+**It failed, on 117 of 313,260 readings.** The dead server missed 10,740 more.
+
+| | |
+|---|---|
+| Spans a second | 40,006,544; up to 44,807,919 while replacements ran too. 24.2 billion in all |
+| p99.9, against an exact sort | Within 1.08% |
+| Fresh readings; those that were partial; those that overstated their coverage | 20,924; 12,143; 0 |
+| Tasks replaced, within 20 s; moved back afterwards | 1,443; 471 |
+| After healing: all hosts heard; the outage's counts exact; its coverage 1 | 3; 15; 19 s |
+| A guaranteed job admitted each second: median; p99; worst | 14; 30; 299 ms |
+| 31 breaches, from the second window until the servers showed the throttle, at worst | 93 ms |
+
+The 117 are 39 windows at each of three servers, all in the first 7 audited seconds, just after 12,000 tasks had started. Thirty-eight had the right count and errors, but 1 to 10 too many requests over target, and
+said that some were timed at a port. The sources listen on none. One window was a span short at a coverage of 1, which we cannot explain.
+
+**The likely cause was not tested.** These machines take ephemeral ports from 16384 to 32767, so they overlapped `--ports`. The manual says not to allow that and every agent warned of it; we had not read their logs. On one machine,
+13 outgoing connections had some task's `PORT` as their source. 1684227 ignores such a connection if it sees it open. One that was open before the port was watched would be read as requests, and the pauses between an exporter's batches as their durations.
+That takes a declared port on which nothing listens. We did not run it again with other ports.
+
+## The hour's soak
+
+It has not ended yet.
