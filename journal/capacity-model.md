@@ -75,7 +75,8 @@ the CPU must also be its own, and the verdict goes through the log before it is 
 
 At first free CPU counted as its own, since newcomers are judged by a resident's use. The first real run (`lab packing --declare 0.25x --distinct --traffic some`) broke that. Four services held, cold, on reservations
 of a quarter of their use. Ten idle ones that declared as little then got their traffic, and shared the free CPU by weight: three of the four were broken for 21 to 24 s, and one for good. Now the CPU must be reserved, unless the
-service is alone, and one that was alone reserves it when a neighbour comes (07b0f74). All four then held. The price is half a minute or more of `probation` for a service that declares too little.
+service is alone, and one that was alone reserves it when a neighbour comes (07b0f74). All four then held. On f18a4a8 all 20 kept their room in five runs, but in three the newest was late for 6 to 8 s. It had outrun its first reservation until moments before, so
+its weight may still have been cut. We did not trace it. The price is half a minute or more of `probation` for a service that declares too little.
 
 An overload was excused as `over_rate` even when 97% of requests failed. Now the promised rate must still be answered in time. We took
 answers in time, and not answers at all, since a queue that is late for everyone breaks the promise for the promised requests too.
@@ -116,7 +117,7 @@ the measured points, and not built.
 - gunicorn in an overload used 1.8 cores for 7 counted requests a second, since the rest had been given up. That would have passed for its cost and its limit. More CPU for fewer
   requests than have held now teaches nothing.
 - The hour's peak was first kept as a ratio to the replica's present cost, and applied to the profile, which lags it by 5 s. A rise in cost then shrank the replica.
-- We aimed at half of the 1,671 lines and 59 constants that sizing and admission had. With the report, the load test's verdict and the refusals, they now have about 2,600 and 56.
+- We aimed at half of the 1,671 lines and 59 constants that sizing and admission had. With the report, the load test's verdict and the refusals, they now have 2,770 and 60, in the planner's `capacity/`, `admit.rs`, `usage.rs` and its seven files on sizing, proof, fit and headroom.
   The rules for a size went from 13 constants to 5, and the means from 19 to 8, but the model and the profile's upkeep are new.
 
 ## Not measured
@@ -128,4 +129,4 @@ the same request's CPU time varied by a half with other guests' load, which is t
 
 Planning 3,000 replicas on 4,000 hosts took 32 ms in one process, half of it in trying each grant on a copy of the ledger that nothing then read. Without that it takes 15 (2940c6e;
 single runs on a busy machine). Applying takes 12 to 16 ms more on each server, and its profile is flat. Large plans still go one at a time, so the last of four
-waits for the others: see [the figures](../docs/performance.md#figures). Planning them side by side would move the check of every host onto the lane, where small writes would wait for it, and was not built.
+waits for the others: see [the figures](../docs/admission.md#large-deploys). The aim of 100 ms is met for the small jobs beside them, and missed for the deploys themselves. Planning them side by side would move the check of every host onto the lane, where small writes would wait for it, and was not built.

@@ -30,3 +30,7 @@ Sizing each replica for its own queue was not built. It would reserve that idle 
 
 - That the size was too small. It was a quarter above the use.
 - That counting reserved work in the headroom would do. The share for a lost host passed for slack, so it kept nothing free. Three of the first row's runs had that change.
+
+## On the frozen build
+
+On f18a4a8 all [seven runs](../docs/capacity.md#a-lost-host) met their p99. One of Go's three had 4 bad seconds of 40, where the trial allows 2.
