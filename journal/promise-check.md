@@ -343,9 +343,12 @@ Four of the first five needed overlapping faults, or one that had not been run s
 | A paced job that arrived during a breach kept 82% of its rate | It was not metered while on trial, which lasted 4 s | Fixed in 8ff8200. Such jobs then kept at most 37% over their first 5 s |
 | Under `host-busy`, crashing versions were rolled out | Every exit on the machine waited up to 6 s in `synchronize_rcu_expedited`, to free its mount namespace. By our reading, a starved best-effort task held that lock | Fixed in f6d949f: the keeper frees them. No exit then waited there. A container's inner namespace is not covered |
 | After three of five servers' clocks stepped 160 s ahead for 3 s, 45 later seconds or more had exact counts at a coverage of 0.5 | By our reading, their tasks were expected twice | A stated limit |
+| A paced job that had started under the floor ran at its full rate whenever its agent paused | Its free speed was not known, so the keeper cut only its running time | Fixed in 910e8fe. With real programs, from 95-98% over 10 s to 16-18% |
+| Under `host-busy`, 3 and 5 requests to a service timed out, in two runs | The freezer waited up to 2.4 and 10.8 s for the cgroup lock in the same faults. By our reading the services waited for it too, for new threads | **Not fixed.** It is the stated limit on cgroup v1 |
+| A busy reserved job beside a busy guaranteed one got 85% of its reservation for three minutes | Not traced | The manual had said 90% |
 
 The lost keeper of the fifth pass did not come back: not in five rounds of its seed, not in 800 stops of one keeper under 640 launches, and not in any run below.
-Its cause is unknown. Agents now log how a keeper ended, and runs keep the keepers' logs. No request to a service failed again either.
+Its cause is unknown. Agents now log how a keeper ended, and runs keep the keepers' logs. The one failed request of seed 41 is still untraced; histories now say when and where a request failed.
 
 ### Separate machines
 
@@ -368,7 +371,49 @@ Development builds, but for the first row. Those on one machine ran two at a tim
 | | `host-busy`, on a VM: 1005, 1008 | **Both failed** `deploys` |
 | bcd268a | 1003 again. 1009, 1010 | Passed |
 | | Separate machines: 903 | **Failed** `latency counts` and `history`, as told below |
-| f6d949f | 1008 again | Passed |
+| f6d949f | 1008 again. 1011, 1012 | Passed |
+| 21ff670 | 13 faults: 1014. With `host-busy`, on a VM: 1013 | **1013 failed** `paced jobs`, and `guaranteed tasks` by three timeouts |
+| 919291f | Ten faults: 1015 | Passed |
+| 117af43 | Splits and pauses, as before the failure in 1013: 1016 | Passed |
+
+### The runs after it
+
+Release builds. Three fixes followed the freeze, so everything was run twice.
+
+| Runs, by seed | f18a4a8 | 44c4066 |
+|---|---|---|
+| 50 faults: 81, 82 | Passed | Passed |
+| The same with `storm` and `keeper-kill`, on VMs of their own: 2001, 2002 | Passed | Not run |
+| `host-busy`, `storm`, `agent-stutter`, `keeper-kill`: 2003 twice, then 2005 | **Both failed** `guaranteed tasks`: first by the idle mark, as told below, and then by five timeouts | Passed |
+| 40 failovers: 2004, then 2006 | Passed | Passed |
+| Separate machines: 904, then 905 | Passed | **Failed** `refusals` |
+| The simulator, seeds 0 to 99,999 | No guarantee broken. **Three did not converge** | No guarantee broken. **Six did not converge** |
+
+In 905 two reads at a server that was cut off ended after 2 ms with no answer, 0.6 s after it had come back from a power loss. That closes no connections, so we take them
+for the client's old ones being reset. The server logged no trouble. We did not change the check or repeat the run.
+
+The simulator's failures are all batch jobs that a host was still throttling. We did not find out whether they really did harm.
+
+On one quiet machine, the median time from a breach to the throttle rose from about 0.25 s to 2 s between 21ff670 and the freeze; the worst stayed near 2.2 s. Our guess is
+that a host now learns that freezing does not help these staged breaches, and leaves them to the floor.
+
+### Cases and upgrades
+
+The reproductions of lost data, wrong outcomes, wedged hosts, containers and starved jobs all gave the right result on 95d0519 and f18a4a8. On 44c4066 we ran all again but the four with PostgreSQL
+and Redis. The one with two writers needed a client that retries, since a replica that stops first leaves no endpoint for a moment.
+
+We also tried other inputs of the same kinds, as a user would. All were right on 44c4066.
+
+| Kind | Tried |
+|---|---|
+| Volumes | A daemon that leaves its session and ignores SIGTERM, through scaling, a bad version, a change of class and crashes of agents; similar names; a tree 20,000 deep |
+| Outcomes | Signals, timeouts that end in exit 0, kills for memory in grandchildren and in `/dev/shm`, logs of 200 tasks, four ways to fail a `ready` check |
+| Full disks | Inodes, and files that are unlinked, only mapped, preallocated, deep or behind a closed folder |
+| The floor | Paced UDP, short connections, IPv6, `fsync`, child processes, `mmap` and direct reads, with the agent healthy, restarted and dead: at most 43% was kept, on any build |
+| Images and access | No or odd `/etc/passwd`, four spellings of `STOPSIGNAL`, a volume shared with a bare command, labels beyond a token's, a replaced and deleted secret |
+| a6806c9 | Its running cluster upgraded in place, and its backup restored: every field of every job, token, secret and event. Its 19 job files, every command, flag and API field, and its client |
+
+Once, at a load of about 60, the deep volume was still there 30 s after its removal. Alone it took under 4 s, and later runs allowed 150 s.
 
 ### Changes to the check after a failure
 
@@ -376,3 +421,5 @@ Development builds, but for the first row. Those on one machine ran two at a tim
 - In 903 a second was read as 685 and ended as 185. It lay in the last 3 s before a crash, which the guarantee gives up. `history` now excuses those, as
   `latency counts` always did, and nothing around a stop or a pause.
 - In 903 the schedule also set a majority of the servers' clocks wrong at once, by chance. That is the last finding above. It now steps only a minority.
+- 2003 failed because 3ad018c marks a reserved job idle while it hogs a CPU, and the check took any such mark for a throttle. The mark lies within the committed class: such a job kept 0.97 cores
+  beside a best-effort hog's 0.003. The check now allows it only on a reserved job's own group, and only if the kernel shows that job over its reservation and over 0.3 cores for the 3 s before.
