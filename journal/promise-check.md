@@ -378,7 +378,7 @@ Development builds, but for the first row. Those on one machine ran two at a tim
 
 ### The runs after it
 
-Release builds. Three fixes followed the freeze, so everything was run twice.
+Release builds. Three fixes followed the freeze, so the check was made again on the last code.
 
 | Runs, by seed | f18a4a8 | 44c4066 |
 |---|---|---|
