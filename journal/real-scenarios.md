@@ -57,8 +57,8 @@ broke 16 windows of `real-orders`, where 0.1.0 broke 4.
 
 ## The measured build
 
-f18a4a8, once. No run was repeated or left out. [The manual](../docs/harvest.md#on-a-few-hosts) has the main tables. Each kept-back scenario had a VM of six vCPUs and seeds 71 to 73. Before the freeze
-each had been run once under static priority and once alone, to check that it was fair, and never under Tailbound.
+f18a4a8, once. No run was repeated or left out. [The manual](../docs/harvest.md#on-a-few-hosts) has the main tables. Each kept-back scenario had a VM of six vCPUs and seeds 71 to 73. Beforehand
+each but `wide` had been run once under static priority and once alone, to check that it was fair, and never under Tailbound.
 
 | `real-kept-` | Target | f18a4a8: work in each run | a6806c9 | 6a8d3c5: bad seconds; work | f18a4a8 for 600 s: bad windows of 1,000 requests |
 |---|--:|---|---|---|--:|
@@ -67,9 +67,11 @@ each had been run once under static priority and once alone, to check that it wa
 | `flushes` | 4.2 ms | 0.16, 0.46, 0.48 | 0.13, 0.27, 0.40 | 7, 25, 6; 0.33, 0.01, 0.08 | 12 of 180 |
 | `stream` | 8.1 and 24 ms | 0.60, 0.65, 0.68 | 0.45, 0.50, 0.54 | 4, 7, 11; 0.35, 0.47, 0.39 | 7 of 150 for SQLite, 0 of 391 for Node.js |
 | `roomy` | 11 to 33 ms | 1.06, 0.95, 0.94 | 0.83, 1.01, 0.97 | 1, 0, 0; 0.83, 1.04, 1.00 | 1 of 440 |
+| `wide`, on the steady machine, with seeds 90 to 92 | 3.6 and 2.2 ms | 0.13, 0.30, 0.39 | 0.07, 0.76, 0.70 | 48, 41, 61; 0.83, 0.92, 1.01 | Not run |
 
-Over those five, the bad seconds were 65 for f18a4a8, 78 for a6806c9, 91 for 6a8d3c5, 502 for static priority and 29 with no batch work. The mean work was 0.66, 0.64 and 0.61.
+Over the first five, the bad seconds were 65 for f18a4a8, 78 for a6806c9, 91 for 6a8d3c5, 502 for static priority and 29 with no batch work. The mean work was 0.66, 0.64 and 0.61.
 A third of a6806c9's are one run of `roomy`, and without that scenario it has fewer, 52 against 64. Over 600 s only `roomy` clearly holds, and `syncs` is at the limit.
+With `wide`, which no build held, the totals are 122, 127 and 241, and the work 0.60, 0.62 and 0.67. There f18a4a8 held back `sort` as well as the filler, where a6806c9 twice let it run.
 We did not sweep fixed caps for these, and the long runs had no run alone beside them.
 
 **The judge flatters the search again.** There it has a quarter of 0.1.0's bad windows. On real programs it trades windows for work beside a service that syncs, in these scenarios and in the suite's `fsync`.
