@@ -86,7 +86,8 @@ One more run never began, since copying the programs outlasted its start time. R
 
 ## The long run
 
-`studio`, seed 11, at 9d4f92a: 108 hosts, three servers and three relays, for 30 minutes. [Its table](../docs/harvest.md#results) is in the manual. The hosts lost 1.5 to 4.3% of
+`studio`, seed 11, at 9d4f92a: 108 hosts, three servers and three relays, for 30 minutes. Its harvest was 0.58, or 0.43 for all kinds together, against 0.74 and 0.73 under `labels`, 0.64 and 0.68 under `static`,
+and 0.58 and 0.52 under a6806c9. No policy held. The hosts lost 1.5 to 4.3% of
 their time to stealing, and the clients 0.7 to 7.1%. The machine with the leader and a relay was cut off, together with 11 hosts, from second 893 to 1,194. It predates 27833e0 and 793fb61, which
 run 12 has. `pack` and `index` took twice as long as planned, so the longest tasks took about 6 minutes and the backlog was 1.7 times the room.
 
@@ -104,10 +105,58 @@ run 12 has. `pack` and `index` took twice as long as planned, so the longest tas
 - **The harvest flatters Tailbound.** The two disk-writing kinds got ahead in the queue and scored 1, and the four harmless ones 0.25 to 0.52. All kinds together make 0.43.
 - **Few hosts stayed free of services:** 10 of 108 at the start, and 3 after five minutes. Over the run, 49 replicas were moved to other hosts.
 - **The failover was quick, and the clients missed it.** A new leader stood within 2 s, and both remaining servers had withdrawn all 11 hosts within 3 s. The clients dropped the 17 endpoints after 6.9 to 16.5 s,
-  and 24,079 requests failed in the run. That spread is a long poll of 10 s plus the client's 7 s of patience, so we infer that all were watching the server that was cut off. A watcher needs to ask a second server
-  sooner. Not mended.
+  and 24,079 requests failed in the run. That spread is a long poll of 10 s plus the client's 7 s of patience, so we infer that all were watching the server that was cut off. A watcher now asks a second server
+  sooner.
+
+## The second round
+
+[The planner's changes](crowded-hosts.md) and [the second estimator](estimator.md) came of these. All are `market` for 200 s, at two thirds load unless it says otherwise. "No CPU caps" is a trial switch in the controller.
+Runs 14 to 19 had 12 hosts a part, dealt in order of their making, and neighbours in that order turned out to be alike in speed. From run 21 they had 24, dealt at random.
+
+| Run | Policy | Time | Bad windows | Note |
+|--:|---|--:|---|---|
+| 14 | 95d0519 | 2.58 | 25, 15, 42, 3, 3 | One sick host |
+| | `static`; `labels` | 1.72; 1.81 | 15, 3, 31, 8, 10; 11, 3, 4, 6, 5 | `alone` was void: its client lagged |
+| 15 | Backlog: 95d0519 on 24; `labels` | | | 0.94 of the rival's work for each host. Void, as was `alone`: stolen time |
+| 16 | No CPU caps: the old planner; its first change | 2.96; 2.26 | 11, 8, 45, 22, 10; 16, 13, 31, 6, 8 | |
+| | That change with caps; `static` | 3.09; 2.03 | 5, 0, 5, 4, 21; 15, 5, 11, 13, 5 | The first was void: its client's time was stolen |
+| 17 | 1ff340a; with the first change; that with no CPU caps | 2.74; 3.05; 3.10 | 5, 3, 14, 4, 2; 14, 0, 23, 11, 15; 20, 3, 34, 21, 6 | So the first change was not enough |
+| | `labels` | 1.91 | 18, 8, 29, 21, 10 | One host was twice as fast as the rest |
+| 18, 19 | [Empty hosts or an even spread](crowded-hosts.md#keeping-hosts-empty-or-spreading-evenly) | | | In 19, the new planner gave 2.70 with the old caps and 1.99 without, against 1.86 |
+| 20 | c2d340c on 36, with faults; `static` on 12 | 2.01; 1.54 | 16, 9, 16, 2, 2; 11, 0, 11, 3, 5 | Other jobs in each. Endpoints went in 1.5 to 2.1 s, with a server cut off too |
+| 21 | Paired trials; `labels` | 1.81; 1.51 | 14, 3, 23, 5, 5; 12, 10, 9, 7, 10 | Runs 21 to 24 have the same jobs, and early builds of both searches |
+| 22 | The estimator; paired trials | 1.64; 1.68 | 7, 6, 5, 5, 6; 11, 4, 12, 8, 10 | 16 and 3 moves |
+| 23 | `static`; paired trials | 1.63; 1.68 | 13, 8, 11, 8, 6; 12, 1, 8, 9, 8 | With the planner of 73a8063 from here |
+| 24 | Paired trials; the estimator | 1.75; 1.97 | 17, 0, 8, 7, 6; 21, 5, 26, 5, 10 | 3 and 31 moves |
+| 25 | `alone`, 150 s; `village` on 37 hosts held to one CPU | | 3, 0, 0, 1, 0 | The baseline of runs 26 to 28, and a rehearsal |
+
+Then f18a4a8 was measured once. [The manual](../docs/harvest.md#results) has the tables. Runs 26 to 28 lasted 240 s.
+
+| Run, seed | Bad windows: Tailbound | `static` | `labels` | Void |
+|---|---|---|---|---|
+| 26, 31 | 10, 7, 10, 4, 1 | 10, 13, 3, 5, 8 | 11, 23, 10, 8, 1 | |
+| 27, 32 | 5, 11, 4, 2, 5 | 15, 23, 16, 13, 14 | 28, 3, 11, 23, 7 | `static`: 17% of its clients' time was stolen |
+| 28, 33 | 10, 8, 8, 7, 9 | 27, 5, 8, 23, 8 | 15, 3, 9, 18, 9 | Tailbound, on the same machines: 12% |
+
+### The second long run
+
+`studio`, seed 12, on 159 VMs. Eleven hosts, chosen at random among those with no database or cache, and the machine with the leader and a relay were cut off from second 898 to 1,108. A new leader stood after a second.
+
+- **The work came back, and cost windows.** All kinds together went from 0.43 to 0.71, and the hosts from 72% busy to 90%. Bad windows went from 2 to 9% to 8 to 18%, which is where the rivals are. The caps that were removed had
+  been protecting the services, though by accident and at any price. The two long runs had different seeds and machines, and `alone` had fewer bad windows in this one.
+- **Holds are rare now.** Of the running tasks' seconds, 2.0% were under the floor, 1.5% in experiments and 0.6% under a cap on all batch work.
+- **Hosts stayed empty:** 27 of 108 at the start, 26 after five minutes and 19 at the end. But 58 replicas were moved or added, against 49 moved before: 42 for their size, 14 from slow hosts and 2 from a neighbour.
+- **SQLite did worse than under either rival.** Disk jobs spent 80% of their time on empty hosts, and 11% beside it, where `labels` never puts them. Yet `static` does, and had fewer bad windows. Only 4 of its 36 replicas
+  had no other promise on their host. We did not find which matters.
+- **The disk kinds still get ahead.** They scored 1, and the other four 0.52 to 0.84.
+- **Slow hosts were left late, or not at all.** A real-time thread took 75 ms of every 100 on five hosts. Eight replicas dropped out of the endpoints after 6 to 14 s, probably by failing their checks, and seven came back before they were replaced.
+  The two that were out longest were replaced last, at 35 and 36 s, so we think that a replica without traffic stops counting as slow. Of the three that stayed, two were nginx. The host that we looked at put its tail at 0.1 to 0.7 of the target
+  while its client saw most requests late. The third was in breach throughout. It was its service's busiest replica, which [the rule](silent-endpoints.md#slow-hosts) takes for a hot key. None of this is mended.
+- **Four of one service's five replicas were among the eleven hosts.** Nothing ties their fates together, so that was chance.
+
+`village` then ran on 200 one-core VMs and three for the servers, which were a fifth busy. The budget allowed no more.
 
 ## Not done
 
-The long run was not repeated or swapped, and had one seed. The best split for `pools` was not found: 7 and 8 broke before change 3, and only 9 was run after it. A try at 1,000 machines did not fit
-the time or the budget. No test in CI runs the benchmark from end to end, since a run takes over 75 s.
+Neither long run was repeated or swapped. The best split for `pools` was not found: 7 and 8 broke before change 3, and only 9 was run after it, in the first long run, where it broke one promise and harvested 0.25.
+The second round ran no `intruders`. No test in CI runs the benchmark from end to end, since a run takes over 75 s.
