@@ -143,7 +143,7 @@ Then f18a4a8 was measured once. [The manual](../docs/harvest.md#results) has the
 `studio`, seed 12, on 159 VMs. Eleven hosts, chosen at random among those with no database or cache, and the machine with the leader and a relay were cut off from second 898 to 1,108. A new leader stood after a second.
 
 - **The work came back, and cost windows.** All kinds together went from 0.43 to 0.71, and the hosts from 72% busy to 90%. Bad windows went from 2 to 9% to 8 to 18%, which is where the rivals are. The caps that were removed had
-  been protecting the services, though by accident and at any price. The two long runs had different seeds and machines, and `alone` had fewer bad windows in this one.
+  probably been protecting the services, though by accident and at any price. The two long runs had different seeds and machines, and `alone` had fewer bad windows in this one.
 - **Holds are rare now.** Of the running tasks' seconds, 2.0% were under the floor, 1.5% in experiments and 0.6% under a cap on all batch work.
 - **Hosts stayed empty:** 27 of 108 at the start, 26 after five minutes and 19 at the end. But 58 replicas were moved or added, against 49 moved before: 42 for their size, 14 from slow hosts and 2 from a neighbour.
 - **SQLite did worse than under either rival.** Disk jobs spent 80% of their time on empty hosts, and 11% beside it, where `labels` never puts them. Yet `static` does, and had fewer bad windows. Only 4 of its 36 replicas
@@ -154,7 +154,7 @@ Then f18a4a8 was measured once. [The manual](../docs/harvest.md#results) has the
   while its client saw most requests late. The third was in breach throughout. It was its service's busiest replica, which [the rule](silent-endpoints.md#slow-hosts) takes for a hot key. None of this is mended.
 - **Four of one service's five replicas were among the eleven hosts.** Nothing ties their fates together, so that was chance.
 
-`village` then ran on 200 one-core VMs and three for the servers, which were a fifth busy. The budget allowed no more.
+`village` then ran on 200 one-core VMs and three for the servers, which were under a fifth busy. The budget allowed no more.
 
 ## Not done
 
