@@ -42,7 +42,9 @@ One run each at 20,000 hosts, on the 32 cores:
 | `soak --relays 8 --seconds 120 --no-faults` | 1,200,140 tasks each succeeded once. In its four half minutes 7,571, 10,218, 9,728 and 10,437 ended a second, and 38, 0, 56 and 265 were left queued |
 
 The manual's operations and reads are from one run with `--snapshots 2 --samples 3 --failovers 2 --operations` on the 8 cores, and one with `--operations --deploys 4`. One `GET` of logs took the 4 s after which a server
-gives up on a host. We did not trace it.
+gives up on a host. We did not trace it. With four restarts at once, small jobs' p99 was 132 ms, and filling the fleet took 365 ms at p99.
+
+One agent alone on that machine took 2.3% of a core for 10,000 spans a second from 15 tasks, and 11% for 200,000, in one run of 40 s each. The manual's table is from three runs on another machine, which gave twice that at 200,000. We did not find out why.
 
 ## 4,000 real agents
 
@@ -70,4 +72,19 @@ That takes a declared port on which nothing listens. We did not run it again wit
 
 ## The hour's soak
 
-It has not ended yet.
+One run of `tailbound lab scale soak`, on 8 cores. **It failed one check, by 2 MiB.** All 7,200,006 batch tasks succeeded once, 81,049 replicas were redeployed, and 415,478 windows were read, all exact.
+Measurements were 1.7 s old at p99, and 2.1 s at worst, while a relay was paused. Submitting a batch job took 29 ms at p99.
+
+| Node | Minutes | Memory, MiB | Disk, MiB |
+|---|---|---|---|
+| A follower that ran throughout | 15 to 59 | 860, 808 | 265, 268 |
+| The second leader | 25 to 49 | 921, 900 | 266, 268 |
+| The first leader, restarted as a follower | 25 to 49 | **656, 690** | 266, 268 |
+| Four lower relays | 15 or 16 to 59 | 49, 48; 49, 51; 48, 48; 45, 47 | |
+| The top relay with every host, before its death; after | 15 to 29; 36 to 59 | 45, 46; 45, 44 | |
+| The standby, before it took over; after | 15 to 29; 35 to 59 | 38, 38; 39, 34 | |
+
+No history's file was ever over 250 of its 256 MiB.
+
+The server that failed is the only judged one that never held [the 250,000 filling jobs](retention.md#job-records-the-historys-file-and-relays-that-take-over) since its start, so it is the best evidence, and the other two servers' fall says little.
+It gained most of its 34 MiB in the first 13 minutes. A heap that was loaded compactly from a snapshot and then gains gaps would do that, but so might a leak that the others' gaps hide. We did not count its live bytes.
