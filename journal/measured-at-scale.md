@@ -44,7 +44,7 @@ One run each at 20,000 hosts, on the 32 cores:
 The manual's operations and reads are from one run with `--snapshots 2 --samples 3 --failovers 2 --operations` on the 8 cores, and one with `--operations --deploys 4`. One `GET` of logs took the 4 s after which a server
 gives up on a host. We did not trace it. With four restarts at once, small jobs' p99 was 132 ms, and filling the fleet took 365 ms at p99.
 
-One agent alone on that machine took 2.3% of a core for 10,000 spans a second from 15 tasks, and 11% for 200,000, in one run of 40 s each. The manual's table is from three runs on another machine, which gave twice that at 200,000. We did not find out why.
+One agent alone on that machine took 2.3% of a core for 10,000 spans a second from 15 tasks, and 11% for 200,000, in one run of 40 s each. The manual's 21 to 22% is for 100 tasks, on another machine.
 
 ## 4,000 real agents
 
