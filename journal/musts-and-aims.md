@@ -81,6 +81,6 @@ Knobs do not know sibling threads, caches or NUMA nodes. Of 0.1.0's tests of the
 
 | Goal | Result |
 |---|---|
-| The hour's soak | SOAK |
+| The hour's soak | **Failed**: a restarted follower grew from 656 to 690 MiB, where 688 was allowed. All 7.2 million tasks ran once, and every window was exact ([the run](measured-at-scale.md)) |
 | The simulator's 100,000 seeds | No guarantee broke. **Six leave a throttled batch job unfinished** on the last code, and three on f18a4a8 |
 | A fresh clone passes `.ci/run` in 25 minutes | 18 minutes |
