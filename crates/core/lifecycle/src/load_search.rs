@@ -212,26 +212,37 @@ mod tests {
 
     use super::*;
 
+    fn point(rate: f32, seconds: f32, tail: f32) -> Point {
+        let ([cores, mean, p50, p90, cold], held) = ([1.0; 5], tail <= 1.0);
+        Point {
+            rate,
+            cores,
+            mean,
+            p50,
+            p90,
+            tail,
+            held,
+            seconds,
+            cold,
+            origin: Origin::LoadTest,
+            at: 0,
+        }
+    }
+
     /// Tests a replica that meets its target up to `limit(seconds)`, at a core for 1,000 requests a
     /// second. Returns the highest rate that held, the end, the highest rate sent, and the seconds.
     fn search(promised: f32, room: f32, limit: impl Fn(f32) -> f32) -> (f32, TestEnd, f32, f32) {
         let (mut search, mut now, mut highest) =
             (LoadSearch::new(promised, 0.01, Duration::ZERO), 0.0, 0.0);
         while let Some(Step { rate, seconds }) = search.next_step() {
-            let (held, cores, origin) = (rate <= limit(now), rate / 1e3, Origin::LoadTest);
-            let [mean, p90, tail, cold] = [0.001, 0.002, 0.5, 1.0];
+            let (held, cores) = (rate <= limit(now), rate / 1e3);
             let point = Point {
-                rate,
                 cores,
-                mean,
-                p50: mean,
-                p90,
-                tail,
+                mean: 0.001,
+                p50: 0.001,
+                p90: 0.002,
                 held,
-                seconds,
-                cold,
-                origin,
-                at: 0,
+                ..point(rate, seconds, 0.5)
             };
             let served = rate.min(1.12 * limit(now));
             now += if held { seconds } else { seconds / 2.0 };
@@ -279,21 +290,7 @@ mod tests {
                 (LoadSearch::new(300.0, 0.01, Duration::ZERO), Duration::ZERO);
             while let Some(Step { rate, seconds }) = search.next_step() {
                 let tail = base + (1.0 - base) * (rate / 1e3).powi(power);
-                let ([cores, mean, p90, cold], held, origin) =
-                    ([1.0; 4], tail <= 1.0, Origin::LoadTest);
-                let point = Point {
-                    rate,
-                    cores,
-                    mean,
-                    p50: mean,
-                    p90,
-                    tail,
-                    held,
-                    seconds,
-                    cold,
-                    origin,
-                    at: 0,
-                };
+                let point = point(rate, seconds, tail);
                 now += Duration::from_secs_f32(seconds);
                 search.handle_step(
                     now,
@@ -312,20 +309,7 @@ mod tests {
         for number in 0.. {
             let Some(Step { rate, seconds }) = search.next_step() else { break };
             let fullness = rate / if number < 7 { 4000.0 } else { 200.0 };
-            let ([cores, mean, p90, tail, cold], origin) = ([1.0; 5], Origin::LoadTest);
-            let point = Point {
-                rate,
-                cores,
-                mean,
-                p50: mean,
-                p90,
-                tail,
-                held: true,
-                seconds,
-                cold,
-                origin,
-                at: 0,
-            };
+            let point = point(rate, seconds, 1.0);
             let spoiled = (fullness >= 1.0).then_some(TestEnd::Room);
             assert!(spoiled.is_none() || number == 7);
             search.handle_step(
