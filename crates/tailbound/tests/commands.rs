@@ -90,6 +90,19 @@ async fn a_service_is_planned_deployed_changed_and_stopped() {
     tailbound("host undrain host-1", "").exits(0);
     tailbound("top", "").exits(0).says("2 running");
     tailbound("stop web --wait", "").exits(0).says("web has stopped");
+
+    let slow = WEB
+        .replace("\"web\"", "\"slow\"")
+        .replace("\"service\"", "\"service\", \"--ready-after=3s\"");
+    tailbound("apply - --wait", &slow).exits(0);
+    let host = common::ready_tasks(&cluster, "slow", 1).await[0].host.clone().unwrap();
+    tailbound(&format!("host drain {host} --wait"), "").exits(0);
+    assert_eq!(
+        cluster.client().job("slow").await.unwrap().summary.ready,
+        1,
+        "its successor serves"
+    );
+
     tailbound("events --job web", "").exits(0).says("job_stopped");
     tailbound("events --job wbe", "").exits(0).says("No such events");
 }

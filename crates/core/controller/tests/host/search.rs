@@ -426,7 +426,7 @@ fn a_job_that_shares_a_lock_gets_no_quota_that_would_stop_it_with_the_lock() {
 }
 
 #[test]
-fn a_mere_suspect_is_held_as_an_experiment_for_which_no_server_moves_it() {
+fn a_mere_suspect_is_held_as_an_experiment() {
     let mut world = World::new(1, 2000.0);
     world.add(CPU, 0.0);
     world.run(1.0);

@@ -143,13 +143,17 @@ fn a_task_leaves_a_host_that_caps_all_batch_work_and_the_next_is_not_sent_there(
 
 #[test]
 fn a_cap_on_a_mere_suspicion_moves_a_task_only_if_it_lasts() {
-    let mut world = store_and_web();
-    world.capped.insert("h1".into(), 0.05);
-    world.cap_confidence = 0.1;
-    start_beside_store(&mut world, "first hog; tasks = 1");
-    world.run_checking(25, |world| assert_eq!(world.ready("first"), ["h1"]));
-    world.run(15);
-    assert_eq!(world.ready("first"), ["h2"]);
+    for evidence in
+        [(tailbound_wire::Ground::TotalUse, 0.1), (tailbound_wire::Ground::Experiment, 0.9)]
+    {
+        let mut world = store_and_web();
+        world.capped.insert("h1".into(), 0.05);
+        (world.cap_ground, world.cap_confidence) = evidence;
+        start_beside_store(&mut world, "first hog; tasks = 1");
+        world.run_checking(25, |world| assert_eq!(world.ready("first"), ["h1"]));
+        world.run(15);
+        assert_eq!(world.ready("first"), ["h2"], "{evidence:?}");
+    }
 }
 
 #[test]

@@ -106,6 +106,8 @@ pub struct World {
     pub capped: BTreeMap<String, f32>,
     /// How sure they are that this is needed.
     pub cap_confidence: f32,
+    /// What they give as its ground.
+    pub cap_ground: Ground,
     /// Whether hosts that register are virtual machines.
     pub virtio: bool,
     /// Whether digests tell of a report that has not come.
@@ -135,6 +137,7 @@ impl World {
             link_rate: None,
             capped: BTreeMap::new(),
             cap_confidence: 0.9,
+            cap_ground: Ground::TotalUse,
             virtio: false,
             report_lost: false,
             threads_per_core: None,
@@ -332,7 +335,7 @@ impl World {
         let allowed = self.allowed.get(&names).copied().or(cap).unwrap_or(1.0);
         let cpu = cap.map_or(cpu, |cores| Millicores::from_cores(cores.into()));
         let restraint = cap.map(|allowed| Restraint {
-            ground: Ground::TotalUse,
+            ground: self.cap_ground,
             victim: job,
             resource: Resource::Cpu,
             allowed,
