@@ -65,7 +65,7 @@ Five minutes was a guess at what hosts could afford, and a longer split lost its
 | Option | Outcome |
 |---|---|
 | Hosts merge old deltas into minutes | Not built. It would reach a day for any host. But each server has its own subset of a minute's deltas, and must refuse the whole minute if it has one. A server also holds those hours as seconds, and has nowhere to put a minute |
-| Spill to the agent's disk | Not built. It is the disk that batch jobs stall, and a restart would have to restore the numbering too |
+| Spill to the agent's disk | Not built. It is the disk that batch jobs stall, and a restart would have to restore the numbering too. [Built later](history-on-disk.md#an-agent-that-dies-behind-a-split), for an agent's crash |
 | **Keep the same deltas encoded, within 16 MiB and 24 hours** | Chosen. Nothing changes on the wire. In a test a sketch of 1,000 spread-out requests took 213 bytes so |
 
 Only the newest five minutes are sent for merging after a break. The rest go as paced resends, or a tenth of the fleet would return with

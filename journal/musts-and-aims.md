@@ -84,3 +84,21 @@ Knobs do not know sibling threads, caches or NUMA nodes. Of 0.1.0's tests of the
 | The hour's soak | **Failed**: a restarted follower grew from 656 to 690 MiB, where 688 was allowed. All 7.2 million tasks ran once, and every window was exact ([the run](measured-at-scale.md)) |
 | The simulator's 100,000 seeds | No guarantee broke. **Six leave a throttled batch job unfinished** on the last code, and three on f18a4a8 |
 | A fresh clone passes `.ci/run` in 25 minutes | 18 minutes |
+
+## Rules that failed runs added
+
+A failed run should add a case, and never a rule. These added a rule or a threshold, and each is a candidate for a better mechanism.
+
+| Rule | The run | Its test |
+|---|---|---|
+| A second finding needs full certainty, and alarms within a term add no strike | Simulator seeds that left a job frozen | Nine seeds are pinned, though not each to its rule. Six others still fail |
+| Suspects take turns for 7 samples before a first finding | Harmless jobs were named beside a slow dependency | None, and it is not shown to be enough |
+| A task that an experiment has held for 30 s may be moved, which 304e949 had ruled out | Four simulator seeds | A planner test |
+| Load-tested services keep 8% more idle CPU | Packings that broke | A planner test. The capacity model should know what a full host costs instead |
+| Reserved work that hogs 0.3 cores for 3 s is marked idle | A Go service after a lost host | A unit test |
+| Under the keeper, a job of unknown speed waits 4 s between runs | A paced sender | A model test, and the fault check |
+| A kept host is preferred to one that has turned slow | A cell | None |
+| Placement slows at 2,000 unconfirmed starts, and then gives a host four tasks at a time | The scale benchmarks | None |
+| A writer's backlog counts as demand | A real writer | None |
+| At an agent's stop, counting ends at a quiet moment in the last 15 ms | Requests counted twice | None that would notice its removal |
+| No replica is vouched for while the keeper owes an exit | False rollouts | Only the fault check |
