@@ -8,6 +8,7 @@
 //! how readers, snapshots, a [`Draft`] and all-or-none commands each get a view of their own.
 
 mod access;
+mod added;
 mod apply;
 mod assignment;
 mod audit;

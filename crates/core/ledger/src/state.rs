@@ -8,8 +8,8 @@ use tailbound_model::{HostName, JobId, JobName, Secret, Version};
 
 use crate::{
     Access, Event, EventRef, Host, HostId, Job, Outcome, Programs, RequestKey, Stamp, Standing,
-    Steady, Task, TaskRef, Topic, events::EventLog, history::History, keys::Keys, records::Records,
-    volumes::Volumes,
+    Steady, Task, TaskRef, Topic, added::Added, events::EventLog, history::History, keys::Keys,
+    records::Records, volumes::Volumes,
 };
 
 /// An epoch is named by the Unix millisecond of its restore, and numbers jobs and tasks from this
@@ -60,18 +60,41 @@ pub struct Ledger {
     /// The sum of every job's [`Job::spec_bytes`].
     #[serde(skip)]
     pub(crate) spec_bytes: u64,
+    /// It is stored after all the rest.
+    #[serde(skip)]
+    pub(crate) added: Added,
+    /// Set only while an entry of format 2 is applied, by the rules of its time.
+    #[serde(skip)]
+    pub(crate) replays_format_2: bool,
+}
+
+/// A ledger that is encoded as format 2 had it, without [`Added`].
+#[derive(Clone, Debug)]
+pub(crate) struct Format2(pub Ledger);
+
+impl Serialize for Format2 {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Ledger::serialize(&self.0, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Format2 {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let ledger = Ledger::deserialize(deserializer)?;
+        Ok(Self(Ledger { spec_bytes: ledger.count_spec_bytes(), ..ledger }))
+    }
 }
 
 impl Serialize for Ledger {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Self::serialize(self, serializer)
+        (Format2(self.clone()), &self.added).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Ledger {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let ledger = Self::deserialize(deserializer)?;
-        Ok(Self { spec_bytes: ledger.count_spec_bytes(), ..ledger })
+        let (Format2(ledger), added) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { added, ..ledger })
     }
 }
 

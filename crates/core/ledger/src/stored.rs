@@ -1,24 +1,26 @@
-//! The ledger as a server stores it, through the change from disk format 1.
+//! The ledger as a server stores it, through the changes from disk formats 1 and 2.
 
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use tailbound_format1::{self as format1, carry_over};
 
-use crate::{Ledger, Outcome, RequestKey, Steady};
+use crate::{Ledger, Outcome, RequestKey, Steady, added::Added, state::Format2};
 
 /// The state after some prefix of the log.
 ///
-/// It stays in format 1 for as long as the entries are, and is carried over just before the first
-/// that is not. That is the same place in the log on every server, wherever its snapshot ended.
+/// It stays in an earlier format for as long as the entries are, and is carried over just before the
+/// first that is not. That is the same place in the log on every server, wherever its snapshot ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stored(Stage);
 
+/// The order is stored. An earlier format comes with what it would be carried over as, once someone
+/// has asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Stage {
-    Current(Box<Ledger>),
-    /// With what it would be carried over as, once someone has asked.
+    Format2(Box<Format2>, #[serde(skip)] Arc<OnceLock<Ledger>>),
     Format1(Box<format1::Ledger>, #[serde(skip)] Arc<OnceLock<Ledger>>),
+    Current(Box<Ledger>),
 }
 
 impl Default for Stored {
@@ -43,11 +45,34 @@ impl Stored {
         Ok(())
     }
 
+    /// Applies an entry of format 2, by the rules of its time.
+    pub fn apply_format_2(&mut self, index: u64, entry: &[u8]) -> postcard::Result<()> {
+        let entry = postcard::from_bytes(entry)?;
+        if let Stage::Format1(ledger, _) = &self.0 {
+            self.0 = Stage::Format2(Box::new(Format2(leave_format_1(ledger))), Arc::default());
+        }
+        let Stage::Format2(stored, carried) = &mut self.0 else {
+            return Err(postcard::Error::DeserializeBadEncoding);
+        };
+        *carried = Arc::default();
+        let ledger = &mut stored.0;
+        ledger.replays_format_2 = true;
+        ledger.apply(index, &entry);
+        // A server whose snapshot covers this entry has none of it.
+        (ledger.replays_format_2, ledger.added) = (false, Added::default());
+        Ok(())
+    }
+
     /// The ledger, to read.
     pub fn ledger(&self) -> &Ledger {
         match &self.0 {
             Stage::Current(ledger) => ledger,
-            Stage::Format1(ledger, carried) => carried.get_or_init(|| upgrade(ledger)),
+            Stage::Format2(stored, carried) => {
+                carried.get_or_init(|| stored.0.clone().leave_format_2())
+            }
+            Stage::Format1(ledger, carried) => {
+                carried.get_or_init(|| leave_format_1(ledger).leave_format_2())
+            }
         }
     }
 
@@ -55,13 +80,14 @@ impl Stored {
     pub fn erased_at(&self) -> u64 {
         match &self.0 {
             Stage::Current(ledger) => ledger.erased_at,
+            Stage::Format2(stored, _) => stored.0.erased_at,
             Stage::Format1(..) => 0,
         }
     }
 
-    /// The ledger, to change. No entry of format 1 can follow.
+    /// The ledger, to change. No entry of an earlier format can follow.
     pub fn ledger_mut(&mut self) -> &mut Ledger {
-        if let Stage::Format1(..) = self.0 {
+        if !matches!(self.0, Stage::Current(_)) {
             self.0 = Stage::Current(Box::new(self.ledger().clone()));
         }
         let Stage::Current(ledger) = &mut self.0 else { unreachable!("it was just carried over") };
@@ -70,8 +96,8 @@ impl Stored {
 }
 
 /// A table or index that format 1 lacked is filled in here.
-fn upgrade(then: &format1::Ledger) -> Ledger {
-    let mut ledger: Ledger = carry_over(&then.tables());
+fn leave_format_1(then: &format1::Ledger) -> Ledger {
+    let Format2(mut ledger) = carry_over(&then.tables());
     then.events().for_each(|event| ledger.events.push(carry_over(&event)));
     for key in then.keys() {
         let (at, key, outcome): (Steady, RequestKey, Outcome) = carry_over(&key);

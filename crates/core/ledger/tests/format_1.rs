@@ -76,7 +76,8 @@ fn the_released_state_is_carried_over_whole() {
         let mut tables: Value = carry_over(&then.tables());
         let is_encoded = |key: &Value| matches!(key.as_text(), Some("events" | "keys"));
         tables.as_map_mut().unwrap().retain(|(key, _)| !is_encoded(key));
-        assert_kept(&tables, &carry_over(now), "the ledger");
+        let (kept, _added): (Value, Value) = carry_over(now);
+        assert_kept(&tables, &kept, "the ledger");
         let events: Vec<_> = now.events_from(0, |_| true).collect();
         assert!(events.len() > 512);
         assert_kept(&carry_over(&Vec::from_iter(then.events())), &carry_over(&events), "events");

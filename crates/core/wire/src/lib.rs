@@ -21,4 +21,4 @@ pub use load_test::{TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
 pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};
 pub use timing::{Calls, Caveat, Doubt, Remark};
-pub use volume::{Inventory, VolumeId, VolumeUse};
+pub use volume::{Holdings, Inventory, VolumeId, VolumeUse};

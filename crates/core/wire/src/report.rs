@@ -124,12 +124,14 @@ pub enum NoticeKind {
     Harm(Harm),
     /// A task's spans were rejected, or look sampled.
     BadSpans,
-    /// These are the volumes on its disk now.
+    /// What `Holdings` was in logs of disk format 2.
     Volumes(Box<crate::Inventory>),
     /// The shaping of the host's link was undone, or cannot be changed.
     Shaping,
     /// A load test ended.
     LoadTested(Box<crate::TestResult>),
+    /// These are the volumes on its disk now.
+    Holdings(Box<crate::Holdings>),
 }
 
 /// A best-effort job was shown to hurt a service.

@@ -45,7 +45,26 @@ pub struct VolumeUse {
     pub must_exist: bool,
 }
 
-/// All the folders that a host has.
+/// What a host knows of the folders on its disk. One that it does not list may still exist.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// The epoch of the assignment that it holds.
+    pub epoch: u64,
+    /// The path of the folder that holds them.
+    pub parent: String,
+    /// The mark that it leaves in a folder when it runs a task there, which stands for the authority.
+    pub cluster: String,
+    /// Those that it sees, in order.
+    pub volumes: Vec<VolumeId>,
+    /// Those of them that have another mark, each with that mark, which is empty if there is none.
+    pub foreign: Vec<(VolumeId, String)>,
+    /// Those that it was told to delete, and knows to be gone.
+    pub deleted: Vec<VolumeId>,
+    /// Those on which a task's process lived when the host first heard of this epoch.
+    pub running: Vec<VolumeId>,
+}
+
+/// All the folders that a host had, in a log of disk format 2.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
     /// The path of the folder that holds them.

@@ -49,6 +49,11 @@ pub trait StateMachine:
     /// Applies a command of disk format 1. None follows one of a later format, and nobody waits for
     /// its output.
     fn apply_format_1(&mut self, index: u64, command: &[u8]) -> postcard::Result<()> {
+        self.apply_format_2(index, command)
+    }
+
+    /// Likewise for disk format 2, whose snapshots are read as today's are.
+    fn apply_format_2(&mut self, index: u64, command: &[u8]) -> postcard::Result<()> {
         postcard::from_bytes(command).map(|command| drop(self.apply(index, &command)))
     }
 }
@@ -90,6 +95,9 @@ impl<S: StateMachine> Replicated for Watched<S> {
         let output: postcard::Result<Box<dyn Any + Send + Sync>> = match command {
             [COMMAND_MARK, command @ ..] => postcard::from_bytes(command)
                 .map(|command| Box::new(self.state.apply(index, &command)) as _),
+            [2, command @ ..] => {
+                self.state.apply_format_2(index, command).map(|()| Box::new(()) as _)
+            }
             _ => self.state.apply_format_1(index, command).map(|()| Box::new(()) as _),
         };
         output.map_err(|error| {

@@ -45,6 +45,10 @@ impl StateMachine for Replicated {
     fn apply_format_1(&mut self, index: u64, entry: &[u8]) -> Result<(), DecodeError> {
         self.0.apply_format_1(index, entry)
     }
+
+    fn apply_format_2(&mut self, index: u64, entry: &[u8]) -> Result<(), DecodeError> {
+        self.0.apply_format_2(index, entry)
+    }
 }
 
 /// One running server.

@@ -25,10 +25,10 @@ use crate::{
 };
 
 /// The version of the messages between nodes. Raise it with any change to one of their types.
-pub const WIRE_FORMAT: u32 = 3;
+pub const WIRE_FORMAT: u32 = 4;
 
 /// The oldest format that this build still speaks.
-const OLDEST_WIRE_FORMAT: u32 = 3;
+const OLDEST_WIRE_FORMAT: u32 = 4;
 
 /// Long enough for a relay to get through thousands of hosts that arrive together. A caller that
 /// has somewhere else to try sets its own, shorter limit.

@@ -116,6 +116,7 @@ impl Ledger {
         let (kind, service) = match &notice.kind {
             NoticeKind::Throttled(service) => (EventKind::Throttled, *service),
             NoticeKind::Volumes(found) => return self.take_inventory(self.host_ids[host], found),
+            NoticeKind::Holdings(held) => return self.take_holdings(self.host_ids[host], held),
             NoticeKind::Restored => (EventKind::Restored, None),
             NoticeKind::NotBatch => (EventKind::NotBatch, None),
             NoticeKind::BadSpans => (EventKind::BadSpans, None),

@@ -1,7 +1,7 @@
 //! Volumes: the rule that binds a replica to them, operators' orders, and what hosts say they have.
 
 use tailbound_model::{HostName, JobName, JobSpec, TaskId, TaskState};
-use tailbound_wire::{Inventory, Phase, VolumeId};
+use tailbound_wire::{Holdings, Inventory, Phase, VolumeId};
 
 use crate::{
     Afterwards, Conflict, Event, EventKind, Host, HostId, Intent, Job, Ledger, Refusal, Standing,
@@ -76,6 +76,12 @@ impl Ledger {
             self.volumes.put(Volume { made: true, ..volume.clone() });
             self.reassign(host);
         }
+    }
+
+    pub(super) fn take_holdings(&mut self, host: HostId, held: &Holdings) {
+        let (parent, volumes) = (held.parent.clone(), held.volumes.clone());
+        let foreign = held.foreign.iter().map(|(id, _)| id.clone()).collect();
+        self.take_inventory(host, &Inventory { parent, volumes, foreign });
     }
 
     /// Takes in the folders that a restore made the ledger forget, and lets go of deleted ones. A

@@ -24,6 +24,6 @@ pub(crate) use record::Record;
 pub(crate) use snapshot::{Image, SnapshotData, Snapshots};
 
 /// The version of every file's layout, and of the state and the commands in them.
-pub(crate) const FORMAT: u32 = 2;
-/// It differs only in the state and the commands, which the state machine still reads.
+pub(crate) const FORMAT: u32 = 3;
+/// The earlier ones differ only in the state and the commands, which the state machine still reads.
 const OLDEST_FORMAT: u32 = 1;
