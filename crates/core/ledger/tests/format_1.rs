@@ -58,7 +58,9 @@ fn every_server_reaches_the_released_state_wherever_its_snapshot_ended() {
 
         let next = Entry { stamp: loaded.ledger().stamp(), commands: Vec::new() };
         for server in [&mut replayed, &mut loaded] {
-            server.ledger_mut().apply(entries.len() as u64 + 1, &next);
+            let index = entries.len() as u64 + 1;
+            server.apply_format_2(index, &postcard::to_stdvec(&next).unwrap()).unwrap();
+            server.ledger_mut().apply(index + 1, &next);
             assert!(server.apply_format_1(u64::MAX, &entries[0]).is_err());
         }
         assert!(replayed.ledger() == loaded.ledger());

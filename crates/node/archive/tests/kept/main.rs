@@ -3,6 +3,7 @@
 #[cfg(feature = "mounts")]
 mod no_room;
 mod rig;
+mod stored;
 
 use std::{fs, ops::Range};
 
