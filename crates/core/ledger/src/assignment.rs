@@ -45,7 +45,7 @@ impl Ledger {
         });
         let volume = job.volume_of(task).map(|id| {
             let must_exist = self.volumes.get(&id, task.host).is_none_or(|volume| volume.made);
-            VolumeUse { id, must_exist }
+            VolumeUse { id, must_exist, moved_from: Vec::new(), held: false }
         });
         Some(TaskAssignment {
             volume,

@@ -42,6 +42,18 @@ pub struct Memo {
     /// How it ends, once that is decided. Set before any signal is sent, so that a task which
     /// exits with 0 when told to stop is never taken for a success.
     pub verdict: Option<Ending>,
+    /// The latest SIGTERM to its present launch. Set after the signal: an agent that dies in between
+    /// leaves the next to repeat it, which is better than never sending it.
+    pub asked: Option<Asked>,
+}
+
+/// A request to stop. The job's `stop_timeout` runs from it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Asked {
+    /// When it was sent.
+    pub at: Mono,
+    /// Whether it went to the processes that the main one left behind, and not to that one.
+    pub rest: bool,
 }
 
 /// A task's main process.

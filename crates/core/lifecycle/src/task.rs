@@ -106,7 +106,7 @@ impl Exiting {
 
 impl Task {
     pub fn new(id: TaskId, assignment: TaskAssignment) -> Self {
-        let memo = Memo { assignment, attempt: 0, ready: false, verdict: None };
+        let memo = Memo { assignment, attempt: 0, ready: false, verdict: None, asked: None };
         let stage = Stage::Waiting { due: Mono(0), shown: None };
         Self { listed: true, stage, ..Self::adopted(id, memo) }
     }

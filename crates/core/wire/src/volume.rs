@@ -43,6 +43,12 @@ pub struct VolumeUse {
     pub id: VolumeId,
     /// Whether it may hold data. If so, an empty one must never be made in its place.
     pub must_exist: bool,
+    /// Earlier serials under which a folder that an operator copied here may still lie, newest first.
+    #[serde(default)]
+    pub moved_from: Vec<u64>,
+    /// The cluster was restored, and a newer copy may exist. A process goes on, but none is launched.
+    #[serde(default)]
+    pub held: bool,
 }
 
 /// What a host knows of the folders on its disk. One that it does not list may still exist.

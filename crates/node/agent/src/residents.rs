@@ -67,6 +67,7 @@ impl Residents {
     /// Takes over what earlier agents left.
     pub fn recover(
         folder: Folder,
+        mut records: BTreeMap<TaskId, Record>,
         isolation: Isolation,
         guard: Guard,
         launcher: Launcher,
@@ -78,7 +79,7 @@ impl Residents {
             .for_each(discard);
         let mut residents = BTreeMap::new();
         for task in folder::numbered(&folder.tasks()).into_iter().map(TaskId) {
-            let Ok(record) = Record::load(&folder.record(task)) else {
+            let Some(record) = records.remove(&task) else {
                 discard(folder.task(task));
                 continue;
             };

@@ -22,6 +22,7 @@ use crate::{
     metrics::Metrics,
     ports::Claim,
     probe::Prober,
+    record::Record,
     residents::Residents,
     supervisor::{self, Parts},
     teardown,
@@ -66,6 +67,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let folder = Folder::locate(options.task_dir.as_deref(), &host, dir.path())?;
     let cluster = identity.authority_pem().to_string();
     let (_lock, earlier) = take_folder(&folder, &cluster)?;
+    let records = Record::load_all(&folder)?;
 
     let volume_dir =
         options.volume_dir.as_ref().map(|dir| std::path::absolute(dir.join(host.as_str())));
@@ -127,7 +129,8 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let prober = Prober::new(&launcher.address);
     let address = launcher.address.clone();
     let tester = LoadTester::new(address, isolation.clone(), guard.clone(), uplink.clone());
-    let residents = Residents::recover(folder.clone(), isolation, guard.clone(), launcher, volumes);
+    let residents =
+        Residents::recover(folder.clone(), records, isolation, guard.clone(), launcher, volumes);
     let parts = Parts { folder, lifecycle, residents, guard, uplink, prober, tester, metrics };
     supervisor::run(parts, evictions).await
 }

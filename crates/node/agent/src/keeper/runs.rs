@@ -314,4 +314,12 @@ mod tests {
         assert!(run.committed && run.secrets == [Secret::new("hunter22")]);
         assert!(folder::load::<Identity>(&stored.join("identity")).unwrap().pid < 22397);
     }
+
+    #[test]
+    fn a_run_and_a_keepers_identity_beside_records_of_format_2_are_read() {
+        let stored = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-2");
+        let run: Stored = folder::load(&stored.join("run")).unwrap();
+        assert_eq!((run.run.attempt, run.process.unwrap().pid), (1, 52));
+        assert!(folder::load::<Identity>(&stored.join("identity")).unwrap().pid < 52);
+    }
 }
