@@ -23,7 +23,7 @@ Nothing in the guard or in `isolation` knows about containers.
 
 ## What it costs
 
-We write the runtime configuration ourselves, so podman's seccomp profile is not there, and [runc is the init](what-programs-expect.md). The
+We write the runtime configuration ourselves, so [the filter on system calls](bugs/K40.md) is ours too, and [runc is the init](what-programs-expect.md). The
 container gets what a bare command gets: the job's user, no capabilities and no way to gain any. The image's `USER` is
 ignored, since honouring it would let a job be root on the host's network. Images that insist on root do not run; mapping
 a user namespace for each job is the way to lift that.

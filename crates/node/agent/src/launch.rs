@@ -140,7 +140,7 @@ impl Launcher {
             user: self.user(assignment),
             job_name: assignment.job_name.clone(),
             namespaces: self.namespaces,
-            container: false,
+            container: None,
             secrets: assignment.secrets.values().cloned().collect(),
         }
     }

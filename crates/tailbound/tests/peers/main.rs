@@ -5,6 +5,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod confinement;
 mod containers;
 mod dashboard;
 mod databases;

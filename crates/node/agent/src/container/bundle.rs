@@ -11,7 +11,7 @@ use std::{
 use anyhow::ensure;
 use serde_json::{Value, json};
 
-use super::ImageConfig;
+use super::{ImageConfig, confine};
 use crate::{
     accounts,
     keeper::{self, Launch},
@@ -99,7 +99,12 @@ pub fn spec(
             "noNewPrivileges": true,
         },
         "mounts": mounts,
-        // The keeper makes the namespace for process ids, so that runc is in it to reap orphans.
-        "linux": {"namespaces": [{"type": "mount"}, {"type": "ipc"}, {"type": "cgroup"}]},
+        "linux": {
+            // The keeper makes the namespace for process ids, so that runc is in it to reap orphans.
+            "namespaces": [{"type": "mount"}, {"type": "ipc"}, {"type": "cgroup"}],
+            "maskedPaths": confine::HIDDEN_PATHS,
+            "readonlyPaths": confine::READ_ONLY_PATHS,
+            "seccomp": confine::seccomp(),
+        },
     }))
 }

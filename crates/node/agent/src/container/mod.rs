@@ -6,6 +6,7 @@
 //! in that group and is measured, throttled and killed with no special case.
 
 mod bundle;
+mod confine;
 mod signal;
 
 use std::{
@@ -127,7 +128,7 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     Ok(Launch {
         command: command.into(),
         own_program: false,
-        container: true,
+        container: Some(root.into()),
         environment: [("PATH".into(), Secret::new(PATH))].into(),
         ..launch
     })

@@ -58,8 +58,13 @@ pub fn prepare_command(launch: &Launch, user: u32, work: &Path) -> io::Result<()
 
 /// Makes this process's next child, a container runtime, process 1 of its container, where it reaps
 /// orphans. The cgroup file systems turn read-only, so that it cannot leave the task's group.
-pub fn prepare_runtime() -> io::Result<()> {
+///
+/// The runtime then has no cgroup in which to filter devices, so the image at `root` gets a mount on
+/// which no device node works.
+pub fn prepare_runtime(root: &Path) -> io::Result<()> {
     leave_host(UnshareFlags::NEWPID)?;
+    mount::mount_bind(root, root)?;
+    mount::mount_remount(root, MountFlags::BIND | HARMLESS, "")?;
     for line in fs::read_to_string("/proc/self/mounts")?.lines() {
         if let [_, point, "cgroup" | "cgroup2", ..] = line.split(' ').collect::<Vec<_>>()[..] {
             mount::mount_remount(point, MountFlags::BIND | MountFlags::RDONLY, "")?;

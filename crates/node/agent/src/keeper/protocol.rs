@@ -1,6 +1,6 @@
 //! What an agent and its keeper tell each other, over a Unix socket in the private folder.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, path::PathBuf};
 
 use futures::{Sink, SinkExt, Stream, StreamExt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Leads every message. Raise it whenever an agent must not go on with an older keeper.
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,8 +65,8 @@ pub struct Launch {
     pub job_name: JobName,
     /// Whether the host lets a bare command have namespaces of its own.
     pub namespaces: bool,
-    /// Whether the command is a container runtime, which starts as root and becomes `user` itself.
-    pub container: bool,
+    /// The container's root, if the command is a runtime, which starts as root and becomes `user` itself.
+    pub container: Option<PathBuf>,
     /// Masked in the task's log.
     pub secrets: Vec<Secret>,
 }

@@ -101,8 +101,8 @@ enum Forked {
 unsafe fn fork_task(launch: &Launch, isolation: &Isolation, work: &Path) -> anyhow::Result<Forked> {
     let mut joiner = isolation.task(launch.key).joiner()?;
     // Mounting takes a machine-wide lock, which the task's process would hold at idle priority.
-    if launch.container {
-        namespaces::prepare_runtime().context("cannot keep the container in its group")?;
+    if let Some(root) = &launch.container {
+        namespaces::prepare_runtime(root).context("cannot confine the container")?;
     } else if let Some(user) = launch.user.filter(|_| launch.namespaces) {
         namespaces::prepare_command(launch, user, work).context("cannot make its namespaces")?;
     }
@@ -159,9 +159,10 @@ fn become_task(
     joiner.settle().context("cannot take on its priority")?;
     reset_signals();
     rustix::process::umask(Mode::from_raw_mode(0o022));
-    if launch.container {
+    if launch.container.is_some() {
         namespaces::mount_own_processes().context("cannot mount /proc")?;
     } else if let Some(user) = launch.user {
+        leave_keyring().context("cannot leave the agent's keyring")?;
         drop_privileges(user).with_context(|| format!("cannot become user {user}"))?;
     }
     // The C library would hand such a script to /bin/sh, whatever its language.
@@ -190,6 +191,20 @@ fn reset_signals() {
         // SAFETY: zeroes are the kernel's default action, which runs none of our code. The C
         // library's wrapper would refuse the two signals that its `posix_spawn` leaves ignored.
         unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, &default_action, 0usize, 8usize) };
+    }
+}
+
+/// Whoever has a session keyring may read its keys, as any user. Call this as root, so that the new
+/// one does not count against the job's user, whose quota is 200.
+fn leave_keyring() -> io::Result<()> {
+    // SAFETY: a null name asks for a new keyring that has none.
+    if unsafe { libc::syscall(libc::SYS_keyctl, libc::KEYCTL_JOIN_SESSION_KEYRING, 0usize) } >= 0 {
+        return Ok(());
+    }
+    match io::Error::last_os_error() {
+        // The kernel has no keyrings, or a filter that the task inherits refuses the call.
+        error if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) => Ok(()),
+        error => Err(error),
     }
 }
 

@@ -1,0 +1,20 @@
+# K40: containers had no filter on system calls
+
+**Found by** a model, reading the manual at c88506b. It has two halves, and only the first is fixed.
+
+**How it showed.** In a container, `unshare` of a user namespace and `keyctl` succeeded, and `/proc/keys` was readable.
+
+**Cause.** Tailbound writes the runtime's configuration itself, and had left out the filter and the hidden paths that other runtimes add.
+
+**Fix.** `agent/src/container/confine.rs`. A container has no capability, so the filter lists only calls that any user may make. Reading podman's
+profile was the other choice, but its place differs between systems, and it lets a container make a user namespace.
+
+**Test.** `confinement::a_container_is_kept_from_the_kernels_risky_parts_and_can_still_fork`. Without the fix no call was refused by a filter.
+
+**Cost.** A program that needs `io_uring` or a namespace of its own, such as a browser's sandbox, no longer gets one in an image. The filter was not timed.
+
+**Left.**
+- The list refuses calls, so one that a later kernel adds is allowed.
+- Sockets to a hypervisor (vsock) are allowed, as they are to a bare task. A rule for them passed its test and was taken out: on 32-bit x86 the
+  filter cannot see a socket's family, and would probably have refused every socket. That was reasoned, not run.
+- Without root, tasks are the agent's own user and can read its keys. An unprivileged process cannot change user.
