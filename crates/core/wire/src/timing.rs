@@ -127,6 +127,8 @@ pub enum Caveat {
     TelemetryDropped,
     /// It listens on this port, and on none that its job declares.
     Undeclared(u16),
+    /// Some of its telemetry has lately not reached its agent's collector.
+    Unforwarded,
 }
 
 impl Caveat {
@@ -159,6 +161,10 @@ impl Caveat {
             Self::TelemetryDropped => {
                 "its OTLP logs and metrics are rejected, for want of a collector"
             }
+            Self::Unforwarded => {
+                "some of its OTLP exports were not forwarded, because the collector refused them or \
+                 was not keeping up"
+            }
         }
         .into()
     }
@@ -180,6 +186,7 @@ impl Caveat {
             Self::TelemetryDropped => {
                 "start the agent with --otlp-forward, or set OTEL_EXPORTER_OTLP_ENDPOINT in its `env`"
             }
+            Self::Unforwarded => "see the agent's log, and the collector behind --otlp-forward",
         }
     }
 }

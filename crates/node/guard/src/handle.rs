@@ -233,8 +233,15 @@ impl Guard {
                 tokio::time::sleep(TICK / 4).await;
             }
         };
-        if tokio::time::timeout(HAND_OVER, delivered).await.is_err() {
+        let (delivered, forwarded) = tokio::join!(
+            tokio::time::timeout(HAND_OVER, delivered),
+            tokio::time::timeout(HAND_OVER, self.receiver.flush()),
+        );
+        if delivered.is_err() {
             tracing::warn!("no server has confirmed this host's last spans; they may be lost");
+        }
+        if forwarded.is_err() {
+            tracing::warn!("the collector has not taken the last telemetry, which is lost");
         }
     }
 

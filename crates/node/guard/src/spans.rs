@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tailbound_hierarchy::{FleetTime, Uplink};
 use tailbound_ingest::{Receiver, Registration, Stats};
-use tailbound_model::SpanFilter;
+use tailbound_model::{Mono, SpanFilter};
 use tailbound_requests::{Clocks, Intake, Patterns, Records, Role, Span};
 use tailbound_transport::clock;
 
@@ -16,6 +16,8 @@ use crate::Watched;
 const MAX_WAITING: usize = 1 << 15;
 /// Those are recorded so many under one hold of the lock, which bounds the control thread's wait for it.
 const CHUNK: usize = 1024;
+/// Long enough for whoever misses some telemetry to ask why.
+const REMARKED_FOR: Duration = Duration::from_secs(15 * 60);
 
 /// This moment, on the three clocks.
 pub(crate) fn clocks(fleet: FleetTime) -> Clocks {
@@ -37,6 +39,8 @@ pub(crate) struct Spans {
     inbox: Arc<Mutex<Inbox>>,
     /// The receiver's figures at the last review.
     reviewed: Stats,
+    /// The last review that found an export which had not reached the collector.
+    unforwarded: Option<Mono>,
     queue: u64,
 }
 
@@ -52,6 +56,8 @@ pub(crate) struct Review {
     pub queue: u64,
     /// Whether it has exported logs or metrics that had nowhere to go.
     pub dropped_telemetry: bool,
+    /// Whether some of its telemetry has lately failed to reach the collector.
+    pub unforwarded: bool,
     /// What was wrong, for users.
     pub complaint: Option<String>,
 }
@@ -83,7 +89,7 @@ impl Spans {
         });
         registration.expect_sampling(env);
         let queue = tailbound_ingest::queue_size(env);
-        Self { registration, inbox, reviewed: Stats::default(), queue }
+        Self { registration, inbox, reviewed: Stats::default(), unforwarded: None, queue }
     }
 
     /// Has `join` make records of the spans since the last call.
@@ -115,6 +121,9 @@ impl Spans {
         totals.rejected_exports += now.rejected_exports - before.rejected_exports;
         totals.forwarded_exports += now.forwarded_exports - before.forwarded_exports;
         totals.unforwarded_exports += now.unforwarded_exports - before.unforwarded_exports;
+        if now.unforwarded_exports > before.unforwarded_exports {
+            self.unforwarded = Some(clock::now());
+        }
         let rejections = |stats: &Stats| stats.rejected_exports + stats.reversed_spans;
         let rejected = rejections(&now) > rejections(&before);
         let queue = requests_held(self.queue, &now);
@@ -132,6 +141,7 @@ impl Spans {
             rejected,
             queue,
             dropped_telemetry: now.dropped_items > 0,
+            unforwarded: self.unforwarded.is_some_and(|at| clock::now().since(at) < REMARKED_FOR),
             complaint,
         }
     }

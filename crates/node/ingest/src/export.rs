@@ -23,7 +23,7 @@ use crate::{
     counted::Counted,
     decode,
     forward::Forwarder,
-    reply::{self, Rejection, Reply},
+    reply::{self, NO_COLLECTOR, NOT_FORWARDED, REVERSED, Rejected, Rejection, Reply},
     request::{Encoding, Envelope, Signal, Transport},
     task::Task,
 };
@@ -55,7 +55,8 @@ impl Intake {
         match outcome {
             Ok((signal, rejected)) => reply::accepted(transport, signal, rejected),
             Err(rejection) => {
-                if let Some(task) = task {
+                // These stats cast doubt on the figures, which the collector has no part in.
+                if let Some(task) = task.filter(|_| rejection != Rejection::CollectorBehind) {
                     let mut stats = task.stats.lock();
                     stats.rejected_exports += 1;
                     stats.last_rejection = Some(rejection.to_string());
@@ -68,13 +69,13 @@ impl Intake {
         }
     }
 
-    /// Takes in one export, and gives its signal and the number of its items that were rejected.
+    /// Takes in one export, and gives its signal and which of its items were rejected.
     async fn receive(
         &self,
         task: &Arc<Task>,
         head: &Parts,
         body: &mut Incoming,
-    ) -> Result<(Signal, u64), Rejection> {
+    ) -> Result<(Signal, Rejected), Rejection> {
         let envelope = Envelope::of(head)?;
         let mut lease = Lease::new(body::WAITING, &task.waiting_bytes, &self.waiting_bytes);
         let body = body::read(body, envelope.transport, &mut lease).await?;
@@ -83,25 +84,30 @@ impl Intake {
 
     /// Nothing is counted until the whole export has been read, and nothing fails after that, so
     /// a client is never told to retry what was counted.
-    fn digest(&self, task: &Arc<Task>, envelope: Envelope, body: Bytes) -> Result<u64, Rejection> {
+    fn digest(&self, task: &Task, envelope: Envelope, body: Bytes) -> Result<Rejected, Rejection> {
         let (signal, encoding) = (envelope.signal, envelope.transport.encoding());
         let message = body::unpack(body, envelope)?;
-        let mut batch = Batch::default();
-        let is_new = if signal == Signal::Traces {
-            decode::spans(encoding, &message, |span| batch.add(&task.filter, span))?;
-            let fingerprint = xxh3_64_with_seed(&message, xxh3_64(task.token.as_bytes()));
-            task.count(fingerprint, &mut batch, &self.counted)
-        } else {
+        if signal != Signal::Traces {
             let items = decode::check(encoding, signal, &message)?;
-            if self.forwarder.is_none() {
+            let Some(forwarder) = &self.forwarder else {
                 task.stats.lock().dropped_items += items;
-                return Ok(items);
-            }
-            true
-        };
-        if is_new && let Some(forwarder) = &self.forwarder {
-            forwarder.offer(task, signal, encoding, message);
+                return Ok((items, NO_COLLECTOR));
+            };
+            return forwarder.offer(task, (signal, encoding), message).map(|()| (0, ""));
         }
-        Ok(batch.reversed)
+        let (mut batch, mut spans) = (Batch::default(), 0);
+        decode::spans(encoding, &message, |span| {
+            spans += 1;
+            batch.add(&task.filter, span);
+        })?;
+        let fingerprint = xxh3_64_with_seed(&message, xxh3_64(task.token.as_bytes()));
+        // An SDK that was told to retry would hold back its later spans, and so the measurement.
+        if task.count(fingerprint, &mut batch, &self.counted)
+            && let Some(forwarder) = &self.forwarder
+            && forwarder.offer(task, (signal, encoding), message).is_err()
+        {
+            return Ok((spans, NOT_FORWARDED));
+        }
+        Ok((batch.reversed, REVERSED))
     }
 }

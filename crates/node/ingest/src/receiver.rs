@@ -124,6 +124,13 @@ impl Receiver {
         }
         self.intake.counted.close();
     }
+
+    /// Returns once the collector has answered for all that was accepted. Close the receiver first.
+    pub async fn flush(&self) {
+        if let Some(forwarder) = &self.intake.forwarder {
+            forwarder.flush().await;
+        }
+    }
 }
 
 impl Drop for Receiver {

@@ -20,10 +20,13 @@ use crate::{
 /// What gRPC escapes in `grpc-message`, besides everything outside ASCII.
 const GRPC_ESCAPES: &AsciiSet = &CONTROLS.add(b'%');
 
+pub(crate) const NOT_FORWARDED: &str =
+    "the spans were measured, but could not be passed on to this host's collector";
+
 pub(crate) const REVERSED: &str =
     "spans that end before they start, or have no start, are rejected";
 
-const NO_COLLECTOR: &str = "this host's agent keeps no logs or metrics; start it with --otlp-forward, or \
+pub(crate) const NO_COLLECTOR: &str = "this host's agent keeps no logs or metrics; start it with --otlp-forward, or \
     set OTEL_EXPORTER_OTLP_ENDPOINT in the job's env";
 
 type GrpcBody = StreamBody<stream::Iter<array::IntoIter<Result<Frame<Bytes>, Infallible>, 2>>>;
@@ -50,6 +53,8 @@ pub(crate) enum Rejection {
     TooLarge,
     #[error("too many of this task's exports are waiting; send fewer at once")]
     Busy,
+    #[error("this host's collector is not keeping up")]
+    CollectorBehind,
     #[error("the export did not arrive whole in time")]
     Interrupted,
     #[error("{0}")]
@@ -86,7 +91,9 @@ impl Rejection {
                 (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable)
             }
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, Code::ResourceExhausted),
-            Self::Busy => (StatusCode::TOO_MANY_REQUESTS, Code::Unavailable),
+            Self::Busy | Self::CollectorBehind => {
+                (StatusCode::TOO_MANY_REQUESTS, Code::Unavailable)
+            }
             Self::Malformed(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
         }
     }
@@ -103,25 +110,32 @@ struct Status {
 
 /// The `Export*ServiceResponse` of every signal.
 #[derive(Message)]
-struct ExportResponse {
+pub(crate) struct ExportResponse {
     #[prost(message, optional, tag = "1")]
-    partial_success: Option<PartialSuccess>,
+    pub partial_success: Option<PartialSuccess>,
 }
 
 #[derive(Message)]
-struct PartialSuccess {
+pub(crate) struct PartialSuccess {
     #[prost(uint64, tag = "1")]
-    rejected: u64,
+    pub rejected: u64,
     #[prost(string, tag = "2")]
     error_message: String,
 }
 
-/// The answer to an export that was accepted, except for so many `rejected` items.
-pub(crate) fn accepted(transport: Transport, signal: Signal, rejected: u64) -> Reply {
-    let (key, reason) = match signal {
-        Signal::Traces => ("rejectedSpans", REVERSED),
-        Signal::Metrics => ("rejectedDataPoints", NO_COLLECTOR),
-        Signal::Logs => ("rejectedLogRecords", NO_COLLECTOR),
+/// How many items of an accepted export were rejected, and why.
+pub(crate) type Rejected = (u64, &'static str);
+
+/// The answer to an export that was accepted, except for some items.
+pub(crate) fn accepted(
+    transport: Transport,
+    signal: Signal,
+    (rejected, reason): Rejected,
+) -> Reply {
+    let key = match signal {
+        Signal::Traces => "rejectedSpans",
+        Signal::Metrics => "rejectedDataPoints",
+        Signal::Logs => "rejectedLogRecords",
     };
     let partial = || PartialSuccess { rejected, error_message: reason.into() };
     let response = ExportResponse { partial_success: (rejected > 0).then(partial) };

@@ -1,6 +1,6 @@
 //! What the receiver keeps for each task.
 
-use std::{collections::HashSet, mem, time::Duration};
+use std::{collections::HashSet, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tailbound_model::{Mono, SpanFilter};
@@ -54,7 +54,7 @@ pub struct Stats {
     pub dropped_items: u64,
     /// Exports that the user's collector has accepted.
     pub forwarded_exports: u64,
-    /// Exports that were meant for the user's collector and never got there.
+    /// Exports that found no room in the queue to that collector, or that it refused in whole or part.
     pub unforwarded_exports: u64,
 }
 
@@ -63,7 +63,7 @@ pub(crate) type Sink = Box<dyn Fn(&[Span]) + Send + Sync>;
 pub(crate) struct Task {
     pub token: String,
     pub filter: Filter,
-    pub stats: Mutex<Stats>,
+    pub stats: Arc<Mutex<Stats>>,
     pub callees: Mutex<Callees>,
     pub connections: Mutex<Roster>,
     pub waiting_bytes: Held,
@@ -99,7 +99,7 @@ impl Task {
         Self {
             token: token.into(),
             filter: filter.into(),
-            stats: Mutex::default(),
+            stats: Arc::default(),
             callees: Mutex::default(),
             connections: Mutex::new(Roster::new(MAX_CONNECTIONS)),
             waiting_bytes: Held::default(),

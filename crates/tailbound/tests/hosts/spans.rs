@@ -1,11 +1,12 @@
-//! Spans around a restart of their agent.
+//! Spans around a restart of their agent, and on their way to a collector.
 
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tailbound_client::api::{LatencyQuery, LatencySeries, Window};
-use tailbound_devcluster::Cluster;
+use tailbound_devcluster::{Cluster, Config};
 use tailbound_transport::clock;
 use tailbound_workloads::load::{Client, Plan};
 
@@ -26,7 +27,18 @@ struct Service {
 
 impl Service {
     async fn start() -> Self {
-        let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+        Self::start_in(small_config(1)).await
+    }
+
+    async fn forwarding_to(collector: axum::Router) -> Self {
+        let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let agent_args = vec![format!("--otlp-forward=http://{}", port.local_addr().unwrap())];
+        tokio::spawn(axum::serve(port, collector).into_future());
+        Self::start_in(Config { agent_args, ..small_config(1) }).await
+    }
+
+    async fn start_in(config: Config) -> Self {
+        let (cluster, scratch) = (common::start(config).await, Scratch::new());
         let script = "printenv OTEL_EXPORTER_OTLP_ENDPOINT OTEL_EXPORTER_OTLP_HEADERS > $S/env; \
                       exec sleep 1000";
         scratch.submit(&cluster, "web", script, "promise = 'p99 < 1s at 10 rps'").await;
@@ -123,4 +135,18 @@ async fn a_request_that_a_stopping_agent_counted_is_not_counted_again_by_its_spa
     .await;
     // A request may be answered just before a hand-over, and its span end just after.
     assert!(counted.abs_diff(sent) <= 2, "{counted} of {sent}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_and_why_say_that_the_collector_refuses_a_tasks_exports() {
+    let collector = axum::Router::new().fallback(StatusCode::FORBIDDEN);
+    let service = Service::forwarding_to(collector).await;
+    service.export(&batch(1)).await;
+    for command in ["status", "why"] {
+        eventually("a word on it", async || {
+            let said = service.cluster.command().args([command, "web"]).output().unwrap().stdout;
+            String::from_utf8_lossy(&said).contains("--otlp-forward").then_some(())
+        })
+        .await;
+    }
 }

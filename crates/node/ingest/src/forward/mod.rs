@@ -1,13 +1,19 @@
 //! Passing telemetry on to the user's collector.
 //!
-//! An export has been measured and answered by the time it is sent on. When the collector is slow
-//! or away, the bounded queue fills and further exports are dropped and counted.
+//! An export is acknowledged only if it has a place in the bounded queue. It keeps that place until
+//! the collector has taken it, or has refused it for good.
 
+mod answer;
 mod args;
 mod share;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
 
+use answer::Failure;
 use anyhow::{Result, anyhow};
 pub use args::{Forward, ForwardArgs};
 use bytes::Bytes;
@@ -17,11 +23,16 @@ use parking_lot::Mutex;
 pub use share::TraceShare;
 use tailbound_model::Mono;
 use tailbound_transport::{clock, https};
-use tokio::sync::Semaphore;
+use tokio::{
+    runtime,
+    sync::{Semaphore, oneshot},
+};
+use tokio_util::task::TaskTracker;
 
 use crate::{
-    MAX_EXPORT_BYTES,
+    MAX_EXPORT_BYTES, Stats,
     budget::{Held, Lease, Limits},
+    reply::Rejection,
     request::{Encoding, Signal},
     task::Task,
 };
@@ -36,31 +47,32 @@ const QUEUED: Limits = Limits {
 /// What even a tiny export is charged, so that their number is bounded too.
 const LEAST_CHARGE_BYTES: usize = 4 << 10;
 
-const CONCURRENT_POSTS: usize = 8;
+/// Exports outlive their tasks, so the assured shares of tasks that come and go need a bound too.
+const MOST_QUEUED_BYTES: usize = 4 * MAX_EXPORT_BYTES;
+
+/// Enough for 100 tasks that each export every 100 ms, to a collector that answers in 250 ms.
+const CONCURRENT_POSTS: usize = 256;
 const POST_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The waits before each retry, unless the collector asks for longer. They outlast its restart.
-const RETRY_SECONDS: [u64; 5] = [1, 2, 4, 8, 15];
-const LONGEST_RETRY_AFTER_SECONDS: u64 = 60;
+/// The wait before a retry doubles from the first of these to the second.
+const RETRY_WAITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
-/// The queue to the collector.
-#[derive(Clone)]
-pub(crate) struct Forwarder(Arc<Inner>);
-
-struct Inner {
-    to: Forward,
-    http: reqwest::Client,
+/// The queue to the collector. It has a thread of its own, which goes on when the receiver closes.
+pub(crate) struct Forwarder {
+    collector: Arc<Collector>,
     queued_bytes: Held,
-    posts: Semaphore,
-    next_warning: Mutex<Mono>,
+    deliveries: TaskTracker,
+    runtime: runtime::Handle,
+    _stop: oneshot::Sender<()>,
 }
 
-struct Failure {
-    reason: anyhow::Error,
-    /// The least wait before another try, if one could succeed.
-    retry_after_seconds: Option<u64>,
+struct Collector {
+    to: Forward,
+    http: reqwest::Client,
+    posts: Semaphore,
+    next_warning: Mutex<Mono>,
 }
 
 impl Forwarder {
@@ -69,78 +81,97 @@ impl Forwarder {
             .default_headers(to.headers.clone())
             .timeout(POST_TIMEOUT)
             .build()?;
-        let (queued_bytes, next_warning) = Default::default();
         let posts = Semaphore::new(CONCURRENT_POSTS);
-        Ok(Self(Arc::new(Inner { to, http, queued_bytes, posts, next_warning })))
+        let collector = Arc::new(Collector { to, http, posts, next_warning: Mutex::default() });
+        let own = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (runtime, (_stop, stopped)) = (own.handle().clone(), oneshot::channel());
+        thread::Builder::new().name("forward".into()).spawn(move || own.block_on(stopped))?;
+        let (queued_bytes, deliveries) = Default::default();
+        Ok(Self { collector, queued_bytes, deliveries, runtime, _stop })
     }
 
-    /// Queues `export`, or drops it. Never waits.
-    pub fn offer(&self, task: &Arc<Task>, signal: Signal, encoding: Encoding, export: Bytes) {
+    /// Queues `export`, or says why not. Never waits.
+    pub fn offer(
+        &self,
+        task: &Task,
+        (signal, encoding): (Signal, Encoding),
+        export: Bytes,
+    ) -> Result<(), Rejection> {
+        let queued = self.queue(task, (signal, encoding), export);
+        queued.inspect_err(|reason| self.collector.missed(&task.stats, &anyhow!("{reason}")))
+    }
+
+    /// Returns once the queue is empty. Call it when no more is offered.
+    pub async fn flush(&self) {
+        self.deliveries.close();
+        self.deliveries.wait().await;
+    }
+
+    fn queue(
+        &self,
+        task: &Task,
+        (signal, encoding): (Signal, Encoding),
+        export: Bytes,
+    ) -> Result<(), Rejection> {
         let export = match signal {
-            Signal::Traces if !export.is_empty() => self.0.to.trace_share.of(encoding, export),
-            _ => Ok(export),
+            Signal::Traces if !export.is_empty() => {
+                self.collector.to.trace_share.of(encoding, export)?
+            }
+            _ => export,
         };
-        let export = match export {
-            Ok(export) if export.is_empty() => return,
-            Ok(export) => export,
-            Err(malformed) => return self.dropped(task, &anyhow!(malformed.0)),
-        };
-        let mut lease = Lease::new(QUEUED, &task.forwarding_bytes, &self.0.queued_bytes);
-        if !lease.grow_to(export.len().max(LEAST_CHARGE_BYTES)) {
-            return self.dropped(task, &anyhow!("the collector is not keeping up"));
+        if export.is_empty() {
+            return Ok(());
         }
-        let (forwarder, task, export) = (self.clone(), task.clone(), redact(&export, &task.token));
-        tokio::spawn(async move {
-            match forwarder.deliver(signal, encoding, export).await {
-                Ok(()) => task.stats.lock().forwarded_exports += 1,
-                Err(reason) => forwarder.dropped(&task, &reason),
+        let mut lease = Lease::new(QUEUED, &task.forwarding_bytes, &self.queued_bytes);
+        if self.queued_bytes.load(Relaxed) > MOST_QUEUED_BYTES
+            || !lease.grow_to(export.len().max(LEAST_CHARGE_BYTES))
+        {
+            return Err(Rejection::CollectorBehind);
+        }
+        let export = redact(&export, &task.token);
+        let (collector, stats) = (self.collector.clone(), task.stats.clone());
+        let delivery = async move {
+            match collector.deliver(signal, encoding, export).await {
+                Ok(()) => stats.lock().forwarded_exports += 1,
+                Err(reason) => collector.missed(&stats, &reason),
             }
             drop(lease);
-        });
+        };
+        self.deliveries.spawn_on(delivery, &self.runtime);
+        Ok(())
     }
+}
 
+impl Collector {
     async fn deliver(&self, signal: Signal, encoding: Encoding, export: Bytes) -> Result<()> {
-        // Held through the waits, so that a collector in trouble gets few requests.
-        let _permit = self.0.posts.acquire().await?;
-        let mut waits = RETRY_SECONDS.into_iter();
+        let (mut wait, longest_wait) = RETRY_WAITS;
         while let Err(failure) = self.post(signal, encoding, export.clone()).await {
-            let (Some(asked), Some(wait)) = (failure.retry_after_seconds, waits.next()) else {
-                return Err(failure.reason);
-            };
-            let wait = Duration::from_secs(wait.max(asked.min(LONGEST_RETRY_AFTER_SECONDS)));
-            tokio::time::sleep(wait.mul_f64(rand::random_range(1.0..1.5))).await;
+            let Some(asked) = failure.retry_after else { return Err(failure.reason) };
+            self.warn("telemetry waits for --otlp-forward", &failure.reason);
+            tokio::time::sleep(wait.max(asked).mul_f64(rand::random_range(1.0..1.5))).await;
+            wait = longest_wait.min(wait * 2);
         }
         Ok(())
     }
 
     async fn post(&self, signal: Signal, encoding: Encoding, export: Bytes) -> Result<(), Failure> {
-        let mut url = self.0.to.url.clone();
+        let _permit = self.posts.acquire().await;
+        let mut url = self.to.url.clone();
         url.set_path(&format!("{}{}", url.path().trim_end_matches('/'), signal.http_path()));
-        let post = self.0.http.post(url).header(header::CONTENT_TYPE, encoding.content_type());
-        let mut response = post.body(export).send().await.map_err(|error| Failure {
-            reason: error.without_url().into(),
-            retry_after_seconds: Some(0),
-        })?;
-        // A connection is reused only if its answer was read to the end.
-        while let Ok(Some(_)) = response.chunk().await {}
-        let status = response.status();
-        if status.is_success() {
-            return Ok(());
-        }
-        let asked = response.headers().get(header::RETRY_AFTER);
-        let asked = asked.and_then(|seconds| seconds.to_str().ok()?.parse().ok()).unwrap_or(0);
-        Err(Failure {
-            reason: anyhow!("the collector answered {status}"),
-            retry_after_seconds: matches!(status.as_u16(), 429 | 502..=504).then_some(asked),
-        })
+        let post = self.http.post(url).header(header::CONTENT_TYPE, encoding.content_type());
+        answer::read(encoding, post.body(export).send().await).await
     }
 
-    fn dropped(&self, task: &Task, reason: &anyhow::Error) {
-        task.stats.lock().unforwarded_exports += 1;
-        let mut next_warning = self.0.next_warning.lock();
+    fn missed(&self, stats: &Mutex<Stats>, reason: &anyhow::Error) {
+        stats.lock().unforwarded_exports += 1;
+        self.warn("telemetry was not passed on to --otlp-forward", reason);
+    }
+
+    fn warn(&self, what: &str, reason: &anyhow::Error) {
+        let mut next_warning = self.next_warning.lock();
         if clock::now() >= *next_warning {
             *next_warning = clock::now() + WARNING_INTERVAL;
-            tracing::warn!("dropping telemetry meant for --otlp-forward: {reason:#}");
+            tracing::warn!("{what}: {reason:#}");
         }
     }
 }

@@ -1,12 +1,17 @@
 //! What a collector behind `--otlp-forward` gets.
 
+use std::time::{Instant, SystemTime};
+
 use axum::{
     body::Bytes,
     http::{HeaderMap, StatusCode, Uri},
 };
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use prost::Message;
-use tokio::{net::TcpListener, sync::mpsc};
+use tokio::{
+    net::TcpListener,
+    sync::{Barrier, mpsc},
+};
 
 use super::{exports::*, *};
 
@@ -15,6 +20,11 @@ async fn forward_to(share: &str) -> (Forward, TcpListener) {
     let url = format!("http://{}/otlp", port.local_addr().unwrap()).parse().unwrap();
     let headers = HeaderMap::from_iter([("api-key".parse().unwrap(), "k1".parse().unwrap())]);
     (Forward { url, trace_share: share.parse().unwrap(), headers }, port)
+}
+
+fn log(text: &str) -> String {
+    let record = format!(r#"{{"body": {{"stringValue": "{text}"}}}}"#);
+    format!(r#"{{"resourceLogs": [{{"scopeLogs": [{{"logRecords": [{record}]}}]}}]}}"#)
 }
 
 /// Serves a collector that is unavailable for its first request, and yields the later ones.
@@ -38,10 +48,6 @@ async fn the_collector_gets_logs_and_a_share_of_whole_traces_but_no_token() {
     let (receiver, mut collector) = (start(Some(forward)), collect(port));
     let task = Task::new(&receiver);
 
-    let log = |text: &str| {
-        let record = format!(r#"{{"body": {{"stringValue": "{text}"}}}}"#);
-        format!(r#"{{"resourceLogs": [{{"scopeLogs": [{{"logRecords": [{record}]}}]}}]}}"#)
-    };
     assert_eq!(task.status("logs", JSON, log(&task.token).into()).await, 200);
     let (uri, headers, body) = collector.recv().await.unwrap();
     assert_eq!((uri.path(), body), ("/otlp/v1/logs", log(&"*".repeat(32)).into()));
@@ -78,4 +84,77 @@ async fn a_collector_that_never_answers_costs_no_measurement() {
     let stats = task.registration.stats();
     assert_eq!((stats.spans, stats.forwarded_exports), (40, 0));
     assert!(stats.unforwarded_exports >= 20, "{stats:?}");
+}
+
+#[tokio::test]
+async fn a_distant_collector_is_sent_every_tasks_exports_at_once() {
+    const EXPORTS: usize = 100;
+    let (forward, port) = forward_to("100%").await;
+    let receiver = start(Some(forward));
+    let all_arrived = Arc::new(Barrier::new(EXPORTS));
+    let collector = axum::Router::new().fallback(async move || _ = all_arrived.wait().await);
+    tokio::spawn(axum::serve(port, collector).into_future());
+    let task = Task::new(&receiver);
+    for n in 0..EXPORTS {
+        assert_eq!(task.status("logs", JSON, log(&n.to_string()).into()).await, 200);
+    }
+    eventually(|| task.registration.stats().forwarded_exports == EXPORTS as u64).await;
+}
+
+#[tokio::test]
+async fn what_the_collector_has_no_time_for_is_not_acknowledged_and_the_rest_arrives() {
+    let (forward, port) = forward_to("100%").await;
+    let receiver = start(Some(forward));
+    let (task, text) = (Task::new(&receiver), "x".repeat(1 << 20));
+    let mut statuses = Vec::new();
+    for _ in 0..30 {
+        statuses.push(task.status("logs", JSON, log(&text).into()).await);
+    }
+    let accepted = statuses.iter().filter(|status| **status == 200).count();
+    assert!(accepted < 30 && statuses[accepted..].iter().all(|status| *status == 429));
+
+    let mut large = span(1);
+    large.name = text;
+    let answer = task.grpc().export(task.call(export([large, span(2)]))).await.unwrap();
+    let partial = answer.into_inner().partial_success.unwrap();
+    assert!(partial.rejected_spans == 2 && partial.error_message.contains("collector"));
+    let stats = task.registration.stats();
+    assert_eq!((stats.spans, stats.rejected_exports), (2, 0));
+
+    let mut collector = collect(port);
+    tokio::spawn(async move { while collector.recv().await.is_some() {} });
+    eventually(|| task.registration.stats().forwarded_exports == accepted as u64).await;
+}
+
+#[tokio::test]
+async fn what_was_acknowledged_is_still_delivered_after_the_port_closes() {
+    let (forward, port) = forward_to("100%").await;
+    let receiver = start(Some(forward));
+    let task = Task::new(&receiver);
+    assert_eq!(task.status("logs", JSON, log("last").into()).await, 200);
+    receiver.close();
+    let _collector = collect(port);
+    receiver.flush().await;
+    assert_eq!(task.registration.stats().forwarded_exports, 1);
+}
+
+#[tokio::test]
+async fn a_collectors_date_to_retry_at_is_kept_and_what_it_rejects_is_not_called_forwarded() {
+    let (forward, port) = forward_to("100%").await;
+    let receiver = start(Some(forward));
+    let arrivals = Arc::<Mutex<Vec<Instant>>>::default();
+    let noted = arrivals.clone();
+    let collector = axum::Router::new().fallback(async move || {
+        noted.lock().push(Instant::now());
+        let later = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(4));
+        let status = [StatusCode::TOO_MANY_REQUESTS, StatusCode::OK][noted.lock().len() - 1];
+        (status, [("retry-after", later)], r#"{"partialSuccess": {"rejectedLogRecords": "1"}}"#)
+    });
+    tokio::spawn(axum::serve(port, collector).into_future());
+    let task = Task::new(&receiver);
+    assert_eq!(task.status("logs", JSON, log("old").into()).await, 200);
+    eventually(|| task.registration.stats().unforwarded_exports == 1).await;
+    let arrivals = arrivals.lock();
+    assert!(arrivals[1] - arrivals[0] >= Duration::from_secs(2), "{arrivals:?}");
+    assert_eq!(task.registration.stats().forwarded_exports, 0);
 }

@@ -1,0 +1,24 @@
+# CLI-21: forwarded telemetry was acknowledged and then dropped
+
+**Found by** a model tester, at c88506b.
+
+**How it showed.** With 15 tasks and a healthy collector that answered in 100 ms, 27% of trace exports and 35% of log records never arrived. Each had
+been answered with success, and `status` and `why` said nothing.
+
+**Cause.** The agent answered first and looked for room in its queue afterwards. It sent only 8 exports at once, which at 100 ms is 80 a second.
+The same mistake stood twice more: it gave up on an export after five retries, and threw its queue away when it was stopped.
+
+**Fix.**
+- An export is acknowledged only once it is in the queue. Logs and metrics that find no room get 429. Spans are measured and reported as rejected, since
+  an SDK that retried them would hold back its later ones.
+- Up to 256 are sent at once, and an accepted export is retried until the collector gives a final answer.
+- The queue has a thread of its own, and a stopping agent waits up to 3 s for it.
+- `status` and `why` say when an export was not forwarded.
+
+**Tests.** The last four in `ingest/tests/receiver/forwarding.rs`, which all failed without the fix, and
+`spans::status_and_why_say_that_the_collector_refuses_a_tasks_exports`, which was written after it.
+
+**Cost.** One more thread, and up to 256 connections to the collector. The queue is bounded at 80 MiB. A new kind of remark on the wire.
+
+**Left.** The queue is in memory, so a killed agent loses what is in it: about one round trip's exports with a healthy collector. Answering only after the
+collector has was weighed and not built. It would delay measurement, and add the collector's time to each request of a program that logs synchronously.
