@@ -77,10 +77,9 @@ impl Planner {
             return command;
         }
         let job = request.job().and_then(|name| survey.ledger.job_named(name.as_str()));
-        let actual = job.map_or(0, |job| job.current.version);
-        let absent = job.is_none_or(|job| job.stopped);
+        let actual = job.filter(|job| !job.stopped).map_or(0, |job| job.current.version);
         let planned = match if_version {
-            Some(expected) if expected != actual && !(expected == 0 && absent) => {
+            Some(expected) if expected != actual => {
                 Err(Refusal::VersionMismatch { expected, actual })
             }
             _ => self.plan(&survey, request, job),

@@ -57,7 +57,8 @@ pub async fn read(
         let tasks = ledger.list_tasks(job, after, size + 1).into_iter();
         let tasks = tasks.map(|task| views::task(&ledger, job, task));
         let (tasks, next) = paging::cut(tasks, size, |task| task.id);
-        let etag = [(header::ETAG, format!("\"{}\"", job.current.version))];
+        let to_match = if job.stopped { 0 } else { job.current.version };
+        let etag = [(header::ETAG, format!("\"{to_match}\""))];
         let (summary, promise_reason, notes) = replica.measurements.survey(&ledger, |survey| {
             let assessment = survey.assess(job);
             let mut notes = Hearsay::about(&survey, job).notes(job);
