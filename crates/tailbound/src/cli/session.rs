@@ -48,7 +48,7 @@ impl Writing {
     pub fn connect(&self) -> Outcome<Session> {
         let mut session = self.reading.connect()?;
         if let Some(key) = &self.key {
-            session.client = session.client.with_key(key);
+            session.client = session.client.repeating(key);
         }
         Ok(session)
     }

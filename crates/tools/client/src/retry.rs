@@ -10,6 +10,8 @@ const QUORUM_PATIENCE: Duration = Duration::from_millis(2_500);
 /// An unknown outcome is worth more effort: it leaves the caller with work to do.
 const UNKNOWN_PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+/// The rejections that come before the key is looked up, and that an earlier try may not have met.
+const BEFORE_THE_KEY: [u16; 3] = [401, 403, 408];
 
 /// How one attempt failed.
 pub(crate) enum Failure {
@@ -27,6 +29,8 @@ pub(crate) enum Failure {
 pub(crate) struct Attempts {
     /// Present for a write.
     key: Option<String>,
+    /// Whether the write was tried before these attempts, with an unknown outcome.
+    pub is_repeat: bool,
     /// How many attempts reach every server once.
     round: usize,
     single: bool,
@@ -39,7 +43,16 @@ pub(crate) struct Attempts {
 impl Attempts {
     pub fn new(key: Option<String>, servers: usize, single: bool) -> Self {
         let causes = BTreeMap::new();
-        Self { key, round: servers, single, made: 0, reached_any: false, in_doubt: false, causes }
+        Self {
+            key,
+            is_repeat: false,
+            round: servers,
+            single,
+            made: 0,
+            reached_any: false,
+            in_doubt: false,
+            causes,
+        }
     }
 
     /// Gives the pause before the next attempt, or the request's final error.
@@ -54,6 +67,11 @@ impl Attempts {
         self.in_doubt |= matches!(failure, Failure::Unanswered(_)) && self.key.is_some();
         let is_final = self.single || matches!(failure, Failure::Rejected { .. });
         let cause = match failure {
+            Failure::Rejected { status, error }
+                if self.is_repeat && BEFORE_THE_KEY.contains(&status) =>
+            {
+                error.message
+            }
             Failure::Rejected { status, error } if !self.in_doubt => {
                 return Err(Error::Rejected { status, error });
             }
@@ -81,7 +99,7 @@ impl Attempts {
         let causes: String =
             self.causes.iter().map(|(server, cause)| format!("\n  {server}: {cause}")).collect();
         match &self.key {
-            Some(key) if self.in_doubt => Error::Unknown {
+            Some(key) if self.in_doubt || self.is_repeat => Error::Unknown {
                 key: key.clone(),
                 cause: format!("no server confirmed it{causes}"),
             },
@@ -118,6 +136,19 @@ mod tests {
         assert!(attempts.record("a", Failure::Unanswered("reset".into()), Duration::ZERO).is_ok());
         assert!(attempts.record("b", declined(), QUORUM_PATIENCE).is_ok());
         assert!(matches!(attempts.record("a", declined(), LATE), Err(Error::Unknown { .. })));
+    }
+
+    #[test]
+    fn a_repeat_stays_unknown_until_a_server_has_looked_its_key_up() {
+        let rejected = |status| {
+            let error = serde_json::from_str(r#"{"code": "any", "message": "no"}"#).unwrap();
+            Failure::Rejected { status, error }
+        };
+        let repeat = |failure| Attempts { is_repeat: true, ..write(1) }.record("a", failure, LATE);
+        for failure in [Failure::Unreachable("refused".into()), declined(), rejected(401)] {
+            assert!(matches!(repeat(failure), Err(Error::Unknown { .. })));
+        }
+        assert!(matches!(repeat(rejected(409)), Err(Error::Rejected { .. })));
     }
 
     #[test]

@@ -234,9 +234,9 @@ impl Client {
         self.delete(&["tokens", name]).await
     }
 
-    /// Issues a token with which a node joins.
+    /// Issues a token with which a node joins. The cluster records nothing, so it is not a write.
     pub async fn create_join_token(&self, token: &NewJoinToken) -> Result<IssuedToken, Error> {
-        self.write(Method::POST, &["join-tokens"], |request| request.json(token)).await
+        self.read(Method::POST, &["join-tokens"], |request| request.json(token)).await
     }
 
     /// Revokes a node's certificates, and the join tokens made so far for its name.

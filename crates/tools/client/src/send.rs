@@ -36,6 +36,7 @@ pub struct Client {
     preferred: Arc<AtomicUsize>,
     scouted: Arc<OnceCell<()>>,
     key: Option<String>,
+    repeating: bool,
     single_attempt: bool,
 }
 
@@ -53,12 +54,26 @@ impl Client {
             .map_err(|cause| Error::Invalid(root_cause(&cause)))?;
         let servers = target.urls()?.into();
         let (preferred, scouted) = Default::default();
-        Ok(Self { http, servers, preferred, scouted, key: None, single_attempt: false })
+        Ok(Self {
+            http,
+            servers,
+            preferred,
+            scouted,
+            key: None,
+            repeating: false,
+            single_attempt: false,
+        })
     }
 
-    /// A client whose writes carry `key` in place of a fresh one, to repeat an earlier write.
+    /// A client whose writes carry `key`, which nothing has used yet, in place of a random one.
     pub fn with_key(&self, key: impl Into<String>) -> Self {
-        Self { key: Some(key.into()), ..self.clone() }
+        Self { key: Some(key.into()), repeating: false, ..self.clone() }
+    }
+
+    /// A client that repeats the write which had `key`. That may have been applied, so its outcome
+    /// is [`Error::Unknown`] until a server has looked the key up.
+    pub fn repeating(&self, key: impl Into<String>) -> Self {
+        Self { repeating: true, ..self.with_key(key) }
     }
 
     /// A client that reports the first failure. Its next request goes to the next server.
@@ -113,6 +128,7 @@ impl Client {
         let started = Instant::now();
         let mut attempts =
             Attempts::new(key.map(Into::into), self.servers.len(), self.single_attempt);
+        attempts.is_repeat = self.repeating && key.is_some();
         let mut position = self.preferred.load(Ordering::Relaxed);
         loop {
             let url = self.url(position, path);
