@@ -28,6 +28,8 @@ pub struct Write<Client> {
     pub key: Option<RequestKey>,
     /// The name of the token that it came with.
     pub by: Option<Arc<str>>,
+    /// The hash under which the ledger must still hold that token.
+    pub token: Option<[u8; 32]>,
     /// Who gets the answer.
     pub client: Client,
     prepared: Option<Box<Prepared>>,
@@ -41,7 +43,7 @@ impl<Client> Write<Client> {
         key: Option<RequestKey>,
         client: Client,
     ) -> Self {
-        Self { request, if_version, key, by: None, client, prepared: None }
+        Self { request, if_version, key, by: None, token: None, client, prepared: None }
     }
 
     /// Chooses its hosts now, on any thread, which leaves its turn in the lane little to do.
@@ -56,6 +58,10 @@ impl<Client> Write<Client> {
         let prepared = Planner::new(seed).prepare(survey, &self.request, self.if_version, self.key);
         self.prepared = prepared.map(Box::new);
     }
+
+    fn is_revoked(&self, ledger: &Ledger) -> bool {
+        self.token.is_some_and(|token| !ledger.access().tokens.contains_key(&token))
+    }
 }
 
 /// A committed outcome, and whom to tell.
@@ -65,7 +71,7 @@ pub type Answer<Client> = (Client, Result<Receipt, Refusal>);
 pub struct AdmissionLane<Client> {
     tenure: Tenure,
     planner: Planner,
-    /// Writes that met a conflict. They changed nothing, and go before new ones.
+    /// Writes that met a conflict or were put off. They changed nothing, and go before new ones.
     unplanned: VecDeque<Write<Client>>,
 }
 
@@ -92,8 +98,14 @@ impl<Client> AdmissionLane<Client> {
         let (began, mut draft) = (outlook.now(), begin_draft(self.tenure, outlook));
         let (committed, mut waiting, mut replies) = (draft.ledger().clone(), vec![], vec![]);
         while let Some(mut write) = self.unplanned.pop_front().or_else(|| arrived.next()) {
-            if let Some(first_outcome) = write.key.and_then(|key| committed.recall(key)) {
+            if write.is_revoked(&committed) {
+                replies.push((write.client, Err(Refusal::Revoked)));
+            } else if let Some(first_outcome) = write.key.and_then(|key| committed.recall(key)) {
                 replies.extend(self.settle_one(write, first_outcome));
+            } else if write.is_revoked(draft.ledger()) {
+                // Its answer depends on whether this entry commits.
+                self.unplanned.push_front(write);
+                break;
             } else {
                 let effort = write.request.effort(draft.ledger());
                 let command = self.command(outlook, draft.ledger(), &mut write);

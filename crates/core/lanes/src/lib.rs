@@ -9,7 +9,8 @@
 //! 4. Propose its draft, if it has one. What arrives meanwhile shares the next turn.
 //! 5. Once the entry has been applied, `settle` its outcomes and send those replies too.
 //!
-//! The two lanes' entries may clash, and so may an entry that was given up on with the next one.
+//! A lane never plans while its last entry may still commit, and proposes only in the term in which
+//! it planned: the ledger does not check all that a plan rests on. The two lanes' entries may clash.
 //! The ledger then answers with a conflict, and that command is planned again.
 
 mod admission;
@@ -43,7 +44,7 @@ pub struct Turn<Waiter, Reply> {
     pub draft: Option<Draft>,
     /// Who waits for each of its first commands.
     pub waiting: Vec<Waiter>,
-    /// For repeats, which the ledger has answered already.
+    /// For what needs no entry, such as repeats, which the ledger has answered already.
     pub replies: Vec<Reply>,
 }
 

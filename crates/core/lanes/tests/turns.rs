@@ -4,7 +4,9 @@ use std::{cell::Cell, iter::empty, time::Duration};
 
 use tailbound_feed::Request as FromHost;
 use tailbound_lanes::{AdmissionLane, BatchLane, Outlook, Reply, Write};
-use tailbound_ledger::{AccessChange, Conflict, Draft, Ledger, Outcome, RequestKey};
+use tailbound_ledger::{
+    AccessChange, Conflict, Draft, Ledger, Outcome, Refusal, RequestKey, Role, Token,
+};
 use tailbound_model::{Incarnation, Memory, Millicores, Mono, Resources, Secret, UnixMillis};
 use tailbound_planner::{Fleet, Request, Tenure};
 use tailbound_wire::{Hello, Report};
@@ -81,6 +83,28 @@ fn a_repeated_write_gets_its_first_answer_without_an_entry() {
     let repeat = lane.plan(&leader, [write(1)].into_iter(), empty());
     assert!(repeat.draft.is_none() && answers[0].1.is_ok());
     assert_eq!(repeat.replies, answers);
+}
+
+#[test]
+fn a_write_behind_the_revocation_of_its_token_is_refused_once_that_has_committed() {
+    let mut leader = Leader::default();
+    let mut lane = AdmissionLane::begin(leader.tenure(), 1);
+    let change = |change| Write::new(Request::Access(change), None, None, 0);
+    let token =
+        Token { name: "ci".into(), role: Role::Deployer, created: UnixMillis(0), expires: None };
+    let made =
+        lane.plan(&leader, [change(AccessChange::AddToken([7; 32], token))].into_iter(), empty());
+    leader.commit(made.draft);
+
+    let [mut before, mut after] = [write(1), write(2)];
+    (before.token, after.token) = (Some([7; 32]), Some([7; 32]));
+    let writes = [before, change(AccessChange::RevokeToken("ci".into())), after];
+    let turn = lane.plan(&leader, writes.into_iter(), empty());
+    assert_eq!((clients(&turn.waiting), turn.replies), (vec![1, 0], vec![]));
+    leader.commit(turn.draft);
+    let turn = lane.plan(&leader, empty(), empty());
+    assert!(turn.draft.is_none());
+    assert_eq!(turn.replies, [(2, Err(Refusal::Revoked))]);
 }
 
 #[test]

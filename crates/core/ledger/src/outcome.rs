@@ -72,12 +72,13 @@ pub enum Refusal {
     UnknownHost(HostName),
     /// The job is not at the version that the client required.
     #[error(
-        "the job is at version {actual}, not {expected}; read it again, then repeat the change"
+        "the job is at version {actual}{}, not {expected}; read it again, then repeat the change",
+        if *actual == 0 { " (stopped or absent)" } else { "" }
     )]
     VersionMismatch {
         /// What the client required; 0 for no job.
         expected: u32,
-        /// The present version; 0 for no job.
+        /// The present version; 0 for a job that is stopped or absent.
         actual: u32,
     },
     /// The idempotency key belongs to another request.
@@ -98,6 +99,9 @@ pub enum Refusal {
     /// A replica needs the volumes that the request is about.
     #[error("{0}")]
     InUse(String),
+    /// The request's token was revoked before its turn came.
+    #[error("this token was revoked")]
+    Revoked,
 }
 
 /// Why not every replica fits.

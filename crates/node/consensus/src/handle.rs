@@ -8,6 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use openraft::{
+    errors::RaftError,
+    impls::{ProgressResponder, leader_id_adv::LeaderId},
+};
 use tailbound_transport::{Identity, MAX_FRAME_BYTES};
 use tokio::{
     sync::{Semaphore, watch},
@@ -27,7 +31,6 @@ use crate::{
 
 /// Spans several elections, and leaves the API time to refuse within its five seconds.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
-/// A write still uncommitted after this has lost its quorum.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader that is asked to remove itself hands over, and its successor must be asked.
 const REMOVAL_ATTEMPTS: usize = 3;
@@ -81,10 +84,23 @@ impl<S: StateMachine> Consensus<S> {
         Ok(Self(Arc::new(Shared { replica, applied, reads, pending_writes, running })))
     }
 
-    /// Replicates `command` and applies it. Only the leader accepts one. Dropping the future leaves
-    /// the outcome unknown.
+    /// As [`Self::propose_in`] the present term, but gives up on a slow commit, which may still
+    /// follow. So it suits only a command that does not depend on the state.
     pub async fn propose(
         &self,
+        command: &S::Command,
+    ) -> Result<Committed<S::Output>, ProposeError> {
+        let term = self.0.replica.leader.borrow().as_ref().map_or(0, |leader| leader.term);
+        let outcome = timeout(COMMIT_TIMEOUT, self.propose_in(term, command)).await;
+        outcome.unwrap_or(Err(ProposeError::Unknown))
+    }
+
+    /// Replicates `command` and applies it, if this replica still leads in `term`. It waits for as
+    /// long as that lasts, so after [`ProposeError::Unknown`] the term takes no further command.
+    /// Dropping the future leaves the outcome unknown.
+    pub async fn propose_in(
+        &self,
+        term: u64,
         command: &S::Command,
     ) -> Result<Committed<S::Output>, ProposeError> {
         let encoded = postcard::to_extend(command, vec![COMMAND_MARK])
@@ -96,14 +112,28 @@ impl<S: StateMachine> Consensus<S> {
         }
         let _permit = self.0.pending_writes.try_acquire().map_err(|_| Refusal::Overloaded)?;
         let (session, raft) = self.0.replica.running().map_err(Refusal::Held)?;
-        if !raft.is_leader() {
+        let leads =
+            |now: &Option<Leader>| now.as_ref().is_some_and(|it| it.is_me && it.term == term);
+        let mut leaders = self.leader();
+        if !leads(&leaders.borrow()) {
             return Err(Refusal::NotLeader.into());
         }
         session.check_room()?;
         // A copy has no spare capacity, which the log's cache would hold without counting it.
         let command = Command(Bytes::copy_from_slice(&encoded));
-        let write = timeout(COMMIT_TIMEOUT, raft.client_write(command));
-        let response = write_outcome(write.await.map_err(|_| ProposeError::Unknown)?)?;
+        let (responder, outcome) = ProgressResponder::complete_only();
+        let write = async {
+            let me = LeaderId { term, node_id: self.0.replica.me.id() };
+            let sent = raft.write(command).with_leader(me).responder(responder).await;
+            sent.map_err(|_| ProposeError::Unknown)?;
+            let outcome = outcome.await.map_err(|_| ProposeError::Unknown)?;
+            write_outcome(outcome.map_err(RaftError::APIError))
+        };
+        let response = tokio::select! {
+            biased;
+            response = write => response?,
+            _ = leaders.wait_for(|now| !leads(now)) => return Err(ProposeError::Unknown),
+        };
         let output = response.data.value.and_then(|output| output.downcast().ok());
         let output = *output.expect("a command's output has the state machine's type");
         Ok(Committed { index: response.log_id.index, output })

@@ -1,5 +1,7 @@
 //! Bad requests, repeats and preconditions.
 
+mod arrival;
+
 use serde_json::{Value, json};
 
 use crate::{
@@ -129,4 +131,16 @@ async fn of_many_writers_at_one_version_exactly_one_wins() {
     assert_eq!(statuses, [200, 412, 412, 412, 412, 412, 412, 412, 412, 412]);
     let job = api.get("/v1/jobs/web").await;
     assert_eq!((&job["version"], &job["wanted"]), (&json!(2), &json!(outcomes[0].1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_job_matches_no_version_but_0() {
+    let cluster = hollow_cluster(1, 1).await;
+    let api = Api::of(&cluster, "server-1");
+    api.until(200, "PUT /v1/jobs/web", SERVICE).await;
+    api.header("if-match", "1").expect(200, "DELETE /v1/jobs/web", "").await;
+    let refusal = api.header("if-match", "1").expect(412, "PUT /v1/jobs/web", SERVICE).await;
+    assert!(message(&refusal).contains("stopped"), "{refusal}");
+    assert_eq!(job_names(&api).await, [""; 0]);
+    api.header("if-match", "0").expect(200, "PUT /v1/jobs/web", SERVICE).await;
 }

@@ -11,6 +11,8 @@ use tailbound_api::{Error, ErrorBody, Reason};
 use tailbound_consensus as consensus;
 use tailbound_ledger::Refusal;
 
+use crate::credentials;
+
 /// The result of a route.
 pub type ApiResult<T> = Result<T, ApiError>;
 
@@ -37,6 +39,11 @@ impl ApiError {
     pub fn at(mut self, field: impl Display) -> Self {
         self.error.field = Some(field.to_string());
         self
+    }
+
+    /// The answer to a request whose body was not read, after which the connection is of no use.
+    pub fn closing(self) -> Response {
+        ([(header::CONNECTION, "close")], self).into_response()
     }
 
     /// The caller must change `field`, as `fix` says.
@@ -93,6 +100,7 @@ impl From<Refusal> for ApiError {
             Refusal::VersionMismatch { .. } => {
                 (StatusCode::PRECONDITION_FAILED, "version_mismatch", Some("If-Match"))
             }
+            Refusal::Revoked => return credentials::unauthenticated(refusal),
             Refusal::KeyReused => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "key_reused", Some("Idempotency-Key"))
             }

@@ -1,14 +1,14 @@
 //! Extractors whose rejections are API errors that name the field.
 
-use std::{fmt::Display, str::FromStr, time::Duration};
+use std::{collections::BTreeMap, fmt::Display, str::FromStr, time::Duration};
 
 use axum::{
     body::{Body, Bytes},
     extract::{FromRequest, FromRequestParts, Path, Request},
-    http::{StatusCode, request::Parts},
+    http::{StatusCode, Uri, request::Parts},
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tailbound_jobfile::limits::MAX_FILE_BYTES;
 
 use super::{ApiError, ApiResult};
@@ -37,10 +37,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        let pairs = parts.uri.query().unwrap_or_default().split('&');
-        let given =
-            pairs.filter(|pair| pair.split_once('=').is_none_or(|(_, value)| !value.is_empty()));
-        let query = given.collect::<Vec<_>>().join("&");
+        let query = given_query(&parts.uri);
         let reader = serde_urlencoded::Deserializer::new(form_urlencoded::parse(query.as_bytes()));
         serde_path_to_error::deserialize(reader).map(Query).map_err(|error| {
             let cause = error.inner().to_string();
@@ -54,6 +51,31 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
             ApiError::invalid(field_name(error.path(), "query"), fix)
         })
     }
+}
+
+fn given_query(uri: &Uri) -> String {
+    let pairs = uri.query().unwrap_or_default().split('&');
+    let given =
+        pairs.filter(|pair| pair.split_once('=').is_none_or(|(_, value)| !value.is_empty()));
+    given.collect::<Vec<_>>().join("&")
+}
+
+/// Fails if there is a query parameter.
+pub fn refuse_query(uri: &Uri) -> ApiResult<()> {
+    match form_urlencoded::parse(given_query(uri).as_bytes()).next() {
+        Some((name, _)) => Err(ApiError::invalid(name, "this route takes no query parameters")),
+        None => Ok(()),
+    }
+}
+
+/// Fails unless the body says nothing: it is empty, `{}` or `null`.
+pub fn refuse_body(body: &[u8]) -> ApiResult<()> {
+    let fields = parse_json::<Option<BTreeMap<String, IgnoredAny>>>(body);
+    let field = match &fields {
+        Ok(fields) => fields.iter().flatten().next().map(|(field, _)| field.as_str()),
+        Err(_) => Some("body"),
+    };
+    field.map_or(Ok(()), |field| Err(ApiError::invalid(field, "this route takes no body")))
 }
 
 /// A JSON body, whatever its `Content-Type` claims. No body means the same as `{}`.

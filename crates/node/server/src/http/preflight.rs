@@ -1,5 +1,8 @@
 //! What happens between a request's arrival and its handler: the quorum, the token and the leader.
 //!
+//! A request has arrived once its whole body has. So no check grows old while a client dawdles, and
+//! a refusal leaves the connection fit for the next request.
+//!
 //! The quorum is confirmed first, on whichever server the request reached. That makes the token
 //! check and every read linearizable, and lets the minority side of a partition refuse a write
 //! before anything could have carried it into a log.
@@ -7,9 +10,9 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    body::Body,
+    body::{Body, Bytes},
     extract::{Request, State},
-    http::{HeaderMap, StatusCode, header},
+    http::{HeaderMap, StatusCode, header, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -18,7 +21,7 @@ use tailbound_consensus::Refusal;
 use tailbound_ledger::Ledger;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Access, ApiError, ApiResult, Route, forward::FORWARDED, read_body};
+use super::{Access, ApiError, ApiResult, Route, extract, forward::FORWARDED, read_body};
 use crate::{credentials, metrics::RouteMeter, replica::Replica};
 
 /// Requests in progress on one server, long polls included.
@@ -48,6 +51,8 @@ pub struct Cleared {
     pub confirmed: bool,
     /// The name of the caller's token.
     pub caller: String,
+    /// The hash under which the ledger holds that token. A rescue token is not there.
+    pub token: Option<[u8; 32]>,
     /// When a write that has not been proposed is refused.
     pub deadline: Instant,
 }
@@ -56,6 +61,8 @@ pub struct Cleared {
 pub struct Preflight {
     replica: Arc<Replica>,
     access: Access,
+    takes_query: bool,
+    takes_body: bool,
     meter: RouteMeter,
 }
 
@@ -66,11 +73,14 @@ pub async fn pass(
     next: Next,
 ) -> Response {
     let arrived = Instant::now();
-    let answer = match preflight.replica.request_slots.try_acquire() {
-        Ok(_slot) => preflight.answer(request, next, arrived).await,
-        Err(_) => Err(ApiError::overloaded("requests in progress", MAX_REQUESTS)),
+    let (parts, body) = request.into_parts();
+    let response = match preflight.replica.request_slots.try_acquire() {
+        Ok(_slot) => match read_body(body).await {
+            Ok(body) => preflight.answer(&parts, &body, next).await.into_response(),
+            Err(error) => error.closing(),
+        },
+        Err(_) => ApiError::overloaded("requests in progress", MAX_REQUESTS).closing(),
     };
-    let response = answer.into_response();
     preflight.meter.record(response.status(), arrived.elapsed());
     response
 }
@@ -78,28 +88,47 @@ pub async fn pass(
 impl Preflight {
     pub fn new(replica: &Arc<Replica>, route: &Route) -> Self {
         let meter = replica.metrics.route(route.request);
-        Self { replica: replica.clone(), access: route.access, meter }
+        let (takes_query, takes_body) = (route.query.is_some(), route.body.is_some());
+        Self { replica: replica.clone(), access: route.access, takes_query, takes_body, meter }
     }
 
-    async fn answer(
-        &self,
-        mut request: Request,
-        next: Next,
-        arrived: Instant,
-    ) -> ApiResult<Response> {
-        let Some(role) = self.access.role() else { return Ok(next.run(request).await) };
+    async fn answer(&self, parts: &Parts, body: &Bytes, next: Next) -> ApiResult<Response> {
+        let Some(role) = self.access.role() else {
+            return self.handle(parts, body, None, next).await;
+        };
         if let Access::Local(_) | Access::Read(_) = self.access {
-            let cleared = self.clear(request.headers(), role, deadline(request.headers())).await?;
-            request.extensions_mut().insert(cleared);
-            return Ok(next.run(request).await);
+            let cleared = self.clear(&parts.headers, role, deadline(&parts.headers)).await?;
+            return self.handle(parts, body, Some(cleared), next).await;
         }
-        let response = self.answer_at_leader(request, next, role).await.into_response();
+        let arrived = Instant::now();
+        let response = self.answer_at_leader(parts, body, next, role).await.into_response();
         if response.status() == StatusCode::SERVICE_UNAVAILABLE
             && arrived.elapsed() > LATEST_REFUSAL
         {
             return Err(ApiError::unknown("the quorum was lost during the request"));
         }
         Ok(response)
+    }
+
+    /// Runs the handler, unless the request has input that it would not look at.
+    async fn handle(
+        &self,
+        parts: &Parts,
+        body: &Bytes,
+        cleared: Option<Cleared>,
+        next: Next,
+    ) -> ApiResult<Response> {
+        if !self.takes_query {
+            extract::refuse_query(&parts.uri)?;
+        }
+        if !self.takes_body {
+            extract::refuse_body(body)?;
+        }
+        let mut request = Request::from_parts(parts.clone(), Body::from(body.clone()));
+        if let Some(cleared) = cleared {
+            request.extensions_mut().insert(cleared);
+        }
+        Ok(next.run(request).await)
     }
 
     /// Confirms the quorum and checks the token.
@@ -128,7 +157,9 @@ impl Preflight {
             _ => (confirm_by(deadline).await?, true),
         };
         let caller = credentials::authorize(&ledger, token, role)?;
-        Ok(Cleared { ledger: Arc::new(ledger), confirmed, caller, deadline })
+        let token =
+            Some(credentials::hash(token)).filter(|it| ledger.access().tokens.contains_key(it));
+        Ok(Cleared { ledger: Arc::new(ledger), confirmed, caller, token, deadline })
     }
 
     /// As [`Self::clear`], but returns `None` on a follower that knows the token already. The leader
@@ -154,26 +185,23 @@ impl Preflight {
     /// is known to have been turned away.
     async fn answer_at_leader(
         &self,
-        request: Request,
+        parts: &Parts,
+        body: &Bytes,
         next: Next,
         role: Role,
     ) -> ApiResult<Response> {
-        let (parts, body) = request.into_parts();
         let (forwarded, deadline) =
             (parts.headers.contains_key(FORWARDED), deadline(&parts.headers));
         let mut cleared = self.clear_write(&parts.headers, role, deadline).await?;
-        let body = read_body(body).await?;
         loop {
-            let response = match self.replica.forward(&parts, &body).await {
+            let response = match self.replica.forward(parts, body).await {
                 Some(leaders_answer) => leaders_answer,
                 None => {
                     let cleared = match cleared {
                         Some(cleared) => cleared,
                         None => self.clear(&parts.headers, role, deadline).await?,
                     };
-                    let mut request = Request::from_parts(parts.clone(), Body::from(body.clone()));
-                    request.extensions_mut().insert(cleared);
-                    next.clone().run(request).await
+                    self.handle(parts, body, Some(cleared), next.clone()).await?
                 }
             };
             if response.status() != StatusCode::SERVICE_UNAVAILABLE

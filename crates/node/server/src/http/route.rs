@@ -7,6 +7,7 @@ use axum::{
     handler::Handler,
     http::{Method, StatusCode, Uri},
     middleware,
+    response::Response,
     routing::{MethodFilter, MethodRouter, on},
 };
 use schemars::{JsonSchema, Schema, SchemaGenerator};
@@ -103,13 +104,13 @@ pub fn router(routes: Vec<Route>, replica: &Arc<Replica>) -> Router {
     checked.fallback(no_route).method_not_allowed_fallback(no_method).with_state(replica.clone())
 }
 
-async fn no_route(uri: Uri) -> ApiError {
+async fn no_route(uri: Uri) -> Response {
     let message = format!("there is no route {}; GET /v1/openapi.json lists them", uri.path());
-    ApiError::new(StatusCode::NOT_FOUND, "no_route", message)
+    ApiError::new(StatusCode::NOT_FOUND, "no_route", message).closing()
 }
 
-async fn no_method(method: Method, uri: Uri) -> ApiError {
+async fn no_method(method: Method, uri: Uri) -> Response {
     let message =
         format!("{} does not take {method}; use a method in the Allow header", uri.path());
-    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", message)
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", message).closing()
 }

@@ -45,7 +45,7 @@ pub async fn run(replica: Arc<Replica>, submissions: Submissions, needy: mpsc::R
                 queues.wait(&replica).await
             };
             if let Some(first) = first {
-                take_turn(&replica, &mut lane, first, &mut queues, &meter).await;
+                take_turn(&lead, &mut lane, first, &mut queues, &meter).await;
             }
         }
         lane.withdraw(|_| true).into_iter().for_each(not_leading);
@@ -89,7 +89,7 @@ impl Queues {
 }
 
 async fn take_turn(
-    replica: &Replica,
+    lead: &Lead<'_>,
     lane: &mut AdmissionLane<Client>,
     first: First,
     queues: &mut Queues,
@@ -98,10 +98,10 @@ async fn take_turn(
     let queued = from_fn(|| queues.submissions.try_recv().ok()).filter_map(Submission::claim);
     let needy = first.needy.into_iter().chain(from_fn(|| queues.needy.try_recv().ok()));
     let Turn { draft, waiting, replies } =
-        lane.plan(replica, first.write.into_iter().chain(queued), needy);
+        lane.plan(lead.replica, first.write.into_iter().chain(queued), needy);
     replies.into_iter().for_each(answer);
     let Some(draft) = draft else { return };
-    match replica.commit(draft, meter).await {
+    match lead.commit(draft, meter).await {
         Ok(outcomes) => lane.settle(waiting, outcomes).into_iter().for_each(answer),
         Err(error) => {
             let error = ApiError::from(error);

@@ -29,7 +29,7 @@ pub async fn run(replica: Arc<Replica>, mut requests: mpsc::Receiver<Request>) {
             let Turn { draft, waiting, replies } = lane.plan(&*replica, arrived);
             tell(&replica.hub, replies);
             let Some(draft) = draft else { continue };
-            match replica.commit(draft, &meter).await {
+            match lead.commit(draft, &meter).await {
                 Ok(outcomes) => {
                     tell(&replica.hub, BatchLane::settle(waiting, &outcomes, &replica.applied()));
                 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 pub use prepare::Planners;
-pub use submission::{Admission, Submissions, queue};
+pub use submission::{Admission, Origin, Submissions, queue};
 use tailbound_consensus::ProposeError;
 use tailbound_hierarchy::Request;
 use tailbound_lanes::Outlook;
@@ -29,7 +29,7 @@ use crate::{metrics::LaneMeter, replica::Replica, threads};
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Gives each lane a thread, so that planning and serving requests cannot starve each other.
-/// They run until `stopped`, which must come before the runtime's end.
+/// They run until `stopped`.
 pub fn spawn(
     parts: &mut JoinSet<()>,
     replica: &Arc<Replica>,
@@ -46,7 +46,7 @@ pub fn spawn(
     parts.spawn_blocking(|| run_giving_way(batch));
 }
 
-/// Never polls the lane once `stopped`, since its timers would panic without their runtime.
+/// Never polls the lane once `stopped`.
 async fn until(stopped: CancellationToken, lane: impl Future<Output = ()>) {
     tokio::select! {
         biased;
@@ -87,6 +87,15 @@ impl<'a> Lead<'a> {
     fn is_current(&self) -> bool {
         self.replica.leading_term() == Some(self.term)
     }
+
+    /// Returns once the next draft would see this one's effects, or it can have none, or the term
+    /// is over. A draft that was planned while an earlier one could still commit would undo it.
+    async fn commit(&self, draft: Draft, meter: &LaneMeter) -> Result<Vec<Outcome>, ProposeError> {
+        let began = Instant::now();
+        let committed = self.replica.consensus.propose_in(self.term, &draft.finish()).await?;
+        meter.record(&committed.output, began.elapsed());
+        Ok(committed.output)
+    }
 }
 
 impl Outlook for Replica {
@@ -104,17 +113,5 @@ impl Outlook for Replica {
 
     fn wall(&self) -> UnixMillis {
         clock::wall()
-    }
-}
-
-impl Replica {
-    /// Returns once the next draft would see this one's effects.
-    async fn commit(&self, draft: Draft, meter: &LaneMeter) -> Result<Vec<Outcome>, ProposeError> {
-        let began = Instant::now();
-        let committed = self.consensus.propose(&draft.finish()).await?;
-        let mut applied = self.consensus.applied();
-        applied.wait_for(|applied| applied.version.index >= committed.index).await.ok();
-        meter.record(&committed.output, began.elapsed());
-        Ok(committed.output)
     }
 }

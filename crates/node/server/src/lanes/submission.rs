@@ -8,12 +8,13 @@ use std::{
     time::Duration,
 };
 
+use axum::http::StatusCode;
 use tailbound_lanes::Write;
 use tailbound_ledger::{Receipt, RequestKey};
 use tailbound_planner::Request;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, timeout_at},
 };
 
 use crate::{
@@ -24,8 +25,9 @@ use crate::{
 /// About a second of admissions.
 const MAX_QUEUED: usize = 4_096;
 
-/// How long a client waits, past its deadline, for a write that may have been proposed.
-const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long after it was queued a write that the lane has taken is reported as unknown. It is later
+/// than any deadline, and before the commands give up on a server.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A write whose planning has used up its time still gets this long to be taken by the lane.
 const LEAST_WAIT: Duration = Duration::from_millis(250);
@@ -43,8 +45,21 @@ pub struct Submission {
     taken: Arc<AtomicBool>,
 }
 
+/// Who asked for a write through the API, and how.
+pub struct Origin {
+    /// The name of its token.
+    pub caller: Arc<str>,
+    /// The hash of that token, if it can be revoked.
+    pub token: Option<[u8; 32]>,
+    /// The method and the path.
+    pub line: String,
+}
+
 /// The route that waits for a write's outcome.
-pub struct Client(oneshot::Sender<ApiResult<Receipt>>);
+pub struct Client {
+    reply: oneshot::Sender<ApiResult<Receipt>>,
+    origin: Option<Origin>,
+}
 
 /// Makes both ends.
 pub fn queue() -> (Admission, Submissions) {
@@ -59,12 +74,14 @@ impl Replica {
         request: Request,
         if_version: Option<u32>,
         key: Option<RequestKey>,
-        by: Option<&str>,
+        origin: Option<Origin>,
         deadline: Instant,
     ) -> ApiResult<Receipt> {
         let (reply, outcome) = oneshot::channel();
-        let mut write = Write::new(request, if_version, key, Client(reply));
-        write.by = by.map(Arc::from);
+        let (by, token) =
+            origin.as_ref().map_or((None, None), |it| (Some(it.caller.clone()), it.token));
+        let mut write = Write::new(request, if_version, key, Client { reply, origin });
+        (write.by, write.token) = (by, token);
         let turn = timeout_at(deadline, self.prepare(&mut write)).await;
         let _turn =
             turn.map_err(|_| ApiError::no_quorum("the leader is planning other deploys"))?;
@@ -79,7 +96,7 @@ impl Admission {
         mut outcome: oneshot::Receiver<ApiResult<Receipt>>,
         deadline: Instant,
     ) -> ApiResult<Receipt> {
-        let taken = Arc::<AtomicBool>::default();
+        let (taken, latest) = (Arc::<AtomicBool>::default(), Instant::now() + OUTCOME_TIMEOUT);
         self.0
             .try_send(Submission { write, taken: taken.clone() })
             .map_err(|_| ApiError::overloaded("writes waiting", MAX_QUEUED))?;
@@ -88,7 +105,7 @@ impl Admission {
             Err(_) if !taken.swap(true, Ordering::SeqCst) => {
                 return Err(ApiError::no_quorum("the leader cannot commit at present"));
             }
-            Err(_) => timeout(OUTCOME_TIMEOUT, outcome).await.ok().and_then(Result::ok),
+            Err(_) => timeout_at(latest, outcome).await.ok().and_then(Result::ok),
         };
         outcome.unwrap_or_else(|| Err(ApiError::unknown("the write was not committed in time")))
     }
@@ -103,25 +120,36 @@ impl Submission {
 
 impl Client {
     pub fn is_gone(&self) -> bool {
-        self.0.is_closed()
+        self.reply.is_closed()
     }
 
+    /// Also writes the audit line, since the route may have gone with its connection.
     pub fn answer(self, outcome: ApiResult<Receipt>) {
-        self.0.send(outcome).ok();
+        if let Some(Origin { caller, line, .. }) = &self.origin {
+            let token = &**caller;
+            match &outcome {
+                Ok(Receipt { index, .. }) => {
+                    tracing::info!(target: "audit", token, index, "{line}")
+                }
+                Err(error) if error.status == StatusCode::GATEWAY_TIMEOUT => {
+                    tracing::info!(target: "audit", token, outcome = "unknown", "{line}");
+                }
+                Err(_) => {}
+            }
+        }
+        self.reply.send(outcome).ok();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use axum::http::StatusCode;
-
     use super::*;
 
     async fn submit(admission: &Admission) -> StatusCode {
         let request = Request::Stop { job: "web".parse().unwrap() };
         let deadline = Instant::now() + Duration::from_secs(4);
         let (reply, outcome) = oneshot::channel();
-        let write = Write::new(request, None, None, Client(reply));
+        let write = Write::new(request, None, None, Client { reply, origin: None });
         admission.enqueue(write, outcome, deadline).await.unwrap_err().status
     }
 

@@ -225,7 +225,8 @@ fn credentials() -> Vec<Route> {
             .body::<api::NewRevocation>()
             .answer::<api::Committed>(),
         Route::new("POST /v1/join", Open, enrolment::join)
-            .summary("Trade a join token or a certificate for a certificate; nodes call this"),
+            .summary("Trade a join token or a certificate for a certificate; nodes call this")
+            .body::<Value>(),
     ]
 }
 

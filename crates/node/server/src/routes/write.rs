@@ -15,6 +15,7 @@ use tailbound_planner::Request;
 use crate::{
     credentials,
     http::{ApiError, ApiResult, Cleared},
+    lanes::Origin,
     replica::Replica,
 };
 
@@ -56,18 +57,14 @@ impl Write {
             RequestKey { id, fingerprint: u64::from_be_bytes(prefix(hash)) }
         });
         drop(self.cleared.ledger);
-        let receipt = self
-            .replica
-            .submit(
-                request,
-                self.if_version,
-                key,
-                Some(&self.cleared.caller),
-                self.cleared.deadline,
-            )
-            .await?;
-        tracing::info!(target: "audit", token = self.cleared.caller, index = receipt.index, "{}", self.line);
-        Ok(receipt)
+        let origin = Origin {
+            caller: self.cleared.caller.into(),
+            token: self.cleared.token,
+            line: self.line,
+        };
+        self.replica
+            .submit(request, self.if_version, key, Some(origin), self.cleared.deadline)
+            .await
     }
 
     /// As [`Write::commit`], for a write that answers with its index alone.
