@@ -297,13 +297,14 @@ impl Lifecycle {
     fn choose_launches(&mut self, now: Mono, host: &impl Conditions) -> Vec<TaskId> {
         let crowded = self.make_room(now);
         let rivalled = self.rivalled(now);
+        self.tasks.iter_mut().for_each(|(id, task)| task.rivalled = rivalled.contains(id));
         let mut chosen = Vec::new();
         for committed in [true, false] {
             let in_lane = |task: &Task| task.class().is_committed() == committed;
             let busy = self.tasks.values().filter(|task| in_lane(task) && task.holds_slot(now));
             let mut free = MAX_LAUNCHES.saturating_sub(busy.count());
             for (id, task) in &mut self.tasks {
-                if free == 0 || !in_lane(task) || !task.is_due(now) || rivalled.contains(id) {
+                if free == 0 || !in_lane(task) || !task.is_due(now) || task.rivalled {
                     continue;
                 }
                 // A restart is no new load on the host, so only first launches are questioned.

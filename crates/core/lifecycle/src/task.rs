@@ -32,6 +32,8 @@ pub struct Task {
     pub memo: Memo,
     /// Whether the host's assignment names it.
     pub listed: bool,
+    /// Whether it is due, but another copy of its replica is still here.
+    pub rivalled: bool,
     stage: Stage,
     /// Short runs in a row.
     crashes: u32,
@@ -118,6 +120,7 @@ impl Task {
             id,
             memo,
             listed: false,
+            rivalled: false,
             stage,
             crashes: 0,
             search: None,
@@ -132,11 +135,25 @@ impl Task {
     }
 
     pub fn is_due(&self, now: Mono) -> bool {
-        self.listed && matches!(self.stage, Stage::Waiting { due, .. } if due <= now)
+        let is_time = matches!(self.stage, Stage::Waiting { due, .. } if due <= now);
+        self.listed && is_time && !self.is_held()
     }
 
+    fn is_held(&self) -> bool {
+        self.memo.assignment.volume.as_ref().is_some_and(|volume| volume.held)
+    }
+
+    /// What keeps it from a launch after a restore, for a time that the host cannot bound.
+    fn hindrance(&self) -> Option<&'static str> {
+        let held = "the cluster was restored, and a newer copy of its volumes may exist; see \
+                    `tailbound volume resume`";
+        let rivalled = self.rivalled.then_some("it waits for its earlier copy to end");
+        self.is_held().then_some(held).or(rivalled)
+    }
+
+    /// Whether its first launch is about to come.
     pub fn is_unlaunched(&self) -> bool {
-        self.memo.attempt == 0 && !self.has_ended()
+        self.memo.attempt == 0 && !self.has_ended() && self.hindrance().is_none()
     }
 
     /// Whether its launch makes others wait.
@@ -433,7 +450,10 @@ impl Task {
         };
         let phase = match &self.stage {
             _ if !self.listed => None,
-            Stage::Waiting { shown, .. } => shown.clone(),
+            Stage::Waiting { shown, .. } => match self.hindrance() {
+                Some(reason) => Some(Phase::Backoff { reason: reason.into() }),
+                None => shown.clone(),
+            },
             Stage::Running { process, .. } => running(process),
             Stage::Exiting(exiting) if !self.memo.assignment.batch => {
                 exiting.process.as_ref().and_then(running)

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use tailbound_model::{Incarnation, JobId, Millicores, Probe, Template};
-use tailbound_wire::Phase;
+use tailbound_wire::{Phase, VolumeUse};
 
 use super::*;
 
@@ -462,4 +462,33 @@ fn restored_servers_hear_again_of_an_end_that_only_the_old_ones_confirmed() {
     assert!(ended.contains("Ended") && host.assign(&[&stopped(&service)]).is_empty(), "{ended}");
     host.epoch += 1;
     assert_eq!(host.assign(&[&service]), ended);
+}
+
+fn with_volume(held: bool) -> TaskAssignment {
+    let id = "job.0.7".parse().unwrap();
+    let volume = Some(VolumeUse { id, must_exist: true, moved_from: Vec::new(), held });
+    TaskAssignment { volume, ..task(Class::Reserved, false) }
+}
+
+#[test]
+fn a_held_volume_stops_no_process_and_lets_none_start() {
+    let mut host = Host::new();
+    assert!(host.assign(&[&with_volume(true)]).contains("volume resume"));
+    assert!(host.wait(60_000).is_empty() && host.life.settled().is_some());
+    assert_eq!(host.assign(&[&with_volume(false)]), "1 launch");
+    host.started(1);
+    assert_eq!(host.assign(&[&with_volume(true)]), "");
+    assert!(host.exited(1, Exit::Code(1), false).contains("volume resume"));
+    assert_eq!(host.wait(60_000), "");
+    assert_eq!(host.assign(&[&with_volume(false)]), "1 launch");
+}
+
+#[test]
+fn a_replica_that_waits_for_its_earlier_copy_says_so() {
+    let replica = with_volume(false);
+    let mut host = Host::running(&replica);
+    let said = host.assign(&[&stopped(&replica), &replica]);
+    assert!(said.contains("2 Backoff { reason: \"it waits for its earlier copy"), "{said}");
+    assert!(host.life.settled().is_some());
+    assert_eq!(host.exited(1, Exit::Code(0), false), "1 Ended(Stopped), 2 launch");
 }

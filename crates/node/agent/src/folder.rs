@@ -8,6 +8,8 @@
 //! private/setup                how the host was set up
 //! private/counted{,.older}     fingerprints of the latest exports of spans
 //! private/speeds               what best-effort jobs use when they are free
+//! private/volume-disk          where the volumes' disk was mounted
+//! private/missing/VOLUME       keeps a replica from starting on half a copy of its data
 //! private/handover             which requests have been counted at tasks' ports
 //! private/unsent/START         measurements that a server lacks, by the agent's start
 //! private/keeper.{sock,lock,log}
@@ -62,12 +64,43 @@ pub struct Setup {
 pub struct Folder(PathBuf);
 
 impl Folder {
-    /// The folder of the host called `name` whose agent keeps its keys in `data_dir`.
+    /// Where the host called `name` starts out, if its agent keeps its keys in `data_dir`.
     pub fn locate(parent: Option<&Path>, name: &HostName, data_dir: &Path) -> io::Result<Self> {
         let parent = parent.map_or_else(|| Ok(default_parent()), std::path::absolute)?;
         let data_dir = resolve(&std::path::absolute(data_dir)?);
         let digest = ring::digest::digest(&ring::digest::SHA256, data_dir.as_os_str().as_bytes());
         Ok(Self(parent.join(format!("{name}-{}", hex::encode(&digest.as_ref()[..6])))))
+    }
+
+    /// The folder that this host already has, which stays when its data folder moves, or else a new one.
+    /// A host is known by its name in its `cluster`, or by the data folder that it last had.
+    pub fn find(
+        parent: Option<&Path>,
+        name: &HostName,
+        data_dir: &Path,
+        cluster: Option<&str>,
+    ) -> io::Result<Self> {
+        let (new, data_dir) =
+            (Self::locate(parent, name, data_dir)?, std::path::absolute(data_dir)?);
+        let is_namesake = |entry: &fs::DirEntry| {
+            let file_name = entry.file_name();
+            let owner = file_name.to_str().and_then(|it| it.rsplit_once('-'));
+            owner.is_some_and(|(owner, _)| owner == name.as_str())
+                && entry.metadata().is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
+        };
+        let beside = fs::read_dir(new.0.with_file_name("")).into_iter().flatten().flatten();
+        let folders =
+            [new.clone()].into_iter().chain(beside.filter(is_namesake).map(|it| Self(it.path())));
+        let known: Vec<(Setup, Self)> =
+            folders.filter_map(|it| Some((load(&it.setup()).ok()?, it))).collect();
+        let by_cluster = known.iter().find(|(setup, _)| Some(setup.cluster.as_str()) == cluster);
+        let by_data =
+            || known.iter().find(|(setup, _)| resolve(&setup.data_dir) == resolve(&data_dir));
+        Ok(by_cluster.or_else(by_data).map_or(new, |(_, folder)| folder.clone()))
+    }
+
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        resolve(&self.0) == resolve(&other.0)
     }
 
     pub fn at(root: PathBuf) -> Self {
@@ -120,8 +153,8 @@ impl Folder {
         &self.0
     }
 
-    /// Where the host's volumes are by default: beside this folder, so that they outlast it.
-    pub fn volumes(&self) -> PathBuf {
+    /// Where earlier releases kept the host's volumes by default.
+    pub fn former_volumes(&self) -> PathBuf {
         self.0.with_file_name(format!("{}.volumes", self.key()))
     }
 
@@ -147,6 +180,10 @@ impl Folder {
 
     pub fn speeds(&self) -> PathBuf {
         self.0.join("private/speeds")
+    }
+
+    pub fn volume_disk(&self) -> PathBuf {
+        self.0.join("private/volume-disk")
     }
 
     pub fn unsent(&self) -> PathBuf {

@@ -59,7 +59,7 @@ pub enum Command {
         /// The agent's --task-dir, if it was given one
         #[arg(long, value_name = "DIR", env = "TAILBOUND_TASK_DIR")]
         task_dir: Option<PathBuf>,
-        /// Also delete the host's volumes, unless it keeps them in a --volume-dir
+        /// Also delete the host's volumes, unless a --volume-dir put them in another place
         #[arg(long)]
         with_volumes: bool,
     },

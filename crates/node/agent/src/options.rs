@@ -75,7 +75,8 @@ pub struct Options {
     #[arg(long, value_name = "DIR", env = "TAILBOUND_TASK_DIR")]
     pub(crate) task_dir: Option<PathBuf>,
 
-    /// Keep volumes in DIR/HOST; every user must be able to pass through it [default: in --task-dir]
+    /// Keep volumes in DIR/HOST; every user must be able to pass through it
+    /// [default: in /var/lib/tailbound-volumes, or ~/.local/share/tailbound-volumes without root]
     #[arg(long, value_name = "DIR", env = "TAILBOUND_VOLUME_DIR")]
     pub(crate) volume_dir: Option<PathBuf>,
 

@@ -14,14 +14,13 @@ use tailbound_isolation::{Isolation, Signal, TaskGroup, TaskKey};
 use tailbound_lifecycle::{Exit, Memo, Overrun, Ports, Reached};
 use tailbound_model::{JobId, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
-use tailbound_wire::Notice;
+use tailbound_wire::{Assignment, Notice};
 
 use crate::{
     container,
     disk::{Holder, Shortage},
     folder::{self, Folder},
-    keeper::Aftermath,
-    keeper::Launch,
+    keeper::{self, Aftermath, Launch},
     launch::{self, Launcher},
     logs::Retention,
     ports::{Claim, PortRange},
@@ -60,7 +59,7 @@ pub struct Residents {
     /// Groups from before this agent that no record explains.
     strays: Vec<TaskGroup>,
     retention: Retention,
-    pub volumes: Volumes,
+    volumes: Volumes,
 }
 
 impl Residents {
@@ -253,6 +252,18 @@ impl Residents {
         Ok((launch, template.image.clone().map(|name| container::Image { name, mounts })))
     }
 
+    /// Call it before any task is stopped for this assignment.
+    pub fn handle_assignment(&mut self, assignment: &Assignment) {
+        let running = self.volumes.is_new_epoch(assignment).then(|| {
+            let used = self.residents.iter().filter_map(|(task, resident)| {
+                let volume = resident.record.memo.assignment.volume.as_ref()?;
+                keeper::lives(&self.folder, *task)?.then(|| volume.id.clone())
+            });
+            used.collect()
+        });
+        self.volumes.handle_assignment(assignment, running);
+    }
+
     /// Deletes the volumes that are ordered gone, once no task has them, and tells of any change.
     pub fn tend_volumes(&mut self, now: Mono) -> Option<Notice> {
         let uses =
@@ -264,6 +275,7 @@ impl Residents {
     pub fn ensure_watched(&mut self, task: TaskId, started: Mono) {
         if let Some(resident) = self.residents.get_mut(&task).filter(|resident| !resident.watched) {
             resident.watch(&self.guard, started, false);
+            self.volumes.adopt(&resident.record.memo.assignment);
         }
     }
 

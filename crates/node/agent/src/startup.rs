@@ -28,7 +28,7 @@ use crate::{
     teardown,
     unsent::Spool,
     uplink,
-    volumes::Volumes,
+    volumes::{Place, Volumes},
 };
 
 /// The most that one log query returns.
@@ -64,14 +64,12 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let Node { identity, dir } = options.node.enrol(Role::Agent).await?;
     let host = identity.name().clone();
     check_labels(&options, &identity.labels())?;
-    let folder = Folder::locate(options.task_dir.as_deref(), &host, dir.path())?;
     let cluster = identity.authority_pem().to_string();
+    let folder = Folder::find(options.task_dir.as_deref(), &host, dir.path(), Some(&cluster))?;
     let (_lock, earlier) = take_folder(&folder, &cluster)?;
     let records = Record::load_all(&folder)?;
-
-    let volume_dir =
-        options.volume_dir.as_ref().map(|dir| std::path::absolute(dir.join(host.as_str())));
-    let volumes = Volumes::new(volume_dir.transpose()?.unwrap_or(folder.volumes()), &cluster);
+    let place = Place::open(options.volume_dir.as_deref(), &host, &folder)?;
+    let volumes = Volumes::new(place, &cluster);
 
     let adopting = !folder::numbered(&folder.tasks()).is_empty();
     let held = earlier.as_ref().filter(|_| adopting).map(|setup| Claim::exactly(setup.otlp_port));

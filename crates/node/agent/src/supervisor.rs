@@ -124,7 +124,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
             },
             Ok(()) = assignments.changed(), if clear => {
                 if let Some(assignment) = assignments.borrow_and_update().as_deref() {
-                    this.parts.residents.volumes.handle_assignment(assignment);
+                    this.parts.residents.handle_assignment(assignment);
                     this.parts.lifecycle.handle_assignment(assignment.clone());
                 }
             }

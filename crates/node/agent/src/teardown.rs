@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tailbound_isolation::{Config, Home, Isolation};
-use tailbound_model::HostName;
+use tailbound_model::{HostName, TaskId};
 use tailbound_transport::enrol::NodeArgs;
 
 use crate::{
     container,
     folder::{self, Folder, Setup},
-    keeper,
+    keeper, volumes,
 };
 
 /// The command. It works with the data folder emptied or deleted, leaves that folder alone, and may
@@ -23,12 +23,16 @@ pub fn run(
 ) -> anyhow::Result<()> {
     let node = NodeArgs { name, data_dir, join: Vec::new(), join_token_file: None };
     let name = node.name_or_host_name()?;
-    let folder = Folder::locate(task_dir, &name, &node.data_dir)?;
+    let folder = Folder::find(task_dir, &name, &node.data_dir, None)?;
     let found = folder.root().exists();
     // Its cgroups may have outlived the folder.
     remove_host(&folder)?;
     if with_volumes {
-        crate::tree::remove(&folder.volumes()).context("deleting the volumes")?;
+        let former = folder.former_volumes();
+        let _only_a_link = std::fs::remove_file(&former);
+        for parent in volumes::default_parent(&name, &folder).into_iter().chain([former]) {
+            crate::tree::remove(&parent).context("deleting the volumes")?;
+        }
         // Its parent may be empty only now.
         folder.delete()?;
     }
@@ -50,14 +54,35 @@ pub fn remove_host(folder: &Folder) -> anyhow::Result<()> {
         _agent = Some(lock.context("this host's agent is still running; stop it first")?);
         keeper::dismiss(folder)?;
     }
+    clear(folder, &groups_of(folder)?)
+}
+
+/// Whether the host has an agent, or a task with a live process.
+pub fn is_at_work(folder: &Folder) -> anyhow::Result<bool> {
+    if !folder.private().try_exists()? {
+        return Ok(false);
+    }
+    if folder::try_lock(&folder.agent_lock())?.is_none() {
+        return Ok(true);
+    }
+    let tasks = folder::numbered(&folder.tasks());
+    if tasks.is_empty()
+        || tasks.iter().any(|task| keeper::lives(folder, TaskId(*task)) == Some(true))
+    {
+        return Ok(!tasks.is_empty());
+    }
+    let groups = groups_of(folder)?;
+    Ok(groups.tasks().into_iter().any(|key| !groups.task(key).is_empty().unwrap_or(false)))
+}
+
+fn groups_of(folder: &Folder) -> anyhow::Result<Isolation> {
     let (config, home) = match folder::load::<Setup>(&folder.setup()) {
         Ok(setup) => (setup.isolation, setup.home),
         Err(_) => (Config { key: folder.key(), cpus: None, link: None }, Home::own()),
     };
     // The interface may have gone with its namespace.
-    let isolation = Isolation::open_at(&config, &home)
-        .or_else(|_| Isolation::open_at(&Config { link: None, ..config }, &home))?;
-    clear(folder, &isolation)
+    Ok(Isolation::open_at(&config, &home)
+        .or_else(|_| Isolation::open_at(&Config { link: None, ..config }, &home))?)
 }
 
 /// Removes everything but the keeper.

@@ -40,8 +40,9 @@ pub fn remove(root: &Path) -> io::Result<()> {
         first_failure =
             first_failure.and(if removed == Err(Errno::NOENT) { Ok(()) } else { removed });
     });
+    let is_gone = || root.symlink_metadata().is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
     match walked.and(Ok(first_failure?)).and_then(|()| std::fs::remove_dir(root)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(_) if is_gone() => Ok(()),
         outcome => outcome,
     }
 }

@@ -14,5 +14,6 @@ mod silence;
 mod spans;
 mod support;
 mod tasks;
+mod volume_safety;
 mod volumes;
 mod weights;

@@ -84,6 +84,8 @@ async fn volumes_follow_a_copy_are_never_made_anew_unasked_and_go_only_when_remo
             .success()
     );
     fs::rename(second.with_extension("part"), second).unwrap();
+    fs::remove_file(reason.split_once("then delete ").unwrap().1.split_once(',').unwrap().0)
+        .unwrap();
     assert_eq!(Path::new(&until_starts(&cluster, "db", 2).await), second);
 
     order(&cluster, "volume abandon db --replica 0");

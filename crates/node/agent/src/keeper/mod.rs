@@ -5,6 +5,7 @@
 //! leaves once it has neither an agent nor a task.
 
 mod client;
+mod data_dir;
 mod floor;
 mod mounts;
 mod namespaces;
@@ -18,6 +19,7 @@ use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
 use anyhow::Context;
 pub use client::{Client, dismiss};
+use data_dir::DataDir;
 pub use floor::lease_renewal;
 use floor::{Floor, LEASE, Leases};
 use futures::{SinkExt, StreamExt, stream::LocalBoxStream};
@@ -25,7 +27,7 @@ pub use namespaces::are_available as has_namespaces;
 use process::Identity;
 pub use protocol::{Aftermath, Launch, Request, Run, RunState, Update};
 use runs::Runs;
-pub use runs::kill_stored;
+pub use runs::{kill_stored, lives};
 use rustix::process::{Resource, Rlimit};
 use tailbound_isolation::Isolation;
 use tailbound_model::Mono;
@@ -75,7 +77,7 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
         let lease_ends = heard + LEASE;
         Keeper {
             folder,
-            setup,
+            data_dir: DataDir::seen(setup.data_dir),
             lock,
             isolation,
             runs,
@@ -91,7 +93,7 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
 
 struct Keeper {
     folder: Folder,
-    setup: Setup,
+    data_dir: DataDir,
     lock: fs::File,
     isolation: Isolation,
     runs: Runs,
@@ -153,9 +155,10 @@ impl Keeper {
     fn greet(&mut self, stream: UnixStream) -> Agent {
         // An agent that found no tasks has chosen another port.
         self.span_port = None;
-        self.span_port = folder::load::<Setup>(&self.folder.setup())
-            .and_then(|setup| crate::ports::hold(setup.otlp_port))
-            .ok();
+        if let Ok(setup) = folder::load::<Setup>(&self.folder.setup()) {
+            self.span_port = crate::ports::hold(setup.otlp_port).ok();
+            self.data_dir = DataDir::seen(setup.data_dir);
+        }
         let (mut outgoing, requests) = protocol::split(stream);
         // It holds three updates for each task at most, and one for each heartbeat and each lifted floor.
         let (updates, mut queue) = mpsc::unbounded_channel();
@@ -205,7 +208,7 @@ impl Keeper {
             return Ok(false);
         }
         let silence = clock::now().since(self.heard);
-        if !connected && silence > ABANDONED && !self.setup.data_dir.exists() {
+        if !connected && silence > ABANDONED && self.data_dir.was_deleted() {
             self.floor = None;
             crate::teardown::clear(&self.folder, &self.isolation)?;
             return Ok(false);

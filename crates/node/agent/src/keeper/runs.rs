@@ -282,6 +282,11 @@ impl Runs {
     }
 }
 
+/// Whether the main process of the task's latest launch lives now, if a keeper wrote it down.
+pub fn lives(folder: &Folder, task: TaskId) -> Option<bool> {
+    Some(!folder::load::<Stored>(&folder.run(task)).ok()?.process?.has_ended())
+}
+
 /// Kills the main process of every task that a keeper wrote down.
 pub fn kill_stored(folder: &Folder) {
     for task in folder::numbered(&folder.tasks()).into_iter().map(TaskId) {

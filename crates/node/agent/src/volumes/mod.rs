@@ -1,0 +1,264 @@
+//! The lasting folders of replicas. They are outside the task folder, which a teardown deletes.
+//!
+//! ```text
+//! .tasks                         the task folder whose tasks use them
+//! JOB.REPLICA.SERIAL/NAME/       one volume, which the job's user owns
+//! JOB.REPLICA.SERIAL/.made/NAME  what that was when a task last started on it
+//! JOB.REPLICA.SERIAL/.cluster    which cluster last ran a task on them
+//! ```
+
+mod disks;
+mod place;
+mod replica;
+
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, bail, ensure};
+use place::write_or_warn;
+pub use place::{Place, default_parent};
+use replica::{Loss, Replica};
+use tailbound_model::Mono;
+use tailbound_wire::{
+    Assignment, Holdings, Notice, NoticeKind, TaskAssignment, VolumeId, VolumeUse,
+};
+use tokio::task::JoinHandle;
+
+use crate::{folder::Folder, tree};
+
+const CLUSTER: &str = ".cluster";
+/// An order that still stands after this is carried out, and reported, once more.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// How often a place that cannot be used is looked at again.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
+
+/// One host's volumes.
+pub struct Volumes {
+    place: Place,
+    /// The fingerprint of the cluster's certificate.
+    cluster: String,
+    epoch: Option<u64>,
+    /// Those that had a live process when that epoch's first assignment came.
+    running: Vec<VolumeId>,
+    /// What the servers want deleted.
+    removals: Vec<VolumeId>,
+    deleting: Option<JoinHandle<()>>,
+    /// What was last to be deleted, and when that began.
+    doomed: (Vec<VolumeId>, Mono),
+    /// Whether the servers may not know what is here.
+    unreported: bool,
+    /// What they were last told is.
+    reported: Vec<VolumeId>,
+    next_look: Mono,
+}
+
+impl Volumes {
+    pub fn new(place: Place, cluster: &str) -> Self {
+        let cluster = hex::encode(ring::digest::digest(&ring::digest::SHA256, cluster.as_bytes()));
+        let (epoch, running, removals, deleting, doomed, unreported, reported, next_look) =
+            Default::default();
+        Self {
+            place,
+            cluster,
+            epoch,
+            running,
+            removals,
+            deleting,
+            doomed,
+            unreported,
+            reported,
+            next_look,
+        }
+    }
+
+    /// Makes whichever of the task's volumes are new, and gives each one's name and path.
+    pub fn open(
+        &mut self,
+        task: &TaskAssignment,
+        user: Option<u32>,
+    ) -> anyhow::Result<Vec<(String, PathBuf)>> {
+        let Some(volume) = &task.volume else { return Ok(Vec::new()) };
+        let (parent, names) = (self.place.claim()?, &task.template.volumes);
+        let folder = parent.join(volume.id.to_string());
+        let found = Replica(self.find(parent, volume)?);
+        self.check_whole(&found, volume, names, user)?;
+        found.check_owners(names, user)?;
+        if found.0 != folder {
+            let (from, to) = (found.0.display(), folder.display());
+            (fs::rename(&found.0, &folder).and_then(|()| File::open(parent)?.sync_all()))
+                .with_context(|| format!("cannot rename {from}; put or mount it at {to}"))?;
+        }
+        let replica = Replica(folder.clone());
+        replica.make(names, user)?;
+        // The place itself may be new.
+        self.place.claim()?;
+        let by_path = user.is_some() && task.template.image.is_none();
+        if let Some(closed) = Folder::at(folder.clone()).closed_parent().filter(|_| by_path) {
+            bail!(
+                "its user cannot reach its volumes, since {} is closed: chmod o+x it",
+                closed.display()
+            );
+        }
+        self.unreported |= !self.reported.contains(&volume.id);
+        if mark_of(&folder) != self.cluster {
+            // Without it a folder is only not taken up again by itself after a restore.
+            write_or_warn(&folder.join(CLUSTER), self.cluster.as_bytes());
+        }
+        replica.note(names, false);
+        Ok(names.iter().map(|name| (name.clone(), folder.join(name))).collect())
+    }
+
+    /// Fails, with the cure, if data is missing. Only an operator knows when a copy of it is whole.
+    fn check_whole(
+        &self,
+        found: &Replica,
+        volume: &VolumeUse,
+        names: &[String],
+        user: Option<u32>,
+    ) -> anyhow::Result<()> {
+        let (VolumeId { job, replica, .. }, wait) = (&volume.id, self.place.wait_for(&volume.id));
+        let awaited = wait.try_exists()?;
+        if let Some(Loss { path, note }) = found.find_loss(volume.must_exist, names, user)? {
+            if !awaited {
+                write_or_warn(&wait, b"");
+            }
+            let unless = note.map(|note| format!(" (to have it empty, delete {})", note.display()));
+            bail!(
+                "its volumes are missing from {}; mount their disk, or put them back{} and then \
+                 delete {}, or start it empty with `tailbound volume abandon {job} --replica {replica}`",
+                path.display(),
+                unless.unwrap_or_default(),
+                wait.display(),
+            );
+        }
+        if awaited {
+            ensure!(
+                names.iter().all(|name| found.is_as_noted(name)),
+                "its volumes were missing, and may still be on their way to {}; once they are \
+                 whole, delete {}",
+                found.0.display(),
+                wait.display()
+            );
+            fs::remove_file(wait)?;
+        }
+        Ok(())
+    }
+
+    /// Where the folder is or should be. One that an operator copied here has an earlier name at first.
+    fn find(&self, parent: &Path, volume: &VolumeUse) -> anyhow::Result<PathBuf> {
+        let earlier =
+            volume.moved_from.iter().map(|&serial| VolumeId { serial, ..volume.id.clone() });
+        let mut folder = parent.join(volume.id.to_string());
+        for id in [volume.id.clone()].into_iter().chain(earlier) {
+            let is_going = self.deleting.is_some() && self.doomed.0.contains(&id);
+            ensure!(!is_going, "the host is still deleting {id}");
+            if id == volume.id || !self.removals.contains(&id) {
+                folder = parent.join(id.to_string());
+                if folder.try_exists().with_context(|| format!("cannot look for {id}"))? {
+                    break;
+                }
+            }
+        }
+        Ok(folder)
+    }
+
+    /// Notes the volumes of a process that an earlier agent launched, in case that one did not.
+    pub fn adopt(&self, task: &TaskAssignment) {
+        if let Some(volume) = &task.volume
+            && let Ok(parent) = self.place.claim()
+        {
+            Replica(parent.join(volume.id.to_string())).note(&task.template.volumes, true);
+        }
+    }
+
+    /// Whether the host has not heard of this assignment's epoch since the agent started.
+    pub fn is_new_epoch(&self, assignment: &Assignment) -> bool {
+        self.epoch != Some(assignment.version.epoch)
+    }
+
+    /// `running` are the folders that have a live process, and is needed only in a new epoch.
+    pub fn handle_assignment(&mut self, assignment: &Assignment, running: Option<Vec<VolumeId>>) {
+        self.epoch = Some(assignment.version.epoch);
+        if let Some(running) = running {
+            (self.running, self.unreported) = (running, true);
+        }
+        self.removals.clone_from(&assignment.removals);
+    }
+
+    /// Deletes what is ordered and not `in_use`, and returns what the servers should be told.
+    pub fn tend(&mut self, now: Mono, in_use: impl Fn(&VolumeId) -> bool) -> Option<Notice> {
+        self.unreported |= self.deleting.take_if(|work| work.is_finished()).is_some();
+        let doomed: Vec<_> = self.removals.iter().filter(|id| !in_use(id)).cloned().collect();
+        let (earlier, began) = &self.doomed;
+        let is_due = |id| !earlier.contains(id) || now.since(*began) >= RETRY_AFTER;
+        let deletes = self.deleting.is_none() && doomed.iter().any(is_due);
+        if !(deletes || self.unreported) || now < self.next_look {
+            return None;
+        }
+        self.next_look = now + LOOK_AGAIN;
+        let parent = match self.place.claim() {
+            Ok(parent) => Some(parent),
+            Err(_) if self.place.is_nowhere() => None,
+            Err(_) => return None,
+        };
+        let holdings = match self.unreported {
+            true => Some(self.holdings(parent, &doomed)?),
+            false => None,
+        };
+        if let Some(parent) = parent.filter(|_| deletes) {
+            let folders: Vec<_> = doomed.iter().map(|id| parent.join(id.to_string())).collect();
+            self.deleting = Some(tokio::task::spawn_blocking(move || delete(&folders)));
+        }
+        if deletes {
+            self.doomed = (doomed, now);
+        }
+        self.next_look = now;
+        let holdings = holdings?;
+        (self.unreported, self.reported) = (false, holdings.volumes.clone());
+        let kind = NoticeKind::Holdings(Box::new(holdings));
+        Some(Notice { kind, job: None, evidence: String::new() })
+    }
+
+    /// What is here, unless the disk does not say.
+    fn holdings(&self, parent: Option<&Path>, doomed: &[VolumeId]) -> Option<Holdings> {
+        let (epoch, cluster, running) = (self.epoch?, self.cluster.clone(), self.running.clone());
+        let mut holdings = Holdings { epoch, cluster, running, ..Holdings::default() };
+        let Some(parent) = parent else { return Some(holdings) };
+        holdings.parent = parent.display().to_string();
+        let entries = match fs::read_dir(parent) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Some(holdings),
+            entries => entries.ok()?,
+        };
+        let volumes = &mut holdings.volumes;
+        for entry in entries {
+            volumes.extend(entry.ok()?.file_name().to_string_lossy().parse::<VolumeId>().ok());
+        }
+        volumes.sort_unstable();
+        let marks = volumes.iter().map(|id| (id.clone(), mark_of(&parent.join(id.to_string()))));
+        holdings.foreign = marks.filter(|(_, mark)| *mark != self.cluster).collect();
+        holdings.deleted =
+            Vec::from_iter(doomed.iter().filter(|id| !volumes.contains(id)).cloned());
+        if !holdings.deleted.is_empty() {
+            // The servers will forget them, so no power cut may bring them back.
+            File::open(parent).and_then(|parent| parent.sync_all()).ok()?;
+        }
+        Some(holdings)
+    }
+}
+
+fn mark_of(folder: &Path) -> String {
+    fs::read_to_string(folder.join(CLUSTER)).unwrap_or_default()
+}
+
+fn delete(folders: &[PathBuf]) {
+    for folder in folders.iter().filter(|folder| folder.symlink_metadata().is_ok()) {
+        match tree::remove(folder) {
+            Ok(()) => tracing::info!("deleted the volumes in {}", folder.display()),
+            Err(error) => tracing::warn!("cannot delete {}: {error}", folder.display()),
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Where a host keeps its volumes, and whether it may use that place now.
+
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use rustix::fs::{CWD, RenameFlags};
+use serde::{Deserialize, Serialize};
+use tailbound_model::HostName;
+use tailbound_transport::write_private;
+use tailbound_wire::VolumeId;
+
+use super::disks::{Mounts, make};
+use crate::{folder::Folder, teardown};
+
+/// Names the task folder whose tasks may be using these volumes.
+const TASKS: &str = ".tasks";
+/// A machine has one agent with this data folder, so its name alone sets its volumes apart.
+const USUAL_DATA_DIR: &str = "/var/lib/tailbound-agent";
+
+/// The folder that holds a folder for each replica.
+pub struct Place {
+    /// Absent for a user who has no home folder and names no other.
+    parent: Option<PathBuf>,
+    tasks: Folder,
+    /// systemd-tmpfiles does not clean a folder that is locked.
+    _lock: Option<File>,
+}
+
+/// Kept in the task folder, since it is needed when the volumes' disk is away.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct LastSeen {
+    parent: PathBuf,
+    mount_point: PathBuf,
+}
+
+impl Place {
+    /// Fails if tasks that this agent cannot adopt may be using the volumes.
+    pub fn open(given: Option<&Path>, host: &HostName, tasks: &Folder) -> anyhow::Result<Self> {
+        let parent = match given {
+            Some(given) => Some(std::path::absolute(given.join(host.as_str()))?),
+            None => leave_task_dir(&tasks.former_volumes(), default_parent(host, tasks)),
+        };
+        let lock = parent.iter().find_map(|it| File::open(it).ok());
+        let _lock = lock.filter(|it| it.try_lock_shared().is_ok());
+        let this = Self { parent, tasks: tasks.clone(), _lock };
+        match this.mounted() {
+            Ok(parent) => {
+                // A replica's folder can then be copied here before the host has run any.
+                if given.is_none() && parent.ends_with(host.as_str()) {
+                    let _tried_again_at_a_launch = make(parent, 0o711);
+                }
+                this.claim()?;
+            }
+            Err(error) => tracing::warn!("{error:#}"),
+        }
+        Ok(this)
+    }
+
+    /// A file that exists from when a replica's data is found missing until it is back.
+    pub fn wait_for(&self, id: &VolumeId) -> PathBuf {
+        self.tasks.private().join("missing").join(id.to_string())
+    }
+
+    /// Whether the host can have no volumes at all.
+    pub fn is_nowhere(&self) -> bool {
+        self.parent.is_none()
+    }
+
+    /// The folder, which may not exist yet, unless the disk that held it is not mounted.
+    fn mounted(&self) -> anyhow::Result<&Path> {
+        let parent = (self.parent.as_deref())
+            .context("the agent's user has no home folder for volumes; give it --volume-dir")?;
+        let (mounts, note) = (Mounts::read()?, self.tasks.volume_disk());
+        let last = fs::read(&note).ok().and_then(|it| serde_json::from_slice::<LastSeen>(&it).ok());
+        if let Some(LastSeen { mount_point, .. }) = last.as_ref().filter(|it| it.parent == parent) {
+            ensure!(
+                mounts.has(mount_point),
+                "the disk of this host's volumes is not mounted at {}; mount it, or if it is gone \
+                 for good, delete {}",
+                mount_point.display(),
+                note.display()
+            );
+        }
+        if let Ok(mount_point) = mounts.holding(parent) {
+            let seen = Some(LastSeen { parent: parent.into(), mount_point });
+            if seen != last {
+                write_or_warn(&note, &serde_json::to_vec(&seen)?);
+            }
+        }
+        Ok(parent)
+    }
+
+    /// The folder, which may not exist yet, if it is mounted and no other agent's tasks use it.
+    pub fn claim(&self) -> anyhow::Result<&Path> {
+        let parent = self.mounted()?;
+        let (mark, own) = (parent.join(TASKS), self.tasks.root().as_os_str().as_bytes());
+        match fs::read(&mark) {
+            Ok(named) if named == own => return Ok(parent),
+            Ok(named) => {
+                let other = Folder::at(std::ffi::OsStr::from_bytes(&named).into());
+                ensure!(
+                    other.is_same_as(&self.tasks) || !teardown::is_at_work(&other)?,
+                    "the volumes in {} are in use by the tasks of {}; start the agent with the \
+                     --task-dir and --data-dir that it had, or first end those tasks by giving \
+                     the same to `tailbound agent-teardown`",
+                    parent.display(),
+                    other.root().display()
+                );
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => tracing::warn!("cannot read {}: {error}", mark.display()),
+        }
+        if parent.is_dir() {
+            write_or_warn(&mark, own);
+        }
+        Ok(parent)
+    }
+}
+
+/// A replica must be able to start again on a full disk. The next use of the file tries again.
+pub fn write_or_warn(path: &Path, contents: &[u8]) {
+    if let Err(error) = write_private(path, contents) {
+        tracing::warn!("cannot write {}: {error}", path.display());
+    }
+}
+
+/// Where a host's volumes are without `--volume-dir`. Neither the system nor a teardown clears it.
+pub fn default_parent(host: &HostName, tasks: &Folder) -> Option<PathBuf> {
+    let base = match rustix::process::geteuid().is_root() {
+        true => PathBuf::from("/var/lib"),
+        false => std::env::home_dir().filter(|home| home.is_absolute())?.join(".local/share"),
+    };
+    let usual = Folder::locate(None, host, Path::new(USUAL_DATA_DIR)).ok()?;
+    let name = if usual.key() == tasks.key() { host.to_string() } else { tasks.key() };
+    Some(base.join("tailbound-volumes").join(name))
+}
+
+/// Moves the volumes that an earlier release kept at `former`, if it can, and says where they are.
+fn leave_task_dir(former: &Path, default: Option<PathBuf>) -> Option<PathBuf> {
+    let is_absent = former.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+    if is_absent || fs::read_link(former).is_ok_and(|to| Some(to) == default) {
+        return default;
+    }
+    let default = default.filter(|_| !former.is_symlink());
+    match default.as_deref().map(|default| swap_for_link(former, default)) {
+        Some(Ok(())) => return default,
+        Some(Err(error)) => tracing::warn!(
+            "the volumes stay in {}, which must not be emptied, since they cannot be moved \
+             ({error}); stop their jobs, move them into a --volume-dir, and start the agent with it",
+            former.display()
+        ),
+        None => {}
+    }
+    Some(former.into())
+}
+
+/// Moves a folder, and leaves a link in the same step, since running tasks know it by that path.
+fn swap_for_link(from: &Path, to: &Path) -> std::io::Result<()> {
+    let [from_parent, to_parent] = [from, to].map(|path| path.parent().unwrap_or(path));
+    make(to_parent, 0o711)?;
+    let remove_link = || fs::read_link(to).map(|link| link == to && fs::remove_file(to).is_ok());
+    let _left_by_a_crash_or_empty = (remove_link(), fs::remove_dir(to));
+    std::os::unix::fs::symlink(to, to)?;
+    rustix::fs::renameat_with(CWD, from, CWD, to, RenameFlags::EXCHANGE)
+        .inspect_err(|_| drop(remove_link()))?;
+    for parent in [from_parent, to_parent] {
+        let _moved_anyway = File::open(parent).and_then(|parent| parent.sync_all());
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_usual_agent_has_its_volumes_under_its_name_and_none_has_them_in_the_task_dir() {
+        let host: HostName = "host-2".parse().unwrap();
+        let parent = |data_dir: &str| {
+            let tasks = Folder::locate(None, &host, Path::new(data_dir)).unwrap();
+            let parent = default_parent(&host, &tasks).unwrap();
+            assert!(!parent.starts_with(tasks.root().parent().unwrap()));
+            assert!(!parent.starts_with("/var/tmp"));
+            parent
+        };
+        assert!(parent(USUAL_DATA_DIR).ends_with("tailbound-volumes/host-2"));
+        assert_ne!(parent("/srv/one"), parent("/srv/two"));
+    }
+
+    #[test]
+    fn volumes_leave_the_task_dir_and_keep_their_old_path_or_stay_if_the_place_is_taken() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [former, other, default] =
+            ["a.volumes", "b.volumes", "new/a"].map(|name| scratch.path().join(name));
+        assert_eq!(leave_task_dir(&former, Some(default.clone())).unwrap(), default);
+        for folder in [&former, &other] {
+            fs::create_dir_all(folder.join("db.0.1")).unwrap();
+        }
+        for _start in 0..2 {
+            assert_eq!(leave_task_dir(&former, Some(default.clone())).unwrap(), default);
+            assert!(former.is_symlink() && former.join("db.0.1").is_dir());
+        }
+        assert_eq!(leave_task_dir(&other, Some(default.clone())).unwrap(), other);
+        fs::remove_file(former).unwrap();
+        assert!(default.join("db.0.1").is_dir() && other.join("db.0.1").is_dir());
+    }
+}

@@ -1,0 +1,254 @@
+//! One replica's folder, and the checks that it holds that replica's data.
+//!
+//! No mark can lie inside a volume, since programs such as `initdb` want it empty. Nor does an empty
+//! volume prove a loss: a spool may have been drained. So each has a note beside it, which tells the
+//! folder that was last used from another at the same path.
+
+use std::{
+    fs::{self, Metadata},
+    io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use anyhow::{Context, bail};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    disks::{Mounts, make},
+    place::write_or_warn,
+};
+
+const NOTES: &str = ".made";
+
+/// A volume as it was when a task last started on it.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Note {
+    /// Of the replica's folder. It differs in a copy.
+    folder: Inode,
+    volume: Inode,
+    /// Whether it was on another mount than the replica's folder.
+    own_disk: bool,
+}
+
+/// A number alone may be given out again.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Inode(u64, Option<SystemTime>);
+
+impl Inode {
+    fn of(path: &Path) -> io::Result<Self> {
+        fs::metadata(path).map(|found| Self(found.ino(), found.created().ok()))
+    }
+}
+
+/// A folder that lacks the data that it should hold.
+pub struct Loss {
+    pub path: PathBuf,
+    /// The note that says so.
+    pub note: Option<PathBuf>,
+}
+
+/// The folder `JOB.REPLICA.SERIAL`, which may not exist.
+pub struct Replica(pub PathBuf);
+
+impl Replica {
+    /// Says where the replica's data is missing from, if it is.
+    pub fn find_loss(
+        &self,
+        must_exist: bool,
+        names: &[String],
+        user: Option<u32>,
+    ) -> anyhow::Result<Option<Loss>> {
+        let is_volume = |path: &PathBuf| !path.ends_with(NOTES) && path.is_dir();
+        // An empty one is a mount point without its disk.
+        if must_exist && !entries(&self.0)?.iter().any(is_volume) {
+            return Ok(Some(Loss { path: self.0.clone(), note: None }));
+        }
+        for name in names {
+            let (path, last) = (self.0.join(name), self.noted(name));
+            let now = match self.look(name) {
+                Err(error) if error.kind() == ErrorKind::NotFound => None,
+                now => Some(now.with_context(|| format!("cannot look at {}", path.display()))?),
+            };
+            let is_empty = entries(&path)?.is_empty();
+            let is_lost = match (last, now) {
+                (Some(last), Some(now)) => has_lost_its_data(last, now, is_empty),
+                (Some(_), None) => true,
+                // Last used by a release that kept no notes, and which gave each volume to the job.
+                (None, Some(now)) if must_exist && !self.0.join(NOTES).exists() => {
+                    is_empty && !now.own_disk && user.is_some() && path.metadata()?.uid() == 0
+                }
+                (None, _) => false,
+            };
+            if is_lost {
+                return Ok(Some(Loss { path, note: last.map(|_| self.0.join(NOTES).join(name)) }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the volume is the very folder that a task last started on.
+    pub fn is_as_noted(&self, name: &str) -> bool {
+        self.look(name).is_ok_and(|now| Some(now) == self.noted(name))
+    }
+
+    /// Fails, with the cure, if the files belong to another than `user`.
+    pub fn check_owners(&self, names: &[String], user: Option<u32>) -> anyhow::Result<()> {
+        for name in names {
+            let path = self.0.join(name);
+            let held = entries(&path)?;
+            if !held.is_empty() {
+                // What an operator has put beside a program's own files is no reason to keep it down.
+                check_owners(&path, if self.is_as_noted(name) { &[] } else { &held }, user)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes whichever volumes are new, and gives them to `user`.
+    pub fn make(&self, names: &[String], user: Option<u32>) -> anyhow::Result<()> {
+        for name in names {
+            let path = self.0.join(name);
+            let give = || match user {
+                Some(user) if path.metadata()?.uid() != user => {
+                    std::os::unix::fs::chown(&path, Some(user), Some(user))?;
+                    fs::File::open(&path)?.sync_all()
+                }
+                _ => Ok(()),
+            };
+            (make(&path, 0o700).and_then(|()| give()))
+                .with_context(|| format!("the host cannot make the volume {name}"))?;
+        }
+        Ok(())
+    }
+
+    /// Notes volumes that a task is about to use. `first` leaves an earlier note as it is.
+    pub fn note(&self, names: &[String], first: bool) {
+        for name in names {
+            let (notes, Ok(now)) = (self.0.join(NOTES), self.look(name)) else { continue };
+            let now = serde_json::to_vec(&now).unwrap_or_default();
+            if !fs::read(notes.join(name)).is_ok_and(|last| first || last == now) {
+                let _told_below = make(&notes, 0o700);
+                write_or_warn(&notes.join(name), &now);
+            }
+        }
+    }
+
+    /// One that cannot be read still says that the volume was made.
+    fn noted(&self, name: &str) -> Option<Note> {
+        match fs::read(self.0.join(NOTES).join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            text => Some(serde_json::from_slice(&text.unwrap_or_default()).unwrap_or_default()),
+        }
+    }
+
+    fn look(&self, name: &str) -> io::Result<Note> {
+        let (path, mounts) = (self.0.join(name), Mounts::read()?);
+        let own_disk = mounts.holding(&path)? != mounts.holding(&self.0)?;
+        Ok(Note { folder: Inode::of(&self.0)?, volume: Inode::of(&path)?, own_disk })
+    }
+}
+
+fn has_lost_its_data(last: Note, now: Note, is_empty: bool) -> bool {
+    let is_copy = last.folder != now.folder;
+    match (last.own_disk, now.own_disk) {
+        // What lies beneath a mount is older than what was on it.
+        (true, false) => is_empty || !is_copy,
+        // An operator has given it a disk.
+        (false, true) => false,
+        (true, true) | (false, false) => is_empty && !is_copy && last.volume != now.volume,
+    }
+}
+
+/// A program may take a file that it cannot read for a first start, and replace it.
+fn check_owners(volume: &Path, held: &[PathBuf], user: Option<u32>) -> anyhow::Result<()> {
+    let user = user.unwrap_or_else(|| rustix::process::geteuid().as_raw());
+    let is_closed = |found: &Metadata| found.uid() != user && found.mode() & 0o004 == 0;
+    let closed = held.iter().filter_map(|path| path.symlink_metadata().ok()).find(is_closed);
+    let owner = closed.map_or_else(|| volume.metadata(), Ok)?.uid();
+    if owner != user && user != 0 {
+        bail!(
+            "the files of its volume belong to user {owner}, and it runs as {user}; hand them over \
+             with `chown -hR {user}:{user} {}/`",
+            volume.display()
+        );
+    }
+    Ok(())
+}
+
+/// What a folder holds beyond that which a new file system does. One that does not exist is empty.
+fn entries(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    /// Enough to judge it by, however large it is.
+    const SAMPLE: usize = 1000;
+    let listed = fs::read_dir(folder).and_then(|entries| {
+        entries.take(SAMPLE).map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()
+    });
+    match listed {
+        Ok(paths) => Ok(paths.into_iter().filter(|it| !it.ends_with("lost+found")).collect()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", folder.display())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    fn copy(from: &Path, to: &Path) -> Replica {
+        assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+        Replica(to.into())
+    }
+
+    fn loss(replica: &Replica, names: &[String]) -> Option<PathBuf> {
+        replica.find_loss(true, names, None).unwrap().map(|loss| loss.path)
+    }
+
+    #[test]
+    fn a_volume_of_the_last_release_is_used_and_from_then_on_missed() {
+        let (scratch, names) = (tempfile::tempdir().unwrap(), ["data".into(), "new".into()]);
+        let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-2/volumes");
+        let stored = stored.join("db.0.1799324649351");
+        let replica = copy(&stored, &scratch.path().join("kept"));
+        assert_eq!(loss(&replica, &names), None);
+        replica.make(&names, None).unwrap();
+        replica.note(&names, false);
+        assert_eq!(fs::read_to_string(replica.0.join("data/rows")).unwrap(), "precious\n");
+        fs::remove_dir_all(replica.0.join("data")).unwrap();
+        assert_eq!(loss(&replica, &names), Some(replica.0.join(&names[0])));
+
+        let only_its_mark = copy(&stored, &scratch.path().join("gone"));
+        fs::remove_dir_all(only_its_mark.0.join("data")).unwrap();
+        assert_eq!(loss(&only_its_mark, &names), Some(only_its_mark.0));
+    }
+
+    #[test]
+    fn a_drained_volume_or_its_copy_is_used_and_an_empty_stand_in_is_not() {
+        let (scratch, names) = (tempfile::tempdir().unwrap(), ["spool".into()]);
+        let replica = Replica(scratch.path().join("first"));
+        replica.make(&names, None).unwrap();
+        replica.note(&names, false);
+        assert_eq!(loss(&replica, &names), None);
+        let copied = copy(&replica.0, &scratch.path().join("copy"));
+        assert_eq!(loss(&copied, &names), None);
+        assert!(replica.is_as_noted("spool") && !copied.is_as_noted("spool"));
+
+        fs::rename(replica.0.join("spool"), scratch.path().join("away")).unwrap();
+        fs::create_dir_all(replica.0.join("spool/lost+found")).unwrap();
+        assert_eq!(loss(&replica, &names), Some(replica.0.join(&names[0])));
+        fs::write(replica.0.join("spool/from-a-backup"), "").unwrap();
+        assert_eq!(loss(&replica, &names), None);
+    }
+
+    #[test]
+    fn the_files_beneath_a_mount_do_not_stand_in_for_those_on_it() {
+        let mounted = Note { own_disk: true, ..Note::default() };
+        let beneath = Note { volume: Inode(7, None), ..Note::default() };
+        assert!(has_lost_its_data(mounted, beneath, false));
+        let copied = Note { folder: Inode(8, None), ..beneath };
+        assert!(!has_lost_its_data(mounted, copied, false));
+        assert!(has_lost_its_data(mounted, copied, true));
+    }
+}

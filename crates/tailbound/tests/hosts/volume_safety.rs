@@ -1,0 +1,187 @@
+//! A host starts a replica once, on its own data, or says why it does not.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use rustix::mount::{self, UnmountFlags};
+use tailbound_client::api::Task;
+use tailbound_devcluster::{Cluster, Config};
+
+use crate::{
+    common::{self, eventually, small_config},
+    support::*,
+};
+
+/// Notes each start in its volume and, with the volume's path, in `$S/starts`.
+const WRITER: &str = "echo $$ >> ${VOLUME_DATA}/rows; echo ${VOLUME_DATA} >> $S/starts; \
+    exec sleep 999";
+
+struct Host {
+    cluster: Cluster,
+    scratch: Scratch,
+    task: Task,
+    volume: PathBuf,
+}
+
+impl Host {
+    async fn start() -> Self {
+        Self::start_in(Scratch::new()).await
+    }
+
+    async fn start_in(scratch: Scratch) -> Self {
+        let folder = |flag: &str| format!("--{flag}-dir={}", scratch.path(flag).display());
+        let agent_args = vec![folder("task"), folder("volume")];
+        let cluster = common::start(Config { agent_args, ..small_config(1) }).await;
+        scratch.submit(&cluster, "db", WRITER, "volumes = ['data']").await;
+        let task = ready_task(&cluster, "db").await;
+        let volume = eventually("the start", async || scratch.lines("starts").pop()).await.into();
+        Self { cluster, scratch, task, volume }
+    }
+
+    /// Ends the replica's process, waits for its restart to be refused, and gives the reason.
+    async fn refusal(&self, words: &str) -> String {
+        kill(self.task.pid.unwrap()).await;
+        self.until_told(words).await
+    }
+
+    async fn until_told(&self, words: &str) -> String {
+        let is_told = |task: &Task| task.reason.as_ref().is_some_and(|it| it.contains(words));
+        let task = task_where(&self.cluster, "db", |task| {
+            assert_eq!(self.scratch.lines("starts").len(), 1, "it was started");
+            is_told(task)
+        });
+        task.await.reason.unwrap()
+    }
+
+    async fn until_back_on_its_data(&self) {
+        let starts = async || (self.scratch.lines("starts").len() == 2).then_some(());
+        eventually("the second start", starts).await;
+        assert_eq!(fs::read_to_string(self.volume.join("rows")).unwrap().lines().count(), 2);
+    }
+
+    /// Replaces text in the agent's command line, and starts it again.
+    fn restart_with(&mut self, from: &Path, to: &Path) {
+        for word in self.cluster.argv_mut("host-1") {
+            *word = word.replace(from.to_str().unwrap(), to.to_str().unwrap());
+        }
+        self.cluster.restart("host-1").unwrap();
+    }
+}
+
+fn run(command: &mut Command) {
+    assert!(command.status().unwrap().success(), "{command:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_whose_data_folder_was_moved_adopts_its_replica() {
+    let mut host = Host::start().await;
+    let (old, new) = (host.cluster.node("host-1").data_dir.clone(), host.scratch.path("moved"));
+    host.cluster.kill("host-1").unwrap();
+    run(Command::new("mv").args([&old, &new]));
+    host.restart_with(&old, &new);
+    settle(&host.cluster, "host-1", "after").await;
+    assert_eq!(ready_task(&host.cluster, "db").await.pid, host.task.pid);
+    assert_eq!(host.scratch.lines("starts").len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_does_not_start_beside_tasks_that_have_its_volumes() {
+    let mut host = Host::start().await;
+    let (old, new) = (host.scratch.path("task"), host.scratch.path("elsewhere"));
+    host.restart_with(&old, &new);
+    eventually("the refusal", async || {
+        assert!(is_alive(host.task.pid.unwrap()) && host.scratch.lines("starts").len() == 1);
+        host.cluster.log("host-1").contains("are in use by the tasks of").then_some(())
+    })
+    .await;
+    host.restart_with(&new, &old);
+    settle(&host.cluster, "host-1", "after").await;
+    assert_eq!(ready_task(&host.cluster, "db").await.pid, host.task.pid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_refuses_a_record_of_a_later_format_and_kills_nothing() {
+    let mut host = Host::start().await;
+    host.cluster.kill("host-1").unwrap();
+    let record =
+        work_folder(&host.task).join(format!("../../private/tasks/{}/record", host.task.id));
+    fs::write(record, [u8::MAX]).unwrap();
+    host.cluster.restart("host-1").unwrap();
+    eventually("the refusal", async || {
+        assert!(is_alive(host.task.pid.unwrap()));
+        host.cluster.log("host-1").contains("a later release wrote it").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_does_not_start_on_a_bare_mount_point_and_does_once_its_data_is_back() {
+    let host = Host::start().await;
+    let away = host.scratch.path("away");
+    fs::rename(&host.volume, &away).unwrap();
+    fs::create_dir(&host.volume).unwrap();
+    host.refusal("are missing from").await;
+    fs::rename(&away, &host.volume).unwrap();
+    host.until_back_on_its_data().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_data_was_missing_starts_on_a_copy_only_when_told_that_it_is_whole() {
+    let host = Host::start().await;
+    let (folder, backup) = (host.volume.parent().unwrap(), host.scratch.path("backup"));
+    fs::rename(folder, &backup).unwrap();
+    host.refusal("are missing from").await;
+    fs::create_dir_all(&host.volume).unwrap();
+    fs::write(host.volume.join("first-file"), "").unwrap();
+    let reason = host.until_told("may still be on their way").await;
+    run(Command::new("cp").arg("-aT").args([&backup, folder]));
+    fs::remove_file(reason.rsplit_once("delete ").unwrap().1).unwrap();
+    host.until_back_on_its_data().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_does_not_start_on_files_of_another_user() {
+    if !is_root() {
+        return;
+    }
+    let host = Host::start().await;
+    run(Command::new("chown").args(["-R", "4711"]).arg(&host.volume));
+    let reason = host.refusal("belong to user 4711").await;
+    run(Command::new("sh").args(["-c", reason.split('`').nth(1).unwrap()]));
+    host.until_back_on_its_data().await;
+}
+
+struct Mounted(PathBuf);
+
+impl Drop for Mounted {
+    fn drop(&mut self) {
+        let _ = mount::unmount(&self.0, UnmountFlags::DETACH);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_volume_is_made_beneath_a_disk_that_is_not_mounted() {
+    if !is_root() {
+        return;
+    }
+    let scratch = Scratch::new();
+    let (disk, point) = (scratch.path("disk"), scratch.path("volume"));
+    for folder in [&disk, &point] {
+        fs::create_dir(folder).unwrap();
+    }
+    let mount = || mount::mount_bind(&disk, &point).map(|()| Mounted(point.clone())).unwrap();
+    let mounted = mount();
+    let host = Host::start_in(scratch).await;
+    drop(mounted);
+    host.scratch.submit(&host.cluster, "new", "exec sleep 999", "volumes = ['data']").await;
+    let is_refused = |task: &Task| {
+        assert!(fs::read_dir(&point).unwrap().next().is_none());
+        task.reason.as_ref().is_some_and(|it| it.contains("is not mounted at"))
+    };
+    task_where(&host.cluster, "new", is_refused).await;
+    let _mounted = mount();
+    ready_task(&host.cluster, "new").await;
+}

@@ -1,0 +1,1 @@
+HOST-2 is the same bug as [OPS-12](OPS-12.md).
