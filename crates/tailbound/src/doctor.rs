@@ -9,12 +9,15 @@ use std::{
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
 use serde_json::json;
-use tailbound_client::{ADDRESS_VARIABLE, Client, Error, api::Host};
+use tailbound_client::{
+    ADDRESS_VARIABLE, Error,
+    api::{Cluster, Health, Host},
+};
 use tailbound_isolation::Isolation;
 use tailbound_model::MAX_MEASUREMENT_AGE;
 
 use crate::{
-    cli::Session,
+    cli::{Session, servers},
     failure::{Failure, Outcome},
     terminal::{
         BAD, GOOD, Text, WARN, say, say_json,
@@ -76,8 +79,10 @@ pub async fn run(options: Options) -> Outcome {
     check_machine(&mut report);
     match Session::open(options.json) {
         Ok(session) => {
-            check_servers(&mut report, &session).await;
-            if let Err(cause) = check_cluster(&mut report, &session.client).await {
+            let cluster = session.client.cluster().await;
+            check_addresses(&mut report, &session, cluster.as_ref().ok()).await;
+            let checked = async { check_cluster(&mut report, &session, cluster?).await };
+            if let Err(cause) = checked.await {
                 report.add(Verdict::Failure, "cluster", cause);
             }
         }
@@ -155,19 +160,18 @@ fn check_ports(report: &mut Report) {
     report.add(Verdict::Ok, "cluster", format!("not checked, since {ADDRESS_VARIABLE} is not set"));
 }
 
-async fn check_servers(report: &mut Report, session: &Session) {
+/// Checks the addresses that this machine was given, unless they are checked as members'.
+async fn check_addresses(report: &mut Report, session: &Session, cluster: Option<&Cluster>) {
+    let members = cluster.map_or(&[][..], |cluster| &cluster.members);
     for address in &session.target.addresses {
+        if members.iter().any(|member| member.address == *address) {
+            continue;
+        }
         match session.health_of(address).await {
-            Ok(health) => {
-                let finding = format!("{} at {address} runs {}", health.server, health.version);
-                let same = health.version == env!("CARGO_PKG_VERSION");
-                report.judge(
-                    "server",
-                    same,
-                    finding,
-                    concat!("this is ", env!("CARGO_PKG_VERSION")),
-                );
+            Ok(Health { server, hold: Some(hold), .. }) => {
+                report.add(Verdict::Failure, "server", format!("{server} at {address}: {hold}"));
             }
+            Ok(health) => check_server(report, address, &health),
             Err(error) => {
                 let text = error.to_string();
                 report.add(
@@ -180,11 +184,46 @@ async fn check_servers(report: &mut Report, session: &Session) {
     }
 }
 
-async fn check_cluster(report: &mut Report, client: &Client) -> Result<(), Error> {
-    let cluster = client.cluster().await?;
+fn check_server(report: &mut Report, address: &str, health: &Health) {
+    let Health { server, version, forks, .. } = health;
+    let (finding, same) =
+        (format!("{server} at {address} runs {version}"), version == env!("CARGO_PKG_VERSION"));
+    report.judge("server", same, finding, concat!("this is ", env!("CARGO_PKG_VERSION")));
+    for fork in forks {
+        let message = format!(
+            "{server} once started on an old disk. Any write that it acknowledged alone is not in \
+             the cluster, but in {fork}; see \"An old disk\" in operations.md"
+        );
+        report.add(Verdict::Warning, "server", message);
+    }
+}
+
+async fn check_cluster(
+    report: &mut Report,
+    session: &Session,
+    cluster: Cluster,
+) -> Result<(), Error> {
+    let (client, mut up) = (&session.client, 0);
+    for (member, condition) in cluster.members.iter().zip(servers::examine(session, &cluster).await)
+    {
+        match condition {
+            Ok(health) => {
+                up += 1;
+                check_server(report, &member.address, &health);
+            }
+            Err(fault) => {
+                let message = format!("{} at {}: {fault}", member.name, member.address);
+                report.add(Verdict::Failure, "server", message);
+            }
+        }
+    }
     let voters = cluster.members.iter().filter(|member| member.voter).count();
     let finding = format!("{} leads {}", cluster.leader, counted(voters, "voting server"));
-    report.judge("quorum", voters >= 3, finding, "it takes three to survive the loss of one");
+    if up < voters {
+        report.add(Verdict::Failure, "quorum", format!("{finding}, with {up} up; stop no other"));
+    } else {
+        report.judge("quorum", voters >= 3, finding, "it takes three to survive the loss of one");
+    }
 
     let offset = client.fleet().await?.time - tailbound_transport::clock::wall().seconds();
     let finding = format!("{} is {:.1} s from this machine", cluster.server, offset.abs());

@@ -174,9 +174,10 @@ async fn a_dead_server_is_not_listed_as_up() {
     let mut cluster = common::start(common::config()).await;
     cluster.kill("server-3").unwrap();
     let members = common::eventually("a leader", async || {
-        Some(run(cluster.command(), "cluster members", "")).filter(|ran| ran.code == 0)
+        Some(run(cluster.command(), "cluster members", "")).filter(|ran| !ran.out.is_empty())
     })
     .await;
+    assert_eq!(members.code, 1, "{members:#?}");
     let silent = members.out.lines().filter(|line| line.ends_with("does not answer this machine"));
     assert_eq!(silent.map(|line| &line[..8]).collect::<Vec<_>>(), ["server-3"], "{members:#?}");
 }

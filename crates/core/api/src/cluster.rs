@@ -47,10 +47,19 @@ bodies! {
         pub leader: Option<String>,
         /// The last log position that it has applied.
         pub index: u64,
-        /// The end of its log.
+        /// The index of the last entry in its log.
         pub last_index: u64,
+        /// That entry's term, leader and index. The log whose `log_end` sorts last is the most complete.
+        #[serde(default)]
+        pub log_end: String,
         /// Why it stands aside, and what an operator can do.
         pub hold: Option<String>,
+        /// Why the others cannot count on it, though it takes part.
+        #[serde(default)]
+        pub behind: Option<String>,
+        /// Folders on its machine with what it held, and may have acknowledged, on an old disk.
+        #[serde(default)]
+        pub forks: Vec<String>,
     }
 
     /// The answer to `GET /v1/fleet`: one screen's worth of the whole cluster.

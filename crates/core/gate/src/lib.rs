@@ -41,6 +41,15 @@ pub struct Position {
     pub index: u64,
 }
 
+impl Position {
+    /// A text that sorts as positions do. An index alone does not, nor does a term with it, since two
+    /// leaders can share a term.
+    pub fn sortable(self) -> String {
+        let Self { ballot: Ballot { term, candidate }, index } = self;
+        format!("{term:010}-{candidate:020}-{index:015}")
+    }
+}
+
 /// The latest membership in a replica's log, committed or not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster {

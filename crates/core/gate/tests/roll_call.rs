@@ -51,3 +51,11 @@ fn an_empty_majority_keeps_the_gate_closed() {
     assert_eq!(gate.handle_roll_call(&round([(1, 0); 3])), Verdict::NoCluster);
     assert!(!gate.is_open());
 }
+
+#[test]
+fn positions_sort_as_text_by_term_then_leader_then_index() {
+    let at = |term, candidate, index| Position { ballot: Ballot { term, candidate }, index };
+    let rising =
+        [at(2, 9, 741), at(2, 10, 740), at(2, u64::MAX, 99), at(2, u64::MAX, 100), at(10, 1, 3)];
+    assert!(rising.is_sorted() && rising.map(Position::sortable).is_sorted());
+}

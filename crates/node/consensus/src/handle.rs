@@ -20,8 +20,8 @@ use tokio::{
 };
 
 use crate::{
-    Applied, BackupError, Committed, Hold, Leader, Member, ProposeError, Refusal, Seat, StartError,
-    StateMachine, Status, history,
+    Applied, BackupError, Committed, Hold, Leader, Member, ProposeError, Refusal, Seat, Seeds,
+    StartError, StateMachine, Status, history,
     lifecycle::{self, Running},
     machine, membership,
     raft_types::{COMMAND_MARK, Command, write_outcome},
@@ -49,8 +49,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// This server's certificate.
     pub identity: Identity,
-    /// Peer addresses of other servers. Only a server that was never a member depends on them.
-    pub seeds: Vec<String>,
+    /// Where to look for other servers, besides the addresses in the log.
+    pub seeds: watch::Receiver<Seeds>,
     /// Starts a new cluster of one, if `dir` has never been part of a cluster.
     pub init: bool,
 }

@@ -5,6 +5,7 @@ use std::{
     fs,
     net::{TcpStream, ToSocketAddrs},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -14,69 +15,86 @@ use tailbound_transport::clock;
 
 use crate::{
     Applied, Member, StateMachine, StorageError,
-    disk::{Disk, Folder, Image, Record},
+    disk::{Folder, Image, Log, Record, Snapshots, open_state},
     machine::{self, Machine},
     member::ClusterId,
     raft_types::{LogId, SnapshotMeta, StoredMembership, Vote},
 };
 
+/// Where a new cluster's first membership stands.
+pub(crate) const FOUNDING: Version = Version { epoch: 0, index: 1 };
+
 /// Where a restored cluster's state comes from.
 #[derive(Clone, Debug)]
 pub enum Source {
-    /// A file written by [`crate::Consensus::backup`].
+    /// A file written by [`crate::Consensus::backup`], or a state that a replica has kept aside.
     Backup(PathBuf),
     /// The folder's own snapshot and its whole log, whose end may have been committed elsewhere.
     OwnData,
 }
 
-/// What a restored cluster does about the servers of the one that it came from. Either way, one
-/// that calls a server of the new cluster stops for good.
+/// What a restore does about the servers of the cluster that its data came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OldServers {
-    /// It never calls them, so it can be a rehearsal. It takes the address of one only if the
-    /// others are down.
-    LeaveAlone,
-    /// It calls each until it has stopped it.
+    /// It is refused while one of them runs, and stops none.
+    MustBeDown,
+    /// Once started, it calls each until it has stopped it.
     Stop,
+    /// It ignores them. The caller must see to it that the two clusters cannot talk.
+    LeaveAlone,
+}
+
+/// An order to restore.
+#[derive(Clone, Debug)]
+pub struct Restore {
+    /// Where the state comes from.
+    pub source: Source,
+    /// What becomes of the servers that it names.
+    pub old_servers: OldServers,
+    /// An epoch that the new one must exceed, besides those in the source and in the folder.
+    pub after_epoch: u64,
 }
 
 /// Makes `dir` the only member of a cluster in a new epoch, and returns the restored state, as
 /// `amend` left it.
 ///
-/// No server may be running in `dir`, whose previous contents are kept in `dir/replaced`. This blocks.
+/// No server may be running in `dir`, whose previous contents are kept aside in it. This blocks.
 pub fn restore<S: StateMachine>(
     dir: &Path,
-    source: &Source,
+    order: &Restore,
     me: &Member,
-    old: OldServers,
     amend: impl FnOnce(&mut S),
 ) -> Result<Applied<S>, StorageError> {
     let folder = Folder::lock(dir)?;
-    let Image { epoch, meta, mut state } = match source {
+    let Image { epoch, meta, mut state } = match &order.source {
+        Source::Backup(kept) if kept.is_dir() => salvage(kept, open_state(kept)?)?,
         Source::Backup(path) => {
             Image::<S>::decode(path, &fs::read(path).map_err(StorageError::io(path))?)?
         }
-        Source::OwnData => salvage(&folder)?,
+        Source::OwnData => salvage(folder.path(), folder.open_data()?)?,
     };
     let local = folder.record().unwrap_or_default();
     // The clock keeps the epoch above those of earlier restores, of which a backup knows nothing.
-    let known = epoch.max(local.cluster.map_or(0, |cluster| cluster.epoch));
-    let epoch = (known + 1).max(clock::wall().0);
+    let known = epoch.max(local.cluster.map_or(0, |cluster| cluster.epoch)).max(order.after_epoch);
+    let epoch = known.saturating_add(1).max(clock::wall().0);
     state.begin_epoch(epoch);
     amend(&mut state);
 
     let version = Version { epoch, index: meta.last_log_id.map_or(0, |last| last.index) + 1 };
     let members = meta.last_membership.nodes().map(|(_, member)| member.clone());
-    let mut predecessors: Vec<_> = members.chain(local.peers).collect();
-    let is_me = |member: &Member| member.peer_address == me.peer_address;
-    let takes_an_address = predecessors.iter().any(is_me);
-    predecessors.retain(|member| !is_me(member));
-    if old == OldServers::LeaveAlone {
-        // They would call this address, and stop.
-        let running = predecessors.drain(..).find(|member| takes_an_address && listens(member));
-        running.map_or(Ok(()), |member| Err(StorageError::OldServerRuns(member.name)))?;
-    }
-    begin(&folder, me, version, state.clone(), predecessors)?;
+    let mut old: Vec<_> = members.chain(local.peers).collect();
+    old.retain(|member| member.peer_address != me.peer_address);
+    let record = match order.old_servers {
+        OldServers::MustBeDown => match old.into_iter().find(listens) {
+            Some(running) => return Err(StorageError::OldServerRuns(running.name)),
+            None => Record::default(),
+        },
+        OldServers::Stop => {
+            Record { predecessors: old, stops_old_servers: true, ..Record::default() }
+        }
+        OldServers::LeaveAlone => Record::default(),
+    };
+    begin(&folder, me, version, state.clone(), record)?;
     Ok(Applied { version, state })
 }
 
@@ -87,7 +105,7 @@ fn listens(server: &Member) -> bool {
 
 /// Makes `folder` the only member of a new cluster.
 pub(crate) fn init<S: StateMachine>(folder: &Folder, me: &Member) -> Result<(), StorageError> {
-    begin(folder, me, Version { epoch: 0, index: 1 }, S::default(), Vec::new())
+    begin(folder, me, FOUNDING, S::default(), Record::default())
 }
 
 fn begin<S: StateMachine>(
@@ -95,14 +113,13 @@ fn begin<S: StateMachine>(
     me: &Member,
     version: Version,
     state: S,
-    predecessors: Vec<Member>,
+    record: Record,
 ) -> Result<(), StorageError> {
     let record = Record {
         owner: me.name.clone(),
-        cluster: Some(ClusterId { epoch: version.epoch, nonce: rand::random() }),
+        cluster: Some(ClusterId::begin(version.epoch)),
         joined: true,
-        predecessors,
-        ..Record::default()
+        ..record
     };
     folder.begin_history(&record, &image(version, vec![me.clone()], state))
 }
@@ -115,8 +132,10 @@ pub(crate) fn image<S>(version: Version, voters: Vec<Member>, state: S) -> Image
     Image { epoch: version.epoch, meta: SnapshotMeta { last_log_id, last_membership }, state }
 }
 
-fn salvage<S: StateMachine>(folder: &Folder) -> Result<Image<S>, StorageError> {
-    let Disk { mut log, snapshots, .. } = folder.open()?;
+fn salvage<S: StateMachine>(
+    path: &Path,
+    (mut log, snapshots): (Log, Arc<Snapshots>),
+) -> Result<Image<S>, StorageError> {
     let (empty, applied) = machine::watched::<S>();
     let mut machine = Machine::new(empty, snapshots.clone());
     let replay = async {
@@ -136,8 +155,8 @@ fn salvage<S: StateMachine>(folder: &Folder) -> Result<Image<S>, StorageError> {
     });
     log.close();
     let (last_log_id, last_membership) = replayed
-        .map_err(StorageError::io(folder.path()))?
-        .ok_or_else(|| StorageError::Empty(folder.path().into()))?;
+        .map_err(StorageError::io(path))?
+        .ok_or_else(|| StorageError::Empty(path.into()))?;
     let Applied { version, state } = applied.borrow().clone();
     Ok(Image { epoch: version.epoch, meta: SnapshotMeta { last_log_id, last_membership }, state })
 }

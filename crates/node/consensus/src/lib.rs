@@ -5,6 +5,7 @@
 //!
 //! - `lifecycle` opens the data folder and runs a `session` on it, again after a storage failure.
 //! - `rejoin` takes each session through the restart gate before Raft starts.
+//! - `lineage` tells a forked or restored history from this server's own.
 //! - `upkeep` and `membership` then schedule snapshots and seat or unseat servers.
 //! - `reads` turns concurrent reads into one quorum check.
 //! - `peers` carries all of it between servers, and `disk` stores it.
@@ -13,6 +14,7 @@ mod disk;
 mod handle;
 mod history;
 mod lifecycle;
+mod lineage;
 mod machine;
 mod member;
 mod membership;
@@ -26,10 +28,11 @@ mod session;
 mod status;
 mod upkeep;
 
+pub use disk::forks_kept_in;
 pub use handle::{Config, Consensus};
-pub use history::{OldServers, Source, restore};
+pub use history::{OldServers, Restore, Source, restore};
 pub use machine::{Applied, StateMachine};
-pub use member::{Leader, Member, Seat};
+pub use member::{Leader, Member, Seat, Seeds};
 pub use outcome::{BackupError, Committed, Hold, ProposeError, Refusal, StartError, StorageError};
 pub use postcard::Error as DecodeError;
-pub use status::Status;
+pub use status::{Behind, Status};

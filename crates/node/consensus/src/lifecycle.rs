@@ -13,7 +13,7 @@ use tracing::Instrument;
 
 use crate::{
     Config, Hold, StartError, StateMachine,
-    disk::Folder,
+    disk::{End, Folder, Record},
     history,
     machine::{Machine, Replicated},
     membership, peers,
@@ -142,13 +142,18 @@ async fn run_session(
     founded: bool,
 ) -> Hold {
     let mut record = replica.record.subscribe();
-    let superseded = async {
-        drop(record.wait_for(|record| record.superseded).await);
-        // If this fails, the next start learns of the restore from its roll call.
+    let ended = async {
+        let ended = record.wait_for(|record| final_hold(record).is_some()).await;
+        let hold = ended.ok().and_then(|record| final_hold(&record))?;
+        // If this fails, the next start has to meet the cause again.
         let _ = session.save_record(replica).await;
+        Some(hold)
     };
+    let mut halted = replica.halted.subscribe();
+    let halted = async { halted.wait_for(Option::is_some).await.ok()?.clone() };
     let take_part = async {
         rejoin::pass_gate(replica, session, founded).await?;
+        let former_self = replica.former_self().filter(|_| replica.is_only_voter());
         let raft = session.start_raft(replica, machine).await?;
         replica.set_hold(None);
         let mut namesake = replica.namesake.subscribe();
@@ -159,13 +164,24 @@ async fn run_session(
             never = membership::tidy(session, &raft) => match never {},
             never = rejoin::catch_up(replica, session, &raft) => match never {},
             never = rejoin::fence_predecessors(replica) => match never {},
+            never = peers::watch_for_original(replica, former_self) => match never {},
         }
     };
     tokio::select! {
         biased;
-        () = superseded => Hold::Superseded,
+        Some(hold) = ended => hold,
+        Some(hold) = halted => hold,
         _ = replica.identity.revoked() => Hold::Removed,
         end = take_part => end.unwrap_or_else(|error| Hold::Storage(error.to_string())),
+    }
+}
+
+fn final_hold(record: &Record) -> Option<Hold> {
+    match &record.end {
+        _ if record.superseded => Some(Hold::Superseded),
+        Some(End::RolledBack { .. } | End::JoinInterrupted { .. }) => Some(Hold::Outdated),
+        Some(End::Copy(address)) => Some(Hold::Copy(address.clone())),
+        None => None,
     }
 }
 

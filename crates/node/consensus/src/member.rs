@@ -49,9 +49,29 @@ pub struct Leader {
     pub is_me: bool,
 }
 
-/// One history. A restore begins another, and replicas of two histories never mix their logs.
+/// What a server's settings say of the other servers.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seeds {
+    /// The peer addresses that they have led to.
+    pub addresses: Vec<String>,
+    /// The servers that they name, and whose peer addresses are not known yet.
+    pub unanswered: Vec<String>,
+}
+
+/// One history. Replicas of two histories never mix their logs. A restore begins one in a new epoch,
+/// and a server that passes the gate alone begins one in the same epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ClusterId {
     pub epoch: u64,
     pub nonce: u64,
+}
+
+impl ClusterId {
+    pub fn begin(epoch: u64) -> Self {
+        Self { epoch, nonce: rand::random() }
+    }
+
+    pub fn is_sibling_of(self, other: Self) -> bool {
+        self.epoch == other.epoch && self != other
+    }
 }

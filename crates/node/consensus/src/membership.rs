@@ -21,7 +21,7 @@ use crate::{
     Member, ProposeError, Refusal,
     member::server_id,
     peers::{self, Request, Response},
-    raft_types::{Raft, Types},
+    raft_types::{LogId, Raft, Types},
     reads::confirm_as_leader,
     rejoin,
     replica::Replica,
@@ -32,14 +32,16 @@ const ASKING_PAUSE: Duration = Duration::from_millis(50);
 const CHECK_PAUSE: Duration = Duration::from_millis(500);
 /// A server that was last heard from longer ago than this is taken to be out of touch.
 const SILENCE: Duration = Duration::from_secs(2);
-/// A learner that stops asking for its seat is dropped after this, since roll calls wait for it.
+const UNREACHABLE_PAUSE: Duration = Duration::from_secs(3);
+/// A learner that has not both asked for its seat and answered the leader for this long is dropped,
+/// since roll calls wait for it.
 const APPLICANT_PATIENCE: Duration = Duration::from_secs(15);
 /// A learner this near the end of the log will not hold up commits as a voter.
 const PROMOTION_LAG_ENTRIES: u64 = 1024;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(4);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// When each learner last asked the leader for its seat. Its lock orders membership changes.
+/// When each learner last asked the leader for its seat, and could be reached. Its lock orders membership changes.
 pub(crate) type Applicants = BTreeMap<ServerId, Instant>;
 
 /// The leader's answer to a server that asks for its seat.
@@ -47,11 +49,21 @@ pub(crate) type Applicants = BTreeMap<ServerId, Instant>;
 pub(crate) enum Standing {
     Seated,
     Pending,
-    Removed,
+    /// The leader's calls to its address get no answer, so it cannot be given a seat.
+    Unreachable,
+    /// The committed membership in this entry has no seat for it.
+    Removed(Option<LogId>),
 }
 
 fn metrics(raft: &Raft) -> RaftMetrics<Types> {
     raft.metrics().borrow_watched().clone()
+}
+
+/// Whether it has lately heard from a leader or, as leader, from a majority.
+pub(crate) fn is_in_touch(now: &RaftMetrics<Types>) -> bool {
+    let is_quorum = now.membership_config.voter_ids().eq([now.id]);
+    let heard = if now.state.is_leader() { now.last_quorum_acked } else { now.last_leader_contact };
+    is_quorum || heard.is_some_and(|at| at.elapsed() < SILENCE)
 }
 
 /// Gets this server its seat, and returns if it turns out to have been removed.
@@ -62,9 +74,7 @@ pub(crate) async fn keep_seat(replica: &Replica, raft: &Raft) {
         let now = metrics(raft);
         let listed = now.membership_config.get_node(&now.id) == Some(&replica.me);
         // The leader may drop a server without being able to tell it.
-        let heard =
-            if now.state.is_leader() { now.last_quorum_acked } else { now.last_leader_contact };
-        let in_touch = heard.is_some_and(|at| at.elapsed() < SILENCE);
+        let in_touch = is_in_touch(&now);
         if seated && listed && in_touch {
             continue;
         }
@@ -77,8 +87,21 @@ pub(crate) async fn keep_seat(replica: &Replica, raft: &Raft) {
             continue;
         };
         let request = Request::Seat { may_add: !replica.record.borrow().joined };
-        match peers::call(replica, &leader.peer_address, &request).await {
-            Ok(Response::Standing(Standing::Removed)) => return,
+        match peers::call_within(replica, &leader.peer_address, &request, SILENCE).await {
+            // A leader that knows less than this server does is no witness of a removal.
+            Ok(Response::Standing(Standing::Removed(by)))
+                if by >= *now.committed_membership_config.log_id() =>
+            {
+                return;
+            }
+            Ok(Response::Standing(Standing::Unreachable)) => {
+                let (leader, address) = (leader.name, &replica.me.peer_address);
+                tracing::warn!(
+                    "cannot join, since {leader} cannot reach this server at {address}; check \
+                     --advertise and the firewall"
+                );
+                sleep(UNREACHABLE_PAUSE).await;
+            }
             Ok(Response::Standing(Standing::Seated)) => {
                 seated = true;
                 replica.record.send_modify(|record| record.joined = true);
@@ -97,12 +120,19 @@ pub(crate) async fn seat(
     may_add: bool,
 ) -> Standing {
     let id = member.id();
+    // Roll calls wait for every learner, so none is listed or kept that they could not reach.
+    let known = metrics(raft);
+    let is_applicant = may_add && known.membership_config.voter_ids().all(|voter| voter != id);
+    if is_applicant && !heard_within(&known, id, SILENCE) && !peers::answers(replica, &member).await
+    {
+        return Standing::Unreachable;
+    }
     let mut applicants = session.applicants.lock().await;
     applicants.insert(id, Instant::now());
     let Some(now) = settled(raft).await else { return Standing::Pending };
     let is_voter = now.membership_config.voter_ids().any(|voter| voter == id);
     let step = match now.membership_config.get_node(&id) {
-        None if !may_add => return Standing::Removed,
+        None if !may_add => return Standing::Removed(*now.membership_config.log_id()),
         Some(_) if !may_add && !is_voter => {
             let _ = drop_learners(raft, [id].into()).await;
             return Standing::Pending;
@@ -230,14 +260,16 @@ pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result
     // A change that its new majority cannot commit stops the cluster, so they must answer now.
     let asked = Instant::now();
     let up = |now: &RaftMetrics<Types>| {
-        voters.iter().filter(|&&voter| heard_within(now, voter, asked.elapsed())).count()
+        let is_whole = |voter| voter == now.id || has_caught_up(now, voter);
+        let is_up = |voter| heard_within(now, voter, asked.elapsed()) && is_whole(voter);
+        voters.iter().filter(|&&voter| is_up(voter)).count()
     };
     let wait = raft.wait(Some(SILENCE));
     if wait.metrics(|now| up(now) * 2 > voters.len(), "voters answer").await.is_err() {
         let reachable = up(&metrics(raft));
         return invalid(format!(
             "without {name} only {reachable} of {} servers would be up, which is no majority; \
-             start or remove the ones that are down first",
+             start or remove the ones that are down, and let them catch up",
             voters.len()
         ));
     }

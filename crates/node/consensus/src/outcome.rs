@@ -69,6 +69,20 @@ pub enum Hold {
         .0.join(", ")
     )]
     WaitingFor(Vec<String>),
+    /// Its disk knows of no other server, but its settings or its record do.
+    #[error(
+        "this server's disk is from before any other server joined, yet it has been told of {}, so \
+         the disk may be an old one; start them, or, if none has ever joined, start this server \
+         without --join until one has",
+        .0.join(", ")
+    )]
+    NotAlone(Vec<String>),
+    /// It waits for a member that now belongs to a later epoch.
+    #[error(
+        "this server's cluster was replaced by a restore on {0}; to join the new one, {START_EMPTY}. \
+         To undo the restore, stop {0} and empty it in the same way"
+    )]
+    Replaced(String),
     /// It has no data and has found nobody who does.
     #[error(
         "this server has no data and has not reached a server that does; check its --join \
@@ -83,21 +97,38 @@ pub enum Hold {
     )]
     QuorumLost(Vec<String>),
     /// An operator removed it.
-    #[error(
-        "this server was removed from the cluster; to add it again, empty its data folder and \
-         start it with --join"
-    )]
+    #[error("this server was removed from the cluster; to add it again, {START_EMPTY}")]
     Removed,
-    /// Its cluster was replaced by one restored from a backup.
-    #[error(
-        "this server's cluster was replaced by a restore; to join the new one, empty its data \
-         folder and start it with --join"
-    )]
+    /// A restored cluster has told it to stop.
+    #[error("this server's cluster was replaced by a restore; to join the new one, {START_EMPTY}")]
     Superseded,
+    /// It was restored, and has not served yet, while this server of the old cluster runs.
+    #[error(
+        "this server was restored, but {0} of the cluster that it would replace is running; to \
+         rejoin that cluster, {START_EMPTY}. To replace it, stop its servers and restart this one"
+    )]
+    OldServerRuns(String),
+    /// Its log is not its cluster's. The next start keeps it aside and rejoins empty.
+    #[error("this server's data is not its cluster's; it keeps it aside and starts again")]
+    Outdated,
+    /// Two clusters of several servers have grown from its disk. This server is of the other.
+    #[error(
+        "this server once started on an old disk, and it and {0} now belong to two clusters with \
+         different data; save a backup of each. Then stop the servers of {0}'s and restart this \
+         one, or stop those of this one's, {START_EMPTY}"
+    )]
+    Forked(String),
+    /// It is a copy of a cluster's only server, which was running at this address.
+    #[error(
+        "another server already runs under this one's name, at {0}, and this folder is a copy that \
+         lacks its later writes; stop this one. To use the copy instead, stop both and run \
+         `tailbound server --recover` here"
+    )]
+    Copy(String),
     /// Another process has its name, at this address. It keeps retrying.
     #[error(
-        "another server already runs under this one's name, at {0}; stop one of them, or empty \
-         this one's data folder and start it with a --name and address of its own"
+        "another server already runs under this one's name, at {0}; stop one of them, or move \
+         this one's data folder aside and start it with a --name and address of its own"
     )]
     NameInUse(String),
     /// Its disk failed or filled. It keeps retrying.
@@ -108,9 +139,18 @@ pub enum Hold {
     Stopped,
 }
 
-const RECOVER: &str = "if they are gone for good, stop the surviving servers, run `tailbound \
-    server --recover` on the one with the highest log index, start it, and join the others to it \
-    with emptied data folders";
+impl Hold {
+    /// Whether waiting cannot end it.
+    pub(crate) fn is_final(&self) -> bool {
+        use Hold::{Copy, Forked, OldServerRuns, Outdated, Removed, Superseded};
+        matches!(self, Removed | Superseded | OldServerRuns(_) | Outdated | Forked(_) | Copy(_))
+    }
+}
+
+const START_EMPTY: &str = "move this server's data folder aside and start it with --join";
+const RECOVER: &str = "if they are gone for good, find the surviving server whose `log_end` in \
+    /v1/health sorts last, stop them all, run `tailbound server --recover` on that one, start it, \
+    and join the others to it with their data folders moved aside";
 
 /// Why a data folder or a backup cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -125,8 +165,8 @@ pub enum StorageError {
     },
     /// The only copy of the data is damaged.
     #[error(
-        "{0}, and no other server has a copy; restore a backup with `tailbound server --restore \
-         FILE`"
+        "{0}, and no other server has a copy; if only the record is damaged, `tailbound server \
+         --recover` loses nothing. Otherwise restore a backup with `tailbound server --restore FILE`"
     )]
     OnlyCopyDamaged(Box<StorageError>),
     /// The file is intact, but this build does not understand it.
@@ -142,8 +182,8 @@ pub enum StorageError {
     Locked(PathBuf),
     /// A restore would take over from a cluster that may be alive.
     #[error(
-        "{0} is still running, and would stop for good once this server starts; stop the old \
-         servers first, or give --stop-old-servers. To rehearse, use another address"
+        "{0} is still running, and this server would take its hosts over; stop the old servers \
+         first, or give --stop-old-servers. To try a backup out, give --rehearse"
     )]
     OldServerRuns(String),
     /// The folder holds another server's votes and log.

@@ -60,7 +60,7 @@ impl ReadQueue {
             };
             let outcome = match (confirmed, replica.hold()) {
                 (Some(index), _) => Ok(index),
-                (None, Some(hold @ (Hold::Removed | Hold::Superseded))) => Err(hold.into()),
+                (None, Some(hold)) if hold.is_final() => Err(hold.into()),
                 (None, _) => {
                     tokio::select! {
                         () = sleep(RETRY_PAUSE) => {}

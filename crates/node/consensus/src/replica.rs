@@ -12,11 +12,11 @@ use std::{
 use parking_lot::Mutex;
 use tailbound_gate::ServerId;
 use tailbound_transport::Identity;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    Config, Hold, Leader, Member, Seat,
-    disk::Record,
+    Config, Hold, Leader, Member, Seat, Seeds,
+    disk::{End, Record},
     member::ClusterId,
     raft_types::{Membership, Raft},
     session::Session,
@@ -26,10 +26,13 @@ pub(crate) struct Replica {
     pub me: Member,
     /// Tells this process from another with the same name and address.
     pub process: u64,
+    pub started: Instant,
+    /// Why it takes no further part until it is restarted.
+    pub halted: watch::Sender<Option<Hold>>,
     /// The address of another process with this one's name, once a peer has told of one.
     pub namesake: watch::Sender<Option<String>>,
     pub identity: Identity,
-    pub seeds: Vec<String>,
+    pub seeds: watch::Receiver<Seeds>,
     pub leader: watch::Sender<Option<Leader>>,
     /// The record as it should be. The session writes it to the disk.
     pub record: watch::Sender<Record>,
@@ -57,6 +60,8 @@ impl Replica {
         Self {
             me: config.me.clone(),
             process: rand::random(),
+            started: Instant::now(),
+            halted: watch::Sender::default(),
             namesake: watch::Sender::default(),
             identity: config.identity.clone(),
             seeds: config.seeds.clone(),
@@ -102,11 +107,24 @@ impl Replica {
         self.record.borrow().cluster
     }
 
-    /// Notes a peer's cluster. Meeting a later one ends this replica's for good.
-    pub fn meet(&self, theirs: Option<ClusterId>) {
-        if self.cluster().is_some_and(|ours| Some(ours) < theirs) {
-            self.record.send_modify(|record| record.superseded = true);
-        }
+    /// Ends its part with this log, across restarts too. The first reason stands.
+    pub fn end(&self, end: End) {
+        self.record.send_modify(|record| _ = record.end.get_or_insert(end));
+    }
+
+    /// Ends its part until it is restarted. The first reason stands.
+    pub fn halt(&self, hold: Hold) {
+        self.halted.send_modify(|halted| _ = halted.get_or_insert(hold));
+    }
+
+    pub fn is_only_voter(&self) -> bool {
+        self.state.lock().membership.voter_ids().eq([self.me.id()])
+    }
+
+    /// This server as its log has it, if that is at another address.
+    pub fn former_self(&self) -> Option<Member> {
+        let listed = self.state.lock().membership.get_node(&self.me.id()).cloned();
+        listed.filter(|listed| listed.peer_address != self.me.peer_address)
     }
 
     pub fn set_leader(&self, leader: Option<Leader>) {

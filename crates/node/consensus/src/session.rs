@@ -8,18 +8,18 @@ use std::{
     },
 };
 
-use openraft::{RaftState, SnapshotPolicy, StorageHelper};
+use openraft::{RaftState, SnapshotPolicy, StorageHelper, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use tailbound_gate::{Answer, Gate};
+use tailbound_gate::{Answer, Gate, Position, ServerId};
 use tokio::task::spawn_blocking;
 
 use crate::{
-    Hold, Refusal, Status, StorageError,
+    Behind, Hold, Refusal, Status, StorageError,
     disk::{Disk, Folder, Log, Record, Snapshots},
     machine::{Machine, Replicated},
-    membership::Applicants,
+    membership::{self, Applicants},
     peers::Network,
-    raft_types::{LogId, Raft, Types, ballot, position, roster},
+    raft_types::{LogId, Raft, StoredMembership, Types, ballot, position, roster},
     replica::Replica,
 };
 
@@ -44,6 +44,7 @@ pub(crate) struct Session {
     pub applicants: tokio::sync::Mutex<Applicants>,
     /// What the disk said when it was opened.
     at_start: Answer,
+    committed_at_start: StoredMembership,
     saved_record: tokio::sync::Mutex<Record>,
     free_bytes: AtomicU64,
 }
@@ -73,13 +74,21 @@ impl Session {
         {
             replica.learn(peer.clone());
         }
+        let at_start = answer(rand::random(), &state, log.marks().last);
+        let is_alone = at_start.roster.members.iter().eq([&replica.me.id()]);
+        let membership_index = state.membership_state.effective().log_id().map(|id| id.index);
         replica.record.send_modify(|wanted| {
-            *wanted =
-                Record { superseded: wanted.superseded || record.superseded, ..record.clone() }
+            *wanted = Record {
+                superseded: wanted.superseded || record.superseded,
+                end: wanted.end.take().or(record.end.clone()),
+                alone_at: if is_alone { membership_index } else { record.alone_at },
+                ..record.clone()
+            }
         });
         let session = Self {
             folder: folder.clone(),
-            at_start: answer(rand::random(), &state, log.marks().last),
+            at_start,
+            committed_at_start: StoredMembership::clone(state.membership_state.committed()),
             log,
             snapshots,
             gate: Mutex::default(),
@@ -141,6 +150,28 @@ impl Session {
             .map_err(|error| Hold::Storage(error.to_string()))
     }
 
+    /// The latest membership that this replica knows to be committed.
+    pub fn committed_membership(&self) -> StoredMembership {
+        self.raft.get().map_or_else(
+            || self.committed_at_start.clone(),
+            |raft| {
+                StoredMembership::clone(
+                    &raft.metrics().borrow_watched().committed_membership_config,
+                )
+            },
+        )
+    }
+
+    /// Whether the disk named no other member when it was opened, and `floor` is where its log ended.
+    pub fn is_alone_at(&self, me: ServerId, floor: Option<Position>) -> bool {
+        self.at_start.roster.members.iter().eq([&me]) && floor <= self.at_start.last
+    }
+
+    /// Whether the log holds only the snapshot that began its history.
+    pub fn has_had_no_leader(&self) -> bool {
+        self.log.marks().last.is_some_and(|last| last.leader_id.term == 0)
+    }
+
     /// Brings the record on the disk up to date.
     pub async fn save_record(&self, replica: &Replica) -> io::Result<()> {
         let mut saved = self.saved_record.lock().await;
@@ -168,12 +199,19 @@ impl Session {
         Ok(())
     }
 
-    /// The part of the status that comes from the disk.
+    fn behind(&self) -> Option<Behind> {
+        let in_touch = membership::is_in_touch(&self.raft.get()?.metrics().borrow_watched());
+        let catching_up = (!self.gate.lock().is_caught_up()).then_some(Behind::CatchingUp);
+        catching_up.or((!in_touch).then_some(Behind::OutOfTouch))
+    }
+
+    /// The part of the status that comes from the disk and from Raft.
     pub fn status(&self) -> Status {
         let marks = self.log.marks();
         Status {
             term: marks.vote.map_or(0, |vote| vote.leader_id.term),
-            last_index: marks.last.map_or(0, |last| last.index),
+            behind: self.behind(),
+            last: marks.last.as_ref().map(position),
             snapshot_bytes: self.snapshots.size_bytes(),
             free_bytes: self.free_bytes.load(Ordering::Relaxed),
             ..Status::default()

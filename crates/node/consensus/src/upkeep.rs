@@ -40,8 +40,11 @@ async fn follow_raft(replica: &Replica, session: &Session, raft: &Raft) -> io::E
             replica.set_membership(membership);
             session.log.set_only_copy(membership.voter_ids().count() == 1);
             let others = membership.nodes().filter(|(id, _)| **id != view.id);
-            let peers = others.map(|(_, member)| member.clone()).collect();
-            replica.record.send_modify(|record| record.peers = peers);
+            let peers: Vec<_> = others.map(|(_, member)| member.clone()).collect();
+            // A server that catches up may pass through a time when it was alone.
+            if !peers.is_empty() || view.state == ServerState::Leader {
+                replica.record.send_modify(|record| record.peers = peers);
+            }
         }
         let is_me = view.state == ServerState::Leader;
         let leader = view.current_leader.filter(|&id| is_me == (id == view.id));

@@ -47,7 +47,7 @@ fn release(command: &str) {
 async fn start(cluster: &Cluster, size: usize) -> Vec<Server> {
     let mut servers = Vec::new();
     for server in 0..size {
-        let seeds = Vec::from_iter((server > 0).then(|| cluster.addresses[&0].to_string()));
+        let seeds = cluster.seeds((server > 0).then_some(0));
         let config = Config { init: server == 0, seeds, ..cluster.config(server) };
         servers.push(Server::start(config).await.unwrap());
     }

@@ -3,13 +3,10 @@
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use tailbound_api::Health;
-use tailbound_consensus::{Consensus, OldServers, Source, StorageError};
+use tailbound_consensus::{Consensus, OldServers, Restore, Source, StorageError};
 use tailbound_ledger::{AccessChange, Change, Command, Entry, Stamp, Token};
 use tailbound_model::{Secret, counted};
-use tailbound_transport::{
-    Authority, DataDir, Identity, Peer, Role, clock, enrol::JoinUrl, https, write_private,
-};
+use tailbound_transport::{Authority, DataDir, Identity, Peer, Role, clock, write_private};
 use tokio::time::sleep;
 
 use crate::{
@@ -24,12 +21,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Folder {
     pub dir: DataDir,
     pub authority: AuthorityCopy,
+    /// The forked states that were found aside when the log was opened.
+    pub forks: Vec<PathBuf>,
 }
 
 impl Folder {
     pub fn open(options: &Options) -> Result<Self> {
         let dir = DataDir::lock(&options.node.data_dir, Role::Server)?;
-        Ok(Self { authority: AuthorityCopy::open(dir.path())?, dir })
+        Ok(Self { authority: AuthorityCopy::open(dir.path())?, dir, forks: Vec::new() })
     }
 
     /// The log and its snapshots.
@@ -44,10 +43,6 @@ impl Folder {
     /// Exists from `--init` until the new cluster's first entry is committed.
     fn marker_path(&self) -> PathBuf {
         self.dir.path().join("initialising")
-    }
-
-    fn seeds_path(&self) -> PathBuf {
-        self.dir.path().join("seeds")
     }
 
     /// Whether this server is starting a cluster, perhaps after a crash halfway.
@@ -109,7 +104,6 @@ impl Folder {
             tracing::debug!(%error, "waiting to commit the first entry");
             sleep(RETRY_PAUSE).await;
         }
-        write_private(&self.seeds_path(), b"")?;
         fs::remove_file(self.marker_path())?;
         tracing::info!(
             "started a new cluster; its admin token is in {}",
@@ -118,45 +112,36 @@ impl Folder {
         Ok(())
     }
 
-    /// The peer addresses through which a new server asks to become a member. They are looked up
-    /// once, so that a member's restart never waits for its `--join` servers.
-    pub async fn seeds(&self, identity: &Identity, urls: &[JoinUrl]) -> Result<Vec<String>> {
-        if urls.is_empty() || self.seeds_path().exists() {
-            let stored = fs::read_to_string(self.seeds_path()).unwrap_or_default();
-            return Ok(stored.lines().map(Into::into).collect());
-        }
-        let http = https::client(Some(identity.authority_pem()))?;
-        let http = http.timeout(Duration::from_secs(1)).build()?;
-        let ask = async |url: &JoinUrl| {
-            http.get(format!("{url}/v1/health")).send().await?.json::<Health>().await
-        };
-        loop {
-            let answers = futures::future::join_all(urls.iter().map(ask)).await;
-            let seeds: Vec<_> = answers.into_iter().flatten().map(|up| up.peer_address).collect();
-            if !seeds.is_empty() {
-                write_private(&self.seeds_path(), seeds.join("\n").as_bytes())?;
-                return Ok(seeds);
-            }
-            sleep(RETRY_PAUSE).await;
-        }
-    }
-
     /// Makes this server the only member of a new epoch.
     pub fn restore(&self, source: &Source, options: &Options, ports: &Ports) -> Result<()> {
         let stored = options.node.load(&self.dir, Role::Server)?;
+        if options.rehearse && stored.is_some() {
+            bail!(
+                "{} belongs to a server, whose data a rehearsal would replace; give --data-dir a \
+                 new folder",
+                self.dir.path().display()
+            );
+        }
         let name = match &stored {
             Some(identity) => identity.name().clone(),
             None => options.node.name_or_host_name()?,
         };
         let me = ports.member(name.as_str());
-        let old = if options.stop_old_servers { OldServers::Stop } else { OldServers::LeaveAlone };
-        let authority = options.new_authority.then(Authority::generate).transpose()?;
+        let old_servers = match options {
+            Options { rehearse: true, .. } => OldServers::LeaveAlone,
+            Options { stop_old_servers: true, .. } => OldServers::Stop,
+            _ => OldServers::MustBeDown,
+        };
+        let after_epoch = options.after_epoch.unwrap_or(0);
+        let order = Restore { source: source.clone(), old_servers, after_epoch };
+        let is_new = options.new_authority || options.rehearse;
+        let authority = is_new.then(Authority::generate).transpose()?;
         let amend = |state: &mut Replicated| {
             if let Some(new) = authority {
                 state.0.ledger_mut().replace_authority(Secret::new(new.to_pem()));
             }
         };
-        let restored = tailbound_consensus::restore(&self.log_path(), source, &me, old, amend)
+        let restored = tailbound_consensus::restore(&self.log_path(), &order, &me, amend)
             .map_err(|error| blame_backup(error, source))?;
         let ledger = restored.state.0.ledger();
         let pem = ledger.access().authority.as_ref().context("the data holds no authority")?;
@@ -167,10 +152,16 @@ impl Folder {
         authority
             .identity_at(peer, restored.version, &ports.certificate_names())?
             .store(&self.dir)?;
-        write_private(&self.seeds_path(), b"")?;
+        let next = match options.rehearse {
+            true => {
+                "No node of the cluster can talk to it, and clients need the ca.pem in its folder"
+            }
+            false => {
+                "Start it, then join the other servers to it with their data folders moved aside"
+            }
+        };
         println!(
-            "{name} is now the only server of epoch {}, with {} and {}. Start it, then join \
-             the other servers to it with emptied data folders.",
+            "{name} is now the only server of epoch {}, with {} and {}. {next}.",
             restored.version.epoch,
             counted(ledger.job_count(), "job"),
             counted(ledger.hosts_after("").count(), "host"),
@@ -190,7 +181,7 @@ fn blame_backup(error: StorageError, source: &Source) -> anyhow::Error {
         (
             Damaged { path, .. } | Unsupported { path, .. } | Io { path, .. },
             Source::Backup(file),
-        ) if path == file => BadBackup(error).into(),
+        ) if path.starts_with(file) => BadBackup(error).into(),
         _ => error.into(),
     }
 }

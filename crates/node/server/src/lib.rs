@@ -27,13 +27,20 @@ mod publisher;
 mod replica;
 mod rescue;
 mod routes;
+mod seeds;
 mod startup;
 mod threads;
 mod views;
 
-use std::process::ExitCode;
+use std::{
+    env,
+    os::unix::process::CommandExt,
+    process::{self, ExitCode},
+};
 
+use anyhow::Context;
 pub use folder::BadBackup;
+use startup::Ending;
 use tailbound_transport::daemon;
 
 /// The subcommands that this crate adds to the program.
@@ -51,8 +58,14 @@ pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
     threads::go_first();
     let api = daemon::runtime("api")?;
     let result = api.block_on(startup::run(options, feed.handle()));
-    // A lane may be in the middle of a plan, but holds nothing that is not in the log.
-    api.shutdown_background();
-    feed.shutdown_background();
-    result.map(|()| ExitCode::SUCCESS)
+    // A thread may be in the middle of a plan, and would panic at its next timer if its runtime had
+    // shut down. It holds nothing that is not in the log, so it ends with the process.
+    std::mem::forget((api, feed));
+    match result? {
+        Ending::Done => Ok(ExitCode::SUCCESS),
+        Ending::StartAgain => {
+            let mut again = process::Command::new(env::current_exe()?);
+            Err(again.args(env::args_os().skip(1)).exec()).context("starting again")
+        }
+    }
 }

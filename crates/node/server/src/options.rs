@@ -29,7 +29,8 @@ pub struct Options {
     #[arg(long)]
     pub init_only: bool,
 
-    /// Make the data folder the only member of a cluster that holds this backup, then exit
+    /// Make the data folder the only member of a cluster that holds this backup, then exit. A folder
+    /// that a server has kept aside under raft/ will do too
     #[arg(long, value_name = "FILE")]
     pub restore: Option<PathBuf>,
 
@@ -38,7 +39,7 @@ pub struct Options {
     pub recover: bool,
 
     /// With --restore or --recover: once started, stop the old cluster's servers for good. Without
-    /// it, they stop only if this server has taken the address of one of them
+    /// it, none of them may be running
     #[arg(long, requires = "new_epoch")]
     pub stop_old_servers: bool,
 
@@ -46,6 +47,15 @@ pub struct Options {
     /// Every other node must then enrol again, and hosts restart their tasks
     #[arg(long, requires = "new_epoch", conflicts_with = "stop_old_servers")]
     pub new_authority: bool,
+
+    /// With --restore or --recover, in a new folder: try the data out under a certificate authority
+    /// of its own, so that no node of the running cluster can talk to this server
+    #[arg(long, requires = "new_epoch", conflicts_with = "stop_old_servers")]
+    pub rehearse: bool,
+
+    /// With --restore or --recover: begin an epoch later than this one, which hosts follow
+    #[arg(long, value_name = "EPOCH", requires = "new_epoch")]
+    pub after_epoch: Option<u64>,
 
     /// Print an admin token that lasts 15 minutes, then exit. The server may be running
     #[arg(long)]

@@ -1,13 +1,13 @@
 //! Starting a server's parts, and stopping when told to or when one of them fails.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use tailbound_archive::Archive;
-use tailbound_consensus::{Config, Consensus, Source};
+use tailbound_consensus::{Config, Consensus, Hold, Source, forks_kept_in};
 use tailbound_hierarchy::{Hub, HubEvents};
 use tailbound_transport::{Listener, clock, daemon, enrol, https};
-use tokio::{runtime::Handle, task::JoinSet};
+use tokio::{runtime::Handle, task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -21,44 +21,54 @@ use crate::{
     publisher,
     replica::Replica,
     rescue, routes,
+    seeds::Finder,
 };
 
+/// How a server ended without a failure.
+pub enum Ending {
+    Done,
+    /// Its log is not its cluster's. Every part has seen that ledger, so none may go on.
+    StartAgain,
+}
+
 /// Does what the command line asks. The hosts' traffic is handled on `feed`.
-pub async fn run(options: Options, feed: &Handle) -> Result<()> {
+pub async fn run(options: Options, feed: &Handle) -> Result<Ending> {
     if options.rescue_token {
         let copy = AuthorityCopy::open(&options.node.data_dir)?;
         let authority = copy.get().ok().context("--data-dir is not the folder of a server")?;
         println!("{}", rescue::issue(&authority.to_pem(), clock::wall()));
-        return Ok(());
+        return Ok(Ending::Done);
     }
     let ports = options.ports()?;
-    let folder = Folder::open(&options)?;
-    if let Some(backup) = &options.restore {
-        return folder.restore(&Source::Backup(backup.clone()), &options, &ports);
-    }
-    if options.recover {
-        return folder.restore(&Source::OwnData, &options, &ports);
+    let mut folder = Folder::open(&options)?;
+    let backup = options.restore.clone().map(Source::Backup);
+    if let Some(source) = backup.or(options.recover.then_some(Source::OwnData)) {
+        return folder.restore(&source, &options, &ports).map(|()| Ending::Done);
     }
     daemon::raise_file_limit()?;
 
     let identity = folder.identity(&options, &ports).await?;
+    let me = ports.member(identity.name().as_str());
+    let urls = if folder.is_initialising() { &[] } else { options.node.join.as_slice() };
+    let finder = Finder::new(&identity, &me, urls)?;
     let config = Config {
         dir: folder.log_path(),
-        me: ports.member(identity.name().as_str()),
-        seeds: folder.seeds(&identity, &options.node.join).await?,
+        me: me.clone(),
+        seeds: finder.seeds(),
         listen: ports.peer.bind,
         identity: identity.clone(),
         init: folder.is_initialising(),
     };
-    let me = config.me.clone();
     let consensus = Consensus::start(config).await?;
     if folder.is_initialising() {
         folder.finish_initialising(&consensus).await?;
     }
     if options.init_only {
         consensus.shutdown().await;
-        return Ok(());
+        return Ok(Ending::Done);
     }
+    folder.forks = forks_kept_in(&folder.log_path())?;
+    tokio::spawn(finder.run(consensus.clone()));
 
     let applied = consensus.applied().borrow().state.0.ledger().access().clone();
     identity.revoke(applied.revoked_since(&Default::default()));
@@ -100,7 +110,7 @@ async fn serve(
     events: HubEvents,
     submissions: lanes::Submissions,
     stopped: &CancellationToken,
-) -> Result<()> {
+) -> Result<Ending> {
     let api = http::listen::bind(ports.api.bind).with_context(|| busy("--api", &ports.api))?;
     let tls = ports.api_has_tls().then(|| https::server_config(&replica.identity));
     let stop = daemon::stop_signal()?;
@@ -120,9 +130,16 @@ async fn serve(
     tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);
 
     tokio::select! {
-        () = stop => Ok(()),
+        () = stop => Ok(Ending::Done),
+        () = outdated(replica) => Ok(Ending::StartAgain),
         // A leader with a dead lane would hold the lead and do nothing with it.
         ended = parts.join_next() => Err(anyhow!("a part of the server stopped: {ended:?}")),
+    }
+}
+
+async fn outdated(replica: &Replica) {
+    while replica.consensus.status().hold != Some(Hold::Outdated) {
+        sleep(Duration::from_millis(100)).await;
     }
 }
 

@@ -10,7 +10,7 @@ mod logs;
 mod moment;
 mod report;
 mod secrets;
-mod servers;
+pub mod servers;
 mod session;
 mod snapshot;
 mod status;

@@ -1,18 +1,25 @@
 //! `cluster`: the servers.
 
-use tailbound_client::api::{Cluster, Health};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tailbound_client::api::{Cluster, Health, Member};
 use tailbound_model::HostName;
+use tokio::time::{Instant, sleep};
 
 use super::{Reading, Session, Writing};
 use crate::{
     failure::Outcome,
     row,
-    terminal::{BAD, BOLD, GOOD, Table, Text, WARN},
+    terminal::{BAD, BOLD, GOOD, Table, Text, WARN, words::counted},
 };
+
+/// A healthy follower applies an entry within a heartbeat of its commit.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the servers, and whether each is up. A server adds itself when it joins
+    /// List the servers, and fail unless each is up. A server adds itself when it joins
     Members(Reading),
     /// Remove a server, so that it no longer counts towards the quorum
     Remove {
@@ -29,11 +36,13 @@ impl Command {
             Self::Members(reading) => {
                 let session = reading.connect()?;
                 let cluster = session.client.cluster().await?;
-                let mut conditions = Vec::new();
-                for member in cluster.members.iter().filter(|_| !session.json) {
-                    conditions.push(condition(&session, &member.address).await);
-                }
+                let conditions = examine(&session, &cluster).await;
+                let out = conditions.iter().filter(|condition| condition.is_err()).count();
+                let message = format!("not up: {out} of {}", counted(conditions.len(), "server"));
                 session.show(cluster, |cluster| print_members(cluster, conditions));
+                if out > 0 {
+                    return Err(anyhow::anyhow!(message).into());
+                }
             }
             Self::Remove { server, writing } => {
                 let session = writing.connect()?;
@@ -45,23 +54,49 @@ impl Command {
     }
 }
 
-/// A dead server is still a voter, so each is asked for itself.
-async fn condition(session: &Session, address: &str) -> Text {
-    match session.health_of(address).await {
-        Ok(Health { hold: Some(hold), .. }) => Text::styled(WARN, format!("held: {hold}")),
-        Ok(Health { leader: None, .. }) => Text::styled(WARN, "knows no leader"),
-        Ok(_) => Text::from("up"),
-        Err(_) => Text::styled(BAD, "does not answer this machine"),
-    }
+/// The health of a server that is up, or why the cluster could not count on it if another stopped.
+pub type Condition = Result<Health, String>;
+
+/// The condition of each member. A dead server is still a voter, so each is asked for itself.
+pub async fn examine(session: &Session, cluster: &Cluster) -> Vec<Condition> {
+    let deadline = Instant::now() + CATCH_UP_WAIT;
+    let examine = async |member: &Member| loop {
+        let health = session.health_of(&member.address).await;
+        let health = health.map_err(|_| "does not answer this machine")?;
+        match fault(cluster, member, &health) {
+            None => return Ok(health),
+            Some(fault) if Instant::now() >= deadline => return Err(fault),
+            Some(_) => sleep(CATCH_UP_WAIT / 20).await,
+        }
+    };
+    join_all(cluster.members.iter().map(examine)).await
 }
 
-fn print_members(cluster: Cluster, conditions: Vec<Text>) {
+fn fault(cluster: &Cluster, member: &Member, health: &Health) -> Option<String> {
+    Some(match health {
+        Health { server, .. } if *server != member.name => format!("{server} has its address"),
+        Health { hold: Some(hold), .. } => format!("held: {hold}"),
+        Health { leader: None, .. } => "knows no leader".into(),
+        Health { leader: Some(other), .. } if *other != cluster.leader => {
+            format!("takes {other} for the leader")
+        }
+        Health { behind: Some(behind), .. } => format!("behind: {behind}"),
+        Health { index, .. } if *index < cluster.index => {
+            format!("behind: it is at entry {index} of {}", cluster.index)
+        }
+        _ if !member.voter => "has no vote yet".into(),
+        _ => return None,
+    })
+}
+
+fn print_members(cluster: Cluster, conditions: Vec<Condition>) {
     let rows = cluster.members.iter().zip(conditions).map(|(member, condition)| {
         let role = match member.voter {
             true if member.name == cluster.leader => Text::styled(GOOD, "leader"),
             true => Text::from("voter"),
             false => Text::styled(WARN, "catching up"),
         };
+        let condition = condition.map_or_else(|why| Text::styled(BAD, why), |_| Text::from("up"));
         row![&member.name, role, &member.address, condition]
     });
     Table::new(&["SERVER", "ROLE", "ADDRESS", "STATE"], rows).print();

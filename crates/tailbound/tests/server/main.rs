@@ -4,6 +4,7 @@
 mod common;
 
 mod access;
+mod checks;
 mod coverage;
 mod failover;
 mod freshness;
@@ -11,6 +12,7 @@ mod history;
 mod http;
 mod limits;
 mod membership;
+mod old_disks;
 mod reading;
 mod rehearsal;
 mod requests;

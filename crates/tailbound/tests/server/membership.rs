@@ -12,7 +12,7 @@ use crate::{
     revocation::enrol_again,
 };
 
-async fn wait_for_voters(api: &Api, count: usize) {
+pub async fn wait_for_voters(api: &Api, count: usize) {
     common::eventually(&format!("{count} voters"), async || {
         let answer = api.call("GET /v1/cluster", "").await.body;
         let members = answer["members"].as_array()?;

@@ -2,8 +2,8 @@
 
 use std::{
     fs,
-    process::{Child, Command},
-    time::Duration,
+    path::PathBuf,
+    process::{Child, Command, Output},
 };
 
 use tailbound_devcluster::Cluster;
@@ -15,59 +15,104 @@ use crate::{
     job_names,
 };
 
-struct Restored(Child);
+/// A server beside a cluster, with a folder and ports of its own.
+pub struct Spare {
+    pub dir: PathBuf,
+    name: String,
+    ports: [(&'static str, TcpSocket); 3],
+    running: Option<Child>,
+}
 
-impl Drop for Restored {
+impl Spare {
+    pub fn new(cluster: &Cluster, name: &str) -> Self {
+        let ports = ["--api", "--peer", "--feed"].map(|flag| (flag, hold_a_port()));
+        Self { dir: cluster.dir().join(name), name: name.into(), ports, running: None }
+    }
+
+    pub fn named(mut self, name: &str) -> Self {
+        self.name = name.into();
+        self
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(common::PROGRAM);
+        command.args(["server", "--name", &self.name, "--data-dir"]).arg(&self.dir);
+        for (flag, port) in &self.ports {
+            command.arg(flag).arg(port.local_addr().unwrap().to_string());
+        }
+        command
+    }
+
+    /// Runs it with `flags` that make it exit.
+    pub fn run(&self, flags: &[&str]) -> Output {
+        self.command().args(flags).output().unwrap()
+    }
+
+    /// Starts it, or kills it and starts it again.
+    pub fn start(&mut self, cluster: &Cluster) -> Api {
+        self.stop();
+        self.running = Some(self.command().spawn().unwrap());
+        self.api(cluster)
+    }
+
+    pub fn api(&self, cluster: &Cluster) -> Api {
+        Api::at(cluster, format!("http://{}", self.ports[0].1.local_addr().unwrap()))
+    }
+
+    fn stop(&mut self) {
+        if let Some(mut child) = self.running.take() {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}
+
+impl Drop for Spare {
     fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
+        self.stop();
     }
 }
 
 /// A socket that does not listen, so a server can bind its port too but nobody is given it by chance.
-fn hold_a_port() -> TcpSocket {
+pub fn hold_a_port() -> TcpSocket {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_reuseaddr(true).unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     socket
 }
 
-/// Restores `backup` in a folder and on ports of its own, and waits until it serves the job `web`.
-async fn restore(cluster: &Cluster, name: &str, flags: &[&str]) -> Restored {
-    let held = ["--api", "--peer", "--feed"].map(|flag| (flag, hold_a_port()));
-    let ports = held
-        .each_ref()
-        .map(|(flag, port)| [flag.to_string(), port.local_addr().unwrap().to_string()]);
-    let server = || {
-        let mut command = Command::new(&cluster.node("server-1").argv[0]);
-        command.args(["server", "--name", name, "--data-dir"]).arg(cluster.dir().join(name));
-        command.args(ports.as_flattened());
-        command
-    };
-    let restored = server().arg("--restore").arg(cluster.dir().join("backup")).args(flags).output();
-    assert!(restored.as_ref().unwrap().status.success(), "{restored:?}");
-    let running = Restored(server().spawn().unwrap());
-    assert_eq!(job_names(&Api::at(cluster, format!("http://{}", ports[0][1]))).await, ["web"]);
-    running
+fn complaint(output: &Output) -> String {
+    assert!(!output.status.success(), "{output:?}");
+    String::from_utf8_lossy(&output.stderr).into()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rehearsal_leaves_the_servers_running_unless_told_to_stop_it() {
+async fn a_restore_beside_a_running_cluster_is_a_rehearsal_or_an_order_to_stop_it() {
     let cluster = hollow_cluster(1, 2).await;
     let live = Api::of(&cluster, "server-1");
     live.expect(200, "PUT /v1/jobs/web", SERVICE).await;
-    fs::write(cluster.dir().join("backup"), cluster.client().snapshot().await.unwrap()).unwrap();
+    let backup = cluster.dir().join("backup");
+    fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
+    let restore = |spare: &Spare, flags: &[&str]| {
+        spare.run(&[&["--restore", backup.to_str().unwrap()], flags].concat())
+    };
     let is_stopped = async || {
         let health = live.call("GET /v1/health", "").await.body;
         health["hold"].as_str().is_some_and(|hold| hold.contains("replaced by a restore"))
     };
 
-    let _rehearsal = restore(&cluster, "rehearsal", &[]).await;
-    // A server that means to stop the old ones calls them at once, and then every second.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(!is_stopped().await);
+    let mut rehearsal = Spare::new(&cluster, "rehearsal");
+    assert!(complaint(&restore(&rehearsal, &[])).contains("server-1 is still running"));
+    assert!(restore(&rehearsal, &["--rehearse"]).status.success());
+    assert!(complaint(&restore(&rehearsal, &["--rehearse"])).contains("a new folder"));
+    let authority = fs::read_to_string(rehearsal.dir.join("ca.pem")).unwrap();
+    assert_ne!(Some(authority), cluster.target().ca_pem);
+    assert_eq!(job_names(&rehearsal.start(&cluster)).await, ["web"]);
     live.expect(200, "PUT /v1/jobs/later", SERVICE).await;
     common::ready_tasks(&cluster, "later", 1).await;
+    assert!(!is_stopped().await);
 
-    let _heir = restore(&cluster, "heir", &["--stop-old-servers"]).await;
+    let mut heir = Spare::new(&cluster, "heir");
+    assert!(restore(&heir, &["--stop-old-servers"]).status.success());
+    assert_eq!(job_names(&heir.start(&cluster)).await, ["web"]);
     common::eventually("the old server to stop", async || is_stopped().await.then_some(())).await;
 }

@@ -34,7 +34,16 @@ async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
         server
     };
     if !first.is_empty() {
-        assert!(server().args(first).current_dir(stored).status().unwrap().success());
+        // Another test may be listening at the address that the stored server had.
+        assert!(
+            server()
+                .args(first)
+                .arg("--stop-old-servers")
+                .current_dir(stored)
+                .status()
+                .unwrap()
+                .success()
+        );
     }
     let _server = tokio::process::Command::from(server()).kill_on_drop(true).spawn().unwrap();
 

@@ -188,9 +188,13 @@ impl Cluster {
     }
 
     pub(crate) fn spawn(&mut self, name: &str) -> Result<()> {
+        self.spawn_as(name, &self.node(name).argv.clone())
+    }
+
+    pub(crate) fn spawn_as(&mut self, name: &str, argv: &[String]) -> Result<()> {
         let position = self.position(name);
         let node = &mut self.manifest.nodes[position];
-        let child = process::command(node, &node.argv)?
+        let child = process::command(node, argv)?
             .spawn()
             .with_context(|| format!("starting {}", node.argv[0]))?;
         node.pid = child.id();

@@ -41,14 +41,25 @@ pub(crate) fn command(node: &Node, argv: &[String]) -> Result<Command> {
     Ok(command)
 }
 
+/// The node's command, with `flags` in place of `--join` and its token.
+pub(crate) fn instead_of_joining(node: &Node, flags: &[&str]) -> Vec<String> {
+    let mut argv = node.argv.clone();
+    if let Some(join) = argv.iter().position(|word| word == "--join") {
+        argv.splice(join..join + 4, flags.iter().map(ToString::to_string));
+    }
+    argv
+}
+
 /// The processes that run the nodes' command lines. Each names its own folder, so none is a stranger's.
 fn find(nodes: &[&Node]) -> Vec<Pid> {
+    let lines = nodes.iter().flat_map(|node| [node.argv.clone(), instead_of_joining(node, &[])]);
+    let lines: Vec<_> = lines.collect();
     let runs_a_node = |pid: &Pid| {
         let line = fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_pid()));
         let line = line.unwrap_or_default();
         let words: Vec<String> = line.split_terminator('\0').skip(1).map(Into::into).collect();
         words.iter().any(|word| word == "--data-dir")
-            && nodes.iter().any(|node| node.argv.ends_with(&words))
+            && lines.iter().any(|line| line.ends_with(&words))
     };
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
     entries

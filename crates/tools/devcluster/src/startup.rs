@@ -32,9 +32,7 @@ const TOKEN_FILE: &str = "admin.token";
 /// Founds the cluster on its first server unless that was done before, and gives the admin token.
 pub(crate) async fn found(dir: &Path, first: &Node) -> Result<Secret> {
     if !dir.join(TOKEN_FILE).exists() {
-        let mut argv = first.argv.clone();
-        let join = argv.iter().position(|word| word == "--join").expect("every node has it");
-        argv.splice(join..join + 4, ["--init-only".to_owned()]);
+        let argv = process::instead_of_joining(first, &["--init-only"]);
         let mut command = tokio::process::Command::from(process::command(first, &argv)?);
         let status = command.kill_on_drop(true).status().await?;
         ensure!(status.success(), "founding the cluster failed:\n{}", process::log_tail(first));
@@ -58,8 +56,10 @@ pub(crate) async fn start_nodes(cluster: &mut Cluster, config: &Config) -> Resul
             && (node.name == nodes[0].name || join_token_file(&dir, &node.name).exists())
     });
     let members: Vec<&Node> = members.collect();
-    for node in &members {
-        cluster.spawn(&node.name)?;
+    match members[..] {
+        // A founder that is told of other servers waits for them.
+        [founder] => cluster.spawn_as(&founder.name, &process::instead_of_joining(founder, &[]))?,
+        _ => members.iter().try_for_each(|node| cluster.spawn(&node.name))?,
     }
     wait(cluster, "a leader", async || Ok(client.cluster().await.map(drop)?)).await?;
     for node in &nodes {

@@ -5,8 +5,9 @@
 //! state/record        which server and cluster this is
 //! state/log.redb      the vote and the log
 //! state/snapshot      the state machine up to some entry
-//! damaged/            the last `state` that failed its checks
-//! replaced/           the last `state` that a restore replaced
+//! damaged/            a `state` that failed its checks; later ones are `damaged-2/` and so on
+//! replaced/           a `state` that a restore replaced, or whose join was cut short; likewise
+//! forked/             a `state` that proved older than its cluster; likewise
 //! ```
 
 mod database;
@@ -18,9 +19,10 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use folder::{Disk, Folder};
+pub use folder::forks_kept_in;
+pub(crate) use folder::{Disk, Folder, open_state};
 pub(crate) use log::Log;
-pub(crate) use record::Record;
+pub(crate) use record::{End, Record};
 pub(crate) use snapshot::{Image, SnapshotData, Snapshots};
 
 /// The version of every file's layout, and of the state and the commands in them.

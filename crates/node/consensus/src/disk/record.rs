@@ -15,18 +15,41 @@ pub(crate) struct Record {
     pub cluster: Option<ClusterId>,
     /// Whether it has been a voter. If so, and it no longer is, it was removed and must stay out.
     pub joined: bool,
-    /// Whether it has met a server of a later epoch.
+    /// Whether a restored cluster has told it to stop.
     pub superseded: bool,
     /// The other members, to turn to if the log is found damaged.
     pub peers: Vec<Member>,
     /// The servers of the cluster that a restore replaced, until each has been told so.
     pub predecessors: Vec<Member>,
+    /// Whether the restore that made this folder was ordered to stop the servers of earlier epochs.
+    pub stops_old_servers: bool,
+    /// The index of the membership under which it last started as the only member.
+    pub alone_at: Option<u64>,
+    /// What it has learned that rules out going on with this log.
+    pub end: Option<End>,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum End {
+    /// Its cluster went on, as `cluster`, from a later state of this disk. The next start rejoins it.
+    RolledBack { cluster: ClusterId, peers: Vec<Member> },
+    /// The history that it was joining goes on under another id. The next start joins that.
+    JoinInterrupted { leader: Member },
+    /// It is a copy of a cluster's only server, which was seen running at this address.
+    Copy(String),
+}
+
+/// Formats 1 and 2 end before `stops_old_servers`. These are the last three fields' defaults, and a
+/// record that has its own leaves them unread.
+const ADDED_IN_FORMAT_3: [u8; 3] = [0; 3];
 
 impl Record {
     pub(super) fn load(path: &Path) -> Result<Self, StorageError> {
         match fs::read(path) {
-            Ok(bytes) => sealed::decode(path, sealed::unseal(path, &bytes)?.1),
+            Ok(bytes) => {
+                let body = sealed::unseal(path, &bytes)?.1;
+                sealed::decode(path, &[body, &ADDED_IN_FORMAT_3].concat())
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Err(StorageError::damaged(path, "it is missing"))
             }

@@ -8,7 +8,6 @@ use tokio::time::timeout;
 
 use super::{
     Request, Response,
-    message::Stamped,
     namesakes::{Caller, Greeting},
 };
 use crate::{member::server_id, replica::Replica};
@@ -32,7 +31,17 @@ pub(crate) async fn call(
     address: &str,
     request: &Request,
 ) -> io::Result<Response> {
-    Link::to_address(replica, address).await?.call(replica, request).await
+    call_within(replica, address, request, CALL_TIMEOUT).await
+}
+
+/// As [`call`], for a request that may take up to `limit`.
+pub(crate) async fn call_within(
+    replica: &Replica,
+    address: &str,
+    request: &Request,
+    limit: Duration,
+) -> io::Result<Response> {
+    Link::to_address(replica, address).await?.call_within(replica, request, limit).await
 }
 
 impl Link {
@@ -70,8 +79,7 @@ impl Link {
     ) -> io::Result<Response> {
         timeout(limit, async {
             self.connection.send(&(replica.cluster(), request)).await?;
-            let (cluster, response): Stamped<Response> = self.connection.recv().await?;
-            replica.meet(cluster);
+            let response = self.connection.recv().await?;
             if let Response::NameInUse(address) = &response {
                 replica.namesake.send_replace(Some(address.clone()));
             }

@@ -10,12 +10,13 @@ use tailbound_gate::{Answer, Position};
 
 use crate::{
     Hold, Member, ProposeError,
+    lineage::Lineage,
     member::ClusterId,
     membership::Standing,
     raft_types::{LogId, Types, Vote},
 };
 
-/// A message and its sender's cluster.
+/// A request and its sender's cluster.
 pub(super) type Stamped<T> = (Option<ClusterId>, T);
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +39,8 @@ pub(crate) enum Request {
         may_add: bool,
     },
     Remove(String),
+    /// An operator's order that a server of an earlier epoch stop for good.
+    Supersede,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +55,8 @@ pub(crate) enum Response {
     ReadIndex(Option<u64>),
     Standing(Standing),
     Removal(Result<(), ProposeError>),
+    /// It is not, or no longer, of an earlier epoch. With the members that it had, the first time.
+    Superseded(Vec<Member>),
     Held(Hold),
     Declined(String),
     /// The caller's name belongs to the process at this address.
@@ -63,6 +68,7 @@ pub(crate) enum Response {
 pub(crate) struct Present {
     pub member: Member,
     pub cluster: Option<ClusterId>,
+    pub lineage: Option<Lineage>,
     pub answer: Answer,
     pub acquaintances: Vec<Member>,
     pub leads: bool,

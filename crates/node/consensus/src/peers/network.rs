@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Link, Request, Response, link::CALL_TIMEOUT, message::Stamped};
+use super::{Link, Request, Response, link::CALL_TIMEOUT};
 use crate::{
     Member,
     disk::{Log, SnapshotData, Snapshots},
@@ -244,9 +244,8 @@ impl<Batches: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, B
                     flushed?;
                     self.unflushed = false;
                 }
-                received = receiver.recv::<Stamped<Response>>() => {
-                    let (cluster, response) = received?;
-                    replica.meet(cluster);
+                received = receiver.recv::<Response>() => {
+                    let response = received?;
                     replica.check_address(*target, &self.link.address)?;
                     let Response::Append(appended) = response else { return Err(response.unexpected()) };
                     self.in_flight = self.in_flight.saturating_sub(1);

@@ -9,7 +9,7 @@ use openraft::{
     raft::{AppendEntriesRequest, VoteRequest},
 };
 use tailbound_transport::{Connection, Listener, Receiver};
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::timeout};
 use tracing::Instrument;
 
 use super::{
@@ -20,10 +20,12 @@ use super::{
 use crate::{
     Member,
     disk::{Image, SnapshotData},
+    lineage::{self, Lineage},
     member::ClusterId,
     membership,
     raft_types::{Raft, Types, Vote, position},
     reads::confirm_for,
+    rejoin::REJOIN_TIMEOUT,
     replica::Replica,
     session::Session,
 };
@@ -49,20 +51,26 @@ async fn converse(replica: &Replica, mut connection: Connection) -> io::Result<(
     if caller.name != connection.peer.name.as_str() {
         return Err(io::Error::other("it gave a name that is not in its certificate"));
     }
+    lineage::compare(replica, caller, greeting.lineage.as_ref());
     let mut snapshot = Vec::new();
     loop {
         let (cluster, request): Stamped<Request> = connection.recv().await?;
-        replica.meet(cluster);
-        // A server of a replaced cluster may share its name with one of ours.
-        if cluster > replica.cluster() {
-            replica.learn(caller.clone());
-        } else if (cluster.is_none() || cluster == replica.cluster())
-            && let Err(address) = namesakes::vet(replica, &greeting).await
-        {
-            return connection.send(&(replica.cluster(), Response::NameInUse(address))).await;
+        // A server of another history may share its name with one of ours, so its address is no news.
+        match (replica.cluster(), cluster) {
+            (Some(ours), Some(theirs)) if theirs.epoch < ours.epoch => {
+                lineage::meet_predecessor(replica, caller, greeting.is_running());
+            }
+            (Some(ours), Some(theirs)) if theirs != ours => {}
+            (None, Some(_)) => replica.learn(caller.clone()),
+            _ => {
+                if let Err(address) = namesakes::vet(replica, &greeting).await {
+                    return connection.send(&Response::NameInUse(address)).await;
+                }
+            }
         }
         let response = match (admit(replica, cluster, &request), request) {
             (_, Request::RollCall) => present(replica).await,
+            (_, Request::Supersede) => supersede(replica, cluster).await,
             (Err(refusal), _) => *refusal,
             (Ok((_, raft)), Request::Append(first)) => {
                 return append_all(replica, caller, raft, first, connection).await;
@@ -73,7 +81,7 @@ async fn converse(replica: &Replica, mut connection: Connection) -> io::Result<(
                     .unwrap_or_else(|error| Response::Declined(error.to_string()))
             }
         };
-        connection.send(&(replica.cluster(), response)).await?;
+        connection.send(&response).await?;
     }
 }
 
@@ -91,6 +99,21 @@ fn admit(
     Ok(running)
 }
 
+/// Stops for good, if `by` is of a later epoch.
+async fn supersede(replica: &Replica, by: Option<ClusterId>) -> Response {
+    let is_later = replica.cluster().zip(by).is_some_and(|(ours, by)| ours.epoch < by.epoch);
+    if !is_later || replica.record.borrow().superseded {
+        return Response::Superseded(Vec::new());
+    }
+    replica.record.send_modify(|record| record.superseded = true);
+    if let Ok(session) = replica.session()
+        && let Err(error) = session.save_record(replica).await
+    {
+        tracing::warn!("cannot record that a restore has replaced this cluster: {error}");
+    }
+    Response::Superseded(replica.acquaintances())
+}
+
 async fn present(replica: &Replica) -> Response {
     let reply = async {
         let session = replica.session()?;
@@ -98,6 +121,7 @@ async fn present(replica: &Replica) -> Response {
         Ok(Response::Present(Box::new(Present {
             member: replica.me.clone(),
             cluster: replica.cluster(),
+            lineage: Lineage::of(replica),
             answer,
             acquaintances: replica.acquaintances(),
             leads: session.raft.get().is_some_and(Raft::is_leader),
@@ -137,7 +161,9 @@ async fn respond(
             membership::seat(replica, session, raft, caller.clone(), true).await;
             return Err("its new address comes first".into());
         }
-        Request::Rejoin(_) => Response::Rejoined(position(&raft.write_blank().await?.log_id)),
+        Request::Rejoin(_) => Response::Rejoined(position(
+            &timeout(REJOIN_TIMEOUT, raft.write_blank()).await??.log_id,
+        )),
         Request::SnapshotPiece(piece) => {
             snapshot.extend_from_slice(&piece);
             Response::PieceAccepted
@@ -150,7 +176,9 @@ async fn respond(
             membership::seat(replica, session, raft, caller.clone(), may_add).await,
         ),
         Request::Remove(name) => Response::Removal(membership::remove(session, raft, &name).await),
-        Request::RollCall | Request::Append(_) => unreachable!("`converse` handles these"),
+        Request::RollCall | Request::Supersede | Request::Append(_) => {
+            unreachable!("`converse` handles these")
+        }
     })
 }
 
@@ -171,7 +199,7 @@ async fn append_all(
     first: AppendEntriesRequest<Types>,
     connection: Connection,
 ) -> io::Result<()> {
-    let (cluster, id) = (replica.cluster(), caller.id());
+    let id = caller.id();
     let (mut sender, receiver) = connection.split();
     let rest = stream::unfold(receiver, async |mut receiver: Receiver| {
         match receiver.recv::<Stamped<Request>>().await {
@@ -182,7 +210,7 @@ async fn append_all(
     let mut results = pin!(raft.stream_append(stream::iter([first]).chain(rest)));
     while let Some(result) = results.next().await {
         replica.check_address(id, &caller.peer_address)?;
-        sender.send(&(cluster, Response::Append(result.map_err(io::Error::other)?.into()))).await?;
+        sender.send(&Response::Append(result.map_err(io::Error::other)?.into())).await?;
     }
     Ok(())
 }

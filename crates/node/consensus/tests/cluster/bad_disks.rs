@@ -2,9 +2,12 @@
 
 use std::fs;
 
-use tailbound_consensus::{Hold, Refusal, StartError, StorageError};
+use tailbound_consensus::{Hold, Refusal, Source, StartError, StorageError};
 
-use crate::harness::{Cluster, Server, name};
+use crate::{
+    harness::{Cluster, SLOW, Server, eventually, name},
+    restores::restore_on,
+};
 
 /// Two servers commit a write, one of them loses it, and the other is away. Stock Raft would let
 /// the two that lack it elect a leader.
@@ -84,11 +87,44 @@ async fn a_snapshot_that_rots_under_a_running_leader_is_rewritten() {
 
 #[tokio::test]
 async fn damage_to_the_only_copy_stops_the_start() {
-    let mut cluster = Cluster::of(1).await;
-    cluster.crash(0).await;
-    flip_a_bit(&cluster, 0, "snapshot");
-    let started = Server::start(cluster.config(0)).await;
-    assert!(matches!(started, Err(StartError::Storage(StorageError::OnlyCopyDamaged(_)))));
+    for file in ["snapshot", "record"] {
+        let mut cluster = Cluster::of(1).await;
+        cluster.write("kept").await;
+        cluster.crash(0).await;
+        flip_a_bit(&cluster, 0, file);
+        let started = Server::start(cluster.config(0)).await;
+        assert!(matches!(started, Err(StartError::Storage(StorageError::OnlyCopyDamaged(_)))));
+        if file == "record" {
+            restore_on(&cluster, 0, &Source::OwnData).unwrap();
+            cluster.start(0).await;
+            cluster.assert_everywhere(&["kept"]).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_server_rejoins_while_each_commit_takes_longer_than_a_call_may() {
+    let mut cluster = Cluster::of(5).await;
+    cluster.crash(3).await;
+    cluster.crash(4).await;
+    let others: Vec<_> = cluster.running.values().cloned().collect();
+    // With two writes waiting, any entry has a whole slow one ahead of it.
+    let write = async |server: &Server| loop {
+        let _ = server.propose(&SLOW.to_owned()).await;
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    };
+    let writers = futures::future::join_all(others.iter().chain(&others).map(write));
+    let rejoin = async {
+        let slowed = async || (others[0].applied().borrow().state.texts.len() > 1).then_some(());
+        eventually("the writes have begun", slowed).await;
+        cluster.start(4).await;
+        let passed = async || cluster.running[&4].status().hold.is_none().then_some(());
+        eventually("it passes the gate", passed).await;
+    };
+    tokio::select! {
+        _ = writers => {}
+        () = rejoin => {}
+    }
 }
 
 #[tokio::test]
@@ -119,6 +155,7 @@ async fn a_founder_rolled_back_to_when_it_was_alone_does_not_lead_alone() {
     cluster.write("later").await;
     cluster.roll_back(0);
     cluster.join(0, 1).await;
+    cluster.start_again(0).await;
     cluster.assert_everywhere(&["later"]).await;
 }
 

@@ -9,10 +9,16 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tailbound_consensus::{Config, Consensus, Hold, Member, ProposeError, StateMachine};
+use tailbound_consensus::{Config, Consensus, Hold, Member, ProposeError, Seeds, StateMachine};
 use tailbound_transport::{Role, testing::TestAuthority};
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+/// A text that takes longer to apply than a call may take.
+pub const SLOW: &str = "slow";
 
 /// Every text written, in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +32,9 @@ impl StateMachine for Notes {
     type Output = usize;
 
     fn apply(&mut self, _: u64, text: &String) -> usize {
+        if text == SLOW {
+            std::thread::sleep(Duration::from_millis(1500));
+        }
         self.texts.push_back(text.clone());
         self.texts.len()
     }
@@ -101,7 +110,7 @@ impl Cluster {
             },
             listen,
             identity: self.authority.identity(Role::Server, &name(server)),
-            seeds: Vec::new(),
+            seeds: self.seeds([]),
             init: false,
         }
     }
@@ -111,9 +120,20 @@ impl Cluster {
     }
 
     pub async fn join(&mut self, server: usize, seed: usize) {
-        let config =
-            Config { seeds: vec![self.addresses[&seed].to_string()], ..self.config(server) };
+        let config = Config { seeds: self.seeds([seed]), ..self.config(server) };
         self.running.insert(server, Server::start(config).await.unwrap());
+    }
+
+    pub fn seeds(&self, servers: impl IntoIterator<Item = usize>) -> watch::Receiver<Seeds> {
+        let addresses = servers.into_iter().map(|server| self.addresses[&server].to_string());
+        watch::channel(Seeds { addresses: addresses.collect(), unanswered: Vec::new() }).1
+    }
+
+    /// Waits until a server finds its log outdated, and restarts it as its program would.
+    pub async fn start_again(&mut self, server: usize) {
+        self.await_hold(server, Hold::Outdated).await;
+        self.crash(server).await;
+        self.start(server).await;
     }
 
     /// Stops a server without handing over its leadership, and waits until its folder is free.

@@ -1,6 +1,7 @@
 //! The crate's interface, used as a server uses it.
 
 mod bad_disks;
+mod forks;
 mod harness;
 mod members;
 mod namesakes;

@@ -1,6 +1,6 @@
 //! Two servers under one name.
 
-use tailbound_consensus::{Config, Hold};
+use tailbound_consensus::{Behind, Config, Hold};
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
@@ -13,7 +13,7 @@ use crate::harness::{Cluster, Server, eventually, free_address};
 fn twin(cluster: &Cluster, server: usize) -> Config {
     let (mut config, listen) = (cluster.config(server), free_address());
     config.me.peer_address = listen.to_string();
-    let seeds = cluster.running.keys().map(|other| cluster.addresses[other].to_string()).collect();
+    let seeds = cluster.seeds(cluster.running.keys().copied());
     Config { dir: cluster.root.path().join("twin"), listen, seeds, ..config }
 }
 
@@ -83,12 +83,37 @@ fn forward(port: TcpListener, to: std::net::SocketAddr) -> watch::Sender<bool> {
 }
 
 #[tokio::test]
+async fn a_server_that_gets_no_entries_says_that_it_is_behind() {
+    let mut cluster = Cluster::of(2).await;
+    let port = TcpListener::bind(free_address()).await.unwrap();
+    let mut config = Config { seeds: cluster.seeds([0]), ..cluster.config(2) };
+    config.me.peer_address = port.local_addr().unwrap().to_string();
+    let reachable = forward(port, config.listen);
+    cluster.running.insert(2, Server::start(config.clone()).await.unwrap());
+    cluster.await_voters(0..3).await;
+    let shows = async |cluster: &Cluster, behind| {
+        let status = || cluster.running[&2].status();
+        let shown = async || (status().hold.is_none() && status().behind == behind).then_some(());
+        eventually(&format!("it is {behind:?}"), shown).await;
+    };
+    reachable.send_replace(false);
+    shows(&cluster, Some(Behind::OutOfTouch)).await;
+
+    cluster.crash(2).await;
+    cluster.wipe(2);
+    cluster.running.insert(2, Server::start(config).await.unwrap());
+    shows(&cluster, Some(Behind::CatchingUp)).await;
+    reachable.send_replace(true);
+    shows(&cluster, None).await;
+}
+
+#[tokio::test]
 async fn a_server_that_was_replaced_while_out_of_reach_does_not_take_its_seat_back() {
     let mut cluster = Cluster::of(2).await;
     let port = TcpListener::bind(free_address()).await.unwrap();
     let mut config = cluster.config(2);
     config.me.peer_address = port.local_addr().unwrap().to_string();
-    config.seeds.push(cluster.addresses[&0].to_string());
+    config.seeds = cluster.seeds([0]);
     let reachable = forward(port, config.listen);
     cluster.running.insert(2, Server::start(config).await.unwrap());
     cluster.await_voters(0..3).await;

@@ -2,20 +2,100 @@
 
 use std::fs;
 
-use tailbound_consensus::{Hold, OldServers, Source, StorageError, restore};
+use tailbound_consensus::{Hold, OldServers, Restore, Source, StorageError, restore};
 
-use crate::harness::{Cluster, Notes, name};
+use crate::harness::{Cluster, Notes, eventually, name};
 
-fn restore_on(cluster: &Cluster, server: usize, source: &Source) -> Result<u64, StorageError> {
-    let restored = restore::<Notes>(
-        &cluster.dir(server),
-        source,
-        &cluster.config(server).me,
-        OldServers::Stop,
-        |_| {},
-    )?;
+pub fn restore_on(cluster: &Cluster, server: usize, source: &Source) -> Result<u64, StorageError> {
+    restore_with(cluster, server, source, OldServers::Stop)
+}
+
+fn restore_with(
+    cluster: &Cluster,
+    server: usize,
+    source: &Source,
+    old_servers: OldServers,
+) -> Result<u64, StorageError> {
+    let order = Restore { source: source.clone(), old_servers, after_epoch: 0 };
+    let restored =
+        restore::<Notes>(&cluster.dir(server), &order, &cluster.config(server).me, |_| {})?;
     assert_eq!(restored.state.epoch, restored.version.epoch);
     Ok(restored.version.epoch)
+}
+
+async fn back_up(cluster: &Cluster, server: usize) -> Source {
+    let backup = cluster.root.path().join("backup");
+    cluster.running[&server].backup(&backup).await.unwrap();
+    Source::Backup(backup)
+}
+
+#[tokio::test]
+async fn a_later_epoch_stops_no_server_that_calls_it() {
+    let mut cluster = Cluster::of(3).await;
+    let source = back_up(&cluster, 0).await;
+    cluster.write("later").await;
+    restore_with(&cluster, 3, &source, OldServers::LeaveAlone).unwrap();
+    cluster.start(3).await;
+    assert!(cluster.texts(3).await.is_empty());
+    for server in 0..3 {
+        cluster.crash(server).await;
+        cluster.join(server, 3).await;
+        assert_eq!(cluster.texts(server).await, ["later"]);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_on_a_server_that_its_backup_does_not_name_gives_way_to_the_running_ones() {
+    let mut cluster = Cluster::of(1).await;
+    let source = back_up(&cluster, 0).await;
+    for server in 1..4 {
+        cluster.join(server, 0).await;
+    }
+    cluster.await_voters(0..4).await;
+    cluster.write("later").await;
+    cluster.crash(3).await;
+    cluster.wipe(3);
+    let refused = restore_with(&cluster, 3, &source, OldServers::MustBeDown);
+    assert!(matches!(refused, Err(StorageError::OldServerRuns(_))));
+
+    // Now it names no running server either.
+    cluster.leader().await;
+    cluster.join(3, 1).await;
+    cluster.texts(3).await;
+    cluster.running[&1].remove(&name(0)).await.unwrap();
+    cluster.crash(0).await;
+    cluster.crash(3).await;
+    cluster.wipe(3);
+    cluster.leader().await;
+    restore_with(&cluster, 3, &source, OldServers::MustBeDown).unwrap();
+    cluster.start(3).await;
+    let gave_way = async || {
+        matches!(cluster.running[&3].status().hold, Some(Hold::OldServerRuns(_))).then_some(())
+    };
+    eventually("it gives way", gave_way).await;
+    assert_eq!(cluster.texts(1).await, ["later"]);
+    assert_eq!(cluster.texts(2).await, ["later"]);
+}
+
+#[tokio::test]
+async fn no_crash_and_no_further_restore_deletes_what_a_restore_replaced() {
+    let mut cluster = Cluster::of(1).await;
+    let source = back_up(&cluster, 0).await;
+    cluster.write("the only copy").await;
+    cluster.crash(0).await;
+    restore_on(&cluster, 0, &source).unwrap();
+    // As a crash between the two renames leaves it.
+    let dir = cluster.dir(0);
+    fs::rename(dir.join("state"), dir.join(".staging")).unwrap();
+    cluster.start(0).await;
+    assert!(cluster.texts(0).await.is_empty());
+    cluster.crash(0).await;
+
+    restore_on(&cluster, 0, &source).unwrap();
+    fs::remove_dir_all(dir.join("state")).unwrap();
+    fs::rename(dir.join("replaced"), dir.join("state")).unwrap();
+    cluster.start(0).await;
+    cluster.assert_everywhere(&["the only copy"]).await;
 }
 
 #[tokio::test]

@@ -47,13 +47,17 @@ pub async fn read(
 
 pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
     let status = replica.consensus.status();
+    let forks = replica.folder.forks.iter().filter(|path| path.exists());
     Json(Health {
         server: replica.me.name.clone(),
         version: env!("CARGO_PKG_VERSION").into(),
         peer_address: replica.me.peer_address.clone(),
         leader: replica.leader_name(),
         index: status.applied_index,
-        last_index: status.last_index,
+        last_index: status.last.map_or(0, |last| last.index),
+        log_end: status.last.map_or_else(String::new, |last| last.sortable()),
+        behind: status.behind.map(|behind| behind.to_string()),
+        forks: forks.map(|path| path.display().to_string()).collect(),
         hold: status.hold.map(|hold| hold.to_string()),
     })
 }

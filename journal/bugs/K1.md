@@ -1,0 +1,1 @@
+See [CORE-1](CORE-1.md).

@@ -1,0 +1,1 @@
+See [OPS-10](OPS-10.md).

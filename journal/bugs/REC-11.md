@@ -1,0 +1,1 @@
+See [OPS-9](OPS-9.md).

@@ -1,0 +1,11 @@
+# SPEC-14: a server could not rejoin while commits took over a second
+
+**Found by** a model's review of the code.
+
+**Cause.** A restarted server asked the leader for an entry, gave up after 1 s and asked again. Each request left an entry, a task and a socket on the leader.
+
+**Fix.** One request stays open beside the roll call until it is answered, the leader changes or 30 s have passed. The leader gives up at the same time.
+
+**Test.** `a_server_rejoins_while_each_commit_takes_longer_than_a_call_may`.
+
+**Cost.** None.
