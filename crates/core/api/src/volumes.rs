@@ -19,8 +19,10 @@ inputs! {
     pub struct VolumeRemoval {
         /// Remove those of this replica alone.
         pub replica: Option<u32>,
-        /// Pass over those that the job needs, where they would otherwise refuse the whole request.
+        /// Remove only spares, and those of replicas that were scaled away.
         pub unused: Option<bool>,
+        /// Remove only this spare `copy` of `replica`.
+        pub copy: Option<u64>,
     }
 
     /// The body of `POST /v1/volumes/JOB/abandon`.
@@ -38,6 +40,13 @@ inputs! {
         /// The `copy` to use, if it is not the replica's present one.
         pub copy: Option<u64>,
     }
+
+    /// The body of `POST /v1/cluster/resume-volumes`.
+    #[derive(Default)]
+    pub struct VolumeResumption {
+        /// Go on although a host has not reported, or a spare may be newer than its replica's volumes.
+        pub force: Option<bool>,
+    }
 }
 
 bodies! {
@@ -48,6 +57,9 @@ bodies! {
         /// Pass this as `page` for the rest.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub next: Option<String>,
+        /// Whether the cluster was restored, and volumes have not been resumed since.
+        #[serde(default)]
+        pub awaits_resume: bool,
     }
 
     /// The folder on one host that holds one replica's volumes.
@@ -64,11 +76,14 @@ bodies! {
         pub reachable: bool,
         /// The volumes in it, as far as the servers know.
         pub names: Vec<String>,
+        /// Whether its replica is not launched on it until volumes are resumed.
+        #[serde(default)]
+        pub held: bool,
         /// What it is used for.
         pub state: VolumeState,
         /// Its path on the host, once the host has made it.
         pub path: Option<String>,
-        /// When it was created.
+        /// When it was created or moved here.
         pub created: f64,
     }
 
@@ -82,7 +97,7 @@ bodies! {
         Kept,
         /// The replica has left them behind, or another cluster did.
         Spare,
-        /// They were removed, and their silent host has yet to delete them.
+        /// They were removed, and their host has yet to delete them.
         Removing,
     }
 }

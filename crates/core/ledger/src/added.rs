@@ -14,11 +14,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
+use crate::{Ledger, volumes::Notes};
 
 /// The part of the ledger that format 2 lacked.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Added {}
+pub(crate) struct Added {
+    pub volumes: Notes,
+}
 
 impl Ledger {
     /// Carries the state over, just before the first entry of format 3.

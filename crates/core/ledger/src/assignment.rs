@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use tailbound_model::Version;
-use tailbound_wire::{Assignment, Desired, TaskAssignment, TestOrder, VolumeUse};
+use tailbound_wire::{Assignment, Desired, TaskAssignment, TestOrder};
 
-use crate::{Host, HostId, Intent, Ledger, Task, Trial, VolumeRole};
+use crate::{Host, HostId, Intent, Ledger, Task, Trial};
 
 impl Ledger {
     /// The hosts whose assignment changed at or after log index `first`. A forgotten host is among
@@ -17,9 +17,9 @@ impl Ledger {
     /// The host's whole desired state.
     pub fn assignment(&self, host: &Host) -> Assignment {
         let tasks = host.tasks.values().filter_map(|task| Some((task.id, self.assign(task)?)));
-        let removals = self.volumes.on(host.id).filter(|it| it.role == VolumeRole::Removing);
+        let removals = self.volumes.on(host.id).flat_map(|it| self.deletions_of(it));
         Assignment {
-            removals: removals.map(|volume| volume.id.clone()).collect(),
+            removals: removals.collect(),
             version: Version { epoch: self.version.epoch, index: host.assignment_index },
             incarnation: host.hello.incarnation,
             tasks: tasks.collect(),
@@ -43,10 +43,7 @@ impl Ledger {
             let rate = promise.rate as f32 / job.current.replicas.max(1) as f32;
             Arc::new(TestOrder { http: test.http.clone(), rate })
         });
-        let volume = job.volume_of(task).map(|id| {
-            let must_exist = self.volumes.get(&id, task.host).is_none_or(|volume| volume.made);
-            VolumeUse { id, must_exist, moved_from: Vec::new(), held: false }
-        });
+        let volume = job.volume_of(task).map(|id| self.volume_use(id, task.host));
         Some(TaskAssignment {
             volume,
             first_id: self.first_ids.get(job.name()).copied(),

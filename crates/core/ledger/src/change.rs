@@ -105,6 +105,8 @@ pub enum Change {
     Drive(TaskRef),
     /// Lets the replicas of `version`, which waited for its load test, have traffic.
     Publish { job: JobId, version: u32 },
+    /// Ends the search for volumes that follows a restore. Without `force`, it must be complete.
+    ResumeVolumes { force: bool },
 }
 
 impl Change {
@@ -135,6 +137,7 @@ impl Change {
             | Self::Forget(_)
             | Self::Revive(_)
             | Self::Volumes(..)
+            | Self::ResumeVolumes { .. }
             | Self::Access(_)
             | Self::RefuseRoom { .. }
             | Self::Expect(_) => (None, [None; 2]),

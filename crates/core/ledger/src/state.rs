@@ -127,12 +127,14 @@ impl Ledger {
         let first = epoch.saturating_mul(IDS_PER_EPOCH_MILLISECOND);
         self.last_job = self.last_job.max(first);
         self.last_task = self.last_task.max(first);
+        self.begin_volume_search();
     }
 
     /// Gives a restored backup another certificate authority, under which every name is free again.
     pub fn replace_authority(&mut self, authority: Secret) {
         self.access.authority = Some(authority);
         self.access.enrolled.clear();
+        self.added.volumes.former_marks.extend(self.added.volumes.mark.take());
     }
 
     /// Tasks by state.

@@ -3,7 +3,7 @@
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobName};
-use tailbound_wire::VolumeId;
+use tailbound_wire::{VolumeId, VolumeUse};
 
 use crate::{Host, HostId, Job, Ledger, Rollout, Standing, Task};
 
@@ -22,6 +22,17 @@ pub struct Volume {
     pub made: bool,
 }
 
+impl Volume {
+    pub(crate) fn key(&self) -> (VolumeId, HostId) {
+        (self.id.clone(), self.host)
+    }
+
+    /// Whether it only turned up on its host, and no task of this ledger was ever given it.
+    pub(crate) fn was_found(&self) -> bool {
+        self.names.is_empty()
+    }
+}
+
 /// What a [`Volume`] is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VolumeRole {
@@ -37,13 +48,15 @@ pub enum VolumeRole {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant's text explains its fields")]
 pub enum VolumeOrder {
-    /// Deletes those of `replica`, or of all. It is refused if the job needs one of them, unless it
-    /// is for the `unused` ones only.
+    /// Deletes those of `replica`, or of all, or only the `unused` of them: spares, and those of
+    /// replicas that were scaled away. It is refused if a task has one, or the job needs one.
     Remove { replica: Option<u32>, unused: bool },
     /// Lets `replica` start again with empty volumes, on any host. Its present ones become spare.
     Abandon { replica: u32 },
     /// Says that the folder of `replica`, or its earlier one with this `serial`, is now on host `to`.
     Move { replica: u32, to: HostName, serial: Option<u64> },
+    /// Deletes the spares of `replica` that have this `serial`.
+    RemoveSpare { replica: u32, serial: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +65,22 @@ pub(crate) struct Volumes {
     by_host: OrdMap<HostId, OrdSet<VolumeId>>,
     /// Where each host keeps them, once it has said.
     pub(crate) parents: OrdMap<HostId, String>,
+}
+
+/// What is known of volumes besides their entries.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// For a moved folder that its host is not known to have renamed: the serials under which it may
+    /// lie, newest first.
+    pub moved_from: OrdMap<(VolumeId, HostId), Vec<u64>>,
+    /// From a restore until an operator resumes: the hosts that have told of their folders.
+    pub reported: Option<OrdSet<HostId>>,
+    /// Homes that have not been used since a restore, and may not be their replicas' latest data.
+    pub unsure: OrdSet<(VolumeId, HostId)>,
+    /// What hosts mark this cluster's folders with.
+    pub mark: Option<String>,
+    /// What they did under its earlier authorities.
+    pub former_marks: OrdSet<String>,
 }
 
 impl Volumes {
@@ -128,7 +157,82 @@ impl Ledger {
 
     /// The path of its folder, once its host has said where it keeps them.
     pub fn volume_path(&self, volume: &Volume) -> Option<String> {
-        Some(format!("{}/{}", self.volumes.parents.get(&volume.host)?, volume.id))
+        let folder = self.folders_of(volume).last()?;
+        Some(format!("{}/{folder}", self.volumes.parents.get(&volume.host)?))
+    }
+
+    pub(crate) fn moved_from(&self, volume: &Volume) -> &[u64] {
+        self.added.volumes.moved_from.get(&volume.key()).map_or(&[], Vec::as_slice)
+    }
+
+    /// The names under which its host may have it, newest first.
+    pub(crate) fn folders_of(&self, volume: &Volume) -> impl Iterator<Item = VolumeId> {
+        let earlier = self.moved_from(volume).iter();
+        let earlier = earlier.map(|&serial| VolumeId { serial, ..volume.id.clone() });
+        std::iter::once(volume.id.clone()).chain(earlier)
+    }
+
+    /// The folders that its host is told to delete. The source of a move is spared until the replica
+    /// has started on the copy, which may never have arrived.
+    pub(crate) fn deletions_of(&self, volume: &Volume) -> impl Iterator<Item = VolumeId> {
+        let is_source = || {
+            let home = self.volumes.home(&volume.id.job, volume.id.replica);
+            let sources = home.map_or(&[][..], |home| self.moved_from(home));
+            self.folders_of(volume).any(|id| sources.contains(&id.serial))
+        };
+        let is_due = volume.role == VolumeRole::Removing && !is_source();
+        is_due.then(|| self.folders_of(volume)).into_iter().flatten()
+    }
+
+    pub(crate) fn volume_use(&self, id: VolumeId, host: HostId) -> VolumeUse {
+        let volume = self.volumes.get(&id, host);
+        VolumeUse {
+            must_exist: volume.is_none_or(|it| it.made),
+            moved_from: volume.map(|it| self.moved_from(it).to_vec()).unwrap_or_default(),
+            held: volume.is_some_and(|it| self.is_held(it)),
+            id,
+        }
+    }
+
+    /// Whether the cluster was restored, and no operator has said since that every volume is known.
+    pub fn awaits_resume(&self) -> bool {
+        self.added.volumes.reported.is_some()
+    }
+
+    /// The hosts that have not told of their folders since that restore.
+    pub fn unreported_hosts(&self) -> impl Iterator<Item = &Host> {
+        self.added.volumes.reported.iter().flat_map(|reported| {
+            self.hosts_after("").filter(move |host| !reported.contains(&host.id))
+        })
+    }
+
+    pub(crate) fn is_unsure(&self, volume: &Volume) -> bool {
+        self.added.volumes.unsure.contains(&volume.key())
+    }
+
+    /// Whether nothing may be launched on it until then.
+    pub fn is_held(&self, volume: &Volume) -> bool {
+        self.awaits_resume() && self.is_unsure(volume)
+    }
+
+    /// Why this replica, if it has no volumes, cannot be given new ones now.
+    pub fn bars_new_volumes(&self, job: &JobName, replica: u32) -> Option<String> {
+        if !self.awaits_resume() || self.volumes.home(job, replica).is_some() {
+            return None;
+        }
+        let found = self.volumes.of(job, Some(replica)).rfind(|it| it.was_found());
+        let other_way = found.map_or(String::new(), |it| {
+            format!(
+                ", or use the copy that was found with `tailbound volume move {job} --replica \
+                 {replica} --to {} --copy {}`",
+                self.host(it.host).name(),
+                it.id.serial
+            )
+        });
+        Some(format!(
+            "the cluster was restored, and replica {replica} of {job} may have volumes that it does \
+             not know of; when every host is back, run `tailbound volume resume`{other_way}"
+        ))
     }
 
     /// The live tasks that were given it, newest first. All but the oldest wait.

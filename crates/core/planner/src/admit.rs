@@ -38,6 +38,8 @@ pub enum Request {
     Forget { host: HostName },
     /// Removes, abandons or moves a job's volumes.
     Volumes { job: JobName, order: VolumeOrder },
+    /// Lets volumes be used and made again after a restore.
+    ResumeVolumes { force: bool },
     /// Changes tokens or secrets.
     Access(AccessChange),
 }
@@ -52,6 +54,7 @@ impl Request {
             | Self::Undrain { .. }
             | Self::Forget { .. }
             | Self::Volumes { .. }
+            | Self::ResumeVolumes { .. }
             | Self::Access(_) => None,
         }
     }
@@ -145,6 +148,7 @@ impl Planner {
             }
             Request::Forget { host: name } => Change::Forget(host(name)?),
             Request::Volumes { job, order } => Change::Volumes(job.clone(), order.clone()),
+            Request::ResumeVolumes { force } => Change::ResumeVolumes { force: *force },
             Request::Access(change) => Change::Access(change.clone()),
         };
         Ok(vec![change])

@@ -56,7 +56,7 @@ pub struct VolumeUse {
 pub struct Holdings {
     /// The epoch of the assignment that it holds.
     pub epoch: u64,
-    /// The path of the folder that holds them.
+    /// The path of the folder that holds them. It is empty if the host has no place for any.
     pub parent: String,
     /// The mark that it leaves in a folder when it runs a task there, which stands for the authority.
     pub cluster: String,

@@ -130,6 +130,7 @@ async fn host(identity: Identity, zone: &str, relays: Vec<String>, catalogue: Ar
             Ok(()) = assignments.changed() => {
                 let assignment = assignments.borrow_and_update().clone();
                 assignment.iter().flat_map(|new| Tasks::test(new)).for_each(|it| uplink.notice(it));
+                assignment.iter().flat_map(|new| tasks.holdings(new)).for_each(|it| uplink.notice(it));
                 let changes = assignment.map(|new| tasks.assign(clock::now(), &new));
                 changes.into_iter().flatten().for_each(|status| uplink.status(status));
             }

@@ -12,8 +12,8 @@ use tailbound_model::{
     Resources, TaskId, Version,
 };
 use tailbound_wire::{
-    Assignment, BatchUse, Desired, Digest, Ending, Notice, NoticeKind, Phase, Resident, Tail,
-    TaskAssignment, TaskStatus, TestEnd, TestResult, Work,
+    Assignment, BatchUse, Desired, Digest, Ending, Holdings, Notice, NoticeKind, Phase, Resident,
+    Tail, TaskAssignment, TaskStatus, TestEnd, TestResult, Work,
 };
 
 use super::traffic::{Catalogue, TAIL, Traffic};
@@ -84,6 +84,17 @@ impl Tasks {
     ) -> Self {
         let (tasks, versions) = (BTreeMap::new(), VecDeque::new());
         Self { host, incarnation, capacity, catalogue, tasks, versions, attempts: Vec::new() }
+    }
+
+    /// It has no folders. It says so to restored servers, and to those that want one deleted.
+    pub fn holdings(&self, assignment: &Assignment) -> Option<Notice> {
+        let (epoch, deleted) = (assignment.version.epoch, assignment.removals.clone());
+        let known = self.versions.back().map_or(0, |(_, held)| held.epoch);
+        (known != epoch || !deleted.is_empty()).then(|| {
+            let kind =
+                NoticeKind::Holdings(Box::new(Holdings { epoch, deleted, ..Holdings::default() }));
+            Notice { kind, job: None, evidence: String::new() }
+        })
     }
 
     /// Starts and stops tasks, and gives the statuses to report.

@@ -129,7 +129,7 @@ pub enum Command {
     /// Show, drain or forget a host
     #[command(subcommand)]
     Host(hosts::Command),
-    /// List, remove, abandon or move replicas' volumes
+    /// List, remove, abandon, move or resume replicas' volumes
     #[command(subcommand, alias = "volumes")]
     Volume(volumes::Command),
     /// List or remove servers

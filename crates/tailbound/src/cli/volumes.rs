@@ -28,9 +28,12 @@ pub enum Command {
         /// Only those of this replica, counted from 0
         #[arg(long, value_name = "N")]
         replica: Option<u32>,
-        /// Only spare ones and those of replicas that were scaled away; the job may be running
+        /// Only spare ones and those of replicas that were scaled away, whether or not the job runs
         #[arg(long)]
         unused: bool,
+        /// Only this spare copy of that replica, as `volume list` numbers it
+        #[arg(long, value_name = "NUMBER", requires = "replica")]
+        copy: Option<u64>,
         #[command(flatten)]
         writing: Writing,
     },
@@ -66,6 +69,17 @@ pub enum Command {
         #[command(flatten)]
         writing: Writing,
     },
+    /// After a restore or recovery, let replicas start on their volumes, and new ones be made
+    ///
+    /// First bring back every host that may have volumes, also those that joined after the backup,
+    /// which the servers cannot know of. Then check `tailbound volume list`.
+    Resume {
+        /// Go on although a host has not reported, or a spare may be newer than its replica's volumes
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        writing: Writing,
+    },
 }
 
 impl Command {
@@ -76,11 +90,15 @@ impl Command {
                 let list = session.client.volumes(job.clone()).await?;
                 session.show(list, |list| print(list, job));
             }
-            Self::Remove { job, replica, unused, writing } => {
+            Self::Remove { job, replica, unused, copy, writing } => {
                 let session = writing.connect()?;
-                let removal = VolumeRemoval { replica, unused: unused.then_some(true) };
+                let removal = VolumeRemoval { replica, unused: unused.then_some(true), copy };
                 let committed = session.client.remove_volumes(job.as_str(), &removal).await?;
-                let which = if unused { "unused volumes" } else { "volumes" };
+                let which = match (copy, unused) {
+                    (Some(_), _) => "spare copy",
+                    (None, true) => "unused volumes",
+                    (None, false) => "volumes",
+                };
                 let whose = replica.map_or(job.to_string(), |n| format!("replica {n} of {job}"));
                 session.confirm(
                     &committed,
@@ -100,12 +118,22 @@ impl Command {
                 let committed = session.client.move_volumes(job.as_str(), &order).await?;
                 session.confirm(&committed, Text::styled(BOLD, done));
             }
+            Self::Resume { force, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.resume_volumes(force).await?;
+                let done = "Replicas may start on their volumes, and new ones may be made";
+                session.confirm(&committed, Text::styled(BOLD, done));
+            }
         }
         Ok(())
     }
 }
 
-fn print(VolumeList { volumes, .. }: VolumeList, only: Option<JobName>) {
+fn print(VolumeList { volumes, awaits_resume, .. }: VolumeList, only: Option<JobName>) {
+    if awaits_resume {
+        say("The cluster was restored, so there may be more. When every host is back, run \
+             `tailbound volume resume`.");
+    }
     if volumes.is_empty() {
         let whose = words::or_blank(only.map(|job| format!(" belong to a job named {job}")));
         return say(format!(
@@ -123,7 +151,7 @@ fn print(VolumeList { volumes, .. }: VolumeList, only: Option<JobName>) {
             volume.replica,
             volume.names.join(" "),
             Text::from(&volume.host).then(silent),
-            state,
+            Text::from(state).then(Text::styled(BAD, if volume.held { " (held)" } else { "" })),
             volume.copy,
             words::or_blank(volume.path.as_ref()),
         ]

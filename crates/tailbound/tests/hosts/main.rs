@@ -14,6 +14,7 @@ mod silence;
 mod spans;
 mod support;
 mod tasks;
+mod volume_orders;
 mod volume_safety;
 mod volumes;
 mod weights;

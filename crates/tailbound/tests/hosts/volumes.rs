@@ -12,31 +12,31 @@ use crate::{
 };
 
 /// Notes each start in its volume, and any second copy in `$S/twice`. It is slow to stop.
-const WRITER: &str = "exec 9>>${VOLUME_DATA}/lock; flock -n 9 || echo twice >> $S/twice; \
+pub const WRITER: &str = "exec 9>>${VOLUME_DATA}/lock; flock -n 9 || echo twice >> $S/twice; \
     echo $(id -u) >> $DIR/starts; trap 'sleep 0.5; exit' TERM; while :; do sleep 0.1; done";
-const FIELDS: &str = "volumes = ['data']\nenv = { DIR = '${VOLUME_DATA}' }";
+pub const FIELDS: &str = "volumes = ['data']\nenv = { DIR = '${VOLUME_DATA}' }";
 
-async fn start(hosts: usize) -> (Cluster, Scratch) {
+pub async fn start(hosts: usize) -> (Cluster, Scratch) {
     let agent_args = vec!["--drain-delay=0s".into()];
     (common::start(Config { agent_args, ..small_config(hosts) }).await, Scratch::new())
 }
 
 /// Runs `tailbound` with these words, and returns its exit code and all that it said.
-fn tailbound(cluster: &Cluster, words: &str) -> (i32, String) {
+pub fn tailbound(cluster: &Cluster, words: &str) -> (i32, String) {
     let output = cluster.command().args(words.split(' ')).output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     (output.status.code().unwrap(), said)
 }
 
 #[track_caller]
-fn order(cluster: &Cluster, words: &str) -> String {
+pub fn order(cluster: &Cluster, words: &str) -> String {
     let (code, said) = tailbound(cluster, words);
     assert_eq!(code, 0, "{words}: {said}");
     said
 }
 
 /// Waits until the job's present folder has seen `count` starts, and returns its path.
-async fn until_starts(cluster: &Cluster, job: &str, count: usize) -> String {
+pub async fn until_starts(cluster: &Cluster, job: &str, count: usize) -> String {
     eventually(&format!("start {count} of {job}"), async || {
         let list: Value =
             serde_json::from_str(&order(cluster, &format!("volume list {job} --json"))).ok()?;
@@ -49,7 +49,7 @@ async fn until_starts(cluster: &Cluster, job: &str, count: usize) -> String {
     .await
 }
 
-async fn stop(cluster: &Cluster, job: &str) {
+pub async fn stop(cluster: &Cluster, job: &str) {
     cluster.client().stop(job).await.unwrap();
     let state = async || cluster.client().job(job).await.unwrap().summary.state;
     eventually("the stop", async || (state().await == JobState::Stopped).then_some(())).await;
@@ -86,21 +86,23 @@ async fn volumes_follow_a_copy_are_never_made_anew_unasked_and_go_only_when_remo
     fs::rename(second.with_extension("part"), second).unwrap();
     fs::remove_file(reason.split_once("then delete ").unwrap().1.split_once(',').unwrap().0)
         .unwrap();
-    assert_eq!(Path::new(&until_starts(&cluster, "db", 2).await), second);
+    let renamed = until_starts(&cluster, "db", 2).await;
+    assert_eq!(Path::new(&renamed).parent(), second.parent());
 
     order(&cluster, "volume abandon db --replica 0");
     let third = until_starts(&cluster, "db", 1).await;
     assert_eq!(order(&cluster, "volume list").matches("spare").count(), 2);
     order(&cluster, "volume remove db --unused");
     eventually("the spares to go", async || {
-        (!Path::new(&first).exists() && !second.exists()).then_some(())
+        [Path::new(&first), second, Path::new(&renamed)].iter().all(|it| !it.exists()).then_some(())
     })
     .await;
 
-    order(&cluster, "stop db");
+    order(&cluster, "stop db --wait");
     order(&cluster, "volume remove db");
-    assert!(order(&cluster, "volume list").starts_with("No volumes"));
-    eventually("the last to go", async || (!Path::new(&third).exists()).then_some(())).await;
+    let is_empty = || order(&cluster, "volume list").starts_with("No volumes");
+    eventually("the last to go", async || is_empty().then_some(())).await;
+    assert!(!Path::new(&third).exists());
     assert!(scratch.lines("twice").is_empty());
 }
 

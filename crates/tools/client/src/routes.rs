@@ -10,7 +10,7 @@ use tailbound_api::{
     Health, Host, HostList, HostUsage, IssuedToken, Job, JobList, JobSummary, Latency,
     LatencyQuery, LogQuery, Logs, NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery,
     Plan, Report, ReportQuery, Scale, SecretList, TokenList, VolumeAbandonment, VolumeList,
-    VolumeMove, VolumeQuery, VolumeRemoval, WatchQuery, Why, WhyQuery, Window,
+    VolumeMove, VolumeQuery, VolumeRemoval, VolumeResumption, WatchQuery, Why, WhyQuery, Window,
 };
 use tailbound_model::{JobName, JobSpec, Secret};
 
@@ -272,7 +272,7 @@ impl Client {
             volumes.extend(list.volumes);
             query.page = list.next;
             if query.page.is_none() {
-                return Ok(VolumeList { volumes, next: None });
+                return Ok(VolumeList { volumes, next: None, awaits_resume: list.awaits_resume });
             }
         }
     }
@@ -295,6 +295,13 @@ impl Client {
     /// Runs a replica on the host to which its folder was copied.
     pub async fn move_volumes(&self, job: &str, order: &VolumeMove) -> Result<Committed, Error> {
         self.write(Method::POST, &["volumes", job, "move"], |request| request.json(order)).await
+    }
+
+    /// Lets volumes be used, made and removed again after a restore.
+    pub async fn resume_volumes(&self, force: bool) -> Result<Committed, Error> {
+        let body = VolumeResumption { force: Some(force) };
+        self.write(Method::POST, &["cluster", "resume-volumes"], |request| request.json(&body))
+            .await
     }
 }
 

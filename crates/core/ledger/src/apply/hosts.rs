@@ -30,6 +30,9 @@ impl Ledger {
             Some(_) => return Ok(()),
             None => self.add_host(&hello)?,
         };
+        if !self.replays_format_2 {
+            self.review_removals(id);
+        }
         self.set_standing(id, Standing::Present);
         self.record(Event::new(EventKind::HostJoined).host(&hello.host));
         let (index, now) = (self.version.index, self.stamp.steady);

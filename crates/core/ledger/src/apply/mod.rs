@@ -8,7 +8,10 @@ mod jobs;
 mod queueing;
 mod reports;
 mod succession;
+mod volume_orders;
+mod volume_search;
 mod volumes;
+mod volumes_format_2;
 
 use tailbound_model::{JobName, Resources};
 
@@ -168,6 +171,7 @@ impl Ledger {
             Change::Forget(host) => self.forget(*host)?,
             Change::Revive(job) => self.revive(job.as_str())?,
             Change::Volumes(job, order) => self.order_volumes(job, order)?,
+            Change::ResumeVolumes { force } => self.resume_volumes(*force)?,
             Change::Access(change) => {
                 self.change_access(change)?;
                 self.record(crate::Event::new(crate::EventKind::Access).because(&*change.told()));

@@ -27,6 +27,13 @@ pub(super) fn grant_in_turn(
     let predecessors = predecessors(&ledger, job);
     let (mut homeless, mut stuck) = (Vec::new(), Vec::new());
     for opening in openings {
+        let barred = job.has_volumes().then(|| ledger.bars_new_volumes(job.name(), opening.index));
+        if let Some(reason) = barred.flatten() {
+            let advice = format!("No volume can be made: {reason}.");
+            let (size, exclusions) = (job.size(), Vec::new());
+            stuck.push(NoRoom { wanted: 1, fitting: 0, size, exclusions, advice });
+            continue;
+        }
         let before = predecessors.get(&opening.index).copied();
         let home = ledger.home_of(job, opening.index);
         let last_host = before.map(|task| ledger.host(task.host)).filter(|host| !host.draining);

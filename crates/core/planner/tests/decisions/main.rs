@@ -18,5 +18,6 @@ mod silence;
 mod sizing;
 mod states;
 mod trickles;
+mod volume_orders;
 mod volumes;
 mod world;

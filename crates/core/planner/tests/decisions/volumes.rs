@@ -6,11 +6,11 @@ use tailbound_ledger::{
     Change, Conflict, Grant, Intent, JobState, Outcome, Refusal, VolumeOrder, VolumeRole,
 };
 use tailbound_planner::Request;
-use tailbound_wire::{Inventory, Notice, NoticeKind, VolumeId};
+use tailbound_wire::{Holdings, Notice, NoticeKind, VolumeId};
 
 use crate::world::{IDLE, Program, World};
 
-const DB: &str = "db v1; volumes = ['data']";
+pub const DB: &str = "db v1; volumes = ['data']";
 
 /// Checks that no two hosts' assignments hold the same replica of the job.
 pub fn assert_single(world: &World, job: &str) {
@@ -19,26 +19,32 @@ pub fn assert_single(world: &World, job: &str) {
     told.for_each(|task| assert!(places.insert(task.index), "{:#?}", world.tasks(job)));
 }
 
-fn order(world: &mut World, order: VolumeOrder) -> Outcome {
+pub fn order(world: &mut World, order: VolumeOrder) -> Outcome {
     world.request(Request::Volumes { job: "db".parse().unwrap(), order })
 }
 
-fn stop(world: &mut World) {
+pub fn stop(world: &mut World) {
     world.request(Request::Stop { job: "db".parse().unwrap() });
 }
 
 /// Each folder's replica, host and role.
-fn volumes(world: &World) -> Vec<(u32, String, VolumeRole)> {
+pub fn volumes(world: &World) -> Vec<(u32, String, VolumeRole)> {
     let all = world.ledger.volumes_from(None);
     all.map(|it| (it.id.replica, world.ledger.host(it.host).name().to_string(), it.role)).collect()
 }
 
-fn report_volumes(world: &mut World, host: &str, volumes: Vec<VolumeId>, foreign: Vec<VolumeId>) {
-    let kind = NoticeKind::Volumes(Box::new(Inventory { parent: "/v".into(), volumes, foreign }));
+/// What a host would report that has these folders, all of them this cluster's.
+pub fn holding(world: &World, volumes: &[VolumeId]) -> Holdings {
+    let (epoch, volumes) = (world.ledger.version().epoch, volumes.to_vec());
+    Holdings { epoch, parent: "/v".into(), cluster: "own".into(), volumes, ..Holdings::default() }
+}
+
+pub fn report(world: &mut World, host: &str, holdings: impl FnOnce(&World) -> Holdings) {
+    let kind = NoticeKind::Holdings(Box::new(holdings(world)));
     world.notice(host, Notice { kind, job: None, evidence: String::new() });
 }
 
-fn with_db(job: &str) -> (World, String) {
+pub fn with_db(job: &str) -> (World, String) {
     let mut world = World::new(4, 4.0);
     world.accept(job);
     world.run(5);
@@ -244,7 +250,7 @@ fn an_operator_can_abandon_a_silent_hosts_volumes_and_go_back_to_them() {
     world.accept(DB);
     let assignment = world.ledger.assignment(world.host(&home));
     let volume = assignment.tasks.into_values().next().unwrap().volume.unwrap();
-    assert_eq!((Some(volume.id.serial), volume.must_exist), (serial, true));
+    assert_eq!((volume.moved_from, volume.must_exist), (vec![serial.unwrap()], true));
 }
 
 #[test]
@@ -264,9 +270,9 @@ fn only_what_no_replica_needs_is_removed_and_its_host_is_told_until_it_has_done_
     let doomed = removals(&world);
     world.accept(&format!("{DB}; replicas = 2"));
     assert_ne!(world.tasks("db")[1].volume, Some(doomed[0].serial));
-    report_volumes(&mut world, &host, doomed.clone(), Vec::new());
+    report(&mut world, &host, |world| holding(world, &doomed));
     assert_eq!(removals(&world), doomed);
-    report_volumes(&mut world, &host, Vec::new(), Vec::new());
+    report(&mut world, &host, |world| Holdings { deleted: doomed, ..holding(world, &[]) });
     assert_eq!((removals(&world).len(), volumes(&world).len()), (0, 2));
 }
 
@@ -274,7 +280,13 @@ fn only_what_no_replica_needs_is_removed_and_its_host_is_told_until_it_has_done_
 fn volumes_that_a_backup_did_not_know_are_taken_up_but_not_another_clusters() {
     let mut world = World::new(4, 4.0);
     let [own, foreign] = ["db.0.7", "db.1.7"].map(|id| id.parse::<VolumeId>().unwrap());
-    report_volumes(&mut world, "h3", vec![own, foreign.clone()], vec![foreign]);
+    world.ledger.begin_epoch(1);
+    report(&mut world, "h3", |world| Holdings {
+        foreign: vec![(foreign.clone(), "other".into())],
+        ..holding(world, &[own, foreign])
+    });
+    world.request(Request::ResumeVolumes { force: true });
+    world.run(1);
     world.accept(&format!("{DB}; replicas = 2"));
     let tasks = world.tasks("db");
     assert_eq!((tasks[0].host, tasks[0].volume), (world.host("h3").id, Some(7)));

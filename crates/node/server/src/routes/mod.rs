@@ -173,6 +173,10 @@ fn stored_data() -> Vec<Route> {
             .summary("Run a replica on the host to which its folder was copied")
             .body::<api::VolumeMove>()
             .answer::<api::Committed>(),
+        Route::new("POST /v1/cluster/resume-volumes", Write(Admin), volumes::resume)
+            .summary("Let volumes be used, made and removed again after a restore")
+            .body::<api::VolumeResumption>()
+            .answer::<api::Committed>(),
     ]
 }
 

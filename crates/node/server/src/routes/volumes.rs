@@ -3,7 +3,7 @@
 use axum::{Extension, Json, response::Response};
 use tailbound_api::{
     self as api, Committed, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval,
-    VolumeState,
+    VolumeResumption, VolumeState,
 };
 use tailbound_ledger::{HostId, Ledger, Standing, Volume, VolumeOrder, VolumeRole};
 use tailbound_model::{JobName, UnixMillis};
@@ -11,7 +11,7 @@ use tailbound_planner::Request;
 use tailbound_wire::VolumeId;
 
 use super::write::Write;
-use crate::http::{ApiResult, Cleared, Input, Name, Query, json_aside, paging};
+use crate::http::{ApiError, ApiResult, Cleared, Input, Name, Query, json_aside, paging};
 
 /// The position of an entry, as `page` holds it.
 struct Position(VolumeId, HostId);
@@ -36,12 +36,14 @@ pub async fn list(
         let volumes = (ledger.volumes_from(after.clone().max(first)))
             .skip_while(|it| after.as_ref() == Some(&(it.id.clone(), it.host)))
             .take_while(|it| job.as_ref().is_none_or(|job| *job == it.id.job))
-            // A host that listens deletes them at once, and a forgotten one has taken them along.
+            // A forgotten host has taken them along.
             .filter(|it| {
-                it.role != VolumeRole::Removing || ledger.host(it.host).standing == Standing::Lost
+                it.role != VolumeRole::Removing
+                    || ledger.host(it.host).standing != Standing::Forgotten
             });
         let (volumes, next) = paging::cut(volumes, size, |it| format!("{}.{}", it.id, it.host.0));
-        Ok(VolumeList { volumes: volumes.into_iter().map(|it| view(&ledger, it)).collect(), next })
+        let volumes = volumes.into_iter().map(|it| view(&ledger, it)).collect();
+        Ok(VolumeList { volumes, next, awaits_resume: ledger.awaits_resume() })
     })
     .await
 }
@@ -55,6 +57,7 @@ fn view(ledger: &Ledger, volume: &Volume) -> api::Volume {
         host: host.name().clone(),
         reachable: host.standing == Standing::Present,
         names: volume.names.clone(),
+        held: ledger.is_held(volume),
         state: match volume.role {
             VolumeRole::Home if ledger.is_needed(volume) => VolumeState::InUse,
             VolumeRole::Home => VolumeState::Kept,
@@ -69,9 +72,14 @@ fn view(ledger: &Ledger, volume: &Volume) -> api::Volume {
 pub async fn remove(
     write: Write,
     Name(job): Name<JobName>,
-    Query(VolumeRemoval { replica, unused }): Query<VolumeRemoval>,
+    Query(VolumeRemoval { replica, unused, copy }): Query<VolumeRemoval>,
 ) -> ApiResult<Json<Committed>> {
-    give(write, job, VolumeOrder::Remove { replica, unused: unused == Some(true) }).await
+    let order = match (replica, copy) {
+        (_, None) => VolumeOrder::Remove { replica, unused: unused == Some(true) },
+        (Some(replica), Some(serial)) => VolumeOrder::RemoveSpare { replica, serial },
+        (None, Some(_)) => return Err(ApiError::invalid("replica", "give it along with `copy`")),
+    };
+    give(write, job, order).await
 }
 
 pub async fn abandon(
@@ -88,6 +96,14 @@ pub async fn relocate(
     Input(VolumeMove { replica, to, copy }): Input<VolumeMove>,
 ) -> ApiResult<Json<Committed>> {
     give(write, job, VolumeOrder::Move { replica, to, serial: copy }).await
+}
+
+pub async fn resume(
+    write: Write,
+    Input(VolumeResumption { force }): Input<VolumeResumption>,
+) -> ApiResult<Json<Committed>> {
+    let force = force == Some(true);
+    write.simply(Request::ResumeVolumes { force }, force).await
 }
 
 async fn give(write: Write, job: JobName, order: VolumeOrder) -> ApiResult<Json<Committed>> {

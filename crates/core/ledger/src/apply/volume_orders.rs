@@ -1,0 +1,231 @@
+//! Operators' orders about volumes.
+
+use tailbound_model::{HostName, JobName};
+use tailbound_wire::VolumeId;
+
+use super::volumes::no_volumes;
+use crate::{HostId, Ledger, Refusal, Standing, Volume, VolumeOrder, VolumeRole};
+
+impl Ledger {
+    pub(super) fn order_volumes(
+        &mut self,
+        job: &JobName,
+        order: &VolumeOrder,
+    ) -> Result<(), Refusal> {
+        match order {
+            VolumeOrder::Remove { replica, unused } if self.replays_format_2 => {
+                self.remove_volumes_format_2(job, *replica, *unused)
+            }
+            VolumeOrder::Move { replica, to, serial } if self.replays_format_2 => {
+                self.move_volumes_format_2((job, *replica), to, *serial)
+            }
+            VolumeOrder::Remove { replica, unused } => self.remove_volumes(job, *replica, *unused),
+            VolumeOrder::RemoveSpare { replica, serial } => {
+                let copies = self.volumes.of(job, Some(*replica));
+                let spares =
+                    copies.filter(|it| (it.role, it.id.serial) == (VolumeRole::Spare, *serial));
+                let none = no_copy((job, *replica), "spare copy", *serial);
+                self.doom(spares.cloned().collect(), none)
+            }
+            VolumeOrder::Abandon { replica } => {
+                let home = self.volumes.home(job, *replica).cloned();
+                self.leave(home.ok_or_else(|| no_volumes(job, Some(*replica)))?, "were abandoned");
+                Ok(())
+            }
+            VolumeOrder::Move { replica, to, serial } => {
+                self.move_volumes((job, *replica), to, *serial)
+            }
+        }
+    }
+
+    fn remove_volumes(
+        &mut self,
+        job: &JobName,
+        replica: Option<u32>,
+        unused: bool,
+    ) -> Result<(), Refusal> {
+        let all = self.volumes.of(job, replica).filter(|it| it.role != VolumeRole::Removing);
+        let (doomed, kept): (Vec<_>, Vec<_>) =
+            all.cloned().partition(|it| !unused || self.is_unused(it));
+        let none = match kept.is_empty() {
+            true => no_volumes(job, replica),
+            false => Refusal::InUse(format!(
+                "nothing is unused: {job} would get its volumes back, and a spare that is left may be \
+                 its latest data. To delete them all, stop it and leave out --unused; for one spare, \
+                 give --replica and --copy"
+            )),
+        };
+        self.doom(doomed, none)
+    }
+
+    /// Has their hosts delete them all. `none` is the answer if there are none.
+    fn doom(&mut self, doomed: Vec<Volume>, none: Refusal) -> Result<(), Refusal> {
+        if self.awaits_resume() {
+            return Err(Refusal::InUse(
+                "the cluster was restored, and may not know which volumes are in use; run \
+                 `tailbound volume resume` first"
+                    .into(),
+            ));
+        }
+        if doomed.is_empty() {
+            return Err(none);
+        }
+        let has_unused = doomed.iter().any(|it| self.is_unused(it));
+        doomed.iter().try_for_each(|it| self.check_unneeded(it, has_unused))?;
+        for volume in doomed {
+            self.record_volume(&volume, "were removed");
+            self.reassign_copies(&volume.id);
+            self.added.volumes.unsure.remove(&volume.key());
+            self.volumes.put(Volume { role: VolumeRole::Removing, ..volume });
+        }
+        Ok(())
+    }
+
+    /// Whether it is a spare, or the home of a replica that is known to have been scaled away.
+    fn is_unused(&self, volume: &Volume) -> bool {
+        let (job, replica) = (&volume.id.job, volume.id.replica);
+        if volume.role == VolumeRole::Home {
+            let job = self.job_named(job.as_str()).filter(|job| job.has_volumes());
+            // One that was found belongs to a version that a restore lost.
+            return !volume.was_found() && job.is_some_and(|job| replica >= job.current.replicas);
+        }
+        // A folder that only turned up may be a dead home's disk, or newer than the home.
+        let may_be_the_latest = |home: &Volume| {
+            volume.id > home.id
+                || self.folders_of(home).any(|id| id == volume.id)
+                    && self.host(home.host).standing != Standing::Present
+        };
+        !(volume.was_found() && self.volumes.home(job, replica).is_some_and(may_be_the_latest))
+    }
+
+    /// A replica's place stays taken until its task is known to have ended.
+    fn check_unneeded(&self, volume: &Volume, has_unused: bool) -> Result<(), Refusal> {
+        let (job, replica, host) = (&volume.id.job, volume.id.replica, self.host(volume.host));
+        let (on, whose) = (host.name(), format!("replica {replica} of {job}"));
+        let others = if has_unused { ", or give --unused to remove only the others" } else { "" };
+        Err(Refusal::InUse(if self.is_needed(volume) {
+            format!(
+                "{whose} uses its volumes on {on}; run `tailbound stop {job} --wait` first{others}"
+            )
+        } else if self.users_of(volume).next().is_none() {
+            return Ok(());
+        } else if host.standing == Standing::Present {
+            format!("{whose} is still stopping on {on}; repeat this when it has ended")
+        } else {
+            format!(
+                "{whose} may still run on {on}, which is silent; bring it back, or make sure that it \
+                 is off and run `tailbound volume abandon {job} --replica {replica}` first"
+            )
+        }))
+    }
+
+    /// The moved copy gets a new name. So no order about the folders that it leaves behind can
+    /// reach it, a copy back cannot merge with one of them, and the highest serial is the latest.
+    fn move_volumes(
+        &mut self,
+        (job, replica): (&JobName, u32),
+        to: &HostName,
+        serial: Option<u64>,
+    ) -> Result<(), Refusal> {
+        let host = self.host_named(to.as_str()).ok_or_else(|| Refusal::UnknownHost(to.clone()))?.id;
+        let home = self.volumes.home(job, replica).cloned();
+        let is_meant = |home: &&Volume| {
+            serial.is_none_or(|serial| self.folders_of(home).any(|id| id.serial == serial))
+        };
+        if let Some(home) = home.as_ref().filter(|home| home.host == host).filter(is_meant) {
+            self.vouch_for(home);
+            return Ok(());
+        }
+        let chosen = match serial {
+            None => home.clone().ok_or_else(|| no_volumes(job, Some(replica)))?,
+            Some(serial) => {
+                let copies =
+                    self.volumes.of(job, Some(replica)).filter(|it| it.id.serial == serial);
+                copies
+                    .max_by_key(|it| it.host == host)
+                    .cloned()
+                    .ok_or_else(|| no_copy((job, replica), "copy", serial))?
+            }
+        };
+        let folders: Vec<_> = self.folders_of(&chosen).collect();
+        let there = self
+            .volumes
+            .of(job, Some(replica))
+            .filter(|it| it.host == host && self.folders_of(it).any(|id| folders.contains(&id)));
+        let there: Vec<_> = there.cloned().collect();
+        there.iter().try_for_each(|it| self.check_arrival(it, *it == chosen))?;
+        if let Some(home) = home {
+            self.check_departure(&home)?;
+            self.leave(home, "were left behind");
+        }
+        let id = self.next_volume_id(job, replica);
+        self.reassign_copies(&id);
+        there.iter().for_each(|it| self.strike(it));
+        let moved = Volume { id, host, role: VolumeRole::Home, made: true, ..chosen };
+        let serials = folders.iter().map(|id| id.serial).collect();
+        self.added.volumes.moved_from.insert(moved.key(), serials);
+        self.record_volume(&moved, "were moved here");
+        self.volumes.put(moved);
+        Ok(())
+    }
+
+    /// A task that waits to be launched again could write after the copy, just as a running one.
+    fn check_departure(&self, home: &Volume) -> Result<(), Refusal> {
+        let (job, replica, from) = (&home.id.job, home.id.replica, self.host(home.host));
+        if from.standing == Standing::Present && self.users_of(home).next().is_some() {
+            return Err(Refusal::InUse(format!(
+                "replica {replica} of {job} still runs on {}, or may at any moment, so a copy would \
+                 lack its latest writes; run `tailbound stop {job} --wait`, then copy the folder",
+                from.name()
+            )));
+        }
+        Ok(())
+    }
+
+    /// Checks an entry that the new host has under a name of the arriving copy.
+    fn check_arrival(&self, there: &Volume, is_chosen: bool) -> Result<(), Refusal> {
+        let (id @ VolumeId { job, replica, serial }, to) =
+            (&there.id, self.host(there.host).name());
+        let is_left_behind = !there.was_found() && self.moved_from(there).is_empty();
+        Err(Refusal::Invalid(if self.deletions_of(there).next().is_some() {
+            format!("{to} is deleting {id}; when it has, copy the folder again")
+        } else if self.users_of(there).next().is_some() {
+            format!("a task still has {id} on {to}; run `tailbound stop {job} --wait` first")
+        } else if is_left_behind && !is_chosen {
+            format!(
+                "{to} has {id} from when the replica left it, and a new copy would merge with its old \
+                 files. Delete it with `tailbound volume remove {job} --replica {replica} --copy \
+                 {serial}`, and copy again; or use it as it is, by adding --copy {serial} here"
+            )
+        } else {
+            return Ok(());
+        }))
+    }
+
+    /// Takes back the orders to delete that `is_void` picks, since their names may mean other data now.
+    pub(crate) fn cancel_removals(
+        &mut self,
+        host: HostId,
+        is_void: impl Fn(&Self, &Volume) -> bool,
+    ) {
+        let pending = self.volumes.on(host).filter(|it| it.role == VolumeRole::Removing);
+        for volume in pending.filter(|it| is_void(self, it)).cloned().collect::<Vec<_>>() {
+            self.volumes.put(Volume { role: VolumeRole::Spare, ..volume });
+        }
+    }
+
+    /// A machine that takes a forgotten host's name may have any disk. And since format 2 kept the
+    /// name of a folder that was moved, any host may return with a replica's home under a doomed name.
+    pub(super) fn review_removals(&mut self, host: HostId) {
+        let was_forgotten = self.host(host).standing == Standing::Forgotten;
+        self.cancel_removals(host, |ledger, Volume { id, .. }| {
+            was_forgotten || ledger.volumes.home(&id.job, id.replica).is_some_and(|it| it.id == *id)
+        });
+    }
+}
+
+fn no_copy((job, replica): (&JobName, u32), kind: &str, serial: u64) -> Refusal {
+    Refusal::Invalid(format!(
+        "replica {replica} of {job} has no {kind} {serial}; `tailbound volume list {job}` shows them"
+    ))
+}

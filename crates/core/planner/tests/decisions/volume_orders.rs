@@ -1,0 +1,330 @@
+//! No order, silence or restore costs a replica its latest data, or lets it run twice.
+
+use tailbound_ledger::{
+    AccessChange, Outcome, VolumeOrder,
+    VolumeRole::{Home, Removing, Spare},
+};
+use tailbound_model::Secret;
+use tailbound_planner::Request;
+use tailbound_wire::{Holdings, VolumeId, VolumeUse};
+
+use crate::{
+    volumes::{DB, assert_single, holding, order, report, stop, volumes},
+    world::{World, submit},
+};
+
+const REMOVE: VolumeOrder = VolumeOrder::Remove { replica: None, unused: false };
+const REMOVE_UNUSED: VolumeOrder = VolumeOrder::Remove { replica: None, unused: true };
+
+/// Three hosts, and a replica that has run on h1. Returns its folder.
+fn on_h1() -> (World, VolumeId) {
+    let mut world = World::new(1, 4.0);
+    world.accept(DB);
+    world.register(2, 4.0, 1);
+    world.register(3, 4.0, 1);
+    world.run(5);
+    let id = home(&world);
+    (world, id)
+}
+
+fn home(world: &World) -> VolumeId {
+    world.ledger.volumes_from(None).find(|it| it.role == Home).unwrap().id.clone()
+}
+
+fn move_to(host: &str) -> VolumeOrder {
+    VolumeOrder::Move { replica: 0, to: host.parse().unwrap(), serial: None }
+}
+
+#[track_caller]
+fn accepted(outcome: Outcome) {
+    assert!(matches!(outcome, Outcome::Accepted(_)), "{outcome:?}");
+}
+
+#[track_caller]
+fn refused(outcome: Outcome, words: &str) {
+    let says = matches!(&outcome, Outcome::Refused(it) if it.to_string().contains(words));
+    assert!(says, "{outcome:?}");
+}
+
+fn stop_and_move(world: &mut World, to: &str) {
+    stop(world);
+    world.run(2);
+    accepted(order(world, move_to(to)));
+}
+
+fn move_and_run(world: &mut World, to: &str) {
+    stop_and_move(world, to);
+    world.accept(DB);
+    world.run(5);
+}
+
+fn removals(world: &World, host: &str) -> Vec<VolumeId> {
+    world.ledger.assignment(world.host(host)).removals
+}
+
+/// The folder of the one task that the host is told of.
+fn given(world: &World, host: &str) -> VolumeUse {
+    let tasks = world.ledger.assignment(world.host(host)).tasks;
+    tasks.into_values().next().unwrap().volume.unwrap()
+}
+
+fn has(world: &mut World, host: &str, folders: &[&VolumeId]) {
+    let folders: Vec<_> = folders.iter().copied().cloned().collect();
+    report(world, host, |world| holding(world, &folders));
+}
+
+fn runs_on(world: &mut World, host: &str, id: &VolumeId) {
+    let running = vec![id.clone()];
+    report(world, host, |world| Holdings { running: running.clone(), ..holding(world, &running) });
+}
+
+fn resume(world: &mut World, force: bool) -> Outcome {
+    world.request(Request::ResumeVolumes { force })
+}
+
+fn later(id: &VolumeId) -> VolumeId {
+    VolumeId { serial: id.serial + 60_000, ..id.clone() }
+}
+
+#[test]
+fn unused_spares_a_home_whether_its_job_is_stopped_changed_or_long_gone() {
+    let changes: [fn(&mut World); 4] = [
+        stop,
+        |world| drop(world.accept("db v1; class = 'reserved'")),
+        |world| drop(world.accept("db ok; tasks = 1")),
+        |world| {
+            stop(world);
+            world.run(2);
+            world.skip(30 * 24 * 3600);
+        },
+    ];
+    for change in changes {
+        let mut world = World::new(4, 4.0);
+        world.accept(&format!("{DB}; replicas = 2"));
+        world.run(5);
+        change(&mut world);
+        world.run(30);
+        refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+        assert!(volumes(&world).iter().map(|it| it.2).eq([Home, Home]));
+    }
+}
+
+#[test]
+fn unused_spares_a_replica_that_was_added_after_the_backup() {
+    let (mut world, first) = on_h1();
+    world.ledger.begin_epoch(1);
+    has(&mut world, "h2", &[&VolumeId { replica: 1, ..first }]);
+    accepted(resume(&mut world, true));
+    refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+}
+
+#[test]
+fn the_source_of_a_move_is_deleted_only_when_the_replica_has_started_on_the_copy() {
+    let (mut world, first) = on_h1();
+    stop_and_move(&mut world, "h2");
+    // The copy, under the name that it came with, is the home and no spare.
+    has(&mut world, "h2", &[&first]);
+    accepted(order(&mut world, REMOVE_UNUSED));
+    assert_eq!(volumes(&world), [(0, "h1".into(), Removing), (0, "h2".into(), Home)]);
+    assert_eq!((removals(&world, "h1"), removals(&world, "h2")), (vec![], vec![]));
+
+    let told = world.host("h1").assignment_index;
+    world.accept(DB);
+    assert_eq!(given(&world, "h2").moved_from, [first.serial]);
+    world.run(5);
+    assert_eq!((removals(&world, "h1"), given(&world, "h2").moved_from), (vec![first], vec![]));
+    assert!(world.host("h1").assignment_index > told);
+}
+
+#[test]
+fn a_replica_that_returns_to_a_host_shares_no_name_with_what_it_left_there() {
+    let (mut world, first) = on_h1();
+    move_and_run(&mut world, "h2");
+    let second = home(&world);
+    stop_and_move(&mut world, "h1");
+    world.accept(DB);
+    let third = given(&world, "h1");
+    assert!(first < second && second < third.id);
+    assert_eq!(third.moved_from, [second.serial]);
+}
+
+#[test]
+fn a_copy_that_would_merge_with_a_spare_is_refused() {
+    let (mut world, first) = on_h1();
+    stop_and_move(&mut world, "h2");
+    refused(order(&mut world, move_to("h1")), "would merge");
+    let (to, serial) = ("h1".parse().unwrap(), Some(first.serial));
+    accepted(order(&mut world, VolumeOrder::Move { replica: 0, to, serial }));
+    world.accept(DB);
+    assert_eq!(given(&world, "h1").moved_from, [first.serial]);
+}
+
+#[test]
+fn a_replica_between_two_launches_is_not_moved() {
+    let (mut world, _) = on_h1();
+    world.crashing.insert("h1".into());
+    world.run(2);
+    refused(order(&mut world, move_to("h2")), "stop db --wait");
+}
+
+#[test]
+fn an_order_to_delete_outlives_neither_a_restore_nor_its_host() {
+    let lapses: [fn(&mut World); 2] = [
+        |world| world.ledger.begin_epoch(1),
+        |world| {
+            world.request(Request::Forget { host: "h1".parse().unwrap() });
+            let (node, key) = ("agent/h1".into(), "key".into());
+            world.request(Request::Access(AccessChange::Enrol { node, key }));
+            accepted(world.register(1, 4.0, 2));
+        },
+    ];
+    for lapse in lapses {
+        let (mut world, first) = on_h1();
+        move_and_run(&mut world, "h2");
+        accepted(order(&mut world, REMOVE_UNUSED));
+        world.register(1, 4.0, 7);
+        assert_eq!(removals(&world, "h1"), [first]);
+        lapse(&mut world);
+        assert_eq!((removals(&world, "h1"), volumes(&world)[0].2), (vec![], Spare));
+    }
+}
+
+#[test]
+fn a_dead_homes_disk_in_another_host_is_removed_only_by_its_number() {
+    let (mut world, first) = on_h1();
+    world.request(Request::Forget { host: "h1".parse().unwrap() });
+    has(&mut world, "h2", &[&first]);
+    refused(order(&mut world, REMOVE_UNUSED), "--copy");
+    accepted(order(&mut world, VolumeOrder::RemoveSpare { replica: 0, serial: first.serial }));
+    assert_eq!(volumes(&world), [(0, "h1".into(), Home), (0, "h2".into(), Removing)]);
+}
+
+#[test]
+fn volumes_are_not_removed_until_their_task_is_known_to_have_ended() {
+    let (mut world, _) = on_h1();
+    world.silent.insert("h1".into());
+    stop(&mut world);
+    refused(order(&mut world, REMOVE), "still stopping");
+    world.run(40);
+    refused(order(&mut world, REMOVE), "volume abandon db --replica 0");
+    world.silent.clear();
+    world.run(5);
+    accepted(order(&mut world, REMOVE));
+}
+
+#[test]
+fn a_disk_that_is_away_for_a_while_brings_back_nothing_that_was_removed_or_abandoned() {
+    for (given_up, role) in [(REMOVE, Removing), (VolumeOrder::Abandon { replica: 0 }, Spare)] {
+        let (mut world, first) = on_h1();
+        stop(&mut world);
+        world.run(2);
+        accepted(order(&mut world, given_up));
+        has(&mut world, "h1", &[]);
+        has(&mut world, "h1", &[&first]);
+        assert_eq!(volumes(&world), [(0, "h1".into(), role)]);
+    }
+}
+
+#[test]
+fn a_folder_that_turns_up_is_a_spare_in_a_cluster_that_was_never_restored() {
+    let mut world = World::new(1, 4.0);
+    has(&mut world, "h1", &[&"db.0.7".parse().unwrap()]);
+    assert_eq!(volumes(&world), [(0, "h1".into(), Spare)]);
+}
+
+#[test]
+fn after_a_restore_no_volume_is_made_or_removed_until_an_operator_resumes() {
+    let (mut world, first) = on_h1();
+    world.ledger.begin_epoch(1);
+    runs_on(&mut world, "h1", &first);
+    has(&mut world, "h2", &[]);
+    // It answers the servers that were replaced.
+    report(&mut world, "h3", |world| Holdings { epoch: 0, ..holding(world, &[]) });
+    world.run(2);
+    let other = "other v1; volumes = ['data']";
+    refused(world.request(submit(other)), "tailbound volume resume");
+    refused(world.request(submit(&format!("{DB}; replicas = 2"))), "tailbound volume resume");
+    refused(order(&mut world, REMOVE_UNUSED), "tailbound volume resume");
+    refused(resume(&mut world, false), "since the restore: h3.");
+
+    // Nor by the planner, for a replica that has lost its own.
+    accepted(order(&mut world, VolumeOrder::Abandon { replica: 0 }));
+    world.run(5);
+    assert!(world.job("db").blocked.as_ref().unwrap().contains("tailbound volume resume"));
+    assert_eq!(volumes(&world).len(), 1);
+
+    has(&mut world, "h3", &[]);
+    accepted(resume(&mut world, false));
+    world.accept(other);
+    world.run(10);
+    assert_eq!((world.ready("db").len(), world.ready("other").len()), (1, 1));
+}
+
+#[test]
+fn after_a_restore_a_replica_is_launched_only_where_it_was_seen_to_run_or_when_resumed() {
+    let (mut world, first) = on_h1();
+    world.ledger.begin_epoch(1);
+    assert!(given(&world, "h1").held);
+    runs_on(&mut world, "h1", &first);
+    assert!(!given(&world, "h1").held);
+
+    // Every known host has been heard, but one that joined after the backup may have it.
+    world.ledger.begin_epoch(2);
+    has(&mut world, "h1", &[&first]);
+    ["h2", "h3"].into_iter().for_each(|host| has(&mut world, host, &[]));
+    assert!(given(&world, "h1").held);
+    let told = world.host("h1").assignment_index;
+    accepted(resume(&mut world, false));
+    assert!(!given(&world, "h1").held && world.host("h1").assignment_index > told);
+}
+
+#[test]
+fn after_a_restore_a_replica_follows_a_move_that_the_backup_lacks() {
+    let (mut world, first) = on_h1();
+    let (second, third) = (later(&first), later(&later(&first)));
+    world.ledger.begin_epoch(1);
+    has(&mut world, "h1", &[&first]);
+    runs_on(&mut world, "h3", &third);
+    has(&mut world, "h2", &[&second]);
+    world.run_checking(10, |world| assert_single(world, "db"));
+    let VolumeUse { id, held, .. } = given(&world, "h3");
+    assert_eq!((id, held, world.ready("db")), (third, false, vec!["h3".into()]));
+}
+
+#[test]
+fn a_newer_copy_that_turns_up_late_replaces_only_a_home_that_has_not_been_used_since() {
+    for (is_used, role) in [(false, Home), (true, Spare)] {
+        let (mut world, first) = on_h1();
+        stop(&mut world);
+        world.run(2);
+        world.ledger.begin_epoch(1);
+        accepted(resume(&mut world, true));
+        world.run(2);
+        if is_used {
+            world.accept(DB);
+        }
+        has(&mut world, "h2", &[&later(&first)]);
+        assert_eq!(volumes(&world)[1], (0, "h2".into(), role));
+        order(&mut world, REMOVE_UNUSED);
+        assert_eq!(volumes(&world)[1], (0, "h2".into(), role));
+    }
+}
+
+#[test]
+fn a_new_authority_knows_the_old_ones_folders_and_asks_about_a_strangers() {
+    for (mark, role) in [("own", Home), ("stranger", Spare)] {
+        let mut world = World::new(1, 4.0);
+        has(&mut world, "h1", &[]);
+        world.ledger.begin_epoch(1);
+        world.ledger.replace_authority(Secret::new("new"));
+        let id: VolumeId = "db.0.7".parse().unwrap();
+        let (cluster, foreign) = ("new".into(), vec![(id.clone(), mark.into())]);
+        report(&mut world, "h1", |world| Holdings { cluster, foreign, ..holding(world, &[id]) });
+        assert_eq!(volumes(&world), [(0, "h1".into(), role)]);
+        if role == Spare {
+            world.run(2);
+            refused(world.request(submit(DB)), "--to h1 --copy 7");
+            refused(resume(&mut world, false), "db.0.7 on h1");
+        }
+    }
+}

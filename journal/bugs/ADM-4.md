@@ -1,0 +1,1 @@
+The same bug as [OPS-8](OPS-8.md).

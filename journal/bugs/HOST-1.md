@@ -1,0 +1,1 @@
+The same bug as [OPS-1](OPS-1.md).
