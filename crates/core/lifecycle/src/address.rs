@@ -62,6 +62,10 @@ impl PortSearch {
     }
 
     pub fn handle_reply(&mut self, now: Mono, reply: &Reply) {
+        if let Reply::Unasked(_) = reply {
+            self.due = Some(now + port_check().interval);
+            return;
+        }
         // A listener whose queue is full does not answer at all.
         let listens = *reply != Reply::Refused;
         if !self.asking_named && listens {

@@ -39,6 +39,8 @@ pub enum Reply {
     TimedOut,
     /// Anything else, in words for users.
     Failed(String),
+    /// The host lacked the means to ask, which says nothing of the task.
+    Unasked(String),
 }
 
 /// A finished probe.
@@ -76,7 +78,7 @@ impl Schedule {
 
     fn describe(&self, reply: Reply) -> String {
         match reply {
-            Reply::Failed(reason) => reason,
+            Reply::Failed(reason) | Reply::Unasked(reason) => reason,
             Reply::Refused => "connection refused".into(),
             _ => format!("no answer within {:?}", self.check.timeout),
         }
@@ -87,7 +89,7 @@ impl Schedule {
         self.due = Some(now + self.check.interval);
         if *reply == Reply::Passed {
             (self.failures, self.has_passed) = (0, true);
-        } else if counts {
+        } else if counts && !matches!(reply, Reply::Unasked(_)) {
             self.failures = self.failures.saturating_add(1);
         }
         self.failures >= self.check.failures.max(1)

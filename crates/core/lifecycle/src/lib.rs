@@ -4,6 +4,7 @@
 //! Feed it with the `handle_*` methods, then call [`Lifecycle::advance`].
 
 mod address;
+mod exiting;
 mod health;
 mod limits;
 mod load_limit;
@@ -114,7 +115,8 @@ pub enum Action {
     Launch { attempt: u32 },
     /// Run `check` once against that `attempt`, for this `purpose`; answer with `handle_answer`.
     Probe { attempt: u32, purpose: Purpose, check: Check },
-    /// Ask its `main` process to stop, or with that gone, every process that it has left behind.
+    /// Ask its `main` process to stop, or with that gone, every process that it has left behind; answer
+    /// with `handle_terminated`.
     Terminate { main: Option<u32> },
     /// Send SIGKILL to all its processes. Repeated until they are gone. `main` is set while the
     /// main process lives, which may not have reached the task's group yet.
@@ -127,7 +129,7 @@ pub enum Action {
     Forget,
 }
 
-/// What the guard knows of the host.
+/// What can be seen of the host.
 pub trait Conditions {
     /// Why the host's own measurements forbid new guaranteed work, if they do.
     fn objection(&self) -> Option<String>;
@@ -135,6 +137,8 @@ pub trait Conditions {
     fn has_spans(&self, task: TaskId) -> bool;
     /// Whether best-effort work is being held back.
     fn is_throttling(&self) -> bool;
+    /// Whether the task's main process has ended by now, told or not.
+    fn has_exited(&self, task: TaskId) -> bool;
 }
 
 /// All the tasks of one host.
@@ -146,12 +150,20 @@ pub struct Lifecycle {
     tasks: BTreeMap<TaskId, Task>,
     /// Why the host can take no new task, if it cannot.
     obstacle: Option<String>,
+    shutting_down: bool,
 }
 
 impl Lifecycle {
     /// For a host that offers `memory`, whose routers notice a withdrawal within `drain_delay`.
     pub fn new(memory: Memory, drain_delay: Duration) -> Self {
-        Self { memory, drain_delay, assignment: None, tasks: BTreeMap::new(), obstacle: None }
+        Self {
+            memory,
+            drain_delay,
+            assignment: None,
+            tasks: BTreeMap::new(),
+            obstacle: None,
+            shutting_down: false,
+        }
     }
 
     /// Takes over a task from an earlier agent, as a launch whose outcome is still to be told.
@@ -201,6 +213,30 @@ impl Lifecycle {
         if let Some(task) = self.launch(id, attempt) {
             task.handle_exit(now, exit);
         }
+    }
+
+    /// SIGTERM was sent, which may be long after it was due. Call [`advance`](Self::advance) next.
+    pub fn handle_terminated(&mut self, now: Mono, id: TaskId) {
+        if let Some(asked) = self.tasks.get_mut(&id).and_then(|task| task.memo.asked.as_mut()) {
+            asked.at = now;
+        }
+    }
+
+    /// The task was seen alive after its `timeout`. Give it before its exit.
+    pub fn handle_overrun(&mut self, now: Mono, id: TaskId) {
+        if let Some(task) = self.tasks.get_mut(&id) {
+            task.handle_overrun(now);
+        }
+    }
+
+    /// The machine is going down. Every task is stopped, and none is launched any more.
+    pub fn handle_shutdown(&mut self) {
+        self.shutting_down = true;
+    }
+
+    /// Whether the machine is going down, and no process is left.
+    pub fn has_shut_down(&self) -> bool {
+        self.shutting_down && !self.tasks.values().any(Task::has_processes)
     }
 
     /// A probe finished.
@@ -275,7 +311,12 @@ impl Lifecycle {
                 }
             }
         }
-        let launches = self.choose_launches(now, host);
+        let launches = if self.shutting_down {
+            self.tasks.values_mut().for_each(|task| task.shut_down(now, self.drain_delay));
+            Vec::new()
+        } else {
+            self.choose_launches(now, host)
+        };
         let informed = self.assignment.is_some();
         let mut actions = Vec::new();
         self.tasks.retain(|id, task| {

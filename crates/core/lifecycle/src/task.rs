@@ -6,10 +6,8 @@ use tailbound_model::{Class, Mono, TaskId};
 use tailbound_wire::{Ending, Phase, TaskAssignment, TaskStatus};
 
 use super::{
-    Action, Answer, Conditions, Exit, Memo, Process, Purpose, Reached, Reply,
-    address::PortSearch,
-    health::{Health, port_check},
-    limits::out_of_memory,
+    Action, Answer, Conditions, Exit, Memo, Process, Purpose, Reached, Reply, address::PortSearch,
+    exiting::Exiting, health::Health, limits::out_of_memory,
 };
 
 /// The wait before a replica's first restart. It doubles with each crash in a row.
@@ -17,15 +15,13 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 /// A replica that ran this long was not in a crash loop, so its backoff starts afresh.
 const STABLE_RUN: Duration = Duration::from_secs(60);
-/// The time between SIGTERM and SIGKILL for best-effort work that is filling the disk.
-const HURRIED_STOP: Duration = Duration::from_secs(1);
 /// A task that the host cannot serve is given back after this, since it may come straight back.
 const RETURN_DELAY: Duration = Duration::from_secs(1);
 /// The exit code by which a shell or a container's runtime tells of a SIGKILL.
 const KILLED: i32 = 128 + 9;
 /// A launch that takes this long waits for an image or a thaw, so it no longer holds up others.
 const SLOW_LAUNCH: Duration = Duration::from_secs(1);
-const KILL_INTERVAL: Duration = Duration::from_millis(100);
+const SHUT_DOWN: &str = "its host shut down";
 
 pub struct Task {
     id: TaskId,
@@ -63,47 +59,6 @@ enum Stage {
         due: Mono,
     },
     Ended,
-}
-
-/// The time from the first sign of a launch's end until its group is empty.
-struct Exiting {
-    process: Option<Process>,
-    /// When SIGTERM is due, if it is still to be sent.
-    terminate_at: Option<Mono>,
-    kill_at: Mono,
-    /// Whether the main process has been asked to stop, and the others have not.
-    others_unasked: bool,
-    /// Whether to ask if it listens at all: if not, no router needs time to notice.
-    ask_port: bool,
-    exit: Option<Exit>,
-    /// Why the host is restarting it, if that was the host's idea.
-    cause: Option<String>,
-}
-
-impl Exiting {
-    fn at_once(now: Mono, process: Option<Process>, exit: Option<Exit>) -> Self {
-        let (terminate_at, others_unasked, ask_port, cause) = Default::default();
-        Self { process, terminate_at, kill_at: now, others_unasked, ask_port, exit, cause }
-    }
-
-    /// A graceful end that first gives routers `drain_delay`, unless none can be sending to it.
-    fn stop(now: Mono, process: Process, task: &TaskAssignment, drain_delay: Duration) -> Self {
-        // Its successor waits for it, and routers have no other to turn to.
-        let is_sole = task.volume.is_some() && (task.index, task.count) == (0, 1);
-        let routed = !task.batch && !is_sole && !drain_delay.is_zero();
-        let terminate_at = if routed { now + drain_delay } else { now };
-        Self {
-            ask_port: routed && task.template.ports.is_empty(),
-            ..Self::graceful(process, terminate_at, task.template.stop_timeout)
-        }
-    }
-
-    fn graceful(process: Process, terminate_at: Mono, timeout: Duration) -> Self {
-        Self {
-            terminate_at: Some(terminate_at),
-            ..Self::at_once(terminate_at + timeout, Some(process), None)
-        }
-    }
 }
 
 impl Task {
@@ -236,6 +191,7 @@ impl Task {
     pub fn begin_launch(&mut self, now: Mono) {
         self.reached = Reached::default();
         self.memo.attempt += 1;
+        self.memo.asked = None;
         self.stage = Stage::Launching { since: now };
     }
 
@@ -247,9 +203,36 @@ impl Task {
             return;
         }
         self.memo.verdict = Some(verdict);
+        match self.stage {
+            Stage::Waiting { .. } => (self.stage, self.memo.ready) = (Stage::Ended, false),
+            _ => self.stop(now, drain_delay),
+        }
+    }
+
+    /// Stops its processes, because the machine is going down. A replica starts again after that.
+    pub fn shut_down(&mut self, now: Mono, drain_delay: Duration) {
+        let is_starting = self.holds_slot(now);
+        if is_starting || !matches!(self.stage, Stage::Launching { .. } | Stage::Running { .. }) {
+            return;
+        }
+        if self.memo.assignment.batch {
+            return self.end(now, Ending::Evicted(SHUT_DOWN.into()), drain_delay);
+        }
+        self.stop(now, drain_delay);
+        if let Stage::Exiting(exiting) = &mut self.stage {
+            exiting.cause = Some(SHUT_DOWN.into());
+        }
+    }
+
+    pub fn has_processes(&self) -> bool {
+        matches!(self.stage, Stage::Launching { .. } | Stage::Running { .. } | Stage::Exiting(_))
+    }
+
+    fn stop(&mut self, now: Mono, drain_delay: Duration) {
         self.memo.ready = false;
         match &self.stage {
-            Stage::Waiting { .. } => self.stage = Stage::Ended,
+            // The last agent was stopping it, and its time goes on when its launch is told.
+            Stage::Launching { .. } if self.memo.asked.is_some() => {}
             Stage::Launching { .. } => {
                 self.stage = Stage::Exiting(Exiting::at_once(now, None, None))
             }
@@ -258,17 +241,14 @@ impl Task {
                 let exiting = Exiting::stop(now, process.clone(), &self.memo.assignment, delay);
                 self.stage = Stage::Exiting(exiting);
             }
-            Stage::Exiting(_) | Stage::Returning { .. } | Stage::Ended => {}
+            Stage::Waiting { .. } | Stage::Exiting(_) | Stage::Returning { .. } | Stage::Ended => {}
         }
     }
 
     /// Has a stop that is under way wait for no router.
     pub fn skip_drain(&mut self, now: Mono) {
-        if let Stage::Exiting(exiting) = &mut self.stage
-            && let Some(due) = &mut exiting.terminate_at
-        {
-            *due = now.min(*due);
-            exiting.kill_at = exiting.kill_at.min(now + self.memo.assignment.template.stop_timeout);
+        if let Stage::Exiting(exiting) = &mut self.stage {
+            exiting.skip_drain(now);
         }
     }
 
@@ -276,7 +256,7 @@ impl Task {
     pub fn hurry(&mut self, now: Mono) {
         self.skip_drain(now);
         if let Stage::Exiting(exiting) = &mut self.stage {
-            exiting.kill_at = exiting.kill_at.min(now + HURRIED_STOP);
+            exiting.hurry(now);
         }
     }
 
@@ -289,6 +269,14 @@ impl Task {
         }
     }
 
+    /// It was seen alive after its `timeout`.
+    pub fn handle_overrun(&mut self, now: Mono) {
+        if let Some(limit) = self.memo.assignment.timeout {
+            let reason = format!("timed out: it ran for longer than its `timeout` of {limit:?}");
+            self.end(now, Ending::Failed(reason), Duration::ZERO);
+        }
+    }
+
     pub fn handle_running(&mut self, now: Mono, process: Process, drain_delay: Duration) {
         if !matches!(self.stage, Stage::Launching { .. }) {
             return;
@@ -296,8 +284,10 @@ impl Task {
         let assignment = &self.memo.assignment;
         self.search =
             PortSearch::new(assignment, process.started).filter(|_| self.memo.verdict.is_none());
-        self.stage = if self.memo.verdict.is_some() {
-            // The last agent was stopping it, and may not have got as far as SIGTERM.
+        self.stage = if self.memo.asked.is_some() {
+            Stage::Exiting(Exiting::resumed(Some(process), None))
+        } else if self.memo.verdict.is_some() {
+            // The last agent was stopping it, and did not get as far as SIGTERM.
             Stage::Exiting(Exiting::stop(now, process, assignment, drain_delay))
         } else {
             let health = Health::new(&assignment.template, process.started, self.memo.ready);
@@ -307,20 +297,17 @@ impl Task {
 
     pub fn handle_exit(&mut self, now: Mono, exit: Exit) {
         self.memo.ready = false;
-        let process = match &mut self.stage {
-            Stage::Launching { .. } => None,
-            Stage::Running { process, .. } => Some(process.clone()),
-            Stage::Exiting(exiting) => {
-                exiting.exit.get_or_insert(exit);
-                // Its other processes keep the rest of their time only if it was sent SIGTERM.
-                if exiting.terminate_at.take().is_some() {
-                    exiting.kill_at = now;
-                }
-                return;
+        let was_stopping = self.memo.asked.is_some() || self.memo.verdict.is_some();
+        let exiting = match &mut self.stage {
+            Stage::Launching { .. } if was_stopping => Exiting::resumed(None, Some(exit)),
+            Stage::Launching { .. } => Exiting::at_once(now, None, Some(exit)),
+            Stage::Running { process, .. } => {
+                Exiting::at_once(now, Some(process.clone()), Some(exit))
             }
+            Stage::Exiting(exiting) => return exiting.handle_exit(now, exit),
             Stage::Waiting { .. } | Stage::Returning { .. } | Stage::Ended => return,
         };
-        self.stage = Stage::Exiting(Exiting::at_once(now, process, Some(exit)));
+        self.stage = Stage::Exiting(exiting);
     }
 
     pub fn handle_answer(&mut self, now: Mono, answer: Answer) {
@@ -379,9 +366,10 @@ impl Task {
         if let (Stage::Running { process, .. }, Some(limit)) =
             (&self.stage, self.memo.assignment.timeout)
             && now.since(process.started) >= limit
+            // It may have ended in time, while the agent or its keeper was held up.
+            && !host.has_exited(self.id)
         {
-            let reason = format!("timed out: it ran for longer than its `timeout` of {limit:?}");
-            self.end(now, Ending::Failed(reason), Duration::ZERO);
+            self.handle_overrun(now);
         }
         let attempt = self.memo.attempt;
         let template = &self.memo.assignment.template;
@@ -397,36 +385,22 @@ impl Task {
             self.memo.ready = health.is_ready();
             if let Some(cause) = health.death() {
                 self.memo.ready = false;
-                self.stage = Stage::Exiting(Exiting {
-                    cause: Some(cause),
-                    ..Exiting::graceful(process.clone(), now, template.stop_timeout)
-                });
+                let stop =
+                    Exiting::stop(now, process.clone(), &self.memo.assignment, Duration::ZERO);
+                self.stage = Stage::Exiting(stop.because(cause));
             }
         }
+        let mut actions = Vec::from_iter(self.remember().into_iter().chain(actions));
         if let Stage::Exiting(exiting) = &mut self.stage {
-            if std::mem::take(&mut exiting.ask_port) {
-                let (purpose, check) = (Purpose::Listening, port_check());
-                actions.push(Action::Probe { attempt, purpose, check });
-            }
-            if exiting.terminate_at.take_if(|due| *due <= now).is_some() {
-                let main = exiting.process.as_ref().map(|process| process.pid);
-                actions.extend(main.is_some().then_some(Action::Terminate { main }));
-                exiting.others_unasked = true;
-            } else if exiting.exit.is_some() && std::mem::take(&mut exiting.others_unasked) {
-                // A shell that wraps the real program dies without passing the signal on.
-                actions.push(Action::Terminate { main: None });
-            }
-            if exiting.kill_at <= now {
-                exiting.kill_at = now + KILL_INTERVAL;
-                actions.push(Action::Kill { attempt, main: exiting.exit.is_none() });
-            }
-            actions.extend(exiting.exit.is_some().then_some(Action::Reap));
-        }
-        if attempt > 0 && self.remembered.as_ref() != Some(&self.memo) {
-            self.remembered = Some(self.memo.clone());
-            actions.insert(0, Action::Remember(self.memo.clone()));
+            actions.extend(exiting.advance(now, &mut self.memo, || host.has_exited(self.id)));
         }
         actions
+    }
+
+    /// A signal that this call's actions send is remembered by the next.
+    fn remember(&mut self) -> Option<Action> {
+        let is_news = self.memo.attempt > 0 && self.remembered.as_ref() != Some(&self.memo);
+        is_news.then(|| Action::Remember(self.remembered.insert(self.memo.clone()).clone()))
     }
 
     /// What is wrong with it although it runs.

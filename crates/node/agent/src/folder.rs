@@ -16,6 +16,7 @@
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
 //! private/tasks/TASK/run       written by the keeper
+//! private/tasks/TASK/overran   left by the keeper if the task outlived its `timeout`
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
 //! private/tasks/TASK/bundle/   its container's configuration
@@ -232,6 +233,10 @@ impl Folder {
 
     pub fn run(&self, task: TaskId) -> PathBuf {
         self.task(task).join("run")
+    }
+
+    pub fn overran(&self, task: TaskId) -> PathBuf {
+        self.task(task).join("overran")
     }
 
     pub fn output(&self, task: TaskId) -> PathBuf {

@@ -12,6 +12,7 @@
 //! can be killed and replaced while the tasks run on. Both keep their state in the task `folder`.
 
 mod accounts;
+mod awake;
 mod container;
 mod disk;
 mod disk_watch;
@@ -46,7 +47,8 @@ pub enum Command {
     /// Run a host: start its tasks, measure them and protect their promises
     ///
     /// Tasks keep running when the agent stops, and the next agent adopts them. To end them, drain
-    /// the host first, or run `agent-teardown` afterwards.
+    /// the host first, or run `agent-teardown` afterwards. SIGUSR1 has the agent stop every task and
+    /// then exit, for when the machine goes down.
     Agent(Box<Options>),
     /// Kill a stopped agent's tasks, and remove their cgroups, working folders and logs. Volumes stay
     AgentTeardown {

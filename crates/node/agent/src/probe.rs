@@ -5,7 +5,7 @@ use std::{error::Error, io, net::SocketAddr};
 use http::{Request, Uri, header};
 use http_body_util::{BodyExt, Empty};
 use hyper_util::rt::TokioIo;
-use rustix::net::sockopt;
+use rustix::{io::Errno, net::sockopt};
 use tailbound_ingest::{CHECK_AGENT, check_traceparent};
 use tailbound_lifecycle::Reply;
 use tailbound_model::{Check, Probe};
@@ -35,7 +35,7 @@ impl Prober {
                 status => Reply::Failed(format!("GET {path} answered {status}")),
             })
         };
-        let answer = tokio::time::timeout(check.timeout, asked).await;
+        let answer = crate::awake::timeout(check.timeout, asked).await;
         answer.map_or(Reply::TimedOut, |answer| {
             answer.unwrap_or_else(|error| failure(error.root_cause()))
         })
@@ -87,8 +87,11 @@ async fn get(stream: TcpStream, address: &str, path: &str) -> anyhow::Result<u16
 }
 
 fn failure(root: &(dyn Error + 'static)) -> Reply {
-    match root.downcast_ref::<io::Error>().map(io::Error::kind) {
-        Some(io::ErrorKind::ConnectionRefused) => Reply::Refused,
+    match root.downcast_ref().and_then(Errno::from_io_error) {
+        Some(Errno::CONNREFUSED) => Reply::Refused,
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS | Errno::ADDRNOTAVAIL) => {
+            Reply::Unasked(format!("its host cannot ask: {root}"))
+        }
         _ => Reply::Failed(root.to_string()),
     }
 }

@@ -7,10 +7,13 @@ use tailbound_guard::Guard;
 use tailbound_hierarchy::{LogChunk, LogRequest};
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
-use tailbound_model::{Incarnation, Memory, Resources};
+use tailbound_model::{HostName, Incarnation, Memory, Resources};
 use tailbound_transport::{Labels, Role, daemon, enrol::Node};
 use tailbound_wire::Hello;
-use tokio::sync::mpsc;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::mpsc,
+};
 
 use crate::{
     Options,
@@ -34,7 +37,7 @@ use crate::{
 /// The most that one log query returns.
 const MAX_LOG_CHUNK: u64 = 1 << 20;
 
-/// Runs an agent until SIGINT or SIGTERM, which leave its tasks running.
+/// Runs an agent until SIGINT or SIGTERM, which leave its tasks running, or SIGUSR1, which stops them.
 pub fn run(options: Options) -> anyhow::Result<()> {
     daemon::raise_file_limit()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -67,6 +70,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let cluster = identity.authority_pem().to_string();
     let folder = Folder::find(options.task_dir.as_deref(), &host, dir.path(), Some(&cluster))?;
     let (_lock, earlier) = take_folder(&folder, &cluster)?;
+    let shutdown = signal(SignalKind::user_defined1())?;
     let records = Record::load_all(&folder)?;
     let place = Place::open(options.volume_dir.as_deref(), &host, &folder)?;
     let volumes = Volumes::new(place, &cluster);
@@ -89,17 +93,12 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         written.context("cannot write to the task folder")?;
     }
 
-    let address = match &options.advertise {
-        Some(address) => address.clone(),
-        None => address_towards(&options.relays).await?,
-    };
-    let separate_users = launch::can_separate_users();
-    let namespaces = separate_users && keeper::has_namespaces();
-    let launcher = Launcher { host, address, separate_users, namespaces, ports: options.ports };
+    let launcher = launcher(&options, host).await?;
     let hello = hello(&options, &launcher, &isolation, &folder);
     let lifecycle = Lifecycle::new(hello.capacity.memory, options.drain_delay);
     let (host, incarnation) = (hello.host.clone(), hello.incarnation);
-    let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello)?;
+    let turns = uplink::Turns::default();
+    let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello, turns.clone())?;
     let spool = Spool::start(folder.unsent(), incarnation, uplink.clone());
     tokio::spawn(answer_log_queries(folder.clone(), queries));
 
@@ -119,7 +118,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         ticked: Box::new(keeper::lease_renewal(&folder)?),
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
-    started.get_or_init(|| (guard.clone(), spool));
+    let (_, spool) = started.get_or_init(|| (guard.clone(), spool));
     let metrics = Metrics::default();
     if let Some(address) = options.metrics {
         metrics.serve(address, guard.clone(), uplink.clone()).await?;
@@ -129,8 +128,21 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let tester = LoadTester::new(address, isolation.clone(), guard.clone(), uplink.clone());
     let residents =
         Residents::recover(folder.clone(), records, isolation, guard.clone(), launcher, volumes);
-    let parts = Parts { folder, lifecycle, residents, guard, uplink, prober, tester, metrics };
-    supervisor::run(parts, evictions).await
+    let parts = Parts {
+        folder,
+        lifecycle,
+        residents,
+        guard,
+        uplink,
+        prober,
+        tester,
+        metrics,
+        turns,
+        shutdown,
+    };
+    supervisor::run(parts, evictions).await?;
+    spool.flush().await;
+    Ok(())
 }
 
 /// Relays put fixed labels in place of any that a host declares, so one that differs is a mistake.
@@ -179,6 +191,16 @@ fn open_groups(
         return Ok((Isolation::open_at(config, &own)?, own));
     }
     Ok((isolation, earlier.home))
+}
+
+async fn launcher(options: &Options, host: HostName) -> anyhow::Result<Launcher> {
+    let address = match &options.advertise {
+        Some(address) => address.clone(),
+        None => address_towards(&options.relays).await?,
+    };
+    let separate_users = launch::can_separate_users();
+    let namespaces = separate_users && keeper::has_namespaces();
+    Ok(Launcher { host, address, separate_users, namespaces, ports: options.ports })
 }
 
 fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation, folder: &Folder) -> Hello {

@@ -17,18 +17,19 @@ use tailbound_hierarchy::Uplink;
 use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
 use tailbound_model::{Mono, TaskId, Version};
 use tailbound_transport::clock;
-use tokio::{sync::mpsc, time::MissedTickBehavior};
+use tokio::{signal::unix::Signal, sync::mpsc, time::MissedTickBehavior};
 
 use crate::{
     container,
     disk_watch::DiskWatch,
     folder::Folder,
-    keeper::{Client, Launch, Request, Run, RunState, Update},
+    keeper::{self, Client, Launch, Request, Run, RunState, Update},
     launch,
     load_test::LoadTester,
     metrics::Metrics,
     probe::Prober,
     residents::Residents,
+    uplink::Turns,
 };
 
 /// How often the lifecycle is asked what is due, unless it is at rest.
@@ -47,6 +48,8 @@ pub struct Parts {
     pub prober: Prober,
     pub tester: LoadTester,
     pub metrics: Metrics,
+    pub turns: Turns,
+    pub shutdown: Signal,
 }
 
 struct Supervisor {
@@ -64,8 +67,8 @@ struct Supervisor {
 
 type Pulled = (TaskId, u32, anyhow::Result<Launch>);
 
-/// The guard as the lifecycle sees it.
-struct Measured<'a>(&'a Guard);
+/// The host as the lifecycle sees it.
+struct Measured<'a>(&'a Guard, &'a Folder);
 
 impl Conditions for Measured<'_> {
     fn objection(&self) -> Option<String> {
@@ -79,9 +82,14 @@ impl Conditions for Measured<'_> {
     fn is_throttling(&self) -> bool {
         self.0.stats().throttle != tailbound_wire::Throttle::None
     }
+
+    fn has_exited(&self, task: TaskId) -> bool {
+        keeper::lives(self.1, task) == Some(false)
+    }
 }
 
-/// Adopts what is running, then supervises the host for as long as it is polled.
+/// Adopts what is running, then supervises the host for as long as it is polled, or until it has
+/// shut down.
 pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyhow::Result<()> {
     for (task, memo) in parts.residents.memos() {
         parts.lifecycle.adopt(task, memo.clone());
@@ -102,11 +110,16 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut chore_ticks = tokio::time::interval(CHORE_INTERVAL);
     chore_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    loop {
+    while !this.parts.lifecycle.has_shut_down() {
+        this.parts.turns.count();
         // While a stray lives, no task is started or reported gone: it could be that very task.
         let clear = this.parts.residents.clear_strays();
         tokio::select! {
             _ = ticks.tick(), if !(clear && this.parts.lifecycle.is_at_rest()) => {}
+            _ = this.parts.shutdown.recv() => {
+                tracing::info!("the machine is going down; stopping every task");
+                this.parts.lifecycle.handle_shutdown();
+            }
             _ = chore_ticks.tick() => this.do_chores(),
             Some(culprits) = this.disk.culprits() => for (task, reason) in culprits {
                 this.parts.residents.note_overflow(task);
@@ -120,7 +133,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
                     }
                     this.handle_update(update);
                 }
-                None => this.replace_keeper().await,
+                None => this.replace_keeper().await?,
             },
             Ok(()) = assignments.changed(), if clear => {
                 if let Some(assignment) = assignments.borrow_and_update().as_deref() {
@@ -143,6 +156,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
         this.advance();
         this.parts.uplink.watched(this.keeper.told_through);
     }
+    Ok(())
 }
 
 impl Supervisor {
@@ -162,14 +176,19 @@ impl Supervisor {
         self.disk.relieve(&mut self.parts.residents);
     }
 
-    async fn replace_keeper(&mut self) {
+    async fn replace_keeper(&mut self) -> anyhow::Result<()> {
         tracing::warn!("lost the keeper; starting another");
         loop {
             match Client::connect(&self.parts.folder).await {
                 Ok((keeper, runs)) => {
                     self.keeper = keeper;
                     self.parts.metrics.keeper_restarts.inc();
-                    return self.handle_update(runs);
+                    self.handle_update(runs);
+                    return Ok(());
+                }
+                // Only an agent's start makes the folder anew.
+                Err(error) if matches!(self.parts.folder.setup().try_exists(), Ok(false)) => {
+                    return Err(error.context("the task folder was emptied"));
                 }
                 Err(error) => tracing::error!("{error:#}"),
             }
@@ -212,7 +231,7 @@ impl Supervisor {
     }
 
     fn handle_run(&mut self, task: TaskId, Run { attempt, state }: Run) {
-        let Parts { lifecycle, residents, .. } = &mut self.parts;
+        let Parts { lifecycle, residents, folder, .. } = &mut self.parts;
         match state {
             RunState::Launching => residents.ensure_watched(task, clock::now()),
             RunState::Running { pid, started } => {
@@ -225,6 +244,9 @@ impl Supervisor {
                 let (now, exit) = (clock::now(), residents.explain(task, exit));
                 let exit = self.disk.excuse(now, residents, task, exit);
                 lifecycle.handle_limits(now, task, residents.reached(task));
+                if folder.overran(task).exists() {
+                    lifecycle.handle_overrun(now, task);
+                }
                 lifecycle.handle_exit(now, task, attempt, exit);
             }
         }
@@ -252,7 +274,7 @@ impl Supervisor {
         self.parts.lifecycle.handle_obstacle(self.disk.look(clock::now()));
         let mut again = true;
         while std::mem::take(&mut again) {
-            let conditions = Measured(&self.parts.guard);
+            let conditions = Measured(&self.parts.guard, &self.parts.folder);
             for (task, action) in self.parts.lifecycle.advance(clock::now(), &conditions) {
                 match self.perform(task, action) {
                     Ok(changed) => again |= changed,
@@ -297,7 +319,11 @@ impl Supervisor {
                     (task, attempt, Answer { purpose, reply: prober.ask(port, &check).await })
                 }));
             }
-            Action::Terminate { main } => residents.terminate(task, main)?,
+            Action::Terminate { main } => {
+                residents.terminate(task, main)?;
+                lifecycle.handle_terminated(clock::now(), task);
+                return Ok(true);
+            }
             Action::Kill { attempt, main } => {
                 if let Some(pull) = self.pulling.remove(&task) {
                     pull.abort();

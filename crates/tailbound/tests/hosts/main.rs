@@ -12,6 +12,7 @@ mod programs;
 mod reports;
 mod silence;
 mod spans;
+mod stalls;
 mod support;
 mod tasks;
 mod volume_orders;

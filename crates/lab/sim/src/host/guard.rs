@@ -44,6 +44,11 @@ impl Conditions for At<'_> {
     fn is_throttling(&self) -> bool {
         self.0.controller.throttle() != Throttle::None
     }
+
+    /// A simulated agent is told of each exit before it decides anything.
+    fn has_exited(&self, _: TaskId) -> bool {
+        false
+    }
 }
 
 fn ticks(duration: Duration) -> f64 {

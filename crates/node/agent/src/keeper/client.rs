@@ -13,10 +13,13 @@ use anyhow::{Context, bail, ensure};
 use futures::{SinkExt, StreamExt, stream::BoxStream};
 use tailbound_model::Mono;
 use tailbound_transport::clock;
-use tokio::{net::UnixStream, sync::mpsc, time::timeout};
+use tokio::{net::UnixStream, sync::mpsc};
 
 use super::{Identity, Request, Update, protocol};
-use crate::folder::{self, Folder};
+use crate::{
+    awake::timeout,
+    folder::{self, Folder},
+};
 
 /// How long a keeper may take to start, answer or die, on a host that is very busy.
 const KEEPER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -44,7 +47,7 @@ impl Client {
     /// Connects to the host's keeper, and returns its first update. A keeper that does not answer,
     /// or speaks another format, is replaced; its tasks carry on.
     pub async fn connect(folder: &Folder) -> anyhow::Result<(Self, Update)> {
-        if let Ok(Ok(greeted)) = timeout(KEEPER_TIMEOUT / 4, Self::greet(folder)).await {
+        if let Some(Ok(greeted)) = timeout(KEEPER_TIMEOUT / 4, Self::greet(folder)).await {
             return Ok(greeted);
         }
         let dismissed = folder.clone();

@@ -32,6 +32,7 @@ use crate::{
     disk::Shortage,
     folder::{self, Folder},
     logs::Writer,
+    record::Record,
 };
 
 /// A process that has left its group may still be ending for this long.
@@ -239,7 +240,10 @@ impl Runs {
         }
         let pid = self.0.runs.borrow().get(&task).and_then(|it| Some(it.process.as_ref()?.pid));
         let mut written = None;
-        let exit = process::wait(handle, || written = pid.and_then(process::written_by)).await;
+        let exit = tokio::select! {
+            exit = process::wait(handle, || written = pid.and_then(process::written_by)) => exit,
+            never = self.witness_timeout(task) => never,
+        };
         let exit = exit.unwrap_or(Exit::Unseen);
         if let Some(copier) = self.0.copiers.borrow().get(&task).and_then(|it| it.0.upgrade()) {
             copier.drain();
@@ -252,6 +256,25 @@ impl Runs {
         let exit = if reason.is_empty() { exit } else { Exit::NotStarted(reason) };
         self.update(task, attempt, RunState::Exited(exit));
         self.release_mounts(task, attempt).await;
+    }
+
+    /// Notes a task that is alive after its `timeout`, for an agent that is away until it has ended.
+    /// The time of its exit would not do, since the keeper may see that late.
+    async fn witness_timeout<T>(&self, task: TaskId) -> T {
+        let folder = &self.0.folder;
+        let record = Record::load(&folder.record(task)).ok().flatten();
+        let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
+        if let Some((limit, started)) =
+            record.and_then(|it| it.memo.assignment.timeout).zip(started)
+        {
+            tokio::time::sleep((started + limit).since(clock::now())).await;
+            if lives(folder, task) == Some(true)
+                && let Err(error) = std::fs::File::create(folder.overran(task))
+            {
+                tracing::warn!(%task, %error, "cannot note a timeout");
+            }
+        }
+        std::future::pending().await
     }
 
     /// Lets go of the attempt's namespace, and with it of its shared memory, once its last process has.

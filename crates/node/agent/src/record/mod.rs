@@ -18,7 +18,8 @@ use tailbound_model::{Secret, TaskId};
 
 use crate::folder::{self, Folder};
 
-/// Raise it, and keep a reader for the last one, whenever a released agent's record changes.
+/// Raise it, and keep a reader for the last one, whenever a released agent's record changes. The
+/// keeper reads records too, so raise its protocol's format with it.
 const FORMAT: u8 = 3;
 
 /// It is stored before each launch, so no process is ever without one.

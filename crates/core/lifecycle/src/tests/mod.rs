@@ -5,6 +5,8 @@ use tailbound_wire::{Phase, VolumeUse};
 
 use super::*;
 
+mod stopping;
+
 const DRAIN: Duration = Duration::from_secs(6);
 /// Room for one task of the default size, and not for two.
 const MEMORY: Memory = Memory::mib(1000);
@@ -14,6 +16,7 @@ const ONE: TaskId = TaskId(1);
 struct Weather {
     objection: Option<String>,
     throttling: bool,
+    exited: bool,
 }
 
 impl Conditions for Weather {
@@ -27,6 +30,10 @@ impl Conditions for Weather {
 
     fn is_throttling(&self) -> bool {
         self.throttling
+    }
+
+    fn has_exited(&self, _: TaskId) -> bool {
+        self.exited
     }
 }
 

@@ -1,0 +1,97 @@
+//! Stops and time limits while the agent is held up, replaced or going down.
+
+use super::*;
+
+/// A replica whose main process has just been sent SIGTERM.
+fn asked_to_stop() -> Host {
+    let service = task(Class::Reserved, false);
+    let mut host = Host::running(&service);
+    host.assign(&[&stopped(&service)]);
+    assert_eq!(host.wait(DRAIN.as_millis() as u64) + &host.wait(0), "1 terminate");
+    host
+}
+
+#[test]
+fn the_time_to_stop_runs_from_the_signal_however_late_that_is() {
+    let service = task(Class::Reserved, false);
+    let mut host = Host::running(&service);
+    host.assign(&[&stopped(&service)]);
+    assert_eq!(host.wait(60_000), "1 terminate");
+    host.now = host.now + Duration::from_secs(30);
+    host.life.handle_terminated(host.now, ONE);
+    assert_eq!(host.wait(9999), "");
+    assert_eq!(host.wait(1), "1 kill");
+}
+
+#[test]
+fn the_next_agent_sends_no_second_signal_and_keeps_to_the_time() {
+    let mut host = asked_to_stop();
+    host.wait(4000);
+    host.restart();
+    assert_eq!(host.started(1) + &host.wait(5999), "");
+    assert_eq!(host.wait(1), "1 kill");
+}
+
+#[test]
+fn what_a_shell_left_behind_is_asked_once_and_keeps_its_time_under_the_next_agent() {
+    let mut host = asked_to_stop();
+    host.life.handle_exit(host.now, ONE, 1, Exit::Signal(15));
+    assert_eq!(host.wait(0), "1 terminate the rest, 1 reap");
+    host.wait(4000);
+    host.restart();
+    host.life.handle_exit(host.now, ONE, 1, Exit::Signal(15));
+    assert_eq!(host.wait(5999), "1 reap");
+    assert_eq!(host.wait(1), "1 kill, 1 reap");
+}
+
+#[test]
+fn what_a_shell_left_behind_during_a_pause_is_asked_before_it_is_killed() {
+    let mut host = asked_to_stop();
+    host.weather.exited = true;
+    assert_eq!(host.wait(60_000), "");
+    host.life.handle_exit(host.now, ONE, 1, Exit::Signal(15));
+    assert_eq!(host.wait(0), "1 terminate the rest, 1 reap");
+    assert_eq!(host.wait(9999), "1 reap");
+    assert_eq!(host.wait(1), "1 kill, 1 reap");
+}
+
+#[test]
+fn a_restart_for_a_failed_check_goes_on_under_the_next_agent() {
+    let service = with_check(task(Class::Reserved, false), Purpose::Live);
+    let mut host = Host::running(&service);
+    host.wait(60_000);
+    host.answer(Purpose::Live, Reply::Refused);
+    assert_eq!(host.answer(Purpose::Live, Reply::Refused), "1 terminate, 1 unready");
+    host.wait(0);
+    host.restart();
+    assert_eq!(host.started(1) + &host.assign(&[&service]), "1 unready");
+    assert_eq!(host.wait(10_000), "1 kill");
+    host.exited(1, Exit::Signal(9), false);
+    assert_eq!(host.wait(250), "1 launch");
+    assert_eq!(host.started(2), "1 probe Live, 1 ready");
+}
+
+#[test]
+fn a_check_that_the_host_could_not_make_counts_neither_way() {
+    let mut host = Host::running(&with_check(task(Class::Reserved, false), Purpose::Live));
+    host.wait(60_000);
+    host.answer(Purpose::Live, Reply::Refused);
+    assert_eq!(host.answer(Purpose::Live, Reply::Unasked("no files".into())), "");
+    assert_eq!(host.answer(Purpose::Live, Reply::Refused), "1 terminate, 1 unready");
+}
+
+#[test]
+fn a_shutdown_drains_a_replica_which_starts_again_only_after_it() {
+    let service = task(Class::Reserved, false);
+    let mut host = Host::running(&service);
+    host.life.handle_shutdown();
+    assert_eq!(host.wait(0), "1 probe Listening, 1 unready");
+    assert_eq!(host.wait(DRAIN.as_millis() as u64), "1 terminate");
+    assert!(!host.life.has_shut_down());
+    assert!(host.exited(1, Exit::Code(0), false).contains("its host shut down"));
+    assert!(host.wait(60_000).is_empty() && host.life.has_shut_down());
+    host.restart();
+    host.exited(1, Exit::Code(0), false);
+    assert!(host.assign(&[&service]).contains("Backoff"));
+    assert_eq!(host.wait(250), "1 launch");
+}

@@ -1,0 +1,150 @@
+//! Tasks are judged by what they did, although their agent was paused, replaced or going down.
+
+use std::{fs, time::Duration};
+
+use rustix::process::Signal;
+use tailbound_devcluster::{Cluster, Config};
+use tailbound_model::TaskState;
+use tokio::{io::AsyncWriteExt, net::TcpListener, time::sleep};
+
+use crate::{
+    common::{self, eventually, small_config},
+    support::*,
+};
+
+/// Notes each SIGTERM, and then saves for as long as the test has it wait.
+const SAVER: &str = "trap 'echo >> $S/asked' TERM; echo >> $S/up; \
+    until [ -e $S/asked -a -e $S/go ]; do sleep 0.05; done; echo >> $S/saved";
+/// Ends well when the test says so.
+const WAITER: &str = "echo >> $S/up; until [ -e $S/go ]; do sleep 0.05; done";
+
+async fn start() -> (Cluster, Scratch) {
+    let agent_args = vec!["--drain-delay=0s".into()];
+    (common::start(Config { agent_args, ..small_config(1) }).await, Scratch::new())
+}
+
+async fn until_lines(scratch: &Scratch, name: &str, count: usize) {
+    eventually(name, async || (scratch.lines(name).len() >= count).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_program_that_is_saving_gets_one_signal_and_its_time_through_a_restart_of_its_agent() {
+    let (mut cluster, _) = start().await;
+    let (bare, wrapped) = (Scratch::new(), Scratch::new());
+    let fields = "class = 'reserved'\nstop_timeout = '5m'";
+    bare.submit(&cluster, "bare", SAVER, fields).await;
+    wrapped.submit(&cluster, "wrapped", &format!("({SAVER}); true"), fields).await;
+    for (job, scratch) in [("bare", &bare), ("wrapped", &wrapped)] {
+        ready_task(&cluster, job).await;
+        until_lines(scratch, "up", 1).await;
+        cluster.client().stop(job).await.unwrap();
+        until_lines(scratch, "asked", 1).await;
+    }
+    settle(&cluster, "host-1", "before").await;
+    cluster.restart("host-1").unwrap();
+    settle(&cluster, "host-1", "after").await;
+    for scratch in [&bare, &wrapped] {
+        scratch.touch("go");
+        until_lines(scratch, "saved", 1).await;
+        assert_eq!(scratch.lines("asked").len(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shutdown_lets_every_task_save_and_they_run_again_after_it() {
+    let (mut cluster, replica) = start().await;
+    let batch = Scratch::new();
+    replica.submit(&cluster, "db", SAVER, "volumes = ['data']\nstop_timeout = '5m'").await;
+    batch.submit(&cluster, "sums", SAVER, "tasks = 1\nretries = 0\nstop_timeout = '5m'").await;
+    ready_task(&cluster, "db").await;
+    for scratch in [&replica, &batch] {
+        until_lines(scratch, "up", 1).await;
+    }
+    cluster.signal("host-1", Signal::USR1).unwrap();
+    task_where(&cluster, "db", |task| !task.ready).await;
+    for scratch in [&replica, &batch] {
+        until_lines(scratch, "asked", 1).await;
+        assert!(cluster.reap().is_empty(), "the agent left before its tasks");
+        scratch.touch("go");
+    }
+    let (_, status) = eventually("the agent's exit", async || cluster.reap().pop()).await;
+    assert!(status.success());
+    for scratch in [&replica, &batch] {
+        assert_eq!((scratch.lines("saved").len(), scratch.lines("up").len()), (1, 1));
+        fs::remove_file(scratch.path("go")).unwrap();
+    }
+    cluster.restart("host-1").unwrap();
+    for scratch in [&replica, &batch] {
+        until_lines(scratch, "up", 2).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timeout_fails_the_task_that_outlived_it_while_the_agent_was_paused_and_no_other() {
+    const LIMIT: Duration = Duration::from_secs(10);
+    let (cluster, quick) = start().await;
+    let slow = Scratch::new();
+    let fields = format!("tasks = 1\nretries = 0\ntimeout = '{LIMIT:?}'");
+    quick.submit(&cluster, "quick", WAITER, &fields).await;
+    slow.submit(&cluster, "slow", WAITER, &fields).await;
+    let slow_pid = task_in(&cluster, "slow", TaskState::Running).await.pid.unwrap();
+    let running = task_in(&cluster, "quick", TaskState::Running).await;
+    let (keeper, overran) =
+        (keeper_of(&running), work_folder(&running).join("../../private/tasks"));
+    cluster.pause("host-1").unwrap();
+    quick.touch("go");
+    until_dead(running.pid.unwrap()).await;
+    sleep(LIMIT).await;
+    eventually("the keeper's word", async || {
+        assert!(is_alive(keeper));
+        fs::read_dir(&overran).unwrap().flatten().find(|task| task.path().join("overran").exists())
+    })
+    .await;
+    slow.touch("go");
+    until_dead(slow_pid).await;
+    cluster.resume("host-1").unwrap();
+    let reason = task_in(&cluster, "slow", TaskState::Failed).await.reason.unwrap();
+    assert!(reason.contains("timed out"), "{reason}");
+    task_in(&cluster, "quick", TaskState::Succeeded).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_check_whose_answer_waited_for_a_paused_agent_does_not_fail() {
+    let (cluster, scratch) = start().await;
+    let live = "live = { http = '/', interval = '100ms', timeout = '5s', failures = 1 }";
+    let fields = format!("class = 'reserved'\n{live}");
+    scratch.submit(&cluster, "web", "echo $PORT >> $S/up; exec sleep 999", &fields).await;
+    until_lines(&scratch, "up", 1).await;
+    // The test answers in the task's place, so that it knows when a check is under way.
+    let listener =
+        TcpListener::bind(format!("127.0.0.1:{}", scratch.lines("up")[0])).await.unwrap();
+    for check in 0..4 {
+        let accepted = tokio::time::timeout(Duration::from_secs(60), listener.accept()).await;
+        let (mut stream, _) = accepted.unwrap().unwrap();
+        stream.readable().await.unwrap();
+        let _request = stream.try_read(&mut [0; 4096]);
+        if check == 1 {
+            cluster.pause("host-1").unwrap();
+        }
+        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+        if check == 1 {
+            sleep(Duration::from_secs(6)).await;
+            cluster.resume("host-1").unwrap();
+        }
+    }
+    assert_eq!(ready_task(&cluster, "web").await.restarts, 0);
+    assert_eq!(scratch.lines("up").len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_that_can_start_no_keeper_loses_its_replica_to_another() {
+    let cluster = common::start(small_config(2)).await;
+    let scratch = Scratch::new();
+    scratch.submit(&cluster, "web", "exec sleep 999", "class = 'reserved'").await;
+    let first = ready_task(&cluster, "web").await;
+    let log = work_folder(&first).join("../../private/keeper.log");
+    fs::remove_file(&log).and_then(|()| fs::create_dir(&log)).unwrap();
+    kill(keeper_of(&first)).await;
+    kill(first.pid.unwrap()).await;
+    task_where(&cluster, "web", |task| task.ready && task.host != first.host).await;
+}
