@@ -12,7 +12,7 @@ The same mistake stood twice more: it gave up on an export after five retries, a
 - An export is acknowledged only once it is in the queue. Logs and metrics that find no room get 429. Spans are measured and reported as rejected, since
   an SDK that retried them would hold back its later ones.
 - Up to 256 are sent at once, and an accepted export is retried until the collector gives a final answer.
-- The queue has a thread of its own, and a stopping agent waits up to 3 s for it.
+- The queue has a thread of its own, and a stopping agent waits up to 3 s for it and [keeps the rest](USE-4.md).
 - `status` and `why` say when an export was not forwarded.
 
 **Tests.** The last four in `ingest/tests/receiver/forwarding.rs`, which all failed without the fix, and

@@ -7,6 +7,7 @@
 //! work/TASK/                   a task's working folder, which it owns
 //! private/setup                how the host was set up
 //! private/counted{,.older}     fingerprints of the latest exports of spans
+//! private/unforwarded/         exports that the collector had not taken when an agent stopped
 //! private/speeds               what best-effort jobs use when they are free
 //! private/volume-disk          where the volumes' disk was mounted
 //! private/missing/VOLUME       keeps a replica from starting on half a copy of its data
@@ -177,6 +178,10 @@ impl Folder {
 
     pub fn counted(&self) -> PathBuf {
         self.0.join("private/counted")
+    }
+
+    pub fn unforwarded(&self) -> PathBuf {
+        self.0.join("private/unforwarded")
     }
 
     pub fn speeds(&self) -> PathBuf {

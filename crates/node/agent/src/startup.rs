@@ -112,6 +112,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
             listen,
             forward: options.forward.forward(),
             counted: Some(folder.counted()),
+            unforwarded: Some(folder.unforwarded()),
         },
         adopting,
         speeds: folder.speeds(),

@@ -233,15 +233,12 @@ impl Guard {
                 tokio::time::sleep(TICK / 4).await;
             }
         };
-        let (delivered, forwarded) = tokio::join!(
+        let (delivered, ()) = tokio::join!(
             tokio::time::timeout(HAND_OVER, delivered),
-            tokio::time::timeout(HAND_OVER, self.receiver.flush()),
+            self.receiver.hand_over(HAND_OVER),
         );
         if delivered.is_err() {
             tracing::warn!("no server has confirmed this host's last spans; they may be lost");
-        }
-        if forwarded.is_err() {
-            tracing::warn!("the collector has not taken the last telemetry, which is lost");
         }
     }
 

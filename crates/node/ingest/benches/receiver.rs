@@ -42,7 +42,9 @@ enum Wire {
 /// The child: prints its address, and after a line on its input, its spans, CPU time and peak memory.
 fn serve() {
     let listen = ([127, 0, 0, 1], 0).into();
-    let receiver = Receiver::start(Config { listen, forward: None, counted: None }).unwrap();
+    let receiver =
+        Receiver::start(Config { listen, forward: None, counted: None, unforwarded: None })
+            .unwrap();
     let tasks: Vec<_> = (0..=100)
         .map(|task| {
             let recorder = Arc::new(Mutex::new(Recorder::new(&[])));

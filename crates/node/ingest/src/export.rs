@@ -22,7 +22,7 @@ use crate::{
     connections::Connection,
     counted::Counted,
     decode,
-    forward::Forwarder,
+    forward::{Export, Forwarder},
     reply::{self, NO_COLLECTOR, NOT_FORWARDED, REVERSED, Rejected, Rejection, Reply},
     request::{Encoding, Envelope, Signal, Transport},
     task::Task,
@@ -93,7 +93,9 @@ impl Intake {
                 task.stats.lock().dropped_items += items;
                 return Ok((items, NO_COLLECTOR));
             };
-            return forwarder.offer(task, (signal, encoding), message).map(|()| (0, ""));
+            return forwarder
+                .offer(task, Export { signal, encoding, body: message })
+                .map(|()| (0, ""));
         }
         let (mut batch, mut spans) = (Batch::default(), 0);
         decode::spans(encoding, &message, |span| {
@@ -104,7 +106,7 @@ impl Intake {
         // An SDK that was told to retry would hold back its later spans, and so the measurement.
         if task.count(fingerprint, &mut batch, &self.counted)
             && let Some(forwarder) = &self.forwarder
-            && forwarder.offer(task, (signal, encoding), message).is_err()
+            && forwarder.offer(task, Export { signal, encoding, body: message }).is_err()
         {
             return Ok((spans, NOT_FORWARDED));
         }

@@ -56,6 +56,8 @@ pub struct Config {
     pub forward: Option<Forward>,
     /// A file in which to note the exports that were counted, for the next receiver to read.
     pub counted: Option<PathBuf>,
+    /// A folder in which to leave what the collector has not taken, for the next receiver to send.
+    pub unforwarded: Option<PathBuf>,
 }
 
 /// A running OTLP receiver. Dropping it closes it.
@@ -74,7 +76,8 @@ impl Receiver {
         })?;
         port.set_nonblocking(true)?;
         let address = port.local_addr()?;
-        let forwarder = config.forward.map(Forwarder::new).transpose().map_err(io::Error::other)?;
+        let forwarder = config.forward.map(|to| Forwarder::new(to, config.unforwarded));
+        let forwarder = forwarder.transpose().map_err(io::Error::other)?;
         let counted = config.counted.map(Counted::open).transpose()?.unwrap_or_default();
         let intake = Arc::new(Intake { forwarder, counted, ..Intake::default() });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -125,10 +128,11 @@ impl Receiver {
         self.intake.counted.close();
     }
 
-    /// Returns once the collector has answered for all that was accepted. Close the receiver first.
-    pub async fn flush(&self) {
+    /// Gives the collector so long to take what was accepted, and leaves the rest for the next
+    /// receiver. Close this one first.
+    pub async fn hand_over(&self, patience: Duration) {
         if let Some(forwarder) = &self.intake.forwarder {
-            forwarder.flush().await;
+            forwarder.hand_over(patience).await;
         }
     }
 }

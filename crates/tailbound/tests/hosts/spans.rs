@@ -59,6 +59,13 @@ impl Service {
         .await;
     }
 
+    async fn stop_agent(&mut self) {
+        self.cluster.signal(HOST, Signal::TERM).unwrap();
+        while self.cluster.reap().is_empty() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
     /// The windows so far, once they hold at least `count` spans.
     async fn windows_with(&self, count: u64) -> Vec<Window> {
         eventually("the spans to be counted", async || {
@@ -100,10 +107,7 @@ async fn an_agent_that_is_stopped_sends_up_every_span_that_it_has_accepted() {
     service.export(&batch(1)).await;
     service.windows_with(1).await;
     service.export(&batch(10)).await;
-    service.cluster.signal(HOST, Signal::TERM).unwrap();
-    while service.cluster.reap().is_empty() {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
+    service.stop_agent().await;
     assert_eq!(total(&service.windows_with(11).await), 11);
 }
 
@@ -149,4 +153,24 @@ async fn status_and_why_say_that_the_collector_refuses_a_tasks_exports() {
         })
         .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_outlives_a_restart_of_its_agent_while_the_collector_is_away() {
+    let (is_back, back) = tokio::sync::watch::channel(false);
+    let (taken, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
+    let collector = axum::Router::new().fallback(async move |body: String| {
+        if !*back.borrow() {
+            return StatusCode::SERVICE_UNAVAILABLE;
+        }
+        taken.send(body).unwrap();
+        StatusCode::OK
+    });
+    let (mut service, export) = (Service::forwarding_to(collector).await, batch(1));
+    service.export(&export).await;
+    service.stop_agent().await;
+    is_back.send_replace(true);
+    service.cluster.restart(HOST).unwrap();
+    let arrived = tokio::time::timeout(Duration::from_secs(30), arrivals.recv()).await;
+    assert_eq!(arrived, Ok(Some(export.to_string())));
 }

@@ -1,13 +1,17 @@
 //! Passing telemetry on to the user's collector.
 //!
 //! An export is acknowledged only if it has a place in the bounded queue. It keeps that place until
-//! the collector has taken it, or has refused it for good.
+//! the collector has taken it, or has refused it for good. An agent that stops leaves its queue on
+//! the disk, for the next one.
 
 mod answer;
 mod args;
+mod left;
 mod share;
 
 use std::{
+    fs,
+    path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
@@ -27,7 +31,7 @@ use tokio::{
     runtime,
     sync::{Semaphore, oneshot},
 };
-use tokio_util::task::TaskTracker;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     MAX_EXPORT_BYTES, Stats,
@@ -44,6 +48,9 @@ const QUEUED: Limits = Limits {
     total_bytes: MAX_EXPORT_BYTES,
 };
 
+/// What an earlier agent accepted is never refused.
+const INHERITED: Limits = Limits { assured_bytes: usize::MAX, ..QUEUED };
+
 /// What even a tiny export is charged, so that their number is bounded too.
 const LEAST_CHARGE_BYTES: usize = 4 << 10;
 
@@ -59,11 +66,20 @@ const RETRY_WAITS: (Duration, Duration) = (Duration::from_secs(1), Duration::fro
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
+/// One export, as it is sent on.
+pub(crate) struct Export {
+    pub signal: Signal,
+    pub encoding: Encoding,
+    pub body: Bytes,
+}
+
 /// The queue to the collector. It has a thread of its own, which goes on when the receiver closes.
 pub(crate) struct Forwarder {
     collector: Arc<Collector>,
     queued_bytes: Held,
     deliveries: TaskTracker,
+    leaving: CancellationToken,
+    folder: Option<Arc<PathBuf>>,
     runtime: runtime::Handle,
     _stop: oneshot::Sender<()>,
 }
@@ -76,7 +92,8 @@ struct Collector {
 }
 
 impl Forwarder {
-    pub fn new(to: Forward) -> Result<Self> {
+    /// Starts with what an earlier forwarder left in `folder`.
+    pub fn new(to: Forward, folder: Option<PathBuf>) -> Result<Self> {
         let http = https::public_client()?
             .default_headers(to.headers.clone())
             .timeout(POST_TIMEOUT)
@@ -86,54 +103,65 @@ impl Forwarder {
         let own = runtime::Builder::new_current_thread().enable_all().build()?;
         let (runtime, (_stop, stopped)) = (own.handle().clone(), oneshot::channel());
         thread::Builder::new().name("forward".into()).spawn(move || own.block_on(stopped))?;
-        let (queued_bytes, deliveries) = Default::default();
-        Ok(Self { collector, queued_bytes, deliveries, runtime, _stop })
+        let (queued_bytes, deliveries, leaving) = Default::default();
+        let folder = folder.map(Arc::new);
+        let forwarder =
+            Self { collector, queued_bytes, deliveries, leaving, folder, runtime, _stop };
+        forwarder.inherit();
+        Ok(forwarder)
+    }
+
+    fn inherit(&self) {
+        for (file, export) in self.folder.iter().flat_map(|folder| left::read(folder)) {
+            let mut lease = Lease::new(INHERITED, &Held::default(), &self.queued_bytes);
+            let _always = lease.grow_to(export.body.len().max(LEAST_CHARGE_BYTES));
+            let collector = self.collector.clone();
+            let delivery = async move {
+                collector.deliver(&export, &Mutex::default()).await;
+                let _sent_again = fs::remove_file(file);
+                drop(lease);
+            };
+            let delivery = self.leaving.clone().run_until_cancelled_owned(delivery);
+            self.deliveries.spawn_on(delivery, &self.runtime);
+        }
     }
 
     /// Queues `export`, or says why not. Never waits.
-    pub fn offer(
-        &self,
-        task: &Task,
-        (signal, encoding): (Signal, Encoding),
-        export: Bytes,
-    ) -> Result<(), Rejection> {
-        let queued = self.queue(task, (signal, encoding), export);
+    pub fn offer(&self, task: &Task, export: Export) -> Result<(), Rejection> {
+        let queued = self.queue(task, export);
         queued.inspect_err(|reason| self.collector.missed(&task.stats, &anyhow!("{reason}")))
     }
 
-    /// Returns once the queue is empty. Call it when no more is offered.
-    pub async fn flush(&self) {
+    /// Gives the collector so long to take the queue, and leaves the rest for the next forwarder.
+    /// Call it when no more is offered.
+    pub async fn hand_over(&self, patience: Duration) {
         self.deliveries.close();
+        let _the_rest = tokio::time::timeout(patience, self.deliveries.wait()).await;
+        self.leaving.cancel();
         self.deliveries.wait().await;
     }
 
-    fn queue(
-        &self,
-        task: &Task,
-        (signal, encoding): (Signal, Encoding),
-        export: Bytes,
-    ) -> Result<(), Rejection> {
-        let export = match signal {
-            Signal::Traces if !export.is_empty() => {
-                self.collector.to.trace_share.of(encoding, export)?
-            }
-            _ => export,
-        };
-        if export.is_empty() {
+    fn queue(&self, task: &Task, mut export: Export) -> Result<(), Rejection> {
+        if export.signal == Signal::Traces && !export.body.is_empty() {
+            export.body = self.collector.to.trace_share.of(export.encoding, export.body)?;
+        }
+        if export.body.is_empty() {
             return Ok(());
         }
         let mut lease = Lease::new(QUEUED, &task.forwarding_bytes, &self.queued_bytes);
         if self.queued_bytes.load(Relaxed) > MOST_QUEUED_BYTES
-            || !lease.grow_to(export.len().max(LEAST_CHARGE_BYTES))
+            || !lease.grow_to(export.body.len().max(LEAST_CHARGE_BYTES))
         {
             return Err(Rejection::CollectorBehind);
         }
-        let export = redact(&export, &task.token);
+        export.body = redact(&export.body, &task.token);
         let (collector, stats) = (self.collector.clone(), task.stats.clone());
+        let (leaving, folder) = (self.leaving.clone(), self.folder.clone());
         let delivery = async move {
-            match collector.deliver(signal, encoding, export).await {
-                Ok(()) => stats.lock().forwarded_exports += 1,
-                Err(reason) => collector.missed(&stats, &reason),
+            if leaving.run_until_cancelled(collector.deliver(&export, &stats)).await.is_none()
+                && let Some(Err(error)) = folder.map(|folder| left::write(&folder, &export))
+            {
+                tracing::warn!("cannot keep an export for the next agent, so it is lost: {error}");
             }
             drop(lease);
         };
@@ -143,23 +171,25 @@ impl Forwarder {
 }
 
 impl Collector {
-    async fn deliver(&self, signal: Signal, encoding: Encoding, export: Bytes) -> Result<()> {
+    async fn deliver(&self, export: &Export, stats: &Mutex<Stats>) {
         let (mut wait, longest_wait) = RETRY_WAITS;
-        while let Err(failure) = self.post(signal, encoding, export.clone()).await {
-            let Some(asked) = failure.retry_after else { return Err(failure.reason) };
+        while let Err(failure) = self.post(export).await {
+            let Some(asked) = failure.retry_after else {
+                return self.missed(stats, &failure.reason);
+            };
             self.warn("telemetry waits for --otlp-forward", &failure.reason);
             tokio::time::sleep(wait.max(asked).mul_f64(rand::random_range(1.0..1.5))).await;
             wait = longest_wait.min(wait * 2);
         }
-        Ok(())
+        stats.lock().forwarded_exports += 1;
     }
 
-    async fn post(&self, signal: Signal, encoding: Encoding, export: Bytes) -> Result<(), Failure> {
+    async fn post(&self, Export { signal, encoding, body }: &Export) -> Result<(), Failure> {
         let _permit = self.posts.acquire().await;
         let mut url = self.to.url.clone();
         url.set_path(&format!("{}{}", url.path().trim_end_matches('/'), signal.http_path()));
         let post = self.http.post(url).header(header::CONTENT_TYPE, encoding.content_type());
-        answer::read(encoding, post.body(export).send().await).await
+        answer::read(*encoding, post.body(body.clone()).send().await).await
     }
 
     fn missed(&self, stats: &Mutex<Stats>, reason: &anyhow::Error) {

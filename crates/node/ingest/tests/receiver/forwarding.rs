@@ -134,7 +134,7 @@ async fn what_was_acknowledged_is_still_delivered_after_the_port_closes() {
     assert_eq!(task.status("logs", JSON, log("last").into()).await, 200);
     receiver.close();
     let _collector = collect(port);
-    receiver.flush().await;
+    receiver.hand_over(Duration::from_secs(60)).await;
     assert_eq!(task.registration.stats().forwarded_exports, 1);
 }
 

@@ -17,9 +17,13 @@ const PROTOBUF: &str = "application/x-protobuf";
 const JSON: &str = "application/json";
 
 fn start(forward: Option<Forward>) -> Receiver {
-    let receiver =
-        Receiver::start(Config { listen: ([127, 0, 0, 1], 0).into(), forward, counted: None })
-            .unwrap();
+    let receiver = Receiver::start(Config {
+        listen: ([127, 0, 0, 1], 0).into(),
+        forward,
+        counted: None,
+        unforwarded: None,
+    })
+    .unwrap();
     receiver.all_registered();
     receiver
 }

@@ -89,7 +89,12 @@ async fn over_grpc() {
 
 #[tokio::test]
 async fn an_unknown_token_is_told_to_retry_only_while_the_agent_starts() {
-    let config = Config { listen: ([127, 0, 0, 1], 0).into(), forward: None, counted: None };
+    let config = Config {
+        listen: ([127, 0, 0, 1], 0).into(),
+        forward: None,
+        counted: None,
+        unforwarded: None,
+    };
     let receiver = Receiver::start(config).unwrap();
     let ended = Task::new(&receiver);
     let post = ended.post("traces", PROTOBUF, Vec::new());
