@@ -45,7 +45,7 @@ pub struct Access {
     pub authority: Option<Secret>,
     /// API tokens, by the SHA-256 of their text.
     pub tokens: OrdMap<[u8; 32], Token>,
-    /// The key that claimed each node name, such as `agent/web-1`, with an open join token.
+    /// The key that claimed each node name, such as `agent/web-1`.
     pub enrolled: OrdMap<String, String>,
     /// Secrets, by name.
     pub secrets: OrdMap<String, Secret>,
@@ -53,10 +53,10 @@ pub struct Access {
     revoked: OrdMap<String, Revocation>,
 }
 
-/// What forgetting a host, or revoking another node, did to its credentials.
+/// What forgetting a host, revoking another node or giving its name away did to its credentials.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Revocation {
-    /// Join tokens from before this cannot take the node's name, and their certificates are void.
+    /// Certificates of an earlier generation are void.
     pub at: Version,
     /// Whether the name is still shut out, because it has not enrolled again.
     pub barred: bool,
@@ -84,6 +84,13 @@ pub enum AccessChange {
     SetSecret(String, Secret),
     /// Removes a secret that no job uses.
     RemoveSecret(String),
+    /// Gives a node name to a key, and voids the certificates of whichever had it before.
+    Rekey {
+        /// The node's role and name.
+        node: String,
+        /// Names the node's key.
+        key: String,
+    },
 }
 
 impl AccessChange {
@@ -94,6 +101,7 @@ impl AccessChange {
             Self::AddToken(_, token) => format!("the token {} was made", token.name),
             Self::RevokeToken(name) => format!("the token {name} was revoked"),
             Self::Enrol { node, .. } => format!("{node} enrolled"),
+            Self::Rekey { node, .. } => format!("{node} enrolled anew, which voids its old key"),
             Self::RevokeNode(node) => format!("{node} was revoked"),
             Self::SetSecret(name, _) => format!("the secret {name} was set"),
             Self::RemoveSecret(name) => format!("the secret {name} was removed"),
@@ -185,6 +193,12 @@ impl Access {
                 }
                 if let Some(revocation) = self.revoked.get_mut(node) {
                     revocation.barred = false;
+                }
+            }
+            AccessChange::Rekey { node, key } => {
+                check_room(&self.enrolled, node, MAX_NODES, "enrolled nodes")?;
+                if self.enrolled.insert(node.clone(), key.clone()).as_ref() != Some(key) {
+                    self.revoked.insert(node.clone(), Revocation { at, barred: false });
                 }
             }
             AccessChange::RevokeNode(node) => self.revoke_node(node.clone(), at),

@@ -14,12 +14,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ledger, volumes::Notes};
+use crate::{Ledger, credentials::Credentials, events::Numbering, volumes::Notes};
 
 /// The part of the ledger that format 2 lacked.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Added {
     pub volumes: Notes,
+    pub credentials: Credentials,
+    pub event_numbers: Numbering,
+    /// Scheduled jobs whose run a new version cut short. It starts again once their tasks have gone.
+    pub cut_runs: imbl::OrdSet<tailbound_model::JobId>,
 }
 
 impl Ledger {

@@ -13,7 +13,7 @@ use crate::{Outcome, Refusal, Steady};
 
 pub(crate) const KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// Over a quarter of an hour at 500 keyed writes a second.
-const MAX_KEYS: usize = 500_000;
+pub(crate) const MAX_KEYS: usize = 500_000;
 /// An outcome lists every replica of its job, so a few keys can weigh more than all the rest.
 const MAX_BYTES: usize = 64 << 20;
 /// A lookup reads one shard and a change copies one: about 120 records when all keys are kept.

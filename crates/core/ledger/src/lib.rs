@@ -13,6 +13,7 @@ mod apply;
 mod assignment;
 mod audit;
 mod change;
+mod credentials;
 mod draft;
 #[cfg(test)]
 mod encoded;

@@ -128,6 +128,7 @@ impl Ledger {
         self.last_job = self.last_job.max(first);
         self.last_task = self.last_task.max(first);
         self.begin_volume_search();
+        self.added.event_numbers.leap(self.events.kept().end, first);
     }
 
     /// Gives a restored backup another certificate authority, under which every name is free again.
@@ -239,9 +240,16 @@ impl Ledger {
         })
     }
 
-    /// The sequence numbers of the events that are kept.
+    /// The sequence numbers of the events that are kept, with a gap for each restore.
     pub fn kept_events(&self) -> Range<u64> {
-        self.events.kept()
+        let (kept, numbers) = (self.events.kept(), &self.added.event_numbers);
+        numbers.sequence(kept.start - 1) + 1..numbers.sequence(kept.end - 1) + 1
+    }
+
+    /// Whether an event of this history had the number `sequence`, or that is 0.
+    pub fn has_had_event(&self, sequence: u64) -> bool {
+        let position = self.added.event_numbers.position(sequence);
+        position < self.events.kept().end && self.added.event_numbers.sequence(position) == sequence
     }
 
     /// The kept events from sequence number `first` on that are `wanted`, oldest first.
@@ -261,6 +269,11 @@ impl Ledger {
         first: u64,
         wanted: impl Fn(&EventRef) -> bool + Copy,
     ) -> impl DoubleEndedIterator<Item = Event> {
-        self.events.read(topics, first, wanted)
+        let numbers = &self.added.event_numbers;
+        let wanted = move |event: &EventRef| {
+            wanted(&EventRef { sequence: numbers.sequence(event.sequence), ..*event })
+        };
+        let events = self.events.read(topics, numbers.position(first), wanted);
+        events.map(|event| Event { sequence: numbers.sequence(event.sequence), ..event })
     }
 }

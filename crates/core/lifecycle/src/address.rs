@@ -9,13 +9,22 @@ use tailbound_wire::TaskAssignment;
 
 use crate::{Ports, Reply, health::port_check};
 
-/// Ports of these names are for operators, and never get a service's traffic.
+/// Ports of these names, in any letter case, are for operators, and never get a service's traffic.
 const PRIVATE: [&str; 6] = ["admin", "debug", "health", "management", "metrics", "pprof"];
 /// A starting task is asked at the pace of its first readiness check for this long, and then slowly.
 const EAGER: Duration = Duration::from_secs(30);
 const SLOW_INTERVAL: Duration = Duration::from_secs(5);
 /// A program that has not opened `PORT` by now is taken never to.
 const PORT_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The named port that may get traffic. `checked` is the one that the `ready` check asks.
+fn choose<'a>(
+    names: impl Iterator<Item = &'a String>,
+    checked: Option<&String>,
+) -> Option<&'a String> {
+    let public = names.filter(|name| !PRIVATE.iter().any(|it| name.eq_ignore_ascii_case(it)));
+    public.min_by_key(|name| (!name.eq_ignore_ascii_case("http"), Some(*name) != checked))
+}
 
 /// Asks `PORT` and one named port in turn, until `PORT` answers.
 pub struct PortSearch {
@@ -38,9 +47,7 @@ impl PortSearch {
         if task.batch || checked == Some(None) {
             return None;
         }
-        let public = task.template.ports.keys().filter(|name| !PRIVATE.contains(&name.as_str()));
-        let named =
-            public.min_by_key(|name| (*name != "http", Some(*name) != checked.flatten()))?;
+        let named = choose(task.template.ports.keys(), checked.flatten())?;
         let (due, asking_named, is_named, over) = (Some(Mono(0)), false, None, false);
         let checked = checked.flatten() == Some(named);
         Some(Self { named: named.clone(), checked, started, due, asking_named, is_named, over })
@@ -80,5 +87,18 @@ impl PortSearch {
             self.due = Some(now + if age < EAGER { port_check().interval } else { SLOW_INTERVAL });
             self.over = age >= PORT_TIMEOUT;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_letter_case_of_a_name_does_not_matter() {
+        let names = ["ADMIN", "Metrics", "API", "HTTP"].map(String::from);
+        assert_eq!(choose(names[..2].iter(), Some(&names[0])), None);
+        assert_eq!(choose(names[..3].iter(), None), Some(&names[2]));
+        assert_eq!(choose(names.iter(), None), Some(&names[3]));
     }
 }

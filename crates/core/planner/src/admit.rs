@@ -42,6 +42,8 @@ pub enum Request {
     ResumeVolumes { force: bool },
     /// Changes tokens or secrets.
     Access(AccessChange),
+    /// Records a refusal that rests on something outside the ledger, so that a repeat gets it too.
+    Refused(Refusal),
 }
 
 impl Request {
@@ -55,7 +57,8 @@ impl Request {
             | Self::Forget { .. }
             | Self::Volumes { .. }
             | Self::ResumeVolumes { .. }
-            | Self::Access(_) => None,
+            | Self::Access(_)
+            | Self::Refused(_) => None,
         }
     }
 }
@@ -150,6 +153,7 @@ impl Planner {
             Request::Volumes { job, order } => Change::Volumes(job.clone(), order.clone()),
             Request::ResumeVolumes { force } => Change::ResumeVolumes { force: *force },
             Request::Access(change) => Change::Access(change.clone()),
+            Request::Refused(refusal) => return Err(refusal.clone()),
         };
         Ok(vec![change])
     }

@@ -12,7 +12,8 @@ use axum::http::StatusCode;
 use ring::digest;
 use tailbound_api::Role;
 use tailbound_ledger::{self as ledger, Ledger, Token};
-use tailbound_transport::{Authority, clock, write_private};
+use tailbound_model::UnixMillis;
+use tailbound_transport::{Authority, write_private};
 
 use crate::{
     http::{ApiError, ApiResult},
@@ -34,7 +35,7 @@ pub fn hash(bytes: impl AsRef<[u8]>) -> [u8; 32] {
 }
 
 /// The name of `token`, if it has at least the role `needed`.
-pub fn authorize(ledger: &Ledger, token: &str, needed: Role) -> ApiResult<String> {
+pub fn authorize(ledger: &Ledger, token: &str, needed: Role, now: UnixMillis) -> ApiResult<String> {
     let tokens = &ledger.access().tokens;
     if tokens.is_empty() {
         return Err(ApiError::no_quorum("this server has not loaded the cluster's state yet"));
@@ -42,12 +43,12 @@ pub fn authorize(ledger: &Ledger, token: &str, needed: Role) -> ApiResult<String
     let rescue = || {
         let expires = Some(rescue::expiry(ledger.access().authority.as_ref()?.expose(), token)?);
         let (name, role) = ("(rescue)".into(), ledger::Role::Admin);
-        Some(Token { name, role, created: clock::wall(), expires })
+        Some(Token { name, role, created: now, expires })
     };
     let Some(held) = tokens.get(&hash(token)).cloned().or_else(rescue) else {
         return Err(unauthenticated("this token is not one of the cluster's, or was revoked"));
     };
-    if held.expires.is_some_and(|expires| expires < clock::wall()) {
+    if held.expires.is_some_and(|expires| expires < now) {
         return Err(unauthenticated(format!("the token {} has expired; get a new one", held.name)));
     }
     let role = api_role(held.role);

@@ -86,15 +86,9 @@ impl Folder {
     pub async fn finish_initialising(&self, consensus: &Consensus<Replicated>) -> Result<()> {
         let authority = self.authority.get().ok().context("the new authority was not stored")?;
         let text = fs::read_to_string(self.token_path()).context("reading the admin token")?;
-        let token = Token {
-            name: "admin".into(),
-            role: tailbound_ledger::Role::Admin,
-            created: clock::wall(),
-            expires: None,
-        };
         let changes = [
             AccessChange::SetAuthority(Secret::new(authority.to_pem())),
-            AccessChange::AddToken(credentials::hash(text.trim()), token),
+            AccessChange::AddToken(credentials::hash(text.trim()), first_admin()),
         ];
         let command = Command { key: None, by: None, changes: changes.map(Change::Access).into() };
         let stamp = Stamp { wall: clock::wall(), ..Stamp::default() };
@@ -136,13 +130,24 @@ impl Folder {
         let order = Restore { source: source.clone(), old_servers, after_epoch };
         let is_new = options.new_authority || options.rehearse;
         let authority = is_new.then(Authority::generate).transpose()?;
+        // Whoever stole the authority may have any token, or have made one.
+        let voids_tokens = options.new_authority && !options.rehearse;
+        let admin = voids_tokens.then(|| credentials::token_text(rand::random()));
         let amend = |state: &mut Replicated| {
+            if let Some(text) = &admin {
+                state.0.ledger_mut().replace_tokens(credentials::hash(text), first_admin());
+            }
             if let Some(new) = authority {
                 state.0.ledger_mut().replace_authority(Secret::new(new.to_pem()));
             }
         };
         let restored = tailbound_consensus::restore(&self.log_path(), &order, &me, amend)
             .map_err(|error| blame_backup(error, source))?;
+        if let Some(text) = admin {
+            let path = self.token_path();
+            write_private(&path, format!("{text}\n").as_bytes())?;
+            println!("Every API token is void. A new admin token is in {}.", path.display());
+        }
         let ledger = restored.state.0.ledger();
         let pem = ledger.access().authority.as_ref().context("the data holds no authority")?;
         self.authority.keep(pem.expose())?;
@@ -168,6 +173,11 @@ impl Folder {
         );
         Ok(())
     }
+}
+
+fn first_admin() -> Token {
+    let role = tailbound_ledger::Role::Admin;
+    Token { name: "admin".into(), role, created: clock::wall(), expires: None }
 }
 
 /// The file that was given to restore is missing, damaged or from another version.

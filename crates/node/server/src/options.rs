@@ -44,7 +44,7 @@ pub struct Options {
     pub stop_old_servers: bool,
 
     /// With --restore or --recover: replace the certificate authority, after its key was stolen.
-    /// Every other node must then enrol again, and hosts restart their tasks
+    /// Every API token is then void, every other node must enrol again, and hosts restart their tasks
     #[arg(long, requires = "new_epoch", conflicts_with = "stop_old_servers")]
     pub new_authority: bool,
 

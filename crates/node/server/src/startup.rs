@@ -8,7 +8,6 @@ use tailbound_consensus::{Config, Consensus, Hold, Source, forks_kept_in};
 use tailbound_hierarchy::{Hub, HubEvents};
 use tailbound_transport::{Listener, clock, daemon, enrol, https};
 use tokio::{runtime::Handle, task::JoinSet, time::sleep};
-use tokio_util::sync::CancellationToken;
 
 use crate::{
     credentials::AuthorityCopy,
@@ -96,10 +95,8 @@ pub async fn run(options: Options, feed: &Handle) -> Result<Ending> {
         established_term: Default::default(),
         request_slots: tokio::sync::Semaphore::new(MAX_REQUESTS),
     });
-    let stopped = CancellationToken::new();
-    let result = serve(&replica, &ports, feed, events, submissions, &stopped).await;
+    let result = serve(&replica, &ports, feed, events, submissions).await;
     tokio::join!(replica.consensus.shutdown(), replica.hub.flush());
-    stopped.cancel();
     result
 }
 
@@ -109,7 +106,6 @@ async fn serve(
     feed: &Handle,
     events: HubEvents,
     submissions: lanes::Submissions,
-    stopped: &CancellationToken,
 ) -> Result<Ending> {
     let api = http::listen::bind(ports.api.bind).with_context(|| busy("--api", &ports.api))?;
     let tls = ports.api_has_tls().then(|| https::server_config(&replica.identity));
@@ -126,7 +122,7 @@ async fn serve(
     parts.spawn_on(expected::follow(replica.clone()), feed);
     parts.spawn(host_usage::follow(replica.clone()));
     parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
-    lanes::spawn(&mut parts, replica, submissions, events.requests, stopped);
+    lanes::spawn(&mut parts, replica, submissions, events.requests);
     tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);
 
     tokio::select! {

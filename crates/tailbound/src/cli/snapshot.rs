@@ -2,6 +2,8 @@
 
 use std::{
     ffi::OsString,
+    fs::File,
+    io::{self, Write},
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process,
@@ -9,6 +11,7 @@ use std::{
 
 use serde_json::json;
 use tailbound_model::Memory;
+use tempfile::NamedTempFile;
 
 use super::Reading;
 use crate::failure::{Failure, Outcome};
@@ -39,7 +42,7 @@ impl Command {
                 check_destination(&file)?;
                 let session = reading.connect()?;
                 let bytes = session.client.snapshot().await?;
-                tailbound_transport::write_private(&file, &bytes).map_err(|cause| {
+                save(&file, &bytes).map_err(|cause| {
                     Failure::bad_input(format!("cannot write {}: {cause:#}", file.display()))
                 })?;
                 let (file, size) = (file.display().to_string(), Memory(bytes.len() as u64));
@@ -57,10 +60,23 @@ impl Command {
     }
 }
 
+fn folder_of(file: &Path) -> &Path {
+    file.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."))
+}
+
+/// Others may be able to write to the folder, so the draft is a new private file with a random name.
+fn save(file: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut draft = NamedTempFile::new_in(folder_of(file))?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    draft.persist(file)?;
+    File::open(folder_of(file))?.sync_all()
+}
+
 /// A backup replaces whatever is at its path, which must not be a link or a device such as
 /// /dev/stdout. A folder that is missing may be a disk that is not mounted, so it is not made.
 fn check_destination(file: &Path) -> Outcome {
-    let folder = file.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+    let folder = folder_of(file);
     let fault = if file == "-" || file.symlink_metadata().is_ok_and(|found| !found.is_file()) {
         "give the name of an ordinary file".to_owned()
     } else if !folder.is_dir() {

@@ -9,7 +9,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rustix::process::Signal;
 use tailbound_devcluster::Config;
+use tokio::task::JoinSet;
 
 use crate::{
     common, hollow_cluster,
@@ -126,5 +128,33 @@ async fn every_answer_stays_true_while_leaders_die_and_pause_in_mid_write() {
     for (name, status) in outcomes {
         let exists = jobs.iter().any(|job| job.name.as_str() == name);
         assert!([0, 504].contains(&status) || exists == (status == 200), "{name} got {status}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_is_told_to_stop_in_mid_plan_does_not_panic() {
+    let mut cluster = hollow_cluster(1, 100).await;
+    let deploy = async |api: Api, job: usize| {
+        for version in 0.. {
+            let body = serde_json::json!({
+                "command": ["x", version.to_string()], "class": "reserved", "replace": "start-first",
+                "cpu": 0.01, "memory": "8MiB", "replicas": if job == 0 { 5000 } else { 250 },
+            });
+            if api.call(&format!("PUT /v1/jobs/job-{job}"), &body.to_string()).await.status == 0 {
+                return;
+            }
+        }
+    };
+    for round in 0..5 {
+        let api = Api::of(&cluster, "server-1");
+        api.until(200, &format!("PUT /v1/jobs/probe-{round}"), SERVICE).await;
+        let deploys: JoinSet<_> = (0..8).map(|job| deploy(api.clone(), job)).collect();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.signal("server-1", Signal::TERM).unwrap();
+        let ended = common::eventually("the server to stop", async || cluster.reap().pop()).await;
+        deploys.join_all().await;
+        let log = cluster.log("server-1");
+        assert!(ended.1.success() && !log.contains("panicked"), "{:?}", ended.1);
+        cluster.restart("server-1").unwrap();
     }
 }

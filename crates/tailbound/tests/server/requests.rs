@@ -1,6 +1,7 @@
 //! Bad requests, repeats and preconditions.
 
 mod arrival;
+mod identities;
 
 use serde_json::{Value, json};
 

@@ -127,10 +127,16 @@ async fn a_new_authority_voids_every_certificate_and_keeps_the_jobs() {
     assert!(recovered.status.success(), "{recovered:?}");
     fs::remove_file(cluster.dir().join("join-tokens/server-1")).unwrap();
     cluster.restart("server-1").unwrap();
+    api.until(401, "GET /v1/jobs", "").await;
+    let admin = fs::read_to_string(cluster.node("server-1").data_dir.join("admin.token")).unwrap();
+    let api = api.token(admin.trim());
     enrol_again(&mut cluster, &api, Role::Relay, "relay-1").await;
     enrol_again(&mut cluster, &api, Role::Agent, "host-1").await;
     common::eventually("the job to run again", async || {
-        (common::ready_tasks(&cluster, "web", 1).await[0].pid != before.pid).then_some(())
+        let job = api.get("/v1/jobs/web").await;
+        let ready = job["tasks"].as_array()?.iter().filter(|task| task["ready"] == true);
+        matches!(Vec::from_iter(ready)[..], [task] if task["pid"] != json!(before.pid))
+            .then_some(())
     })
     .await;
     call(&cluster, &old, "server-1", "--peer").await.unwrap_err();

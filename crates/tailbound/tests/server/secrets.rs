@@ -1,6 +1,6 @@
-//! What a secret leaves on the servers' disks.
+//! What a secret leaves on the servers' disks, and where a backup is saved.
 
-use std::process::Command;
+use std::{fs, os::unix::fs::PermissionsExt, process::Command};
 
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_model::Secret;
@@ -48,4 +48,17 @@ async fn a_deleted_or_replaced_secret_leaves_every_servers_files_even_if_it_was_
     let names = eventually("a leader", async || client.secrets().await.ok()).await.secrets;
     assert!(names.iter().map(|secret| secret.name.as_str()).eq(["b", "c"]));
     assert!(SERVERS.iter().all(|server| holds(&cluster, server, "new-value")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_private_and_goes_through_no_file_that_was_there() {
+    let cluster = crate::hollow_cluster(1, 1).await;
+    let folder = tempfile::tempdir().unwrap();
+    let [backup, other] = ["backup", "backup.new"].map(|name| folder.path().join(name));
+    fs::write(&other, "someone's").unwrap();
+    let saved = cluster.command().args(["snapshot", "save"]).arg(&backup).output().unwrap();
+    assert!(saved.status.success(), "{saved:?}");
+    assert_eq!(fs::metadata(backup).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(fs::read_to_string(other).unwrap(), "someone's");
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);
 }

@@ -165,6 +165,9 @@ impl Ledger {
     /// Brings the indexes over jobs up to date with one job.
     pub(super) fn index_job(&mut self, id: JobId) {
         let job = &self.jobs[&id];
+        if job.is_idle() && self.added.cut_runs.contains(&id) {
+            return self.start_run(id, "a new version cut its last run short");
+        }
         let tended = !job.stopped && (!job.spec().shape.is_batch() || job.schedule().is_some());
         let ended = !tended && job.is_idle();
         let (waiting, was_ended) = (job.queued() > 0, job.ended.is_some());

@@ -146,6 +146,7 @@ impl Ledger {
             self.abandon(&task, "its host was forgotten");
         }
         self.access.revoke_host(&self.host(id).name().clone(), self.version);
+        self.added.credentials.note_revoked(&format!("agent/{}", self.host(id).name()));
         self.set_standing(id, Standing::Forgotten);
         self.host_mut(id).draining = false;
         self.reassign(id);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tailbound_model::{JobId, Millicores};
+use tailbound_model::{JobId, Millicores, Shape};
 
 use crate::{
     Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Host, Intent, Job,
@@ -56,6 +56,12 @@ impl Ledger {
         }
         let bytes_before = before.map_or(0, Job::spec_bytes);
 
+        let is_scheduled = matches!(spec.shape, Shape::Batch { schedule: Some(_), .. });
+        let going = before.filter(|job| !job.stopped && job.spec().shape.is_batch());
+        let going = going.filter(|_| is_scheduled && !self.replays_format_2);
+        let cuts_a_run = going.is_some_and(|job| !job.is_idle());
+        let schedule = going.map(|job| (job.schedule().map(String::from), job.scheduled));
+
         let revision = before.map_or(1, |job| job.revision_for(declaration));
         let is_tested = before.filter(|job| !job.stopped).is_some_and(|job| {
             let mut releases = std::iter::once(&job.current).chain(&job.stable);
@@ -71,13 +77,20 @@ impl Ledger {
             untested: spec.load_test.is_some() && spec.template.promise.is_some() && !is_tested,
         };
         let id = match before {
-            Some(job) => self.supersede(job.id, release),
+            Some(job) => {
+                let id = job.id;
+                self.added.cut_runs.remove(&id);
+                self.supersede(id, release)
+            }
             None => self.create(release),
         };
         let (index, stamp) = (self.version.index, self.stamp);
         let job = self.job_mut(id);
         job.templates.insert(job.current.revision, spec.template.clone());
-        (job.declared_index, job.declared, job.scheduled) = (index, stamp.steady, stamp.wall);
+        (job.declared_index, job.declared) = (index, stamp.steady);
+        // A time that has passed is still owed its run.
+        let unchanged = schedule.filter(|(before, _)| before.as_deref() == job.schedule());
+        job.scheduled = unchanged.map_or(stamp.wall, |(_, scheduled)| scheduled);
         job.rollout = match cause {
             _ if spec.shape.is_batch() => Rollout::Complete,
             Cause::Rollback => Rollout::RollingBack,
@@ -92,6 +105,9 @@ impl Ledger {
         let reason = format!("version {}{note}", parent + 1);
         self.record(Event::new(EventKind::Submitted).job(&spec.name).because(&*reason));
         self.fill_queue(id);
+        if cuts_a_run {
+            self.added.cut_runs.insert(id);
+        }
         self.list_profiled(id, true);
         self.index_job(id);
         Ok(id)
@@ -185,6 +201,7 @@ impl Ledger {
             return Ok(false);
         }
         self.record(Event::new(EventKind::JobStopped).job(job.name()));
+        self.added.cut_runs.remove(&id);
         self.list_profiled(id, false);
         let job = self.job_mut(id);
         (job.stopped, job.blocked) = (true, None);

@@ -46,6 +46,7 @@ impl Ledger {
     fn expire(&mut self) {
         let now = self.stamp.steady;
         self.keys.expire(now);
+        self.added.credentials.expire(now);
         self.history.expire(now);
         self.records.expire(now);
         while let Some(&(at, id)) = self.ended.front()
@@ -138,6 +139,11 @@ impl Ledger {
                 receipt.unchanged = !self.stop_job(*job)?;
                 receipt.job = Some(*job);
             }
+            // The command's own declaration has started the run that it asks for.
+            Change::Run { job, .. }
+                if receipt.job == Some(*job)
+                    && self.job(*job).is_some_and(|it| it.queued() > 0)
+                    && !self.replays_format_2 => {}
             Change::Run { job, scheduled } => {
                 self.run(*job, *scheduled)?;
                 receipt.job = Some(*job);
@@ -208,7 +214,7 @@ impl Ledger {
 
     fn change_access(&mut self, change: &AccessChange) -> Result<(), Refusal> {
         let (AccessChange::SetSecret(name, _) | AccessChange::RemoveSecret(name)) = change else {
-            return self.access.apply(change, self.version);
+            return self.change_credentials(change);
         };
         let users = self.jobs.values().filter(|job| job.ended.is_none()).filter(|job| {
             job.templates

@@ -69,23 +69,27 @@ impl Ledger {
         if !job.spec().shape.is_batch() {
             return Err(Conflict::Job.into());
         }
-        let (count, idle, wall) = (job.current.replicas, job.is_idle(), self.stamp.wall);
-        self.check_queue_room(count)?;
+        self.check_queue_room(job.current.replicas)?;
         // A job that had ended did not keep its secrets from being removed.
         self.access.check_secrets(&job.spec().template)?;
-        let job = self.job_mut(id);
         if scheduled {
-            job.scheduled = wall;
+            self.job_mut(id).scheduled = self.stamp.wall;
         }
-        if idle {
+        self.start_run(id, if scheduled { "its schedule came due" } else { "on request" });
+        Ok(())
+    }
+
+    pub(super) fn start_run(&mut self, id: JobId, cause: &str) {
+        self.added.cut_runs.remove(&id);
+        let job = self.job_mut(id);
+        let count = job.current.replicas;
+        if job.is_idle() {
             (job.succeeded, job.failed, job.run) = Default::default();
         }
-        let cause = if scheduled { "its schedule came due" } else { "on request" };
         let event = Event::new(EventKind::RunStarted).job(job.name()).because(cause);
         self.record(event);
         self.enqueue(id, Queued::at(0), count);
         self.index_job(id);
-        Ok(())
     }
 
     pub(super) fn dispatch(&mut self, id: JobId, hosts: &[HostId]) -> Result<(), Conflict> {

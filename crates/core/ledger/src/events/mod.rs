@@ -1,8 +1,10 @@
 //! The record of decisions, in log order.
 
 mod log;
+mod numbering;
 mod topics;
 
+pub(crate) use numbering::Numbering;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,7 @@ use tailbound_ledger::{Intent, JobState, Outcome, Rollout};
 use tailbound_model::Millicores;
 use tailbound_planner::Request;
 
-use crate::world::{HEALTHY, IDLE, Program, World};
+use crate::world::{HEALTHY, IDLE, Program, World, submit};
 
 const WEB: &str = "promise = 'p99 under 25 ms at 800 rps'; replicas = 8";
 
@@ -285,4 +285,47 @@ fn a_change_to_a_stopped_job_is_refused_as_such() {
         let Outcome::Refused(refusal) = world.request(request) else { panic!("accepted") };
         assert_eq!(refusal.to_string(), "web is stopped; apply its file to start it again");
     }
+}
+
+/// A job whose run is going, on a schedule that comes due two minutes after the start.
+fn in_a_run(program: &str) -> (World, String) {
+    let mut world = World::new(1, 4.0);
+    let job = format!("nightly {program}; tasks = 1; schedule = '2 * * * *'");
+    world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
+    world.accept(&job);
+    let Request::Submit { spec } = submit(&job) else { panic!() };
+    world.request(Request::Run { spec });
+    (world, job.replace(program, "ok"))
+}
+
+#[test]
+fn a_new_version_starts_the_run_that_it_cut_short_again_and_keeps_the_one_that_is_owed() {
+    for (seconds, runs) in [(0, 1), (5, 1), (150, 2)] {
+        let (mut world, edited) = in_a_run("hog");
+        world.run(seconds);
+        world.accept(&edited);
+        world.run_checking(10, |world| {
+            let job = world.job("nightly");
+            assert!(job.live.len() <= 1 && (!job.is_idle() || job.succeeded == 1));
+        });
+        assert_eq!(world.ledger.counts().succeeded, runs, "after {seconds} s");
+    }
+}
+
+#[test]
+fn a_run_with_a_new_version_is_one_run_and_a_stop_ends_one_that_was_cut_short() {
+    for seconds in [0, 5] {
+        let (mut world, edited) = in_a_run("hog");
+        world.run(seconds);
+        let Request::Submit { spec } = submit(&edited) else { panic!() };
+        world.request(Request::Run { spec });
+        world.run(10);
+        assert_eq!(world.ledger.counts().succeeded, 1, "after {seconds} s");
+    }
+    let (mut world, edited) = in_a_run("hog");
+    world.run(5);
+    world.accept(&edited);
+    world.request(Request::Stop { job: "nightly".parse().unwrap() });
+    world.run(10);
+    assert!(world.job("nightly").is_idle() && world.ledger.counts().succeeded == 0);
 }

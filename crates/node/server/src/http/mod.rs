@@ -15,5 +15,5 @@ pub use aside::{aside, json_aside, one_by_one};
 pub use error::{ApiError, ApiResult};
 pub use extract::{Input, Name, Query, parse_json, read_body};
 pub use forward::Forwarder;
-pub use preflight::{Cleared, MAX_REQUESTS, deadline};
+pub use preflight::{Cleared, MAX_REQUESTS, bearer, deadline};
 pub use route::{Access, Route, router};

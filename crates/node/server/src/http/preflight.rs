@@ -156,7 +156,7 @@ impl Preflight {
             }
             _ => (confirm_by(deadline).await?, true),
         };
-        let caller = credentials::authorize(&ledger, token, role)?;
+        let caller = credentials::authorize(&ledger, token, role, self.replica.hub.now())?;
         let token =
             Some(credentials::hash(token)).filter(|it| ledger.access().tokens.contains_key(it));
         Ok(Cleared { ledger: Arc::new(ledger), confirmed, caller, token, deadline })
@@ -172,7 +172,8 @@ impl Preflight {
     ) -> ApiResult<Option<Cleared>> {
         let replica = &self.replica;
         if replica.leading_term().is_some()
-            || credentials::authorize(&replica.applied(), bearer(headers)?, role).is_err()
+            || credentials::authorize(&replica.applied(), bearer(headers)?, role, replica.hub.now())
+                .is_err()
         {
             return self.clear(headers, role, deadline).await.map(Some);
         }
@@ -222,7 +223,8 @@ pub fn deadline(headers: &HeaderMap) -> Instant {
         + if headers.contains_key(FORWARDED) { FORWARDED_PATIENCE } else { HANDOFF_TIMEOUT }
 }
 
-fn bearer(headers: &HeaderMap) -> ApiResult<&str> {
+/// The text of the caller's token.
+pub fn bearer(headers: &HeaderMap) -> ApiResult<&str> {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| value.trim().split_once(' ')) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),

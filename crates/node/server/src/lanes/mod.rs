@@ -21,7 +21,6 @@ use tailbound_model::{Mono, UnixMillis};
 use tailbound_planner::{Fleet, Tenure};
 use tailbound_transport::clock;
 use tokio::{runtime::Handle, sync::mpsc, task::JoinSet};
-use tokio_util::sync::CancellationToken;
 
 use crate::{metrics::LaneMeter, replica::Replica, threads};
 
@@ -29,30 +28,20 @@ use crate::{metrics::LaneMeter, replica::Replica, threads};
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Gives each lane a thread, so that planning and serving requests cannot starve each other.
-/// They run until `stopped`.
+/// They run until the process ends.
 pub fn spawn(
     parts: &mut JoinSet<()>,
     replica: &Arc<Replica>,
     submissions: Submissions,
     requests: mpsc::Receiver<Request>,
-    stopped: &CancellationToken,
 ) {
     let (found, needy) = mpsc::channel(reconciler::MAX_FOUND);
-    let reconciler = until(stopped.clone(), reconciler::run(replica.clone(), found));
+    let reconciler = reconciler::run(replica.clone(), found);
     parts.spawn_blocking(|| run_giving_way(reconciler));
-    let admission = until(stopped.clone(), admission::run(replica.clone(), submissions, needy));
+    let admission = admission::run(replica.clone(), submissions, needy);
     parts.spawn_blocking(|| Handle::current().block_on(admission));
-    let batch = until(stopped.clone(), batch::run(replica.clone(), requests));
+    let batch = batch::run(replica.clone(), requests);
     parts.spawn_blocking(|| run_giving_way(batch));
-}
-
-/// Never polls the lane once `stopped`.
-async fn until(stopped: CancellationToken, lane: impl Future<Output = ()>) {
-    tokio::select! {
-        biased;
-        () = stopped.cancelled() => {}
-        () = lane => {}
-    }
 }
 
 fn run_giving_way(lane: impl Future<Output = ()>) {
@@ -112,6 +101,6 @@ impl Outlook for Replica {
     }
 
     fn wall(&self) -> UnixMillis {
-        clock::wall()
+        self.hub.now()
     }
 }

@@ -9,7 +9,6 @@ use tailbound_api::{
 use tailbound_ledger::{AccessChange, Token};
 use tailbound_model::{JobName, UnixMillis};
 use tailbound_planner::Request;
-use tailbound_transport::clock;
 
 use super::write::Write;
 use crate::{
@@ -27,10 +26,10 @@ const MAX_SECRET_BYTES: usize = 64 << 10;
 /// Ten years.
 const MAX_TTL_SECONDS: u64 = 10 * 365 * 24 * 3600;
 
-/// When something issued now for `ttl_seconds` ends.
-pub fn expiry(ttl_seconds: u64) -> ApiResult<UnixMillis> {
+/// When something issued `now` for `ttl_seconds` ends.
+pub fn expiry(now: UnixMillis, ttl_seconds: u64) -> ApiResult<UnixMillis> {
     match ttl_seconds {
-        1..=MAX_TTL_SECONDS => Ok(UnixMillis(clock::wall().0 + ttl_seconds * 1000)),
+        1..=MAX_TTL_SECONDS => Ok(UnixMillis(now.0 + ttl_seconds * 1000)),
         _ => Err(ApiError::invalid("ttl_seconds", format!("give 1 to {MAX_TTL_SECONDS}"))),
     }
 }
@@ -52,21 +51,27 @@ pub async fn create_token(
     Input(new): Input<NewToken>,
 ) -> ApiResult<Json<IssuedToken>> {
     new.name.parse::<Label>().map_err(|error| ApiError::invalid("name", error))?;
-    // The ledger keeps only a hash, so a repeat under the same key must derive the same text.
-    let authority = replica.folder.authority.get()?.to_pem();
-    let nonce = write.key.unwrap_or_else(rand::random);
-    let seed = format!("{nonce} {} {} {authority}", write.cleared.caller, new.name);
-    let text = credentials::token_text(credentials::hash(seed));
-    let hash = credentials::hash(&text);
+    // The ledger keeps only a hash, so a repeat under the same key must derive the same text. With
+    // the time in it, a key that has lapsed and is used again gives another.
+    let (nonce, authority) = (hex::encode(write.nonce), replica.folder.authority.get()?.to_pem());
+    let text_of = |token: &Token| {
+        let seed = format!("{nonce} {} {} {authority}", token.created.0, token.name);
+        credentials::token_text(credentials::hash(seed))
+    };
+    let now = replica.hub.now();
     let token = Token {
         name: new.name.clone(),
         role: credentials::ledger_role(new.role),
-        created: clock::wall(),
-        expires: new.ttl_seconds.map(expiry).transpose()?,
+        created: now,
+        expires: new.ttl_seconds.map(|ttl| expiry(now, ttl)).transpose()?,
     };
-    let expires = token.expires.map(UnixMillis::seconds);
-    write.commit(Request::Access(AccessChange::AddToken(hash, token)), (&new, hash)).await?;
-    Ok(Json(IssuedToken { token: text, expires }))
+    let change = AccessChange::AddToken(credentials::hash(text_of(&token)), token);
+    let meaning = (&new, credentials::hash(format!("{nonce} {authority}")));
+    let receipt = write.commit(Request::Access(change), meaning).await?;
+    let ledger = replica.applied();
+    let first = ledger.token_made(receipt.index, &new.name);
+    let first = first.ok_or_else(|| ApiError::unknown("the key lapsed during the request"))?;
+    Ok(Json(IssuedToken { token: text_of(first), expires: first.expires.map(UnixMillis::seconds) }))
 }
 
 pub async fn revoke_token(write: Write, Name(name): Name<Label>) -> ApiResult<Json<Committed>> {

@@ -8,15 +8,17 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
+use futures::future::try_join_all;
 use tailbound_api::{Committed, IssuedToken, NewJoinToken, NewRevocation, NodeRole};
-use tailbound_ledger::{AccessChange, Ledger};
+use tailbound_ledger::{AccessChange, Ledger, Refusal};
+use tailbound_model::Version;
 use tailbound_planner::Request;
 use tailbound_transport::{
-    Labels, NodeName, Peer, Role, clock,
+    Labels, Peer, Role, clock,
     enrol::{Basis, Claim, JoinRequest, Names},
-    parse_label,
+    parse_label, revocation,
 };
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::Instant};
 
 use super::{access::expiry, write::Write};
 use crate::{
@@ -40,7 +42,7 @@ pub async fn create_token(
         Some((name, None)) => name.parse().map(Names::Exactly),
     };
     let names = names.map_err(|error| ApiError::invalid("name", error))?;
-    let expires = expiry(new.ttl_seconds.unwrap_or(DEFAULT_TTL_SECONDS))?;
+    let expires = expiry(replica.hub.now(), new.ttl_seconds.unwrap_or(DEFAULT_TTL_SECONDS))?;
     let (authority, labels) = (replica.folder.authority.get()?, labels_of(role, new.labels)?);
     let token = authority.join_token(role, names, expires, ledger.version());
     let token = authority.fix_labels(token, labels);
@@ -75,13 +77,17 @@ pub async fn revoke(
 ) -> ApiResult<Json<Committed>> {
     let name = new.name.parse().map_err(|error| ApiError::invalid("name", error))?;
     let node = Peer { role: role_of(new.role), name };
-    if is_in_use(&replica, &write.cleared.ledger, &node) {
+    let request = if is_in_use(&replica, &write.cleared.ledger, &node) {
         let command = if node.role == Role::Server { "cluster remove" } else { "host forget" };
         let message =
             format!("{node} is in use; `tailbound {command} {}` revokes it too", node.name);
-        return Err(ApiError::new(StatusCode::CONFLICT, "in_use", message).at("name"));
-    }
-    write.simply(Request::Access(AccessChange::RevokeNode(node.path())), new).await
+        Request::Refused(Refusal::InUse(message))
+    } else {
+        Request::Access(AccessChange::RevokeNode(node.path()))
+    };
+    let named =
+        |error: ApiError| if error.error.code == "in_use" { error.at("name") } else { error };
+    write.simply(request, new).await.map_err(named)
 }
 
 fn is_in_use(replica: &Replica, ledger: &Ledger, node: &Peer) -> bool {
@@ -93,8 +99,8 @@ fn is_in_use(replica: &Replica, ledger: &Ledger, node: &Peer) -> bool {
     }
 }
 
-/// A token for the node's own name needs no quorum, unless that host was forgotten. A server that
-/// lost its disk can therefore come back while the restart gate is waiting for it.
+/// A renewal needs no quorum, nor does a server with a token for its own name. One that lost its
+/// disk can therefore come back while the restart gate is waiting for it.
 pub async fn join(
     State(replica): State<Arc<Replica>>,
     request: HttpRequest,
@@ -103,21 +109,24 @@ pub async fn join(
     let (parts, body) = request.into_parts();
     let body = http::read_body(body).await?;
     let request: JoinRequest = http::parse_json(&body)?;
-    let claim =
-        replica.folder.authority.get()?.check(request, clock::wall()).map_err(|refusal| {
+    let mut claim =
+        replica.folder.authority.get()?.check(request, replica.hub.now()).map_err(|refusal| {
             let status = StatusCode::from_u16(refusal.status()).unwrap_or(StatusCode::BAD_REQUEST);
             ApiError::new(status, "join_refused", refusal)
         })?;
-    if !names_to_enrol(&replica.applied(), &claim)?.is_empty() {
+    let ledger = replica.applied();
+    if claim.role == Role::Agent && claim.generation > ledger.version() {
+        return Err(ApiError::no_quorum("this server has not caught up with the join token"));
+    }
+    check_revocations(&ledger, &claim)?;
+    if claim.basis == Basis::OpenToken
+        || claim.basis == Basis::BoundToken && claim.role != Role::Server
+    {
         let ledger = replica.confirmed().await?;
         if let Some(leaders_answer) = replica.forward(&parts, &body).await {
             return Ok(leaders_answer);
         }
-        for name in names_to_enrol(&ledger, &claim)? {
-            let node = unused_name(&replica, &Peer { role: claim.role, name: name.clone() })?;
-            let enrol = AccessChange::Enrol { node, key: claim.key_id.clone() };
-            replica.submit(Request::Access(enrol), None, None, None, deadline).await?;
-        }
+        claim.generation = enrol(&replica, &ledger, &claim, deadline).await?;
     }
     let issue = move || {
         let issued = replica.folder.authority.get()?.issue(&claim, clock::wall());
@@ -126,41 +135,69 @@ pub async fn join(
     spawn_blocking(issue).await.map_err(ApiError::internal)?
 }
 
-/// The name under which the ledger records a node, unless a node that joined in another way has it.
-fn unused_name(replica: &Replica, peer: &Peer) -> ApiResult<String> {
-    let (ledger, node) = (replica.applied(), peer.path());
-    if is_in_use(replica, &ledger, peer) && !ledger.access().enrolled.contains_key(&node) {
-        let message = format!(
-            "the cluster already has {peer}; choose another --name, or use a join token \
-             made for that name"
-        );
-        return Err(ApiError::new(StatusCode::CONFLICT, "name_taken", message).at("names"));
-    }
-    Ok(node)
+fn nodes(claim: &Claim) -> impl Iterator<Item = Peer> {
+    claim.names.iter().map(|name| Peer { role: claim.role, name: name.clone() })
 }
 
-/// The names that must be committed as this key's before it is certified: all of an open token's,
-/// and those of forgotten hosts, for which only a token made since then counts.
-fn names_to_enrol<'a>(ledger: &Ledger, claim: &'a Claim) -> ApiResult<Vec<&'a NodeName>> {
-    let is_host = claim.role == Role::Agent;
-    if is_host && claim.generation > ledger.version() {
-        return Err(ApiError::no_quorum("this server has not caught up with the join token"));
+/// Commits the names as this key's. Returns a generation for its certificates that is clear of what
+/// voided their earlier keys, and that whatever takes a name from it will void.
+async fn enrol(
+    replica: &Replica,
+    ledger: &Ledger,
+    claim: &Claim,
+    deadline: Instant,
+) -> ApiResult<Version> {
+    check_revocations(ledger, claim)?;
+    let is_its = |ledger: &Ledger, node: &Peer| {
+        ledger.access().enrolled.get(&node.path()) == Some(&claim.key_id)
+    };
+    let mut writes = Vec::new();
+    for peer in nodes(claim).filter(|node| !is_its(ledger, node)) {
+        let (node, key) = (peer.path(), claim.key_id.clone());
+        let (recorded, in_use) =
+            (ledger.access().enrolled.contains_key(&node), is_in_use(replica, ledger, &peer));
+        let change = match claim.basis {
+            Basis::BoundToken if recorded || in_use => AccessChange::Rekey { node, key },
+            _ if in_use => return Err(name_taken(&peer)),
+            _ => AccessChange::Enrol { node, key },
+        };
+        writes.push(replica.submit(Request::Access(change), None, None, None, deadline));
     }
-    let mut names = Vec::new();
-    for name in &claim.names {
-        let node = Peer { role: claim.role, name: name.clone() };
-        let revocation = ledger.access().node_revocation(&node.path());
-        if revocation.is_some_and(|revocation| claim.generation < revocation.at) {
-            let message = format!(
-                "{node} was revoked, and with it the join tokens made until then; make a new one \
-                 with `tailbound join-token {} --name {name}`",
-                node.role
-            );
+    try_join_all(writes).await?;
+    let ledger = replica.applied();
+    check_revocations(&ledger, claim)?;
+    match nodes(claim).find(|node| !is_its(&ledger, node)) {
+        Some(node) => Err(name_taken(&node)),
+        None => Ok(ledger.version()),
+    }
+}
+
+fn name_taken(node: &Peer) -> ApiError {
+    let message = format!(
+        "the cluster already has {node}; choose another --name, or use a join token made for that name"
+    );
+    ApiError::new(StatusCode::CONFLICT, "name_taken", message).at("names")
+}
+
+/// Fails if the claim's token or certificate is void for one of its names.
+fn check_revocations(ledger: &Ledger, claim: &Claim) -> ApiResult<()> {
+    for node in nodes(claim) {
+        let is_void = |at| claim.generation < at;
+        let message = if claim.basis == Basis::Renewal {
+            let revocation = ledger.access().node_revocation(&node.path());
+            revocation.is_some_and(|it| is_void(it.at)).then(|| revocation::advice(&node))
+        } else {
+            is_void(ledger.join_tokens_void_before(&node.path())).then(|| {
+                format!(
+                    "{node} was revoked, and with it the join tokens made until then; make a new \
+                     one with `tailbound join-token {} --name {}`",
+                    node.role, node.name
+                )
+            })
+        };
+        if let Some(message) = message {
             return Err(ApiError::new(StatusCode::FORBIDDEN, "join_refused", message));
         }
-        if claim.basis == Basis::OpenToken || revocation.is_some_and(|it| is_host && it.barred) {
-            names.push(name);
-        }
     }
-    Ok(names)
+    Ok(())
 }

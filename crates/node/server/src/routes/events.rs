@@ -65,10 +65,16 @@ fn following(ledger: &Ledger, query: &EventQuery, after: Option<u64>) -> ApiResu
     let kept = ledger.kept_events();
     let (oldest, latest) = (kept.start, kept.end - 1);
     let first = after.map_or(oldest, |after| after.saturating_add(1));
-    if first < oldest {
+    let fault = match after {
+        _ if first < oldest => Some(format!("events before {oldest} are no longer kept")),
+        Some(after) if !ledger.has_had_event(after) => {
+            Some(format!("this cluster has had no event {after}; a restore may have undone it"))
+        }
+        _ => None,
+    };
+    if let Some(fault) = fault {
         let message = format!(
-            "after: events before {oldest} are no longer kept; read the present state again, then \
-             follow from the `cursor` of `?last=1`"
+            "after: {fault}; read the present state again, then follow from the `cursor` of `?last=1`"
         );
         return Err(ApiError::new(StatusCode::GONE, "cursor_expired", message).at("after"));
     }

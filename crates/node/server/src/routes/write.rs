@@ -14,7 +14,7 @@ use tailbound_planner::Request;
 
 use crate::{
     credentials,
-    http::{ApiError, ApiResult, Cleared},
+    http::{ApiError, ApiResult, Cleared, bearer},
     lanes::Origin,
     replica::Replica,
 };
@@ -25,7 +25,9 @@ const MAX_KEY_BYTES: usize = 256;
 pub struct Write {
     pub cleared: Cleared,
     /// A hash of the `Idempotency-Key`.
-    pub key: Option<u128>,
+    key: Option<u128>,
+    /// The same for each repeat. It comes from the texts of the key and the token, which are not stored.
+    pub nonce: [u8; 32],
     /// The version that `If-Match` requires.
     if_version: Option<u32>,
     /// The method and the path.
@@ -37,7 +39,14 @@ impl FromRequestParts<Arc<Replica>> for Write {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, replica: &Arc<Replica>) -> ApiResult<Self> {
+        let nonce = match parts.headers.get(IDEMPOTENCY_KEY) {
+            Some(key) => credentials::hash(
+                [bearer(&parts.headers)?.as_bytes(), b" ", key.as_bytes()].concat(),
+            ),
+            None => rand::random(),
+        };
         Ok(Self {
+            nonce,
             cleared: parts.extensions.remove().expect("the preflight clears every write"),
             key: parts.headers.get(IDEMPOTENCY_KEY).map(key).transpose()?,
             if_version: parts.headers.get(header::IF_MATCH).map(version).transpose()?,

@@ -1,0 +1,17 @@
+# OPS-4. "Replacing the authority" left the thief an admin token
+
+**Found by** a model tester.
+
+**How it showed.** A token's text could be worked out from a stolen backup, and the first admin token lay in a stolen folder. Both still worked under
+the new authority.
+
+**Cause.** The text came from four things that the ledger holds, and a new authority kept every token.
+
+**Fix.** The text now comes from the texts of the key and of the caller's own token, neither of which is stored. `--new-authority` voids every
+API token, since a thief could also have made one, and writes a new `admin.token`. A rehearsal keeps the tokens.
+
+**Test.** `a_new_authority_voids_every_certificate_and_keeps_the_jobs` in `server/revocation.rs` now expects 401 for the old admin token, and fails
+with the released program. That no text follows from a backup is shown only by the tester's script.
+
+**Cost.** After `--new-authority`, every client needs a new token. A token that an earlier version made can still be worked out from a backup
+taken within a day of its making.

@@ -1,0 +1,1 @@
+OPS-5 has the cause and the fix of [ADM-3](ADM-3.md).

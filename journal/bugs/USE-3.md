@@ -1,0 +1,14 @@
+# USE-3. An edit of a scheduled job lost its run
+
+**Found by** a model tester.
+
+**How it showed.** A daily job was edited during a run, with another owed. The run was stopped, none followed for a day, and `wait` exited with 0.
+
+**Cause.** Every new version stopped the tasks and set the time of the last scheduled run to the present. A job with a schedule queued nothing.
+
+**Fix.** That time is kept unless the schedule changes. The ledger notes a run that was cut short, and starts it again in the entry in which its
+last task ends, so runs do not overlap and `wait` never sees the job idle. `stop`, or a `run`, takes the note back.
+
+**Test.** The last two tests in `planner/tests/decisions/deploys.rs`.
+
+**Cost.** A set in disk format 3. Entries of format 2 are replayed by the old rule.
