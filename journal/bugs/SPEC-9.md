@@ -2,10 +2,12 @@
 
 **Found by** a model's review of the code. A model tester then showed it by killing `--recover` at each rename (ADM-6).
 
-**Cause.** A restore swaps folders with two renames, and nothing finished the swap after a crash. The next restore deleted `replaced/`.
+**Cause.** A restore swaps folders with two renames, and nothing finished the swap after a crash. The next restore deleted `replaced/`. It also stored
+a new key beside the old certificate.
 
 **Fix.** The new contents get their record last. Whoever next locks the folder puts them in place if `state/` is missing. Kept folders are numbered,
 and the server deletes none. Any of them can be given to `--restore`. An exchanging rename was not used, since not every file system has it.
+The old certificate is now deleted first, and a server that has none takes its name from its log.
 
 **Test.** `no_crash_and_no_further_restore_deletes_what_a_restore_replaced`.
 

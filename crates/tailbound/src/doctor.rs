@@ -185,10 +185,17 @@ async fn check_addresses(report: &mut Report, session: &Session, cluster: Option
 }
 
 fn check_server(report: &mut Report, address: &str, health: &Health) {
-    let Health { server, version, forks, .. } = health;
+    let Health { server, version, later_epoch, forks, .. } = health;
     let (finding, same) =
         (format!("{server} at {address} runs {version}"), version == env!("CARGO_PKG_VERSION"));
     report.judge("server", same, finding, concat!("this is ", env!("CARGO_PKG_VERSION")));
+    if let Some(epoch) = later_epoch {
+        let message = format!(
+            "{server} hears hosts that ignore it, since they follow another restore. To take them \
+             back, recover this cluster with --after-epoch {epoch}"
+        );
+        report.add(Verdict::Failure, "hosts", message);
+    }
     for fork in forks {
         let message = format!(
             "{server} once started on an old disk. Any write that it acknowledged alone is not in \

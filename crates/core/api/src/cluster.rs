@@ -57,6 +57,9 @@ bodies! {
         /// Why the others cannot count on it, though it takes part.
         #[serde(default)]
         pub behind: Option<String>,
+        /// An epoch after its own that hosts follow. They ignore this cluster.
+        #[serde(default)]
+        pub later_epoch: Option<u64>,
         /// Folders on its machine with what it held, and may have acknowledged, on an old disk.
         #[serde(default)]
         pub forks: Vec<String>,

@@ -14,6 +14,8 @@ pub struct Digest {
     pub incarnation: Incarnation,
     /// The assignment that the host held throughout the window.
     pub reflects: Version,
+    /// For at least how long the host has followed that assignment's epoch.
+    pub epoch_age_seconds: u32,
     /// The number of the report that holds the latest unconfirmed status of a replica, or 0. The feed sets it.
     pub awaited_report: u64,
     /// Whether its agent has been unable to start tasks or report exits for 3 s. The feed sets it.
@@ -53,6 +55,7 @@ impl Digest {
             host,
             incarnation,
             reflects,
+            epoch_age_seconds: 0,
             awaited_report: 0,
             blocked: false,
             unwatched: Default::default(),

@@ -18,6 +18,7 @@ mod disk;
 mod disk_watch;
 mod folder;
 mod keeper;
+mod latest;
 mod launch;
 mod load_test;
 mod logs;

@@ -24,6 +24,7 @@ use crate::{
     disk_watch::DiskWatch,
     folder::Folder,
     keeper::{self, Client, Launch, Request, Run, RunState, Update},
+    latest::Latest,
     launch,
     load_test::LoadTester,
     metrics::Metrics,
@@ -104,6 +105,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
     this.parts.uplink.watched(Mono(0));
 
+    let mut latest = Latest::load(&this.parts.folder, this.parts.residents.memos().count() > 0);
     let mut assignments = this.parts.uplink.assignments();
     assignments.mark_changed();
     let mut ticks = tokio::time::interval(TICK);
@@ -136,7 +138,8 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
                 None => this.replace_keeper().await?,
             },
             Ok(()) = assignments.changed(), if clear => {
-                if let Some(assignment) = assignments.borrow_and_update().as_deref() {
+                let assignment = assignments.borrow_and_update().clone();
+                if let Some(assignment) = assignment.as_deref().filter(|it| latest.admits(it.version)) {
                     this.parts.residents.handle_assignment(assignment);
                     this.parts.lifecycle.handle_assignment(assignment.clone());
                 }

@@ -188,6 +188,7 @@ impl<S: StateMachine> Consensus<S> {
             hold: replica.hold(),
             is_leader: replica.leader.borrow().as_ref().is_some_and(|leader| leader.is_me),
             epoch: version.epoch,
+            last: replica.log_end(),
             applied_index: version.index,
             elections: replica.elections(),
             ..replica.session().map(|session| session.status()).unwrap_or_default()

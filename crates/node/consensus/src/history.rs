@@ -15,7 +15,7 @@ use tailbound_transport::clock;
 
 use crate::{
     Applied, Member, StateMachine, StorageError,
-    disk::{Folder, Image, Log, Record, Snapshots, open_state},
+    disk::{Disk, Folder, Image, Log, Record, Snapshots, open_state},
     machine::{self, Machine},
     member::ClusterId,
     raft_types::{LogId, SnapshotMeta, StoredMembership, Vote},
@@ -42,6 +42,8 @@ pub enum OldServers {
     Stop,
     /// It ignores them. The caller must see to it that the two clusters cannot talk.
     LeaveAlone,
+    /// It does as the restore that made the folder was ordered to.
+    AsBefore,
 }
 
 /// An order to restore.
@@ -82,7 +84,7 @@ pub fn restore<S: StateMachine>(
 
     let version = Version { epoch, index: meta.last_log_id.map_or(0, |last| last.index) + 1 };
     let members = meta.last_membership.nodes().map(|(_, member)| member.clone());
-    let mut old: Vec<_> = members.chain(local.peers).collect();
+    let mut old: Vec<_> = members.chain(local.peers.clone()).collect();
     old.retain(|member| member.peer_address != me.peer_address);
     let record = match order.old_servers {
         OldServers::MustBeDown => match old.into_iter().find(listens) {
@@ -93,9 +95,22 @@ pub fn restore<S: StateMachine>(
             Record { predecessors: old, stops_old_servers: true, ..Record::default() }
         }
         OldServers::LeaveAlone => Record::default(),
+        OldServers::AsBefore => {
+            let Record { predecessors, stops_old_servers, .. } = local;
+            Record { predecessors, stops_old_servers, ..Record::default() }
+        }
     };
     begin(&folder, me, version, state.clone(), record)?;
     Ok(Applied { version, state })
+}
+
+/// The server whose folder `dir` is, and the last entry that it knows to be committed, if the folder
+/// is whole and belongs to a cluster. No server may be running in it. This blocks.
+pub fn inspect(dir: &Path) -> Option<(String, Version)> {
+    let Disk { record, log, .. } = dir.exists().then(|| Folder::lock(dir).ok())??.open().ok()?;
+    log.close();
+    let (epoch, index) = (record.cluster?.epoch, log.marks().committed?.index);
+    Some((record.owner, Version { epoch, index }))
 }
 
 fn listens(server: &Member) -> bool {

@@ -61,8 +61,9 @@ pub(crate) async fn spawn<S: StateMachine>(
             Ok(first) => first,
             Err(error) => return drop(report.send(Err(error))),
         };
-        let _ = report.send(Ok(()));
         let Opened { listener, folder, session, machine, founded } = first;
+        replica.set_session(Some(session.clone()));
+        let _ = report.send(Ok(()));
         tokio::spawn(peers::serve(replica.clone(), listener).in_current_span());
         tokio::spawn(reads.serve(replica.clone()).in_current_span());
         let sessions = run_sessions(&replica, &folder, empty, (session, machine), founded);
@@ -115,7 +116,6 @@ async fn run_sessions(
     mut founded: bool,
 ) {
     loop {
-        replica.set_session(Some(session.clone()));
         let hold = run_session(replica, &session, machine, std::mem::take(&mut founded)).await;
         end_session(replica, hold.clone()).await;
         if !matches!(hold, Hold::Storage(_) | Hold::NameInUse(_)) {
@@ -131,6 +131,7 @@ async fn run_sessions(
                 Err(error) => replica.set_hold(Some(Hold::Storage(error.to_string()))),
             }
         };
+        replica.set_session(Some(session.clone()));
     }
 }
 

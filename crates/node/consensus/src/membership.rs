@@ -258,9 +258,9 @@ pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result
         return invalid(format!("{name} is the only server; add another first"));
     }
     // A change that its new majority cannot commit stops the cluster, so they must answer now.
-    let asked = Instant::now();
+    let (asked, end) = (Instant::now(), now.last_log_index);
     let up = |now: &RaftMetrics<Types>| {
-        let is_whole = |voter| voter == now.id || has_caught_up(now, voter);
+        let is_whole = |voter| voter == now.id || matched_index(now, voter) >= end;
         let is_up = |voter| heard_within(now, voter, asked.elapsed()) && is_whole(voter);
         voters.iter().filter(|&&voter| is_up(voter)).count()
     };

@@ -10,15 +10,15 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tailbound_gate::ServerId;
+use tailbound_gate::{Position, ServerId};
 use tailbound_transport::Identity;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Config, Hold, Leader, Member, Seat, Seeds,
-    disk::{End, Record},
+    disk::{End, Log, Record},
     member::ClusterId,
-    raft_types::{Membership, Raft},
+    raft_types::{Membership, Raft, position},
     session::Session,
 };
 
@@ -43,6 +43,8 @@ pub(crate) struct Replica {
 struct State {
     hold: Option<Hold>,
     session: Option<Arc<Session>>,
+    /// The last session's log, which still says how far the disk got when that session has ended.
+    log: Option<Log>,
     membership: Membership,
     /// Where each server was last heard to be. The log may be out of date on that, and cannot be
     /// corrected until the servers have found each other.
@@ -54,6 +56,7 @@ impl Replica {
         let state = State {
             hold: Some(Hold::Starting),
             session: None,
+            log: None,
             membership: Membership::default(),
             directory: BTreeMap::new(),
         };
@@ -87,7 +90,14 @@ impl Replica {
     }
 
     pub fn set_session(&self, session: Option<Arc<Session>>) {
-        self.state.lock().session = session;
+        let state = &mut *self.state.lock();
+        state.log = session.as_ref().map(|session| session.log.clone()).or(state.log.take());
+        state.session = session;
+    }
+
+    /// The end of the log on the disk, even while the folder is closed.
+    pub fn log_end(&self) -> Option<Position> {
+        self.state.lock().log.as_ref()?.durable().as_ref().map(position)
     }
 
     /// The open data folder, whether or not the gate has been passed.

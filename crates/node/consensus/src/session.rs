@@ -211,7 +211,6 @@ impl Session {
         Status {
             term: marks.vote.map_or(0, |vote| vote.leader_id.term),
             behind: self.behind(),
-            last: marks.last.as_ref().map(position),
             snapshot_bytes: self.snapshots.size_bytes(),
             free_bytes: self.free_bytes.load(Ordering::Relaxed),
             ..Status::default()

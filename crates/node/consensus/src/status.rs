@@ -18,7 +18,7 @@ pub struct Status {
     pub epoch: u64,
     /// The latest Raft term that it has seen.
     pub term: u64,
-    /// The end of its log. Of two logs, the one that ends later holds all that was acknowledged in either.
+    /// The end of the log on its disk. Of two logs, the later holds all that was acknowledged in either.
     pub last: Option<Position>,
     /// The last entry that it has applied.
     pub applied_index: u64,

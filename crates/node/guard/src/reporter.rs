@@ -49,6 +49,8 @@ pub(crate) struct Reporter {
     /// The CPU time of committed work, of best-effort work and of idleness.
     cpu: [Growth; 3],
     cpu_read: Mono,
+    /// The epoch that the digests reflect, and since when.
+    epoch: (u64, Mono),
     /// The spans and exports so far.
     pub totals: Stats,
 }
@@ -71,6 +73,7 @@ impl Reporter {
             remarks: BTreeSet::new(),
             cpu: Default::default(),
             cpu_read: now,
+            epoch: (0, now),
             totals: Stats::default(),
         };
         reporter.cpu_use(now);
@@ -148,10 +151,15 @@ impl Reporter {
                 matches!(resident.tail, Tail::Measured { recent, .. } if recent > STRAINED_TAIL);
             !resident.warming && (is_near || resident.budget.bad_for > 0)
         });
+        let reflects = self.windows.reflects(measured);
+        if self.epoch.0 != reflects.epoch {
+            self.epoch = (reflects.epoch, now);
+        }
         let digest = Digest {
             host: self.host.clone(),
             incarnation: self.incarnation,
-            reflects: self.windows.reflects(measured),
+            reflects,
+            epoch_age_seconds: now.since(self.epoch.1).as_secs() as u32,
             awaited_report: 0,
             blocked: false,
             unwatched: Default::default(),

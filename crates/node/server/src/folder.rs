@@ -5,12 +5,15 @@ use std::{fs, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, bail};
 use tailbound_consensus::{Consensus, OldServers, Restore, Source, StorageError};
 use tailbound_ledger::{AccessChange, Change, Command, Entry, Stamp, Token};
-use tailbound_model::{Secret, counted};
-use tailbound_transport::{Authority, DataDir, Identity, Peer, Role, clock, write_private};
+use tailbound_model::{Secret, Version, counted};
+use tailbound_transport::{
+    Authority, DataDir, Identity, NodeName, Peer, Role, clock, write_private,
+};
 use tokio::time::sleep;
 
 use crate::{
     credentials::{self, AuthorityCopy},
+    epochs,
     options::{Options, Ports},
     replica::Replicated,
 };
@@ -76,10 +79,24 @@ impl Folder {
     }
 
     fn certify(&self, authority: &Authority, options: &Options, ports: &Ports) -> Result<Identity> {
-        let name = options.node.name_or_host_name()?;
-        let identity = authority.identity(Role::Server, name, &ports.certificate_names())?;
+        let (name, generation) = self.owner(options)?;
+        let peer = Peer { role: Role::Server, name };
+        let identity = authority.identity_at(peer, generation, &ports.certificate_names())?;
         identity.store(&self.dir)?;
         Ok(identity)
+    }
+
+    /// The name of a server that has no certificate, and how far its log goes. A revocation of the name
+    /// from before that point was of an earlier server.
+    fn owner(&self, options: &Options) -> Result<(NodeName, Version)> {
+        match tailbound_consensus::inspect(&self.log_path()) {
+            Some((owner, version)) if options.node.name.is_none() => Ok((owner.parse()?, version)),
+            found => {
+                let name = options.node.name_or_host_name()?;
+                let own = found.filter(|(owner, _)| owner == name.as_str());
+                Ok((name, own.map(|(_, version)| version).unwrap_or_default()))
+            }
+        }
     }
 
     /// Commits a new cluster's authority and its first admin token.
@@ -118,7 +135,7 @@ impl Folder {
         }
         let name = match &stored {
             Some(identity) => identity.name().clone(),
-            None => options.node.name_or_host_name()?,
+            None => self.owner(options)?.0,
         };
         let me = ports.member(name.as_str());
         let old_servers = match options {
@@ -157,12 +174,14 @@ impl Folder {
         authority
             .identity_at(peer, restored.version, &ports.certificate_names())?
             .store(&self.dir)?;
+        epochs::note_restore(&self.dir, restored.version.epoch)?;
         let next = match options.rehearse {
             true => {
                 "No node of the cluster can talk to it, and clients need the ca.pem in its folder"
             }
             false => {
-                "Start it, then join the other servers to it with their data folders moved aside"
+                "Start it, then join the other servers to it with their data folders moved aside. \
+                 When every host is back, run `tailbound volume resume`"
             }
         };
         println!(

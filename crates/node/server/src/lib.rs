@@ -13,6 +13,7 @@
 
 mod credentials;
 mod dashboard;
+mod epochs;
 mod expected;
 mod figures;
 mod fleet;
@@ -63,7 +64,7 @@ pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
     std::mem::forget((api, feed));
     match result? {
         Ending::Done => Ok(ExitCode::SUCCESS),
-        Ending::StartAgain => {
+        Ending::StartAgain | Ending::Outranked(_) => {
             let mut again = process::Command::new(env::current_exe()?);
             Err(again.args(env::args_os().skip(1)).exec()).context("starting again")
         }

@@ -2,16 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use tailbound_archive::Archive;
 use tailbound_consensus::{Config, Consensus, Hold, Source, forks_kept_in};
 use tailbound_hierarchy::{Hub, HubEvents};
-use tailbound_transport::{Listener, clock, daemon, enrol, https};
+use tailbound_transport::{Authority, Listener, clock, daemon, enrol, https};
 use tokio::{runtime::Handle, task::JoinSet, time::sleep};
 
 use crate::{
     credentials::AuthorityCopy,
-    expected,
+    epochs, expected,
     folder::Folder,
     host_usage,
     http::{self, Forwarder, MAX_REQUESTS},
@@ -28,6 +28,8 @@ pub enum Ending {
     Done,
     /// Its log is not its cluster's. Every part has seen that ledger, so none may go on.
     StartAgain,
+    /// Hosts follow this epoch of an earlier restore, so its own must begin again above that.
+    Outranked(u64),
 }
 
 /// Does what the command line asks. The hosts' traffic is handled on `feed`.
@@ -70,6 +72,14 @@ pub async fn run(options: Options, feed: &Handle) -> Result<Ending> {
     tokio::spawn(finder.run(consensus.clone()));
 
     let applied = consensus.applied().borrow().state.0.ledger().access().clone();
+    if let Some(pem) = &applied.authority {
+        let of_ledger = Authority::from_pem(pem.expose())?;
+        ensure!(
+            of_ledger.certificate_pem().trim() == identity.authority_pem().trim(),
+            "this server's data and its certificate have different authorities, as when a restore \
+             or a recovery was cut short; run that command again"
+        );
+    }
     identity.revoke(applied.revoked_since(&Default::default()));
     let (hub, events) = {
         let _on_feed = feed.enter();
@@ -97,6 +107,9 @@ pub async fn run(options: Options, feed: &Handle) -> Result<Ending> {
     });
     let result = serve(&replica, &ports, feed, events, submissions).await;
     tokio::join!(replica.consensus.shutdown(), replica.hub.flush());
+    if let Ok(Ending::Outranked(epoch)) = result {
+        epochs::begin_after(&replica, epoch)?;
+    }
     result
 }
 
@@ -128,6 +141,7 @@ async fn serve(
     tokio::select! {
         () = stop => Ok(Ending::Done),
         () = outdated(replica) => Ok(Ending::StartAgain),
+        epoch = epochs::outranked(replica) => Ok(Ending::Outranked(epoch)),
         // A leader with a dead lane would hold the lead and do nothing with it.
         ended = parts.join_next() => Err(anyhow!("a part of the server stopped: {ended:?}")),
     }

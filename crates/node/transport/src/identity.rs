@@ -113,10 +113,15 @@ impl Identity {
         load().map(Some).with_context(|| damaged(dir))
     }
 
-    /// Stores the identity in `dir`. The certificate goes last, so a crash leaves the node either
+    /// Stores the identity in `dir`. Another key's certificate goes first and the new one comes last, so a crash leaves the node either
     /// enrolled or not.
     pub fn store(&self, dir: &DataDir) -> Result<()> {
-        write(dir, KEY_FILE, &self.0.key.pair.serialize_pem())?;
+        let (key, certificate) =
+            (self.0.key.pair.serialize_pem(), dir.path().join(CERTIFICATE_FILE));
+        if certificate.exists() && read(dir, KEY_FILE)?.as_ref() != Some(&key) {
+            fs::remove_file(certificate)?;
+        }
+        write(dir, KEY_FILE, &key)?;
         write(dir, AUTHORITY_FILE, self.authority_pem())?;
         write(dir, CERTIFICATE_FILE, &self.0.current.load().pem)
     }

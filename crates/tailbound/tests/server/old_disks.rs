@@ -15,7 +15,7 @@ use crate::{
 
 const SERVERS: [&str; 3] = ["server-1", "server-2", "server-3"];
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to.parent().unwrap()).unwrap();
     assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
 }
@@ -26,7 +26,7 @@ pub fn set_flag(cluster: &mut Cluster, server: &str, flag: &str, value: String) 
     argv[position + 1] = value;
 }
 
-async fn health_when(api: &Api, field: &str, text: &str) -> Value {
+pub async fn health_when(api: &Api, field: &str, text: &str) -> Value {
     common::eventually(&format!("{text:?} in {field}"), async || {
         let health = api.call("GET /v1/health", "").await.body;
         health[field].to_string().contains(text).then_some(health)

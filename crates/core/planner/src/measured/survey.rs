@@ -106,7 +106,10 @@ impl<'a> Survey<'a> {
     pub(crate) fn view(&self, host: &Host) -> Option<&'a HostView> {
         let registered = Version { index: host.registered_index, ..self.ledger.version() };
         self.fleet.view(host.name()).filter(|view| {
-            view.digest.incarnation == host.hello.incarnation && view.digest.reflects >= registered
+            let Digest { incarnation, reflects, .. } = *view.digest;
+            // A host of a later epoch ignores this cluster.
+            let obeys = reflects.epoch == registered.epoch && reflects >= registered;
+            incarnation == host.hello.incarnation && obeys
         })
     }
 

@@ -179,6 +179,7 @@ impl Guard {
             host: self.hello.host.clone(),
             incarnation: self.hello.incarnation,
             reflects: self.reporter.reflects(measured),
+            epoch_age_seconds: 0,
             awaited_report: 0,
             blocked: false,
             unwatched: Default::default(),

@@ -53,7 +53,9 @@ impl Folder {
             TryLockError::Error(error) => StorageError::io(path)(error),
         })?;
         let folder = Self { path: path.into(), _lock: lock };
-        folder.finish_replacing().map_err(StorageError::io(path))?;
+        let tidied =
+            folder.finish_replacing().and_then(|()| remove_folder(&path.join(STAGING_PREFIX)));
+        tidied.map_err(StorageError::io(path))?;
         Ok(folder)
     }
 

@@ -62,6 +62,8 @@ struct Cache {
     /// The end of the log, including every entry that is not yet durable.
     entries: VecDeque<Entry>,
     bytes: usize,
+    /// The end of the log on the disk.
+    durable: Option<LogId>,
 }
 
 struct Write {
@@ -77,7 +79,7 @@ impl Log {
         marks.committed = marks.committed.filter(|&committed| Some(committed) <= marks.last);
         let shared = Arc::new(Shared {
             database: RwLock::new(Some(database)),
-            cache: Mutex::new(Cache { marks, ..Cache::default() }),
+            cache: Mutex::new(Cache { marks, durable: marks.last, ..Cache::default() }),
             only_copy: true.into(),
             voting_until: Mutex::new(Instant::now()),
         });
@@ -97,6 +99,11 @@ impl Log {
 
     pub fn marks(&self) -> Marks {
         self.shared.cache.lock().marks
+    }
+
+    /// The last entry that a restart would find.
+    pub fn durable(&self) -> Option<LogId> {
+        self.shared.cache.lock().durable
     }
 
     /// Says whether any other replica holds this log.
@@ -183,6 +190,9 @@ impl Shared {
                 let only_copy = self.only_copy.load(Ordering::Relaxed);
                 database.write(&edits, &marks, only_copy).map_err(|error| error.to_string())
             });
+            if outcome.is_ok() {
+                self.cache.lock().durable = marks.last;
+            }
             for write in batch {
                 (write.done)(outcome.clone().map_err(io::Error::other));
             }

@@ -76,6 +76,16 @@ async fn a_server_returns_empty_at_a_new_address() {
 }
 
 #[tokio::test]
+async fn a_server_whose_folder_is_closed_still_says_how_far_its_log_goes() {
+    let cluster = Cluster::of(1).await;
+    cluster.write("kept").await;
+    let server = &cluster.running[&0];
+    let written = server.status().applied_index;
+    server.shutdown().await;
+    assert_eq!(server.status().last.map(|last| last.index), Some(written));
+}
+
+#[tokio::test]
 async fn a_leader_that_shuts_down_names_its_successor() {
     let mut cluster = Cluster::of(3).await;
     let [leader, _, _] = cluster.by_role().await;

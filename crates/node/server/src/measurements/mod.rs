@@ -14,7 +14,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::replica::Replica;
+use crate::{epochs::LaterEpoch, replica::Replica};
 
 /// Digests taken in before the view is replaced: a few milliseconds of work.
 const DIGESTS_PER_TURN: usize = 2_048;
@@ -34,6 +34,8 @@ pub struct Measurements {
     /// The planner's view, behind a lock that is held only to clone or replace it.
     fleet: Mutex<Fleet>,
     withdrawals: watch::Sender<Arc<Withdrawals>>,
+    /// What a host last showed of an epoch after this server's.
+    pub later_epoch: Mutex<Option<LaterEpoch>>,
 }
 
 impl Measurements {
@@ -64,6 +66,11 @@ async fn take_in(replica: &Replica, mut digests: mpsc::Receiver<Measured>) {
     let (mut fleet, mut arrived, mut pruned) = (Fleet::default(), Vec::new(), clock::now());
     let mut resolved = pruned;
     while digests.recv_many(&mut arrived, DIGESTS_PER_TURN).await > 0 {
+        let epoch = replica.consensus.applied().borrow().version.epoch;
+        let ahead = arrived.iter().map(|it| &it.digest).filter(|it| it.reflects.epoch > epoch);
+        if let Some(later) = ahead.filter_map(|digest| LaterEpoch::of(digest)).max() {
+            *replica.measurements.later_epoch.lock() = Some(later);
+        }
         for Measured { digest, not_before } in arrived.drain(..) {
             tracing::trace!(target: "digests", "{}", serde_json::json!(*digest));
             fleet.observe(digest, not_before);

@@ -19,7 +19,7 @@ use tokio_util::io::ReaderStream;
 
 use super::write::Write;
 use crate::{
-    fleet,
+    epochs, fleet,
     http::{self, ApiError, ApiResult, Cleared, Name, json_aside},
     replica::Replica,
     views,
@@ -58,6 +58,7 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
         log_end: status.last.map_or_else(String::new, |last| last.sortable()),
         behind: status.behind.map(|behind| behind.to_string()),
         forks: forks.map(|path| path.display().to_string()).collect(),
+        later_epoch: epochs::followed_instead(&replica),
         hold: status.hold.map(|hold| hold.to_string()),
     })
 }

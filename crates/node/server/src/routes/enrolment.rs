@@ -10,6 +10,7 @@ use axum::{
 };
 use futures::future::try_join_all;
 use tailbound_api::{Committed, IssuedToken, NewJoinToken, NewRevocation, NodeRole};
+use tailbound_consensus::Seat;
 use tailbound_ledger::{AccessChange, Ledger, Refusal};
 use tailbound_model::Version;
 use tailbound_planner::Request;
@@ -32,10 +33,20 @@ const MAX_LABEL_BYTES: usize = 2048;
 
 pub async fn create_token(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, confirmed, token, .. }): Extension<Cleared>,
     Input(new): Input<NewJoinToken>,
 ) -> ApiResult<Json<IssuedToken>> {
     let role = role_of(new.role);
+    // The quorum may be waiting for this very server. Any but a rescue token may have been revoked.
+    let is_member =
+        |seat: &Seat| role == Role::Server && Some(&seat.member.name) == new.name.as_ref();
+    let is_rescue = token.is_none() && replica.consensus.members().iter().any(is_member);
+    if !confirmed && !is_rescue {
+        return Err(ApiError::no_quorum(
+            "this server cannot reach a majority of the servers. Until it can, it issues only a \
+             member server's own token, and only to a token from `tailbound server --rescue-token`",
+        ));
+    }
     let names = match new.name.as_deref().map(|name| (name, name.strip_suffix('*'))) {
         None => Ok(Names::Unused),
         Some((_, Some(start))) => start.parse().map(Names::StartingWith),

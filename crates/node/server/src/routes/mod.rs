@@ -220,7 +220,7 @@ fn credentials() -> Vec<Route> {
         Route::new("DELETE /v1/secrets/{name}", Write(Deployer), access::remove_secret)
             .summary("Remove a secret that no job uses")
             .answer::<api::Committed>(),
-        Route::new("POST /v1/join-tokens", Read(Admin), enrolment::create_token)
+        Route::new("POST /v1/join-tokens", Local(Admin), enrolment::create_token)
             .summary("Make a token with which nodes can join")
             .body::<api::NewJoinToken>()
             .answer::<api::IssuedToken>(),

@@ -1,0 +1,42 @@
+//! The version of the last assignment, kept across an agent's restarts.
+//!
+//! Whatever an assignment does not list is stopped. Without this, a server on an old disk, or of an
+//! epoch that a restore has ended, could empty any host whose agent had restarted.
+
+use std::path::PathBuf;
+
+use tailbound_model::Version;
+
+use crate::folder::{self, Folder};
+
+pub struct Latest {
+    path: PathBuf,
+    version: Version,
+}
+
+impl Latest {
+    /// A host that has adopted no task has nothing to lose, and follows whoever it reaches.
+    pub fn load(folder: &Folder, has_tasks: bool) -> Self {
+        let path = folder.private().join("latest");
+        let version = folder::load(&path).ok().filter(|_| has_tasks).unwrap_or_default();
+        Self { path, version }
+    }
+
+    /// Whether an assignment of this version may be carried out, which it then is.
+    pub fn admits(&mut self, version: Version) -> bool {
+        if version < self.version {
+            tracing::warn!(
+                "ignoring an assignment that is older than the one that this host's tasks run \
+                 under. If the servers' disks were put back on purpose, run `tailbound server \
+                 --recover --after-epoch {}` on one",
+                self.version.epoch
+            );
+            return false;
+        }
+        self.version = version;
+        if let Err(error) = folder::store(&self.path, &version) {
+            tracing::debug!("cannot note the assignment's version: {error}");
+        }
+        true
+    }
+}

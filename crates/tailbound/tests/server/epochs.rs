@@ -1,0 +1,100 @@
+//! Which of two restores, or of two states of one cluster, the hosts obey.
+
+use std::{fs, time::Duration};
+
+use tailbound_devcluster::Cluster;
+
+use crate::{
+    common::{self, eventually},
+    http::Api,
+    old_disks::{copy, health_when},
+};
+
+const SERVER: &str = "server-1";
+const JOB: &str = r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#;
+/// As a clock that is a century fast would give.
+const FAR_AHEAD: &str = "5000000000000";
+
+/// A cluster of one host, with a backup.
+async fn backed_up() -> Cluster {
+    let cluster = common::start(common::small_config(1)).await;
+    fs::write(cluster.dir().join("backup"), cluster.client().snapshot().await.unwrap()).unwrap();
+    cluster
+}
+
+fn restore_afresh(cluster: &mut Cluster, flags: &[&str]) {
+    cluster.wipe(SERVER).unwrap();
+    let backup = cluster.dir().join("backup");
+    let flags = [&["--restore", backup.to_str().unwrap()], flags].concat();
+    assert!(common::run_offline(cluster, SERVER, &flags).status.success());
+}
+
+async fn start_and_run(cluster: &mut Cluster, job: &str) {
+    cluster.restart(SERVER).unwrap();
+    Api::of(cluster, SERVER).until(200, &format!("PUT /v1/jobs/{job}"), JOB).await;
+    common::ready_tasks(cluster, job, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_restore_takes_the_hosts_though_its_clock_is_behind_the_firsts() {
+    let mut cluster = backed_up().await;
+    restore_afresh(&mut cluster, &["--after-epoch", FAR_AHEAD]);
+    start_and_run(&mut cluster, "first").await;
+    let measured = async || cluster.client().host("host-1").await.ok()?.measurement_age_ms;
+    eventually("the host to report under the first", measured).await;
+
+    restore_afresh(&mut cluster, &[]);
+    start_and_run(&mut cluster, "second").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_does_not_take_the_hosts_from_one_that_was_made_after_it() {
+    let mut cluster = backed_up().await;
+    let (api, data) = (Api::of(&cluster, SERVER), cluster.node(SERVER).data_dir.clone());
+    restore_afresh(&mut cluster, &[]);
+    copy(&data, &cluster.dir().join("abandoned"));
+    restore_afresh(&mut cluster, &["--after-epoch", FAR_AHEAD]);
+    start_and_run(&mut cluster, "wanted").await;
+
+    cluster.wipe(SERVER).unwrap();
+    copy(&cluster.dir().join("abandoned"), &data);
+    cluster.restart(SERVER).unwrap();
+    api.until(200, "GET /v1/jobs", "").await;
+    health_when(&api, "later_epoch", "5000000000001").await;
+    // It would have begun again by now.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(api.get("/v1/hosts/host-1").await["measurement_age_ms"].is_null());
+    let doctor = cluster.command().arg("doctor").output().unwrap();
+    assert!(String::from_utf8_lossy(&doctor.stdout).contains("--after-epoch 5000000000001"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_agent_keeps_its_tasks_from_a_server_on_an_old_disk() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let (api, data) = (Api::of(&cluster, SERVER), cluster.node(SERVER).data_dir.clone());
+    cluster.kill(SERVER).unwrap();
+    copy(&data, &cluster.dir().join("old"));
+    cluster.restart(SERVER).unwrap();
+    // The old disk must not get as far by itself during the test.
+    for number in 0..300 {
+        api.until(200, "PUT /v1/secrets/filler", &format!(r#"{{"value": "{number}"}}"#)).await;
+    }
+    api.until(200, "PUT /v1/jobs/kept", JOB).await;
+    let before = common::ready_tasks(&cluster, "kept", 1).await.remove(0);
+
+    cluster.kill(SERVER).unwrap();
+    copy(&data, &cluster.dir().join("whole"));
+    for disk in ["old", "whole"] {
+        cluster.wipe(SERVER).unwrap();
+        copy(&cluster.dir().join(disk), &data);
+        if disk == "old" {
+            cluster.restart("host-1").unwrap();
+        }
+        cluster.restart(SERVER).unwrap();
+        let ignored = async || cluster.log("host-1").contains("older than").then_some(());
+        eventually("the agent to ignore the old assignment", ignored).await;
+    }
+    api.until(200, "PUT /v1/jobs/later", JOB).await;
+    common::ready_tasks(&cluster, "later", 1).await;
+    assert_eq!(common::ready_tasks(&cluster, "kept", 1).await[0].pid, before.pid);
+}

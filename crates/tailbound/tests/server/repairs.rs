@@ -1,0 +1,74 @@
+//! Servers that have lost their certificate, or their whole disk.
+
+use std::fs;
+
+use tailbound_transport::Role;
+
+use crate::{
+    common, hollow_cluster,
+    http::{Api, SERVICE},
+    job_names,
+    membership::wait_for_voters,
+    old_disks::{copy, health_when},
+    revocation::enrol_again,
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_under_a_name_that_was_once_removed_can_renew_a_lost_certificate() {
+    let mut cluster = hollow_cluster(3, 1).await;
+    let [api, third] = ["server-1", "server-3"].map(|server| Api::of(&cluster, server));
+    cluster.wipe("server-3").unwrap();
+    api.until(200, "DELETE /v1/cluster/members/server-3", "").await;
+    enrol_again(&mut cluster, &api, Role::Server, "server-3").await;
+    wait_for_voters(&api, 3).await;
+    let data = cluster.node("server-3").data_dir.clone();
+    let has_key = async || data.join("authority.key").exists().then_some(());
+    common::eventually("its copy of the authority", has_key).await;
+    api.until(200, "PUT /v1/jobs/web", SERVICE).await;
+    assert_eq!(job_names(&third).await, ["web"]);
+
+    cluster.kill("server-3").unwrap();
+    fs::remove_dir_all(data.join("tls")).unwrap();
+    cluster.restart("server-3").unwrap();
+    assert_eq!(job_names(&third).await, ["web"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_authority_that_was_cut_short_must_be_repeated() {
+    let mut cluster = hollow_cluster(1, 1).await;
+    let (tls, old) = (cluster.node("server-1").data_dir.join("tls"), cluster.dir().join("old"));
+    cluster.kill("server-1").unwrap();
+    copy(&tls, &old);
+    assert!(
+        common::run_offline(&cluster, "server-1", &["--recover", "--new-authority"])
+            .status
+            .success()
+    );
+    copy(&old, &tls);
+    cluster.restart("server-1").unwrap();
+    let refuses = async || cluster.log("server-1").contains("run that command again").then_some(());
+    common::eventually("it to refuse to start", refuses).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rescue_token_gets_a_member_its_join_token_while_the_others_wait_for_it() {
+    let mut cluster = hollow_cluster(3, 1).await;
+    let api = Api::of(&cluster, "server-1");
+    api.until(200, "PUT /v1/jobs/web", SERVICE).await;
+    ["server-1", "server-2"].iter().for_each(|server| cluster.kill(server).unwrap());
+    cluster.wipe("server-3").unwrap();
+    ["server-1", "server-2"].iter().for_each(|server| cluster.restart(server).unwrap());
+    health_when(&api, "hold", "must hear from server-3").await;
+
+    let rescue = common::run_offline(&cluster, "server-1", &["--rescue-token"]).stdout;
+    let rescuer = api.token(String::from_utf8(rescue).unwrap().trim());
+    let ask = async |api: &Api, role: &str, name: &str| {
+        let body = format!(r#"{{"role": "{role}", "name": "{name}"}}"#);
+        api.call("POST /v1/join-tokens", &body).await.status
+    };
+    assert_eq!(ask(&api, "server", "server-3").await, 503, "its token may have been revoked");
+    assert_eq!(ask(&rescuer, "server", "server-4").await, 503);
+    assert_eq!(ask(&rescuer, "agent", "server-3").await, 503);
+    enrol_again(&mut cluster, &rescuer, Role::Server, "server-3").await;
+    assert_eq!(job_names(&api).await, ["web"]);
+}

@@ -1,0 +1,1 @@
+See [SPEC-9](SPEC-9.md).

@@ -1,0 +1,1 @@
+See [OPS-3](OPS-3.md).
