@@ -17,26 +17,28 @@ const SLOW_INTERVAL: Duration = Duration::from_secs(5);
 /// A program that has not opened `PORT` by now is taken never to.
 const PORT_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// The named port that may get traffic. `checked` is the one that the `ready` check asks.
-fn choose<'a>(
-    names: impl Iterator<Item = &'a String>,
-    checked: Option<&String>,
-) -> Option<&'a String> {
-    let public = names.filter(|name| !PRIVATE.iter().any(|it| name.eq_ignore_ascii_case(it)));
-    public.min_by_key(|name| (!name.eq_ignore_ascii_case("http"), Some(*name) != checked))
+/// The named ports that may get traffic, best first. `checked` is the one that the `ready` check asks.
+fn rank<'a>(names: impl Iterator<Item = &'a String>, checked: Option<&String>) -> Vec<&'a String> {
+    let is_public = |name: &&String| !PRIVATE.iter().any(|it| name.eq_ignore_ascii_case(it));
+    let mut public = Vec::from_iter(names.filter(is_public));
+    public.sort_by_key(|name| (!name.eq_ignore_ascii_case("http"), Some(*name) != checked));
+    public
 }
 
-/// Asks `PORT` and one named port in turn, until `PORT` answers.
+/// Asks `PORT` and the named ports in their order, until `PORT` answers.
 pub struct PortSearch {
-    named: String,
-    /// Whether its `ready` check asks that port, which then is its address until `PORT` answers.
-    checked: bool,
+    /// Best first. `None` stands for `PORT`.
+    candidates: Vec<Option<String>>,
+    /// The address while none listens: `PORT`, unless the `ready` check asks the best named port.
+    fallback: usize,
     started: Mono,
-    /// When to ask next, and whether it is the named port's turn. Absent while a probe is out.
+    /// When to ask next. Absent while a probe is out.
     due: Option<Mono>,
-    asking_named: bool,
-    /// Whether the named port is the address, once both have been asked.
-    is_named: Option<bool>,
+    asking: usize,
+    /// The best that was found to listen.
+    listening: Option<usize>,
+    /// The rounds that must end before the address is known.
+    rounds_owed: u8,
     over: bool,
 }
 
@@ -47,45 +49,55 @@ impl PortSearch {
         if task.batch || checked == Some(None) {
             return None;
         }
-        let named = choose(task.template.ports.keys(), checked.flatten())?;
-        let (due, asking_named, is_named, over) = (Some(Mono(0)), false, None, false);
-        let checked = checked.flatten() == Some(named);
-        Some(Self { named: named.clone(), checked, started, due, asking_named, is_named, over })
+        let named = rank(task.template.ports.keys(), checked.flatten());
+        let fallback = usize::from(checked.flatten() == Some(named.first()?));
+        let candidates = [None].into_iter().chain(named.into_iter().cloned().map(Some)).collect();
+        let (due, asking, listening, rounds_owed, over) = (Some(Mono(0)), 0, None, 1, false);
+        Some(Self { candidates, fallback, started, due, asking, listening, rounds_owed, over })
     }
 
     pub fn is_over(&self) -> bool {
         self.over
     }
 
-    /// The port to publish; `None` until it has been asked.
+    /// The port to publish; `None` until the ports have been asked.
     pub fn port(&self, ports: &Ports) -> Option<u16> {
-        let named = ports.named.get(&self.named).copied();
-        self.is_named.map(|is_named| named.filter(|_| is_named).unwrap_or(ports.main))
+        let name = self.candidates[self.listening.unwrap_or(self.fallback)].as_ref();
+        let port = name.and_then(|name| ports.named.get(name)).unwrap_or(&ports.main);
+        (self.rounds_owed == 0).then_some(*port)
+    }
+
+    /// The task has turned ready. What its ports said before that does not tell where it serves.
+    pub fn ask_again(&mut self, now: Mono) {
+        if self.listening != Some(0) {
+            let is_in_round = self.due.is_none() || self.asking > 0;
+            (self.rounds_owed, self.over) = (1 + u8::from(is_in_round), false);
+            self.due = self.due.map(|_| now);
+        }
     }
 
     pub fn take_due(&mut self, now: Mono) -> Option<Check> {
         self.due.take_if(|due| *due <= now && !self.over)?;
-        Some(Check { port: self.asking_named.then(|| self.named.clone()), ..port_check() })
+        Some(Check { port: self.candidates[self.asking].clone(), ..port_check() })
     }
 
     pub fn handle_reply(&mut self, now: Mono, reply: &Reply) {
-        if let Reply::Unasked(_) = reply {
-            self.due = Some(now + port_check().interval);
+        match reply {
+            Reply::Unasked(_) => return self.due = Some(now + port_check().interval),
+            Reply::Refused => self.asking += 1,
+            // A listener whose queue is full does not answer at all.
+            _ => self.listening = Some(self.asking),
+        }
+        self.due = Some(now);
+        if self.asking < self.listening.unwrap_or(self.candidates.len()) {
             return;
         }
-        // A listener whose queue is full does not answer at all.
-        let listens = *reply != Reply::Refused;
-        if !self.asking_named && listens {
-            (self.is_named, self.over) = (Some(false), true);
-        } else if !self.asking_named && self.is_named != Some(true) {
-            (self.asking_named, self.due) = (true, Some(now));
-        } else {
-            if std::mem::take(&mut self.asking_named) {
-                self.is_named = Some(listens || self.checked);
-            }
-            let age = now.since(self.started);
+        let (age, is_main) = (now.since(self.started), self.listening == Some(0));
+        self.rounds_owed = if is_main { 0 } else { self.rounds_owed.saturating_sub(1) };
+        self.asking = 0;
+        if self.rounds_owed == 0 {
             self.due = Some(now + if age < EAGER { port_check().interval } else { SLOW_INTERVAL });
-            self.over = age >= PORT_TIMEOUT;
+            self.over = is_main || age >= PORT_TIMEOUT;
         }
     }
 }
@@ -97,8 +109,8 @@ mod tests {
     #[test]
     fn the_letter_case_of_a_name_does_not_matter() {
         let names = ["ADMIN", "Metrics", "API", "HTTP"].map(String::from);
-        assert_eq!(choose(names[..2].iter(), Some(&names[0])), None);
-        assert_eq!(choose(names[..3].iter(), None), Some(&names[2]));
-        assert_eq!(choose(names.iter(), None), Some(&names[3]));
+        assert!(rank(names[..2].iter(), Some(&names[0])).is_empty());
+        assert_eq!(rank(names[..3].iter(), None), [&names[2]]);
+        assert_eq!(rank(names.iter(), None), [&names[3], &names[2]]);
     }
 }

@@ -378,6 +378,8 @@ impl Task {
             let excused = !template.class.is_committed() && host.is_throttling();
             let probes = health.advance(now, || host.has_spans(self.id), excused);
             let probe = |(purpose, check)| Action::Probe { attempt, purpose, check };
+            let turned_ready = health.is_ready() && !self.memo.ready;
+            self.search.iter_mut().filter(|_| turned_ready).for_each(|it| it.ask_again(now));
             let address = self.search.as_mut().and_then(|search| search.take_due(now));
             actions.extend(
                 address.map(|check| (Purpose::Address, check)).into_iter().chain(probes).map(probe),
@@ -385,6 +387,10 @@ impl Task {
             self.memo.ready = health.is_ready();
             if let Some(cause) = health.death() {
                 self.memo.ready = false;
+                if self.memo.assignment.batch {
+                    // Its work is not done, even if it exits with 0 when asked to stop.
+                    self.memo.verdict = Some(Ending::Failed(cause.clone()));
+                }
                 let stop =
                     Exiting::stop(now, process.clone(), &self.memo.assignment, Duration::ZERO);
                 self.stage = Stage::Exiting(stop.because(cause));

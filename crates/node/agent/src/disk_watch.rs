@@ -1,6 +1,6 @@
 //! The supervisor's watch over the disk that holds the task folder.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tailbound_lifecycle::Exit;
@@ -11,28 +11,41 @@ use crate::{disk::Shortage, folder::Folder, residents::Residents};
 
 /// A task that meets a full disk may take this long to exit, by when there may be room again.
 const AFTERMATH: Duration = Duration::from_secs(2);
+/// How often a disk that takes no writes is tried again.
+const RETEST: Duration = Duration::from_secs(1);
 
 pub struct DiskWatch {
     folder: Folder,
     shortage: Option<Shortage>,
     last_full: Option<(Mono, Shortage)>,
+    /// When a trial write last failed, and how, unless one has succeeded since.
+    broken: Option<(Mono, String)>,
     /// The search for the tasks that are filling the disk, if one is under way.
     survey: FuturesUnordered<JoinHandle<Vec<(TaskId, String)>>>,
 }
 
 impl DiskWatch {
     pub fn new(folder: Folder) -> Self {
-        Self { folder, shortage: None, last_full: None, survey: FuturesUnordered::new() }
+        Self {
+            folder,
+            shortage: None,
+            last_full: None,
+            broken: None,
+            survey: FuturesUnordered::new(),
+        }
     }
 
     /// Looks at the disk, and tells why the host can take no new task if it cannot.
     pub fn look(&mut self, now: Mono) -> Option<String> {
         let before = self.obstacle();
         self.shortage = Shortage::at(self.folder.root());
+        if self.broken.as_ref().is_some_and(|(tested, _)| now.since(*tested) >= RETEST) {
+            self.test(now);
+        }
         let obstacle = self.obstacle();
         match (before, &obstacle) {
             (None, Some(obstacle)) => tracing::warn!("taking no new tasks: {obstacle}"),
-            (Some(_), None) => tracing::info!("the host's disk has room again"),
+            (Some(_), None) => tracing::info!("the host's disk can be used again"),
             _ => {}
         }
         if obstacle.is_some() {
@@ -42,7 +55,19 @@ impl DiskWatch {
     }
 
     pub fn obstacle(&self) -> Option<String> {
-        self.shortage?.obstacle()
+        let broken = || self.broken.as_ref().map(|(_, error)| error.clone());
+        self.shortage.and_then(|shortage| shortage.obstacle()).or_else(broken)
+    }
+
+    /// Finds out whether the disk takes writes. While it does not, that is an obstacle.
+    fn test(&mut self, now: Mono) {
+        let trial = self.folder.tasks().join("trial");
+        let written = fs::write(&trial, b"trial").and_then(|()| fs::remove_file(&trial));
+        let error = written.err().map(|error| format!("the host's disk takes no writes: {error}"));
+        if let Some(error) = error.as_ref().filter(|_| self.obstacle().is_none()) {
+            tracing::warn!("taking no new tasks: {error}");
+        }
+        self.broken = error.map(|error| (now, error));
     }
 
     /// Makes room if the disk is short of it.
@@ -59,8 +84,21 @@ impl DiskWatch {
         self.survey.next().await?.ok()
     }
 
+    /// Blames the host for a launch that failed while its disk cannot be used, whatever the error:
+    /// podman, for one, tells of that only in words.
+    pub fn excuse_launch(&mut self, now: Mono, exit: Exit) -> Exit {
+        self.test(now);
+        match (exit, self.look(now)) {
+            (Exit::NotStarted(reason), Some(_)) => Exit::Hindered(reason),
+            (exit, _) => exit,
+        }
+    }
+
     /// Blames the host for the failure of a best-effort task on a disk that others have filled.
     pub fn excuse(&mut self, now: Mono, residents: &Residents, task: TaskId, exit: Exit) -> Exit {
+        if let Exit::NotStarted(_) | Exit::Hindered(_) = exit {
+            return self.excuse_launch(now, exit);
+        }
         if !matches!(exit, Exit::Code(1..) | Exit::Signal(_)) {
             return exit;
         }

@@ -1,8 +1,7 @@
 //! What a task's process looks like: its command, its environment and its user.
 
 use std::{
-    fs,
-    io::{self, ErrorKind},
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -16,7 +15,7 @@ use tailbound_wire::TaskAssignment;
 use crate::{
     container,
     keeper::Launch,
-    ports::{Exhausted, PortRange},
+    ports::{Exhausted, PortRange, Taken},
 };
 
 pub const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
@@ -44,9 +43,12 @@ pub fn key(task: TaskId, assignment: &TaskAssignment) -> TaskKey {
 
 /// What becomes of a launch that could not be readied.
 pub fn failure(error: &anyhow::Error) -> Exit {
-    let kind = error.chain().find_map(|cause| cause.downcast_ref().map(io::Error::kind));
-    let is_full = matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
-    let exit = if is_full || error.is::<Exhausted>() { Exit::Hindered } else { Exit::NotStarted };
+    use libc::{EAGAIN, EDQUOT, EIO, EMFILE, ENFILE, ENOMEM, ENOSPC, EROFS};
+    let code = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>()?.raw_os_error());
+    let is_lacking =
+        matches!(code, Some(ENOSPC | EDQUOT | EIO | EROFS | EMFILE | ENFILE | ENOMEM | EAGAIN));
+    let is_hindered = is_lacking || error.is::<Exhausted>() || error.is::<Taken>();
+    let exit = if is_hindered { Exit::Hindered } else { Exit::NotStarted };
     exit(format!("cannot start: {error:#}"))
 }
 

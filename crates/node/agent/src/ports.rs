@@ -10,7 +10,7 @@ use std::{
     str::FromStr,
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 
 /// The ports that a host gives out, both ends included.
@@ -24,6 +24,11 @@ pub struct PortRange {
 #[derive(Debug, thiserror::Error)]
 #[error("the host has no free port from {} to {}; see the agent's --ports", .0.first, .0.last)]
 pub struct Exhausted(PortRange);
+
+/// The holder may be a task that the servers have written off, and that is still stopping.
+#[derive(Debug, thiserror::Error)]
+#[error("port {0} belongs to another task on this machine")]
+pub struct Taken(u16);
 
 impl PortRange {
     /// Below the kernel's usual ephemeral range, so no outgoing connection takes a task's port.
@@ -72,9 +77,7 @@ impl Claim {
         let name = net::SocketAddr::from_abstract_name(format!("tailbound-port-{port}"))?;
         match UnixDatagram::bind_addr(&name) {
             Ok(hold) => Ok(Self { port, _hold: hold }),
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
-                Err(anyhow!("port {port} belongs to another task on this machine"))
-            }
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => Err(Taken(port).into()),
             Err(error) => Err(error).with_context(|| format!("cannot claim port {port}")),
         }
     }

@@ -262,11 +262,7 @@ impl Supervisor {
                 self.keeper.send(Request::Launch(Box::new(launch)));
             }
             Err(error) => {
-                // podman tells of a full disk only in words.
-                let exit = match (launch::failure(&error), self.disk.look(clock::now())) {
-                    (Exit::NotStarted(reason), Some(_)) => Exit::Hindered(reason),
-                    (exit, _) => exit,
-                };
+                let exit = self.disk.excuse_launch(clock::now(), launch::failure(&error));
                 self.parts.lifecycle.handle_exit(clock::now(), task, attempt, exit);
             }
         }

@@ -8,6 +8,7 @@ mod dependencies;
 mod deploys;
 mod explanations;
 mod failures;
+mod hindrances;
 mod programs;
 mod reports;
 mod silence;

@@ -185,3 +185,21 @@ async fn no_volume_is_made_beneath_a_disk_that_is_not_mounted() {
     let _mounted = mount();
     ready_task(&host.cluster, "new").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_removal_of_a_folder_that_is_a_mount_point_ends_once_it_is_empty() {
+    if !is_root() {
+        return;
+    }
+    let host = Host::start().await;
+    let folder = host.volume.parent().unwrap();
+    let _mounted = mount::mount_bind(folder, folder).map(|()| Mounted(folder.into())).unwrap();
+    run(host.cluster.command().args(["stop", "db", "--wait"]));
+    run(host.cluster.command().args(["volume", "remove", "db"]));
+    eventually("the end of the removal", async || {
+        let list = host.cluster.command().args(["volume", "list"]).output().unwrap();
+        list.stdout.starts_with(b"No volumes").then_some(())
+    })
+    .await;
+    assert!(fs::read_dir(folder).unwrap().next().is_none());
+}

@@ -5,6 +5,7 @@ use tailbound_wire::{Phase, VolumeUse};
 
 use super::*;
 
+mod addresses;
 mod stopping;
 
 const DRAIN: Duration = Duration::from_secs(6);

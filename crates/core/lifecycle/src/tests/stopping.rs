@@ -95,3 +95,12 @@ fn a_shutdown_drains_a_replica_which_starts_again_only_after_it() {
     assert!(host.assign(&[&service]).contains("Backoff"));
     assert_eq!(host.wait(250), "1 launch");
 }
+
+#[test]
+fn a_batch_task_that_is_stopped_for_its_check_fails_even_if_it_exits_cleanly() {
+    let mut host = Host::running(&with_check(task(Class::BestEffort, true), Purpose::Live));
+    host.wait(60_000);
+    host.answer(Purpose::Live, Reply::Refused);
+    assert_eq!(host.answer(Purpose::Live, Reply::Refused), "1 terminate");
+    assert!(host.exited(1, Exit::Code(0), false).contains("Failed(\"failed its `live` check"));
+}

@@ -89,7 +89,7 @@ impl Volumes {
         found.check_owners(names, user)?;
         if found.0 != folder {
             let (from, to) = (found.0.display(), folder.display());
-            (fs::rename(&found.0, &folder).and_then(|()| File::open(parent)?.sync_all()))
+            (fs::rename(&found.0, &folder).and_then(|()| sync(parent)))
                 .with_context(|| format!("cannot rename {from}; put or mount it at {to}"))?;
         }
         let replica = Replica(folder.clone());
@@ -237,6 +237,10 @@ impl Volumes {
         for entry in entries {
             volumes.extend(entry.ok()?.file_name().to_string_lossy().parse::<VolumeId>().ok());
         }
+        // A mount point cannot be deleted, only emptied.
+        let (bare, held): (Vec<_>, _) =
+            volumes.drain(..).partition(|id| Replica(parent.join(id.to_string())).is_bare());
+        *volumes = held;
         volumes.sort_unstable();
         let marks = volumes.iter().map(|id| (id.clone(), mark_of(&parent.join(id.to_string()))));
         holdings.foreign = marks.filter(|(_, mark)| *mark != self.cluster).collect();
@@ -244,10 +248,16 @@ impl Volumes {
             Vec::from_iter(doomed.iter().filter(|id| !volumes.contains(id)).cloned());
         if !holdings.deleted.is_empty() {
             // The servers will forget them, so no power cut may bring them back.
-            File::open(parent).and_then(|parent| parent.sync_all()).ok()?;
+            for folder in bare.iter().map(|id| parent.join(id.to_string())).chain([parent.into()]) {
+                sync(&folder).ok()?;
+            }
         }
         Some(holdings)
     }
+}
+
+fn sync(folder: &Path) -> std::io::Result<()> {
+    File::open(folder)?.sync_all()
 }
 
 fn mark_of(folder: &Path) -> String {
@@ -258,6 +268,9 @@ fn delete(folders: &[PathBuf]) {
     for folder in folders.iter().filter(|folder| folder.symlink_metadata().is_ok()) {
         match tree::remove(folder) {
             Ok(()) => tracing::info!("deleted the volumes in {}", folder.display()),
+            Err(_) if Replica(folder.clone()).is_bare() => {
+                tracing::info!("emptied {}, which cannot itself be deleted", folder.display());
+            }
             Err(error) => tracing::warn!("cannot delete {}: {error}", folder.display()),
         }
     }

@@ -88,6 +88,11 @@ impl Replica {
         Ok(None)
     }
 
+    /// Whether it exists and is known to hold nothing.
+    pub fn is_bare(&self) -> bool {
+        self.0.is_dir() && entries(&self.0).is_ok_and(|held| held.is_empty())
+    }
+
     /// Whether the volume is the very folder that a task last started on.
     pub fn is_as_noted(&self, name: &str) -> bool {
         self.look(name).is_ok_and(|now| Some(now) == self.noted(name))

@@ -1,0 +1,57 @@
+//! A batch task pays no retry for what its host lacks.
+
+use std::{
+    fs,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixDatagram},
+    },
+};
+
+use tailbound_devcluster::Cluster;
+use tailbound_model::TaskState;
+
+use crate::{
+    common::{self, eventually, small_config},
+    support::*,
+};
+
+/// Waits until the job's task has been given back for a reason with these words.
+async fn until_given_back(cluster: &Cluster, job: &str, words: &str) {
+    eventually(words, async || {
+        let tasks = cluster.client().job(job).await.ok()?.tasks;
+        assert!(tasks.iter().all(|task| task.state != TaskState::Failed), "{tasks:?}");
+        let events = cluster.command().args(["events", "--json"]).output().unwrap();
+        String::from_utf8_lossy(&events.stdout).contains(words).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_waits_for_a_fixed_port_that_another_still_holds() {
+    // Below those that hosts give out. The task never listens on it.
+    const PORT: u16 = 6006;
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let name = SocketAddr::from_abstract_name(format!("tailbound-port-{PORT}")).unwrap();
+    let held = eventually("the port", async || UnixDatagram::bind_addr(&name).ok()).await;
+    let fields = format!("tasks = 1\nretries = 0\nports = {{ board = {PORT} }}");
+    scratch.submit(&cluster, "train", "true", &fields).await;
+    until_given_back(&cluster, "train", "belongs to another task").await;
+    drop(held);
+    task_in(&cluster, "train", TaskState::Succeeded).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_whose_disk_takes_no_writes_fails_no_task_and_works_again_once_it_does() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    scratch.submit(&cluster, "web", "exec sleep 999", "class = 'reserved'").await;
+    let root =
+        work_folder(&ready_task(&cluster, "web").await).join("../..").canonicalize().unwrap();
+    let (records, away) = (root.join("private/tasks"), root.join("private/away"));
+    fs::rename(&records, &away).and_then(|()| fs::write(&records, "")).unwrap();
+    scratch.submit(&cluster, "sums", "true", "tasks = 1\nretries = 0").await;
+    until_given_back(&cluster, "sums", "cannot store the task's record").await;
+    assert!(cluster.log("host-1").contains("takes no writes"));
+    fs::remove_file(&records).and_then(|()| fs::rename(&away, &records)).unwrap();
+    task_in(&cluster, "sums", TaskState::Succeeded).await;
+}
