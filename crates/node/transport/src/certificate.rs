@@ -26,10 +26,6 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long a node's certificate lasts.
 pub(crate) const LIFETIME: Duration = DAY.saturating_mul(90);
 
-/// Certificates start this long before they are issued, so that a peer whose clock is slow, even
-/// by a whole time zone, accepts them at once.
-const BACKDATING: Duration = DAY;
-
 /// X.520's `generationQualifier`, in which the subject holds `EPOCH.INDEX`.
 const GENERATION: &[u64] = &[2, 5, 4, 44];
 
@@ -43,6 +39,7 @@ pub(crate) struct Facts {
     /// See [`crate::revocation`].
     pub generation: Version,
     pub labels: Labels,
+    pub starts: UnixMillis,
     pub expires: UnixMillis,
     /// The DER `SubjectPublicKeyInfo`.
     pub public_key: Vec<u8>,
@@ -69,6 +66,7 @@ impl Facts {
             generation: generation.transpose()?.unwrap_or_default(),
             labels: labels.transpose()?.unwrap_or_default(),
             peer: Peer { role, name: name.as_str()?.parse()? },
+            starts: UnixMillis(u64::try_from(parsed.validity().not_before.timestamp())? * 1000),
             expires: UnixMillis(u64::try_from(parsed.validity().not_after.timestamp())? * 1000),
             public_key: parsed.public_key().raw.to_vec(),
         })
@@ -111,7 +109,8 @@ pub(crate) fn node_params(
     Ok(params)
 }
 
-/// Blank contents with a random serial number, valid from before `now` for `lifetime`.
+/// Blank contents with a random serial number, valid until `lifetime` after `now`. They have no
+/// start, so that no wrong clock, the signer's or a peer's, can find them not valid yet.
 pub(crate) fn dated_params(now: UnixMillis, lifetime: Duration) -> Result<CertificateParams> {
     let now = OffsetDateTime::from_unix_timestamp(i64::try_from(now.0 / 1000)?)?;
     let serial: [u8; 16] = ring::rand::generate(&ring::rand::SystemRandom::new())
@@ -120,7 +119,7 @@ pub(crate) fn dated_params(now: UnixMillis, lifetime: Duration) -> Result<Certif
     let mut params = CertificateParams::default();
     params.distinguished_name = DistinguishedName::new();
     params.serial_number = Some(serial.to_vec().into());
-    params.not_before = now - BACKDATING;
+    params.not_before = OffsetDateTime::UNIX_EPOCH;
     params.not_after = now + lifetime;
     Ok(params)
 }

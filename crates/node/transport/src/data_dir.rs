@@ -90,11 +90,13 @@ fn private_file() -> OpenOptions {
 /// Replaces the file at `path`, all at once and durably, with one that only this user can read.
 pub fn write_private(path: &Path, contents: &[u8]) -> io::Result<()> {
     let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+    let is_new = !folder.exists();
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     let draft = path.with_added_extension("new");
     let mut file = private_file().truncate(true).open(&draft)?;
     file.write_all(contents)?;
     file.sync_all()?;
     fs::rename(draft, path)?;
-    File::open(folder)?.sync_all()
+    File::open(folder)?.sync_all()?;
+    if is_new { File::open(folder.join(".."))?.sync_all() } else { Ok(()) }
 }

@@ -2,15 +2,23 @@
 
 use std::{slice, time::Duration};
 
-use anyhow::Result;
-use rustls::{client::verify_server_name, pki_types::ServerName, server::ParsedCertificate};
+use anyhow::{Result, ensure};
+use rustls::{
+    client::verify_server_name,
+    pki_types::{CertificateDer, ServerName, pem::PemObject},
+    server::ParsedCertificate,
+};
 use tailbound_model::UnixMillis;
 
 use super::{
     Credential, JoinUrl,
     client::{Servers, request},
 };
-use crate::{Authority, DataDir, Identity, Role, certificate::LIFETIME, clock};
+use crate::{
+    Authority, DataDir, Identity, Role,
+    certificate::{Facts, LIFETIME},
+    clock,
+};
 
 /// Renewal starts when this much of a certificate's life is left, so a node can be switched off
 /// or cut off for that long and still come back without a token.
@@ -31,6 +39,7 @@ fn is_due(identity: &Identity, addresses: &[String], now: UnixMillis) -> bool {
             if verify_server_name(&certificate, &name).is_ok())
     };
     Duration::from_millis(identity.expires().0.saturating_sub(now.0)) < RENEW_WITH_LEFT
+        || issued.facts.starts > now
         || (identity.role() == Role::Server && !addresses.iter().all(covers))
 }
 
@@ -65,7 +74,11 @@ pub(super) async fn renew_remotely(
         let node = (identity.role(), slice::from_ref(identity.name()));
         let request = request(credential, &identity.0.key, node, &addresses)?;
         let servers = Servers::new(&urls, (*identity.0.trust.anchor).clone())?;
-        Ok(servers.ask(&request).await?.1.remove(0))
+        let pem = servers.ask(&request).await?.1.remove(0);
+        let expires = Facts::read(&CertificateDer::from_pem_slice(pem.as_bytes())?)?.expires;
+        let is_usable = expires >= identity.expires().min(clock::wall());
+        ensure!(is_usable, "the new one has expired already; is the server's clock behind?");
+        Ok(pem)
     };
     keep_current(&identity, &dir, &addresses, fetch).await;
 }
@@ -92,7 +105,9 @@ pub async fn renew_locally(
             (generation, &identity.labels()),
             &addresses,
             key,
-            clock::wall(),
+            // A clock that is behind must not shorten its life.
+            clock::wall()
+                .max(UnixMillis(identity.expires().0.saturating_sub(LIFETIME.as_millis() as u64))),
         )
     };
     keep_current(&identity, &dir, &addresses, fetch).await;

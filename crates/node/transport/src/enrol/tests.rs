@@ -131,6 +131,17 @@ async fn a_node_joins_once_and_then_starts_with_no_server() {
 }
 
 #[tokio::test]
+async fn a_certificate_that_a_fast_clock_signed_is_accepted_once_the_clock_is_right() {
+    let server = Server::start();
+    let identity = server.authority.identity(Role::Agent, name("n1"), &[]).unwrap();
+    let (key, then) = (&*identity.0.key.pair, UnixMillis(clock::wall().0 + 45 * DAY_MS));
+    let about = (Default::default(), &identity.labels());
+    let early = server.authority.certify(identity.peer(), about, &[], key, then).unwrap();
+    identity.replace_certificate(&early).unwrap();
+    assert_eq!(pair(&identity, &server.identity).await.1.peer.to_string(), "agent n1");
+}
+
+#[tokio::test]
 async fn a_token_admits_only_what_it_names() {
     let (server, other) = (Server::start(), Server::start());
     let agent = |names| server.token(Role::Agent, names);
