@@ -46,6 +46,11 @@ fn smooth(before: Option<f32>, latest: f32) -> f32 {
 }
 
 impl Fleet {
+    /// Whether no host has been heard.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.hosts.is_empty()
+    }
+
     /// Takes in a digest that cannot have been measured before `not_before`. One that this server
     /// cannot date at all, shown by `Mono(0)`, is as good as none.
     pub fn observe(&mut self, digest: Arc<Digest>, not_before: Mono) {

@@ -8,11 +8,18 @@ use tailbound_model::UnixMillis;
 use super::step;
 use crate::Survey;
 
+/// The shortest time between two times of a schedule.
+const MINUTE_MS: u64 = 60_000;
+
 impl Survey<'_> {
-    /// The first time in the job's schedule after its last scheduled run.
+    /// The first time in the job's schedule after its last scheduled run. If a wrong clock has dated
+    /// that in the future, it is the first since a minute ago, whose run then mends the date.
     pub fn next_run(&self, job: &Job) -> Option<UnixMillis> {
         let cron: Cron = job.schedule()?.parse().ok()?;
-        let last = DateTime::from_timestamp((job.scheduled.0 / 1000) as i64, 0)?;
+        let now = self.ledger.stamp().wall.0;
+        let is_misdated = job.scheduled.0 > now.saturating_add(MINUTE_MS);
+        let last = if is_misdated { now.saturating_sub(MINUTE_MS) } else { job.scheduled.0 };
+        let last = DateTime::from_timestamp((last / 1000) as i64, 0)?;
         let next = cron.find_next_occurrence(&last, false).ok()?;
         Some(UnixMillis(next.timestamp_millis().try_into().ok()?))
     }
@@ -21,7 +28,11 @@ impl Survey<'_> {
 /// Starts one run if the schedule has come due since the last, once that one is over. Times that
 /// were missed meanwhile, or while the cluster had no leader, add no further runs.
 pub(super) fn start_due_run(survey: &Survey, transaction: &mut Transaction, job: &Job) {
-    if job.is_idle() && survey.next_run(job).is_some_and(|due| due <= survey.ledger.stamp().wall) {
+    // Until it hears a relay, a server knows only its own clock, and no host could start the run.
+    if !survey.fleet.is_empty()
+        && job.is_idle()
+        && survey.next_run(job).is_some_and(|due| due <= survey.ledger.stamp().wall)
+    {
         step(transaction, Change::Run { job: job.id, scheduled: true });
     }
 }

@@ -121,6 +121,21 @@ fn run_always_starts_a_run_and_a_schedule_starts_one_each_time() {
 }
 
 #[test]
+fn schedules_go_on_at_their_times_after_a_clock_was_ahead() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
+    world.accept("often ok; tasks = 1; schedule = '* * * * *'");
+    world.clock_ahead = 365 * 24 * 3600;
+    world.accept("hourly ok; tasks = 1; schedule = '2 * * * *'");
+    world.run(70);
+    world.clock_ahead = 0;
+    world.run(10);
+    let before = world.ledger.counts().succeeded;
+    world.run(180);
+    assert_eq!(world.ledger.counts().succeeded - before, 3 + 1);
+}
+
+#[test]
 fn a_full_queue_refuses_more_batch_work_but_no_promise() {
     let mut world = World::new(1, 4.0);
     for number in 0..20 {

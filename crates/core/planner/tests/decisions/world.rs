@@ -90,6 +90,8 @@ pub struct World {
     pub ledger: Ledger,
     pub fleet: Fleet,
     pub now: Mono,
+    /// How many seconds the leader's wall clock is ahead.
+    pub clock_ahead: u64,
     pub programs: BTreeMap<&'static str, Program>,
     /// How every program behaves on these hosts instead.
     pub on_host: BTreeMap<String, Program>,
@@ -139,6 +141,7 @@ impl World {
             cap_confidence: 0.9,
             cap_ground: Ground::TotalUse,
             virtio: false,
+            clock_ahead: 0,
             report_lost: false,
             threads_per_core: None,
             ledger,
@@ -169,7 +172,7 @@ impl World {
     }
 
     fn draft(&self) -> Draft {
-        let wall = UnixMillis(1_800_000_000_000 + self.now.0 / 1_000_000);
+        let wall = UnixMillis((1_800_000_000 + self.clock_ahead) * 1000 + self.now.0 / 1_000_000);
         self.tenure.draft(self.ledger.clone(), self.now, wall)
     }
 
