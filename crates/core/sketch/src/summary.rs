@@ -8,7 +8,7 @@ use tailbound_model::{Quantile, Target};
 use crate::{Bucket, Histogram, Malformed};
 
 /// The most targets that a summary keeps exact counts for. A merge drops the highest of any more.
-pub const MAX_TALLIES: usize = 32;
+pub const MAX_TALLIES: usize = 1024;
 
 /// Exact counts against one target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,15 @@ impl Tally {
     /// Whether the judged requests break the target.
     pub fn is_breach(&self) -> bool {
         self.target.quantile.is_over(self.missed, self.judged)
+    }
+
+    fn plus(self, other: &Self) -> Self {
+        Self {
+            target: self.target,
+            judged: self.judged.saturating_add(other.judged),
+            over: self.over.saturating_add(other.over),
+            missed: self.missed.saturating_add(other.missed),
+        }
     }
 
     pub(crate) fn key(&self) -> (Quantile, Duration) {
@@ -96,6 +105,13 @@ impl Summary {
         self.tallies.iter().find(|tally| tally.target == target)
     }
 
+    /// The counts for the quantile of `target`, each request by the latency that it was promised there.
+    /// Unlike [`Summary::tally`], it goes on rising when that latency changes, or changes back.
+    pub fn tally_of_quantile(&self, target: Target) -> Tally {
+        let alike = self.tallies.iter().filter(|tally| tally.target.quantile == target.quantile);
+        alike.fold(Tally { target, judged: 0, over: 0, missed: 0 }, Tally::plus)
+    }
+
     /// Whether any target is broken by the requests that were promised it.
     pub fn is_breach(&self) -> bool {
         self.tallies.iter().any(Tally::is_breach)
@@ -123,12 +139,7 @@ impl Summary {
 
     pub(crate) fn merge_tally(&mut self, theirs: &Tally) {
         match self.tallies.binary_search_by_key(&theirs.key(), Tally::key) {
-            Ok(at) => {
-                let ours = &mut self.tallies[at];
-                ours.judged = ours.judged.saturating_add(theirs.judged);
-                ours.over = ours.over.saturating_add(theirs.over);
-                ours.missed = ours.missed.saturating_add(theirs.missed);
-            }
+            Ok(at) => self.tallies[at] = self.tallies[at].plus(theirs),
             Err(at) => {
                 let (before, after) = self.tallies.split_at(at);
                 let all = before.iter().chain([theirs]).chain(after);

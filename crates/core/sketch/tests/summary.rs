@@ -93,7 +93,7 @@ fn quick_failures_breach_without_being_over() {
 
 #[test]
 fn extreme_durations_and_counts_survive_a_round_trip() {
-    let mut recorder = Recorder::new(&(0..100).map(p99).collect::<Vec<_>>());
+    let mut recorder = Recorder::new(&(0..MAX_TALLIES as u64 + 68).map(p99).collect::<Vec<_>>());
     recorder.record(Duration::ZERO, false);
     recorder.record_many(Duration::MAX, true, u64::MAX);
     let summary = recorder.take();
@@ -102,4 +102,22 @@ fn extreme_durations_and_counts_survive_a_round_trip() {
     assert_eq!(summary.quantile(Quantile::P50), summary.max());
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&summary).unwrap()), Ok(summary));
     assert!(recorder.summary().is_empty());
+}
+
+#[test]
+fn the_latest_of_many_targets_is_still_judged() {
+    let mut all = Summary::default();
+    (1..100).for_each(|ms| all.merge(&summarise(&[p99(ms)], &[(Duration::ZERO, false)])));
+    all.merge(&summarise(&[p99(100)], &[(Duration::from_secs(1), false)]));
+    assert!(all.is_breach());
+}
+
+#[test]
+fn a_quantile_counts_each_request_once_as_its_target_changes_and_changes_back() {
+    let mut all = Summary::default();
+    for (before, ms) in (0..).zip([25, 50, 25]) {
+        assert_eq!(all.tally_of_quantile(p99(ms)).judged, before);
+        all.merge(&summarise(&[p99(ms)], &[(Duration::from_millis(30), false)]));
+    }
+    assert_eq!(all.tally_of_quantile(p99(25)).over, 2);
 }

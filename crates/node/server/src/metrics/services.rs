@@ -10,7 +10,7 @@ use tailbound_api::{Fleet, PromiseStatus};
 use tailbound_hierarchy::{ALL_BATCH, Attempts, Cell};
 use tailbound_ledger::Ledger;
 use tailbound_model::{JobId, Target};
-use tailbound_sketch::{Bucket, SCALE, Summary, Tally};
+use tailbound_sketch::{Bucket, SCALE, Summary};
 
 use super::writer::{Labels, Writer, by};
 use crate::{fleet::WORST_FIRST, views};
@@ -128,8 +128,7 @@ fn objectives(out: &mut Writer, services: &[Service]) -> fmt::Result {
     let tallies = services.iter().flat_map(|service| {
         service.targets.iter().map(|&target| {
             let labels = [service.labels.clone(), by("target", target.quantile)].concat();
-            let none_yet = Tally { target, judged: 0, over: 0, missed: 0 };
-            (labels, service.requests.tally(target).copied().unwrap_or(none_yet))
+            (labels, service.requests.tally_of_quantile(target))
         })
     });
     let gauge = |value: fn(Target) -> f64| {

@@ -8,7 +8,7 @@ use tailbound_hierarchy::WindowQuery;
 use tailbound_model::{JobName, Quantile, Target};
 use tailbound_sketch::Which;
 
-use super::find_job;
+use super::{find_job, with_record};
 use crate::{
     expected,
     http::{ApiError, ApiResult, Cleared, Name, Query, json_aside, paging},
@@ -31,6 +31,7 @@ pub async fn read(
     Name(name): Name<JobName>,
     Query(query): Query<LatencyQuery>,
 ) -> ApiResult<Response> {
+    let ledger = with_record(ledger, &name);
     let job = find_job(&ledger, &name)?;
     let step = query.step.unwrap_or(1);
     if step == 0 || step as f64 > LATEST_TIME {

@@ -9,7 +9,7 @@ use tailbound_api::{
 use tailbound_hierarchy::{Attempts, Named, Spell, Window};
 use tailbound_ledger::Refusal;
 use tailbound_model::JobName;
-use tailbound_sketch::Tally;
+use tailbound_sketch::{MAX_TALLIES, Tally};
 
 use super::{latency::period, with_record};
 use crate::{
@@ -103,7 +103,8 @@ fn promise(named: &Named, all: &Window) -> PromiseReport {
     let may_have_missed = requests.tallies().iter().any(|tally| {
         tally.target.quantile.is_over(tally.missed.saturating_add(all.unread), tally.judged)
     });
-    let is_known = requests.is_breach() || !may_have_missed;
+    let has_every_target = requests.tallies().len() < MAX_TALLIES;
+    let is_known = requests.is_breach() || has_every_target && !may_have_missed;
     PromiseReport {
         job: named.name.clone(),
         promise: named.promise.to_string(),
