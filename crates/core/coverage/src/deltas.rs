@@ -17,6 +17,8 @@ use crate::{
 
 /// A task that turns out to be timed at its ports was so for this many seconds before that showed.
 const HINDSIGHT: u64 = 30;
+/// Records that are dated further ahead of a close are from before a step back of fleet time.
+const MAX_AHEAD: u64 = 70;
 
 /// What shows that all of a task's requests have been counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +99,11 @@ impl Deltas {
         }
     }
 
+    /// Fleet time has stepped, so no second so far can be vouched for any more.
+    pub fn forget_seconds(&mut self) {
+        self.tasks.clear();
+    }
+
     fn window(&mut self, second: u64, job: JobId) -> &mut JobWindow {
         self.unsent.entry((second, job)).or_insert_with(|| JobWindow::empty(job, second))
     }
@@ -114,6 +121,9 @@ impl Deltas {
         senders: impl IntoIterator<Item = Sender>,
     ) -> Vec<JobWindow> {
         self.closed = second;
+        for ((_, job), misdated) in self.unsent.split_off(&(second + MAX_AHEAD, JobId(0))) {
+            self.window(second, job).series.merge(&misdated.series);
+        }
         let mut before = std::mem::take(&mut self.tasks);
         for sender in senders {
             self.window(second, sender.job).tasks += 1;

@@ -15,8 +15,10 @@ use crate::{Basis, Flow, Sender, arrivals::Arrivals, deltas::Deltas};
 const PAUSE: Duration = Duration::from_secs(1);
 /// An exporter outwaits a pause of the agent this long, which is half its usual timeout.
 const BRIEF_PAUSE: Duration = Duration::from_secs(5);
-/// After a pause or a step of the fleet's clock, at most this many missed windows are closed.
+/// After a pause, at most this many missed windows are closed.
 const MAX_CATCH_UP: u64 = 60;
+/// Fleet time that moves by this many seconds more or less than have passed has not stepped.
+const JITTER: u64 = 2;
 
 /// What one host has yet to report, and what it knows of its tasks' exporters.
 #[derive(Debug)]
@@ -25,6 +27,10 @@ pub struct Reporter {
     tasks: BTreeMap<TaskId, Arrivals>,
     /// The first fleet second that has not been closed.
     open: u64,
+    /// The tick at which it became the first.
+    opened: Mono,
+    /// Seconds before this one had requests under other numbers, since fleet time stepped in them.
+    whole_from: u64,
     /// Whether the receiver has closed, so that no further window can be complete.
     finished: bool,
     last_tick: Mono,
@@ -43,6 +49,8 @@ impl Reporter {
             deltas: Deltas::default(),
             tasks: BTreeMap::new(),
             open,
+            opened: now,
+            whole_from: 0,
             finished: false,
             last_tick: now,
             watching_since: now,
@@ -100,15 +108,18 @@ impl Reporter {
         open: u64,
         senders: impl FnOnce() -> Vec<Sender>,
     ) -> Vec<(u64, Vec<JobWindow>)> {
-        // If the fleet's clock stepped far back, start again from there.
-        if self.open > open + MAX_CATCH_UP {
-            self.open = open;
+        // The seconds that a step skips were never lived, and those that it repeats are new ones.
+        let lived = self.last_tick.since(self.opened).as_secs();
+        if self.open > open + JITTER || open > self.open + lived + 1 + JITTER {
+            (self.open, self.opened, self.whole_from) = (open, self.last_tick, open + 2);
+            self.deltas.forget_seconds();
         }
         if self.open >= open || self.finished {
             return Vec::new();
         }
         let senders: Vec<_> = senders().into_iter().map(|sender| self.weigh(sender)).collect();
         let seconds = std::mem::replace(&mut self.open, open).max(open - MAX_CATCH_UP)..open;
+        self.opened = self.last_tick;
         let close = |second| {
             let missed = |&(sender, has_spans): &(Sender, bool)| {
                 // Windows that were missed may have gaps, unless a brief pause explains them.
@@ -118,7 +129,10 @@ impl Reporter {
                     Basis::Port { since } if second < since && has_spans => Basis::Spans,
                     basis => basis,
                 };
-                Sender { flow, basis, ..sender }
+                match second < self.whole_from {
+                    true => Sender { flow: Flow::Broken, basis: Basis::Neither, ..sender },
+                    false => Sender { flow, basis, ..sender },
+                }
             };
             (second, self.deltas.close(second, senders.iter().map(missed)))
         };
@@ -155,5 +169,20 @@ impl Reporter {
             self.reflects = version;
         }
         self.reflects
+    }
+}
+
+#[test]
+fn after_a_step_of_fleet_time_it_closes_the_seconds_that_it_lives_and_no_others() {
+    for step in [-600, -45, -5, 5, 45, 90] {
+        let (mut reporter, mut closed) = (Reporter::new(Mono(0), 1000), Vec::new());
+        for tenth in 1..=200 {
+            reporter.tick(Mono(tenth * 100_000_000));
+            let open =
+                (1000 + tenth / 10).saturating_add_signed(if tenth > 105 { step } else { 0 });
+            closed.extend(reporter.close(open, Vec::new).into_iter().map(|(second, _)| second));
+        }
+        let after = (1010..1020u64).map(|second| second.saturating_add_signed(step));
+        assert_eq!(closed, Vec::from_iter((1000..1010).chain(after)), "{step} s");
     }
 }

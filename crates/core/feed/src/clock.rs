@@ -11,6 +11,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, Mono, UnixMillis};
 
 use crate::{Beacon, TimeAnswer};
@@ -35,7 +36,7 @@ const MEMORY: Duration = Duration::from_secs(600);
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Maps one machine's monotonic clock to fleet time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetTime {
     offset: i64,
 }
@@ -92,6 +93,8 @@ pub struct FleetClock {
     servers: BTreeMap<HostName, ServerClock>,
     time: FleetTime,
     is_hosts: bool,
+    /// Whether the clocks of most servers have been heard to give `time`.
+    is_agreed: bool,
     /// When to ask next, while beacons say that `time` is ahead.
     ask_at: Option<Mono>,
 }
@@ -100,7 +103,13 @@ impl FleetClock {
     /// A server's, which labels no span and so takes beacons at their word. It starts from the
     /// node's own wall clock, as [`FleetTime::at`] gives it.
     pub fn new(own: FleetTime) -> Self {
-        Self { servers: BTreeMap::new(), time: own, is_hosts: false, ask_at: None }
+        Self {
+            servers: BTreeMap::new(),
+            time: own,
+            is_hosts: false,
+            is_agreed: false,
+            ask_at: None,
+        }
     }
 
     /// A host's, which moves by whole seconds, and back only on the answers to
@@ -128,6 +137,18 @@ impl FleetClock {
     /// The present mapping.
     pub fn time(&self) -> FleetTime {
         self.time
+    }
+
+    /// The mapping, once most servers' clocks have given it, and not just this node's.
+    pub fn agreed(&self) -> Option<FleetTime> {
+        self.is_agreed.then_some(self.time)
+    }
+
+    /// Goes on from an `earlier` process of the same boot, unless a server has been heard already.
+    pub(crate) fn resume(&mut self, earlier: FleetTime) {
+        if self.servers.is_empty() {
+            self.time = earlier;
+        }
     }
 
     /// Takes a relay's list of beacons at the start of a server that is called `replica`. A list
@@ -176,6 +197,11 @@ impl FleetClock {
         if offset.abs_diff(self.time.offset) >= SMALLEST_STEP as u64 {
             self.time = FleetTime { offset };
         }
+        let servers = beacons.iter().map(|beacon| beacon.servers).max().unwrap_or(0);
+        let is_near =
+            |clock: &&ServerClock| clock.floor().abs_diff(offset) <= NANOS_PER_SECOND as u64;
+        let most_agree = 2 * self.servers.values().filter(is_near).count() > servers;
+        self.is_agreed |= servers > 0 && (most_agree || self.servers.len() >= servers);
     }
 
     /// The whole seconds to add to a host's `own` offset, when the fleet's is at least `floor`.

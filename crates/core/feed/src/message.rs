@@ -37,6 +37,8 @@ pub enum Opening {
     Windows(WindowQuery),
     /// A replica compares the older history on its disk with a peer's.
     Archive,
+    /// A replica that has started asks for a peer's [`Progress`], which needs no relay.
+    Progress,
 }
 
 /// A request for a job's windows.

@@ -1,6 +1,7 @@
 //! Keeps on the disk the measurements that a server lacks, for the agent's next start to send.
 //!
 //! A host whose servers all keep up writes nothing. Each start has one file, named by its incarnation.
+//! Beside them is the fleet's time, by which the next start dates its own until it hears a server.
 
 use std::{
     fs::{self, File},
@@ -10,15 +11,20 @@ use std::{
     time::Duration,
 };
 
-use tailbound_hierarchy::{Spill, Unsent, Uplink};
+use tailbound_hierarchy::{FleetTime, Spill, Unsent, Uplink};
 use tailbound_model::Incarnation;
-use tailbound_transport::WIRE_FORMAT;
 
 use crate::folder;
 
-/// A receipt takes about half a second, and one resend is over by then.
-const LATE: Duration = Duration::from_secs(2);
-const INTERVAL: Duration = Duration::from_millis(500);
+/// Rises with any change to the encoding of a delta.
+const FORMAT: u32 = 3;
+/// A receipt takes about half a second. A second is closed 1.25 s after it begins, so with
+/// [`INTERVAL`] each request is with the servers or on the disk within 3 s.
+const LATE: Duration = Duration::from_millis(1200);
+const INTERVAL: Duration = Duration::from_millis(200);
+/// How long an agent that stops waits for its disk.
+const STUCK: Duration = Duration::from_secs(2);
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Twice what a host keeps in memory. A longer file is written anew, and older starts' files are dropped.
 const MAX_BYTES: u64 = 32 << 20;
 /// An agent that keeps crashing in an outage leaves a file each time.
@@ -37,11 +43,20 @@ impl Spool {
     /// Hands what earlier starts left in `folder` to the uplink, and keeps the folder up to date.
     pub fn start(folder: PathBuf, own: Incarnation, uplink: Uplink) -> Self {
         let mut earlier = inherit(&folder, &uplink);
+        let (clock_path, boot) = (folder.with_file_name("clock"), fs::read(BOOT_ID).ok());
+        let kept = folder::load::<(Option<Vec<u8>>, FleetTime)>(&clock_path).ok();
+        // It counts from a boot.
+        let mut time = kept.filter(|(of, _)| *of == boot).map(|(_, time)| time);
+        time.into_iter().for_each(|time| uplink.resume_clock(time));
         let spool = Self { uplink, path: folder.join(own.0.to_string()), through: Arc::default() };
         let this = spool.clone();
         let keep = move || {
             loop {
                 this.save(LATE);
+                let present = this.uplink.clock();
+                if time != Some(present) && folder::store(&clock_path, &(&boot, present)).is_ok() {
+                    time = Some(present);
+                }
                 let sent = earlier.extract_if(.., |(start, _)| !this.uplink.is_resending(*start));
                 sent.for_each(|(_, path)| drop(fs::remove_file(path)));
                 std::thread::sleep(INTERVAL);
@@ -55,7 +70,7 @@ impl Spool {
     pub async fn flush(&self) {
         let this = self.clone();
         let saved = tokio::task::spawn_blocking(move || this.save(Duration::ZERO));
-        let _stuck = tokio::time::timeout(LATE, saved).await;
+        let _stuck = tokio::time::timeout(STUCK, saved).await;
     }
 
     fn save(&self, late: Duration) {
@@ -71,7 +86,7 @@ impl Spool {
 
 /// Returns the file's length.
 fn write(path: &Path, spill: &Spill) -> io::Result<u64> {
-    let frame = |bytes, delta| postcard::to_extend(&(WIRE_FORMAT, delta), bytes);
+    let frame = |bytes, delta| postcard::to_extend(&(FORMAT, delta), bytes);
     let bytes = spill.deltas.iter().try_fold(Vec::new(), frame).map_err(io::Error::other)?;
     match spill.afresh {
         true if bytes.is_empty() => return fs::remove_file(path).map(|()| 0),
@@ -82,6 +97,9 @@ fn write(path: &Path, spill: &Spill) -> io::Result<u64> {
         }
         false => File::options().append(true).open(path)?.write_all(&bytes)?,
     }
+    // For a power cut, with the names that lead to a new file.
+    let changed = path.ancestors().take(if spill.afresh { 3 } else { 1 });
+    changed.into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
     Ok(path.metadata()?.len())
 }
 
@@ -89,7 +107,7 @@ fn write(path: &Path, spill: &Spill) -> io::Result<u64> {
 fn read(path: &Path) -> Vec<Unsent> {
     let (bytes, mut deltas) = (fs::read(path).unwrap_or_default(), Vec::new());
     let mut rest = &bytes[..];
-    while let Ok(((WIRE_FORMAT, delta), after)) = postcard::take_from_bytes(rest) {
+    while let Ok(((FORMAT, delta), after)) = postcard::take_from_bytes(rest) {
         deltas.push(delta);
         rest = after;
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tailbound_feed::{Header, Tier};
 
-use crate::upkeep::is_shelved;
+use crate::upkeep::{is_past_keeping, is_shelved};
 
 /// The weight of each slice on one server's disk.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,13 +28,16 @@ impl Catalogue {
             let (ours, minute) = (self.0.get(&(tier, start)), Tier::Minute.start(start));
             let is_truer = || match tier {
                 // Seconds are of use only if they add up to their minute.
-                Tier::Second => self.0.get(&(Tier::Minute, minute)).is_some_and(|whole| {
-                    self.seconds_of(minute) != *whole && theirs.seconds_of(minute) == *whole
-                }),
+                Tier::Second => {
+                    let key = (Tier::Minute, minute);
+                    self.0.get(&key).max(theirs.0.get(&key)).is_some_and(|whole| {
+                        self.seconds_of(minute) != *whole && theirs.seconds_of(minute) == *whole
+                    })
+                }
                 Tier::Minute | Tier::Hour => ours < Some(weight),
             };
             is_shelved(header, tier, start)
-                && !tier.is_expired(start, header.settled())
+                && !is_past_keeping(header, tier, start)
                 && (ours.is_some() || !is_full)
                 && is_truer()
         };

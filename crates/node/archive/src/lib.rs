@@ -49,15 +49,14 @@ pub enum Error {
 impl<E: Into<redb::Error>> From<E> for Error {
     fn from(error: E) -> Self {
         use io::ErrorKind::{InvalidData, UnexpectedEof};
-        use redb::Error::{Corrupted, Io, TableTypeMismatch, UpgradeRequired};
+        use redb::Error::{DatabaseAlreadyOpen, DatabaseClosed, Io, LockPoisoned, PreviousIo};
         match error.into() {
             Io(error) if matches!(error.kind(), InvalidData | UnexpectedEof) => {
                 Self::Damaged(error.to_string())
             }
-            error @ (Corrupted(_) | UpgradeRequired(_) | TableTypeMismatch { .. }) => {
-                Self::Damaged(error.to_string())
-            }
-            error => Self::Failed(error.to_string()),
+            error @ (Io(_) | PreviousIo | DatabaseAlreadyOpen | DatabaseClosed
+            | LockPoisoned(_)) => Self::Failed(error.to_string()),
+            error => Self::Damaged(error.to_string()),
         }
     }
 }
@@ -95,16 +94,13 @@ impl Archive {
         self.bytes() >= self.max_bytes / 10 * 9 || self.is_cramped()
     }
 
-    /// What was in memory at the last checkpoint, if there was one.
+    /// What was in memory at the last checkpoint, if there was one. After [`Error::Failed`] nothing may
+    /// be written until this has succeeded, or an empty history would take the place of that one.
     pub fn load(&self) -> Result<Option<Snapshot>, Error> {
-        if !self.path().exists() {
+        if !self.path().try_exists()? {
             return Ok(None);
         }
-        match self.attempt(|database| View::new(self, database.begin_read()?)?.load()) {
-            // An empty history would be written over it.
-            Err(Error::Failed(cause)) => self.quarantine().and(Err(Error::Damaged(cause))),
-            loaded => loaded,
-        }
+        self.attempt(|database| View::new(self, database.begin_read()?)?.load())
     }
 
     fn quarantine(&self) -> Result<(), Error> {
@@ -142,7 +138,7 @@ impl Archive {
                 slices.iter().filter(|(tier, start, _)| upkeep::is_shelved(&header, *tier, *start));
             shelved
                 .into_iter()
-                .try_for_each(|(tier, start, slice)| tables.put(*tier, *start, slice))
+                .try_for_each(|(tier, start, slice)| tables.adopt(*tier, *start, slice))
         })
     }
 
@@ -179,6 +175,7 @@ impl Archive {
                 None => {
                     let database =
                         Database::builder().set_cache_size(PAGE_CACHE_BYTES).create(self.path())?;
+                    fs::File::open(&self.folder)?.sync_all()?;
                     self.database.lock().insert(Arc::new(database)).clone()
                 }
             };

@@ -3,10 +3,11 @@
 //! Pages are keyed by time first, so that writes go to the end of each tier. Within a slice they are
 //! keyed by their first job, so that reading one job's cell takes one page.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeMap, ops::Range};
 
 use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
-use tailbound_feed::{Checkpoint, Header, Slice, Tier};
+use tailbound_feed::{Checkpoint, Header, Slice, Stored, Tier};
+use tailbound_model::JobId;
 
 use crate::Error;
 
@@ -22,6 +23,8 @@ pub(crate) type Entry = (u64, u64, u32);
 pub(crate) const PAGES: TableDefinition<PageKey, &[u8]> = TableDefinition::new("pages");
 pub(crate) const SLICES: TableDefinition<SliceKey, Entry> = TableDefinition::new("slices");
 pub(crate) const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
+/// The hours of which a minute, or the whole, has been fetched from a peer.
+const ADOPTED: TableDefinition<u64, ()> = TableDefinition::new("adopted");
 
 pub(crate) const TIERS: [Tier; 3] = [Tier::Second, Tier::Minute, Tier::Hour];
 
@@ -85,6 +88,7 @@ pub(crate) struct Tables<'a> {
     pub pages: Table<'a, PageKey, &'static [u8]>,
     pub slices: Table<'a, SliceKey, Entry>,
     header: Table<'a, (), &'static [u8]>,
+    adopted: Table<'a, u64, ()>,
 }
 
 impl<'a> Tables<'a> {
@@ -93,6 +97,7 @@ impl<'a> Tables<'a> {
             pages: transaction.open_table(PAGES)?,
             slices: transaction.open_table(SLICES)?,
             header: transaction.open_table(HEADER)?,
+            adopted: transaction.open_table(ADOPTED)?,
         })
     }
 
@@ -101,31 +106,55 @@ impl<'a> Tables<'a> {
     }
 
     pub fn apply(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
-        let Checkpoint { header, whole, slices, late } = checkpoint;
-        if *whole {
-            let listed: BTreeSet<_> = header.slices().into_iter().collect();
-            for tier in TIERS {
-                for (start, _) in entries(&self.slices, tier, 0..u64::MAX)? {
-                    if !crate::upkeep::is_shelved(header, tier, start)
-                        && !listed.contains(&(tier, start))
-                    {
-                        self.remove(tier, start)?;
-                    }
-                }
-            }
-        }
+        let Checkpoint { header, slices, late, .. } = checkpoint;
         for (tier, start, slice) in slices {
+            if *tier == Tier::Minute && *start >= header.live_from {
+                // It is added up anew when its minutes have left memory.
+                self.remove(Tier::Hour, Tier::Hour.start(*start))?;
+            }
             self.put(*tier, *start, slice)?;
         }
-        for (&second, cells) in late {
-            if let Some(mut slice) = slice(&self.pages, Tier::Second, second)? {
-                cells.iter().for_each(|(job, more)| slice.add(*job, more));
-                self.put(Tier::Second, second, &slice)?;
+        for (&(tier, start), cells) in late {
+            let hour = Tier::Hour.start(start);
+            if tier == Tier::Second {
+                self.add(tier, start, cells)?;
+            // A peer's slice may hold them already. If not, it is fetched again once it does.
+            } else if self.adopted.get(hour)?.is_none() {
+                let is_summed = self.has(Tier::Hour, hour)?;
+                if is_summed {
+                    self.add(Tier::Hour, hour, cells)?;
+                }
+                if !is_summed || self.has(tier, start)? {
+                    self.add(tier, start, cells)?;
+                }
             }
         }
         let encoded = postcard::to_stdvec(&(FORMAT, header)).expect("a header can be encoded");
         self.header.insert((), &seal(&encoded)[..])?;
         Ok(())
+    }
+
+    fn has(&self, tier: Tier, start: u64) -> Result<bool, Error> {
+        Ok(self.slices.get((tier as u8, start))?.is_some())
+    }
+
+    fn add(
+        &mut self,
+        tier: Tier,
+        start: u64,
+        cells: &BTreeMap<JobId, Stored>,
+    ) -> Result<(), Error> {
+        let Some(mut slice) = slice(&self.pages, tier, start)? else { return Ok(()) };
+        cells.iter().for_each(|(job, more)| slice.add(*job, more));
+        self.put(tier, start, &slice)
+    }
+
+    /// Stores a peer's slice.
+    pub fn adopt(&mut self, tier: Tier, start: u64, slice: &Slice) -> Result<(), Error> {
+        if tier != Tier::Second {
+            self.adopted.insert(Tier::Hour.start(start), ())?;
+        }
+        self.put(tier, start, slice)
     }
 
     /// Writes nothing if the slice is there already, as most of a peer's copy is.

@@ -18,6 +18,12 @@ pub(crate) fn is_shelved(header: &Header, tier: Tier, start: u64) -> bool {
         <= if tier == Tier::Second { header.rolled_until } else { header.live_from }
 }
 
+/// Seconds and minutes age by what has been recorded since, which a clock that leaps does not move.
+pub(crate) fn is_past_keeping(header: &Header, tier: Tier, start: u64) -> bool {
+    let recorded = if tier == Tier::Hour { u64::MAX } else { header.rolled_until };
+    tier.is_expired(start, header.settled().min(recorded))
+}
+
 fn hours(tables: &Tables) -> Result<BTreeSet<u64>, Error> {
     Ok(entries(&tables.slices, Tier::Hour, 0..u64::MAX)?
         .into_iter()
@@ -59,7 +65,7 @@ pub(crate) fn prune(tables: &mut Tables, header: &Header, max_bytes: u64) -> Res
     // Hours go by their number and not by the date alone, so that a wrong clock erases no weeks.
     let surplus = hours.iter().rev().nth((Tier::Hour.kept() / Tier::Hour.length()) as usize);
     let is_expired = |tier: Tier, start| {
-        tier.is_expired(start, header.settled()) && (tier != Tier::Hour || Some(&start) <= surplus)
+        is_past_keeping(header, tier, start) && (tier != Tier::Hour || Some(&start) <= surplus)
     };
     for tier in TIERS {
         for (start, (_, bytes, _)) in entries(&tables.slices, tier, 0..u64::MAX)? {

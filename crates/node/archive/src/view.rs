@@ -97,7 +97,13 @@ impl<'a> View<'a> {
                 header.note_hole(tier.seconds(start));
             }
         }
-        Ok(Some(header.with_slices(slices)))
+        let later = header.rolled_until..u64::MAX;
+        let mut kept = header.with_slices(slices);
+        for tier in [Tier::Minute, Tier::Hour] {
+            let entries = entries(&open.slices, tier, later.clone())?;
+            kept.note_later_slices(entries.iter().map(|(start, _)| tier.seconds(*start).end));
+        }
+        Ok(Some(kept))
     }
 }
 

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, fs, io, ops::Range, path::PathBuf, sync::mpsc, 
 
 use tailbound_model::{Mono, TaskId};
 use tailbound_requests::Watch;
+use tailbound_transport::clock;
 use tokio::sync::oneshot;
 
 use crate::speeds::write_in_place;
@@ -21,11 +22,19 @@ pub(crate) struct Handover {
     save: mpsc::Sender<(Watches, Option<oneshot::Sender<()>>)>,
 }
 
+/// The file's times count from a boot. One that is still to come is of an earlier boot, and would have
+/// the task's spans taken as counted. One that has passed is before any span of this boot's processes.
+fn earlier(bytes: &[u8], now: Mono) -> Watches {
+    let mut rows: Vec<Row> = postcard::from_bytes(bytes).unwrap_or_default();
+    rows.retain(|(_, _, until)| *until <= now);
+    rows.iter_mut().for_each(|(_, gaps, _)| gaps.retain(|gap| gap.start <= now));
+    rows.into_iter().map(|(task, gaps, until)| (task, Watch { gaps, until })).collect()
+}
+
 impl Handover {
     pub fn start(file: PathBuf, adopting: bool) -> io::Result<Self> {
         let bytes = adopting.then(|| fs::read(&file).ok()).flatten().unwrap_or_default();
-        let rows: Vec<Row> = postcard::from_bytes(&bytes).unwrap_or_default();
-        let earlier = rows.into_iter().map(|(task, gaps, until)| (task, Watch { gaps, until }));
+        let earlier = earlier(&bytes, clock::now());
         let (save, wanted) = mpsc::channel::<(Watches, Option<oneshot::Sender<()>>)>();
         thread::Builder::new().name("handover".into()).spawn(move || {
             let mut saved = Vec::new();
@@ -40,11 +49,20 @@ impl Handover {
                 done.into_iter().for_each(|done| _ = done.send(()));
             }
         })?;
-        Ok(Self { earlier: earlier.collect(), save })
+        Ok(Self { earlier, save })
     }
 
     /// Tells `done` once it has been written, or has failed.
     pub fn save(&self, watches: Watches, done: Option<oneshot::Sender<()>>) {
         let _ended = self.save.send((watches, done));
     }
+}
+
+#[test]
+fn times_from_before_a_reboot_are_not_taken_for_the_future() {
+    let (past, future) = (Mono(10)..Mono(20), Mono(900)..Mono(910));
+    let rows: Vec<Row> =
+        vec![(TaskId(1), vec![past.clone(), future], Mono(50)), (TaskId(2), vec![], Mono(1000))];
+    let watches = earlier(&postcard::to_stdvec(&rows).unwrap(), Mono(100));
+    assert_eq!(watches, [(TaskId(1), Watch { gaps: vec![past], until: Mono(50) })].into());
 }

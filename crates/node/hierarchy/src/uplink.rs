@@ -190,6 +190,11 @@ impl Uplink {
         self.shared.state.lock().feed.time()
     }
 
+    /// See [`HostFeed::resume_time`].
+    pub fn resume_clock(&self, earlier: FleetTime) {
+        self.shared.state.lock().feed.resume_time(earlier);
+    }
+
     /// The host's assignment: `None` until the leader has registered this start, then ever newer.
     pub fn assignments(&self) -> watch::Receiver<Option<Arc<Assignment>>> {
         self.shared.assignments.subscribe()

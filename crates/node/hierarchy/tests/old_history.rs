@@ -56,14 +56,17 @@ async fn an_empty_disk_is_filled_from_a_peer() {
         ["old", "new"].into_iter().zip(&folders).map(start).unzip();
     hubs.iter().for_each(|hub| hub.set_members(members.clone()));
 
-    // The last day or so is still in the peer's memory, and would come with a copy.
+    // The last day or so is still in the peer's memory, and comes with a copy.
     let finished =
         |hub: &Hub| hub.account(0..now - 4 * DAY - 7200, None, &BTreeMap::new()).attempts.finished;
     assert_eq!((finished(&hubs[0]), finished(&hubs[1])), (DAYS - 2, 0));
     let filled = async {
-        while finished(&hubs[1]) != DAYS - 2 {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+        while hubs[1].is_copying_history() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
     tokio::time::timeout(Duration::from_secs(60), filled).await.expect("the old hours come");
+    assert_eq!(finished(&hubs[1]), DAYS - 2);
+    let all = |hub: &Hub| hub.account(0..now, None, &BTreeMap::new()).attempts.finished;
+    assert_eq!(all(&hubs[1]), DAYS, "with no relay to say that its peer has more");
 }

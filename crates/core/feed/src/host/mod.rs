@@ -133,6 +133,11 @@ impl HostFeed {
         self.clock.time()
     }
 
+    /// Takes the last agent's [`HostFeed::time`], which holds until a server is heard.
+    pub fn resume_time(&mut self, earlier: FleetTime) {
+        self.clock.resume(earlier);
+    }
+
     /// How many deltas wait for receipts, and how many were dropped before any replica had them.
     pub fn backlog(&self) -> (usize, u64) {
         (self.outbox.len(), self.outbox.dropped)

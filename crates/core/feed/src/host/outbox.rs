@@ -114,7 +114,8 @@ impl Outbox {
         windows: Vec<JobWindow>,
     ) {
         // Until a replica knows that the host's last tasks are gone, it expects them in every second.
-        let expected = closed.is_some() && self.delivered < self.first_idle;
+        // They may be those of an earlier start.
+        let expected = closed.is_some() && self.delivered < self.first_idle.max(1);
         if windows.is_empty() && self.attempts.is_empty() && !expected {
             return;
         }

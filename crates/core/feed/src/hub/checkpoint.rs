@@ -59,10 +59,10 @@ impl Header {
 pub struct Checkpoint {
     /// The rest of the cut.
     pub header: Header,
-    /// Whether `slices` holds all that is in memory, so that any other slice of that time is void.
+    /// Whether `slices` holds all that is in memory, as after a copy.
     pub whole: bool,
     /// Each replaces what is on disk.
     pub slices: Vec<(Tier, u64, Arc<Slice>)>,
-    /// What has come for seconds that are on disk alone. It is added after `slices` are written.
-    pub late: BTreeMap<u64, BTreeMap<JobId, Stored>>,
+    /// What has come for seconds and minutes that are on disk alone. It is added after `slices` are written.
+    pub late: BTreeMap<(Tier, u64), BTreeMap<JobId, Stored>>,
 }

@@ -10,7 +10,7 @@ use crate::{Contributor, Vouch, host::outbox::RETENTION};
 /// No host resends a delta this old, so it can only be a copy that was stuck on the way.
 const OLDEST_SECONDS: u64 = RETENTION.as_secs() + 3600;
 /// A start of a host is forgotten once all its deltas would be refused for their age.
-const MEMORY_SECONDS: u64 = OLDEST_SECONDS + 3600;
+pub(super) const MEMORY_SECONDS: u64 = OLDEST_SECONDS + 3600;
 /// Nine hours of deltas beyond a gap. Any more are refused until it closes, and are then sent again.
 const MAX_OUT_OF_ORDER: usize = 32_768;
 /// Replicas compare their counts of the deltas that are one to two such periods old, or more.
@@ -33,6 +33,15 @@ impl Seen {
         sequence > self.through
             && !self.beyond.contains_key(&sequence)
             && (self.beyond.len() < MAX_OUT_OF_ORDER || sequence == self.through + 1)
+    }
+
+    /// How many deltas are counted here that `other` still waits for.
+    fn count_beyond(&self, other: &Self) -> u64 {
+        let from = other.through.max(self.lost).min(self.through);
+        let shared = other.beyond.keys().filter(|it| (from + 1..=self.through).contains(it));
+        let is_lacked = |it: &&u64| **it > other.through && !other.beyond.contains_key(it);
+        self.through - from - shared.count() as u64
+            + self.beyond.keys().filter(is_lacked).count() as u64
     }
 
     /// Stops waiting for deltas before `kept_from`, and returns how many never came. Adds the vouches
@@ -127,10 +136,24 @@ impl Dedup {
         seen.is_some_and(|seen| !seen.accepts(one.sequence))
     }
 
+    /// How many deltas are counted here that `other` lacks, of starts that it cannot have forgotten
+    /// by `now_second`.
+    pub fn count_beyond(&self, other: &Self, now_second: u64) -> u64 {
+        let each = self.seen.iter().map(|(sender, ours)| match other.seen.get(sender) {
+            Some(theirs) => ours.count_beyond(theirs),
+            None if now_second.saturating_sub(ours.last_made) >= OLDEST_SECONDS => 0,
+            None => ours.count_beyond(&Seen::default()),
+        });
+        each.fold(0, u64::saturating_add)
+    }
+
     /// From now on, knows every delta that `other` does.
     pub fn absorb(&mut self, other: &Self) {
         for (sender, theirs) in &other.seen {
             let ours = self.seen.entry(sender.clone()).or_default();
+            if theirs.lost > ours.through {
+                ours.lost = theirs.lost;
+            }
             ours.through = ours.through.max(theirs.through);
             ours.beyond.extend(theirs.beyond.clone());
             ours.beyond.retain(|sequence, _| *sequence > ours.through);
@@ -138,8 +161,9 @@ impl Dedup {
         }
     }
 
-    pub fn sweep(&mut self, now_second: u64) {
-        self.seen.retain(|_, seen| now_second.saturating_sub(seen.last_made) < MEMORY_SECONDS);
+    /// `lived` is `now_second` less the leaps that time has lately made, which may be a wrong clock's.
+    pub fn sweep(&mut self, now_second: u64, lived: u64) {
+        self.seen.retain(|_, seen| lived.saturating_sub(seen.last_made) < MEMORY_SECONDS);
         self.young_from = (now_second / PERIOD_SECONDS).saturating_sub(1) * PERIOD_SECONDS;
         self.young = self.young.split_off(&self.young_from);
     }

@@ -1,5 +1,7 @@
 //! The bulk channel at a replica: every service's merged latency, and how much of it is known.
 
+mod settling;
+
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use tailbound_model::{HostName, Incarnation, JobId, Mono};
@@ -8,12 +10,10 @@ use super::{
     breach::Breaches,
     checkpoint::{Checkpoint, Header},
     dedup::Dedup,
-    expected::Gap,
     names::Service,
     reading::{Reading, Window},
-    refill::{Books, Comparison, Meanwhile, Snapshot},
+    refill::{Books, Comparison, Meanwhile, Snapshot, Standoff},
     rosters::Running,
-    slice::Tier,
     store::{Excerpt, MAX_BYTES, Store},
     stored::Stored,
 };
@@ -24,10 +24,6 @@ use crate::{
 
 /// By this many seconds after its start, a window lacks only what was lost or is very late.
 const SETTLE_SECONDS: u64 = 4;
-/// A longer pause, stop or step of fleet time is noted as one gap, and not second by second.
-const MAX_CATCH_UP_SECONDS: u64 = 50;
-/// Of any older, only the ledger's running tasks show that something is missing.
-const MAX_GAPS: usize = 64;
 /// Windows further ahead come from a host with a wrong clock that has not heard a beacon yet.
 const MAX_AHEAD_SECONDS: u64 = 30;
 /// A replica that has just started hears from every host within this time.
@@ -38,6 +34,8 @@ const TOTALS_SECONDS: u64 = 600;
 const COPY_INTERVAL: Duration = Duration::from_secs(20);
 /// A slow copy is followed by a rest this many times as long, in which resends can do their work.
 const REST_PER_COPY: u32 = 10;
+/// A peer whose copy was refused is mostly just a resend or two behind.
+const REST_PER_REFUSAL: u32 = 3;
 const LONGEST_REST: Duration = Duration::from_secs(120);
 
 /// Figures about a [`History`], for metrics.
@@ -64,8 +62,13 @@ pub struct History {
     running: BTreeMap<u64, Running>,
     breaches: Breaches,
     comparison: Comparison,
-    /// Whether a peer's history is on its way.
-    copying: bool,
+    standoff: Standoff,
+    /// The history as it was when a peer was chosen, while that one's is on its way.
+    copying: Option<Snapshot>,
+    /// Since when time has been so far behind the history that this stands still.
+    behind_since: Option<u64>,
+    /// The last second that was settled before time stepped back.
+    left_at: u64,
     meanwhile: Meanwhile,
     /// No copy begins before this.
     next_copy: Mono,
@@ -105,7 +108,10 @@ impl History {
             running: BTreeMap::new(),
             breaches: Breaches::default(),
             comparison: Comparison::default(),
-            copying: false,
+            standoff: Standoff::default(),
+            copying: None,
+            behind_since: None,
+            left_at: 0,
             meanwhile: Meanwhile::default(),
             next_copy: Mono(0),
             copy_began: None,
@@ -126,11 +132,18 @@ impl History {
         let mut history = Self::new(replica, now_second);
         if let Some(kept) = kept {
             history.inherited = kept.store.blind_until > 0;
+            history.totalled = history.totalled.max(kept.books.settled);
             (history.state, history.began) = (kept, None);
         }
         history.state.store.attach_disk(history.began.is_none());
         history.written = Some(history.state.books.dedup.clone());
         history
+    }
+
+    /// Takes what the disk had kept, if that could not be read at the start.
+    pub fn handle_read_late(&mut self, kept: Snapshot) {
+        self.adopt(kept, self.snapshot());
+        self.copying = self.copying.take().map(|_| self.snapshot());
     }
 
     /// Rolls seconds up as soon as the windows take this much memory.
@@ -141,8 +154,15 @@ impl History {
     /// Counts a bundle unless any of it has been counted, and yields receipts for its hosts.
     pub fn handle_bundle(&mut self, now_second: u64, bundle: Bundle) -> Vec<Down> {
         // After a pause, what was missing must be noted before newer deltas hide it.
-        if now_second > self.state.books.settled.saturating_add(SETTLE_SECONDS + 1) {
+        if now_second.abs_diff(self.state.books.settled.saturating_add(SETTLE_SECONDS)) > 1 {
             self.settle(now_second);
+        }
+        // Hosts keep what gets no receipt.
+        let oldest = bundle.cells.keys().next();
+        if self.behind_since.is_some()
+            || oldest.is_some_and(|(second, _)| self.state.store.is_clogged_at(*second))
+        {
+            return Vec::new();
         }
         let contributors = &bundle.contributors;
         let skipped = self.state.books.dedup.skipped;
@@ -162,7 +182,7 @@ impl History {
         };
         let receipts = contributors.iter().filter(|_| !self.is_filling()).map(receipt).collect();
         let Some(vouches) = vouches else { return receipts };
-        if self.copying {
+        if self.copying.is_some() {
             self.meanwhile.push(&bundle);
         }
         let Bundle { contributors, cells } = bundle;
@@ -222,12 +242,13 @@ impl History {
         now_second: u64,
         services: impl Iterator<Item = Service<'a>>,
     ) {
+        let lived = self.state.books.lived();
         let names = &mut self.state.books.names;
         let news: Vec<_> = services.filter(|service| names.is_news(now_second, *service)).collect();
         if !news.is_empty() {
             let names = Arc::make_mut(names);
             news.into_iter().for_each(|service| names.note(now_second, service));
-            names.sweep(now_second);
+            names.sweep(lived);
         }
     }
 
@@ -242,6 +263,7 @@ impl History {
         if self.running.is_empty() && !running.is_empty() && self.began.is_some() {
             (self.inherited, self.state.store.blind_until) = (true, now_second + 1);
         }
+        self.running.split_off(&(now_second + 1));
         self.running.insert(now_second + 1, running);
         while self.running.keys().nth(1).is_some_and(|from| *from <= self.state.books.settled) {
             self.running.pop_first();
@@ -250,7 +272,7 @@ impl History {
 
     /// Settles old windows, and yields the floors to order. Call it a few times a second.
     pub fn poll(&mut self, now_second: u64) -> Vec<(HostName, FloorOrder)> {
-        if !self.copying {
+        if self.copying.is_none() {
             for bundle in self.meanwhile.take_some() {
                 self.handle_bundle(now_second, bundle);
             }
@@ -262,48 +284,6 @@ impl History {
             self.add_to_totals(due);
         }
         orders.into_iter().collect()
-    }
-
-    fn settle(&mut self, now_second: u64) {
-        let Snapshot { books, store } = &mut self.state;
-        let Books { dedup, rosters, debts, gaps, settled, .. } = books;
-        let due = now_second.saturating_sub(SETTLE_SECONDS);
-        if due == *settled {
-            return;
-        }
-        if due > settled.saturating_add(MAX_CATCH_UP_SECONDS) {
-            let gaps = Arc::make_mut(gaps);
-            gaps.retain(|gap| due.saturating_sub(gap.seconds.end) < Tier::Hour.kept());
-            gaps.drain(..gaps.len().saturating_sub(MAX_GAPS));
-            // The rosters may be written off by now, and the ledger speaks only for coming seconds.
-            gaps.push(Gap { seconds: *settled + 1..now_second + 2, tasks: rosters.all_tasks() });
-            *settled = due;
-        }
-        if due < *settled {
-            // Fleet time has stepped back, so these seconds are still to come.
-            Arc::make_mut(gaps)
-                .iter_mut()
-                .for_each(|gap| gap.seconds.end = gap.seconds.end.min(due));
-        }
-        for second in settled.saturating_add(1)..=due {
-            let mut absent = BTreeMap::<JobId, u64>::new();
-            for (host, jobs) in rosters.absent(second, running_in(&self.running, second)) {
-                jobs.iter().for_each(|job| *absent.entry(*job).or_default() += 1);
-                debts.charge(&host, second, jobs);
-            }
-            for (job, presumed) in absent {
-                store.add(second, job, Stored { presumed, ..Stored::default() });
-            }
-            rosters.sweep(second);
-        }
-        *settled = due;
-        if store.blind_until > 0 && !self.inherited && dedup.is_whole() {
-            store.blind_until = 0;
-        }
-        dedup.sweep(now_second);
-        debts.sweep(due);
-        self.replaced.sweep(now_second);
-        store.trim(self.max_bytes, due);
     }
 
     fn add_to_totals(&mut self, due: u64) {
@@ -376,6 +356,13 @@ impl History {
         self.written = Some(header.books.dedup);
     }
 
+    /// The last checkpoint was not even tried.
+    pub fn handle_untried(&mut self, checkpoint: Checkpoint) {
+        if self.checkpoint_stands {
+            self.state.store.handle_untried(checkpoint);
+        }
+    }
+
     /// The disk has lost what was written to it.
     pub fn handle_disk_lost(&mut self) {
         self.state.store.attach_disk(false);
@@ -410,7 +397,7 @@ impl History {
 
     /// From the choice of a peer until its history has been given all that came meanwhile.
     fn is_filling(&self) -> bool {
-        self.copying || !self.meanwhile.is_empty()
+        self.copying.is_some() || !self.meanwhile.is_empty()
     }
 
     /// For metrics.
@@ -421,7 +408,12 @@ impl History {
     /// Takes note of the other replicas' progress.
     pub fn handle_beacons(&mut self, beacons: &[Beacon]) {
         let peers = beacons.iter().filter(|beacon| beacon.replica != self.replica);
-        peers.for_each(|peer| self.comparison.handle_beacon(peer));
+        peers.for_each(|peer| self.comparison.handle_progress(&peer.name, peer.progress));
+    }
+
+    /// The same for a peer that was asked directly.
+    pub fn handle_progress(&mut self, peer: &HostName, progress: Progress) {
+        self.comparison.handle_progress(peer, progress);
     }
 
     /// Names a peer whose history is more complete, and stops giving receipts until
@@ -432,28 +424,48 @@ impl History {
             return None;
         }
         if let Some(began) = self.copy_began.take() {
-            let rest = (now.since(began) * REST_PER_COPY).min(LONGEST_REST);
-            self.next_copy = (began + COPY_INTERVAL).max(now + rest);
+            let rest = |times: u32| now + (now.since(began) * times).min(LONGEST_REST);
+            self.next_copy = match self.standoff.is_on() {
+                true => rest(REST_PER_REFUSAL),
+                false => (began + COPY_INTERVAL).max(rest(REST_PER_COPY)),
+            };
         }
         let (peer, theirs) =
             self.comparison.poll(now, self.progress()).filter(|_| now >= self.next_copy)?;
-        (self.copying, self.copy_began) = (true, Some(now));
+        (self.copying, self.copy_began) = (Some(self.snapshot()), Some(now));
         self.offered = theirs.admitted;
         Some(peer)
     }
 
-    /// Adopts the peer's history, if it could be had, and returns the one that it replaces.
+    /// Adopts the peer's history, if it could be had and is not the poorer, and returns the one that it replaces.
     pub fn finish_refill(&mut self, copy: Option<Snapshot>) -> Option<Snapshot> {
-        self.copying = false;
+        let before = self.copying.take().unwrap_or_else(|| self.snapshot());
         self.comparison = Comparison::default();
         // The peer may have restarted since it was chosen.
         let offered = std::mem::take(&mut self.offered);
         let copy = copy.filter(|copy| copy.books.dedup.admitted >= offered);
-        match copy {
-            Some(_) => self.counts.refills += 1,
-            None => (self.copy_began, self.meanwhile) = (None, Meanwhile::default()),
+        if copy.is_none() {
+            self.copy_began = None;
         }
-        let replaced = std::mem::replace(&mut self.state, copy?);
+        let ours = &before.books.dedup;
+        let Some(copy) = copy.filter(|copy| self.standoff.accepts(ours, &copy.books)) else {
+            self.meanwhile = Meanwhile::default();
+            return None;
+        };
+        self.counts.refills += 1;
+        Some(self.adopt(copy, before))
+    }
+
+    /// Goes on from `copy`, with all that is fuller in `before`, a cut of this history. Returns the
+    /// history that it replaces.
+    fn adopt(&mut self, mut copy: Snapshot, before: Snapshot) -> Snapshot {
+        let ours = &before.books.dedup;
+        let dedup = &mut copy.books.dedup;
+        let both = dedup.admitted.saturating_add(ours.count_beyond(dedup, copy.books.settled));
+        dedup.admitted = both.max(ours.admitted);
+        dedup.absorb(ours);
+        copy.store.succeed(&mut self.state.store, before.store);
+        let replaced = std::mem::replace(&mut self.state, copy);
         // The ledger's tasks were sifted against the rosters that have just gone.
         for (host, jobs) in replaced.books.rosters.beyond(&self.state.books.rosters) {
             for running in self.running.values_mut() {
@@ -461,12 +473,9 @@ impl History {
             }
         }
         (self.began, self.checkpoint_stands) = (None, false);
-        if self.written.is_some() {
-            self.state.store.attach_disk(false);
-        }
         self.replaced.absorb(&replaced.books.dedup);
         self.totalled_from_replaced = self.totalled;
-        Some(replaced)
+        replaced
     }
 
     /// A cheap copy for a peer.

@@ -7,10 +7,10 @@ use tailbound_model::{JobId, JobName, Promise};
 
 use super::slice::Tier;
 
+/// Beyond this, names go once their windows are past being kept. A quiet cluster keeps those longer.
+const MANY_NAMES: usize = 20_000;
 /// Beyond this, the jobs that stopped longest ago lose their names, and so their place in reports.
-const MAX_NAMES: usize = 20_000;
-/// A quiet cluster keeps its hours for longer than five weeks.
-const KEPT_SECONDS: u64 = 400 * 24 * 3600;
+const MAX_NAMES: usize = 200_000;
 
 /// A service that the history has, or had, windows of.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,15 +45,30 @@ impl Names {
         self.0.insert(job, Named { name: name.clone(), promise: promise.clone(), from, seen });
     }
 
-    pub fn sweep(&mut self, now_second: u64) {
-        self.0.retain(|_, named| now_second.saturating_sub(named.seen) <= KEPT_SECONDS);
-        if let Some(excess) = self.0.len().checked_sub(MAX_NAMES) {
-            let mut by_age: Vec<_> = self.0.iter().map(|(job, named)| (named.seen, *job)).collect();
-            by_age.sort_unstable();
-            by_age[..excess].iter().for_each(|(_, job)| drop(self.0.remove(job)));
+    /// Drops no name that was seen in the hour of `lived` or the one before.
+    pub fn sweep(&mut self, lived: u64) {
+        for (most, age) in [(MANY_NAMES, Tier::Hour.kept()), (MAX_NAMES, 0)] {
+            let Some(excess) = self.0.len().checked_sub(most) else { return };
+            let is_old = |seen: u64| seen + 2 * Tier::Hour.length() + age < lived;
+            let all = self.0.iter().map(|(job, named)| (named.seen, *job));
+            let mut old: Vec<_> = all.filter(|(seen, _)| is_old(*seen)).collect();
+            old.sort_unstable();
+            old.iter().take(excess).for_each(|(_, job)| drop(self.0.remove(job)));
         }
     }
 }
 
 /// A job that has a promise.
 pub type Service<'a> = (JobId, &'a JobName, &'a Promise);
+
+#[test]
+fn names_last_as_long_as_their_windows_however_many_there_are() {
+    let (mut names, now) = (Names::default(), 1_800_000_000);
+    let (name, promise) = ("web".parse().unwrap(), Promise { targets: Vec::new(), rate: 1 });
+    (0..21_000).for_each(|job| names.note(now, (JobId(job), &name, &promise)));
+    let left = [0, 30, 40].map(|days| {
+        names.sweep(now + days * 24 * 3600);
+        names.0.len()
+    });
+    assert_eq!(left, [21_000, 21_000, MANY_NAMES]);
+}

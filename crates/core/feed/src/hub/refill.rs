@@ -1,7 +1,8 @@
 //! Notices that a peer's history is more complete, and copies it.
 //!
 //! The copy is a cut of the peer's windows together with the names of the deltas in them, so the
-//! replica can adopt it whole and add exactly what came after.
+//! replica can adopt it whole and add exactly what came after. A copy that lacks deltas which the
+//! replica has counted is refused, since their hosts may never send them again.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,7 +17,7 @@ use super::{
     checkpoint::Header, debts::Debts, dedup::Dedup, expected::Gap, names::Names, rosters::Rosters,
     slice::Slice, store::Store,
 };
-use crate::{Beacon, Bundle, Progress};
+use crate::{Bundle, Progress};
 
 /// Longer than one replica normally lags another, even with a resend.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(3);
@@ -24,6 +25,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_MEANWHILE_BYTES: usize = 64 << 20;
 /// Several times what arrives between two polls, and little enough for one hold on the history.
 const REPLAY_BYTES: usize = 2 << 20;
+
+/// How long two histories wait for hosts to return and resend what each lacks of the other.
+const STANDOFF_SECONDS: u64 = 600;
+/// A host that is in reach has resent something within this time.
+const RESEND_SECONDS: u64 = 15;
 
 /// Compares this replica's progress with its peers' across an interval, so that deltas in flight
 /// never look like a loss.
@@ -34,8 +40,8 @@ pub(super) struct Comparison {
 }
 
 impl Comparison {
-    pub fn handle_beacon(&mut self, peer: &Beacon) {
-        self.heard.insert(peer.name.clone(), peer.progress);
+    pub fn handle_progress(&mut self, peer: &HostName, progress: Progress) {
+        self.heard.insert(peer.clone(), progress);
     }
 
     /// The peer to copy from, if there is one, and what it says that it has.
@@ -59,6 +65,45 @@ impl Comparison {
                 && (far_ahead && theirs.admitted > ours.admitted || fewer_holes || longer_tails)
         };
         heard.into_iter().filter(is_better).max_by_key(|(_, theirs)| theirs.admitted)
+    }
+}
+
+/// Histories that each have deltas which the other lacks. Resends make one of them whole, if the
+/// hosts are there to send them. If not, the fuller of each two cells is the best that can be had.
+#[derive(Debug, Default)]
+pub(super) struct Standoff(Option<Refusal>);
+
+#[derive(Debug)]
+struct Refusal {
+    /// Since when, by the peer's last settled second, the two counts have been as they are.
+    since: u64,
+    theirs: Dedup,
+    /// The deltas of ours that the peer lacked, and of `theirs` that we did.
+    lacked: (u64, u64),
+}
+
+impl Standoff {
+    /// Whether the last copy was refused.
+    pub fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Whether to take a `copy` in place of a history with the deltas of `ours`.
+    pub fn accepts(&mut self, ours: &Dedup, copy: &Books) -> bool {
+        let (now, theirs) = (copy.settled, &copy.dedup);
+        let they_lack = ours.count_beyond(theirs, now);
+        let unchanged =
+            |last: &Refusal| last.lacked == (they_lack, last.theirs.count_beyond(ours, now));
+        let since = self.0.take().filter(unchanged).map(|last| last.since);
+        // What hosts have let go of can come only from a peer.
+        let patience =
+            if ours.skipped > theirs.skipped { RESEND_SECONDS } else { STANDOFF_SECONDS };
+        if they_lack == 0 || since.is_some_and(|since| now.abs_diff(since) >= patience) {
+            return true;
+        }
+        let lacked = (they_lack, theirs.count_beyond(ours, now));
+        self.0 = Some(Refusal { since: since.unwrap_or(now), theirs: theirs.clone(), lacked });
+        false
     }
 }
 
@@ -134,6 +179,11 @@ impl Snapshot {
             blind_until,
             starts: self.store.slices.keys().copied().collect(),
         }
+    }
+
+    /// Takes the end of each slice that is on the same disk, but dated after all that it holds.
+    pub fn note_later_slices(&mut self, ends: impl Iterator<Item = u64>) {
+        self.store.ahead.extend(ends);
     }
 
     /// Cuts it into frames.

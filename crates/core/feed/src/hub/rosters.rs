@@ -205,6 +205,16 @@ impl Rosters {
         }
     }
 
+    /// Time has stepped back to `now_second`, so what hosts closed beyond it is owed again.
+    pub fn step_back(&mut self, now_second: u64) {
+        self.dropped.retain(|(_, at, _)| *at <= now_second);
+        for roster in self.hosts.values_mut().filter(|roster| roster.latest > now_second) {
+            let by = (roster.latest - now_second).min(64) as u32;
+            (roster.latest, roster.closed) = (now_second, roster.closed.unbounded_shr(by));
+            roster.busy_from = roster.busy_from.min(now_second.saturating_sub(u64::BITS.into()));
+        }
+    }
+
     pub fn sweep(&mut self, settled: u64) {
         self.dropped.retain(|(_, at, _)| *at > settled);
         self.hosts.retain(|_, roster| {

@@ -117,6 +117,21 @@ impl Slice {
             .merge(more);
     }
 
+    /// Itself with each cell of `other` that is heavier than its own, if there is one.
+    pub(super) fn with_fuller_cells_of(&self, other: &Self) -> Option<Self> {
+        if self.is_packed() && other.is_packed() && self.weight() == other.weight() {
+            return None;
+        }
+        let is_fuller = |(job, stored): &(JobId, Cow<Stored>)| {
+            stored.weight() > self.get(*job).map_or(0, |own| own.weight())
+        };
+        let mut fuller = other.cells().filter(is_fuller).peekable();
+        fuller.peek()?;
+        let mut merged = self.clone();
+        merged.loose.extend(fuller.map(|(job, stored)| (job, stored.into_owned())));
+        Some(merged)
+    }
+
     /// The cell of one job, or all cells, in order of job.
     pub(super) fn owned_cells(&self, job: Option<JobId>) -> Vec<(JobId, Stored)> {
         let own = |(job, stored): (JobId, Cow<Stored>)| (job, stored.into_owned());

@@ -36,7 +36,7 @@ const SECONDS_PREPARED_PER_TRIM: usize = 2;
 
 /// Late cells that wait for a checkpoint: about 100 MiB. Past it, their minutes cannot be split again.
 const MAX_LATE: usize = 200_000;
-/// The same for seconds that were rolled up before they could be written.
+/// The same for slices that left memory before they could be written.
 const MAX_RETIRED: usize = 600;
 
 fn minutes_share(max_bytes: usize) -> usize {
@@ -92,14 +92,32 @@ impl Excerpt {
 /// What the disk lacks.
 #[derive(Clone, Debug, Default)]
 struct Unwritten {
-    /// Whether what it has may be of another history.
+    /// Whether it is being given everything, as after a copy.
     whole: bool,
     /// The slices in memory that have changed, and those in the checkpoint that is being written.
     changed: BTreeSet<u64>,
     writing: BTreeSet<u64>,
-    /// Changed seconds that have left memory since.
-    retired: BTreeMap<u64, Arc<Slice>>,
-    late: BTreeMap<(u64, JobId), Stored>,
+    /// Changed slices that have left memory since.
+    retired: BTreeMap<(Tier, u64), Arc<Slice>>,
+    /// What has come for seconds, and for minutes, that are on disk alone.
+    late: BTreeMap<(Tier, u64, JobId), Stored>,
+}
+
+impl Unwritten {
+    fn retire(&mut self, tier: Tier, start: u64, slice: Arc<Slice>) {
+        if self.changed.remove(&start) | self.writing.remove(&start) {
+            self.retired.insert((tier, start), slice);
+        }
+        while self.retired.len() > MAX_RETIRED {
+            self.retired.pop_first();
+        }
+    }
+
+    fn add_late(&mut self, tier: Tier, second: u64, job: JobId, more: &Stored) {
+        if tier == Tier::Minute || self.late.len() < MAX_LATE {
+            self.late.entry((tier, tier.start(second), job)).or_default().merge(more);
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -112,6 +130,8 @@ pub(super) struct Store {
     next_minute: Rollup,
     /// Seconds before this one lack an unknown share of their requests.
     pub blind_until: u64,
+    /// The ends of the slices on disk that are dated after the present, since time has stepped back.
+    pub ahead: BTreeSet<u64>,
     /// `None` without a disk.
     unwritten: Option<Unwritten>,
 }
@@ -131,20 +151,26 @@ impl Store {
         Self { slices, rolled_until, blind_until, ..Self::default() }
     }
 
-    /// Adds to a job's second, unless its minute has been dropped.
+    /// Adds to a job's second, in memory or on the disk.
     pub fn add(&mut self, second: u64, job: JobId, more: Stored) {
-        if self.add_in_memory(second, job, &more)
-            && second < self.rolled_until
-            && second + Tier::Second.kept() >= self.rolled_until
-            && let Some(unwritten) = self.unwritten.as_mut().filter(|it| it.late.len() < MAX_LATE)
-        {
-            unwritten.late.entry((second, job)).or_default().merge(&more);
+        let is_live = self.add_in_memory(second, job, &more);
+        let Some(unwritten) = &mut self.unwritten else { return };
+        if !is_live {
+            unwritten.add_late(Tier::Minute, second, job, &more);
         }
+        if second < self.rolled_until && second + Tier::Second.kept() >= self.rolled_until {
+            unwritten.add_late(Tier::Second, second, job, &more);
+        }
+    }
+
+    /// Whether so much waits for the disk that no more can be taken for `second`.
+    pub fn is_clogged_at(&self, second: u64) -> bool {
+        second < self.live_from()
+            && self.unwritten.as_ref().is_some_and(|it| it.late.len() >= 2 * MAX_LATE)
     }
 
     /// As [`Store::add`], for what the seconds that are on disk alone may hold already.
     pub fn add_in_memory(&mut self, second: u64, job: JobId, more: &Stored) -> bool {
-        // A late host's part of a dropped minute would look whole.
         if second < self.live_from() {
             return false;
         }
@@ -190,16 +216,32 @@ impl Store {
         unwritten.writing.append(&mut unwritten.changed);
         unwritten.writing.retain(|start| self.slices.contains_key(start));
         let retired = mem::take(&mut unwritten.retired).into_iter();
-        checkpoint.slices.extend(retired.map(|(start, slice)| (Tier::Second, start, slice)));
+        checkpoint.slices.extend(retired.map(|((tier, start), slice)| (tier, start, slice)));
         checkpoint
             .slices
             .extend(unwritten.writing.iter().map(|start| self.tiered(*start, &self.slices[start])));
-        for ((second, job), more) in mem::take(&mut unwritten.late) {
-            checkpoint.late.entry(second).or_default().insert(job, more);
+        for ((tier, start, job), more) in mem::take(&mut unwritten.late) {
+            checkpoint.late.entry((tier, start)).or_default().insert(job, more);
         }
         checkpoint.whole = unwritten.whole;
         self.unwritten = Some(unwritten);
         checkpoint
+    }
+
+    /// Takes back what only `checkpoint` holds, none of which has reached the disk.
+    pub fn handle_untried(&mut self, checkpoint: Checkpoint) {
+        let live_from = self.live_from();
+        let Some(unwritten) = &mut self.unwritten else { return };
+        for (tier, start, slice) in checkpoint.slices {
+            if start < if tier == Tier::Second { self.rolled_until } else { live_from }
+                || self.ahead.contains(&tier.seconds(start).end)
+            {
+                unwritten.retired.entry((tier, start)).or_insert(slice);
+            }
+        }
+        for ((tier, start), cells) in checkpoint.late {
+            cells.iter().for_each(|(job, more)| unwritten.add_late(tier, start, *job, more));
+        }
     }
 
     /// The last checkpoint is on the disk.
@@ -211,7 +253,9 @@ impl Store {
     }
 
     pub fn has_unwritten(&self) -> bool {
-        let any = |it: &Unwritten| it.whole || !it.changed.is_empty() || !it.writing.is_empty();
+        let any = |it: &Unwritten| {
+            it.whole || it.changed.len() + it.writing.len() + it.retired.len() + it.late.len() > 0
+        };
         self.unwritten.as_ref().is_some_and(any)
     }
 
@@ -241,9 +285,7 @@ impl Store {
     /// Packs, rolls up and drops the oldest data. Call it every second: it does little at a time, so that
     /// memory is flat and no call is slow.
     pub fn trim(&mut self, max_bytes: usize, settled: u64) {
-        if self.live_from() > settled || self.rolled_until > settled + Tier::Hour.length() {
-            self.rewind(Tier::Minute.start(settled));
-        }
+        self.ahead = self.ahead.split_off(&settled);
         let packed_until = settled.saturating_sub(SECONDS_LOOSE);
         for (_, slice) in self.slices.range_mut(..packed_until) {
             if !slice.is_packed() {
@@ -262,19 +304,98 @@ impl Store {
             && (settled.saturating_sub(oldest) > MINUTES_KEPT && !self.is_unwritten(oldest)
                 || self.bytes_in(0..self.rolled_until) > minutes_share(max_bytes))
         {
-            self.slices.remove(&oldest);
+            self.shelve(oldest..oldest + 1);
+        }
+    }
+
+    /// Leaves the minutes that begin in `range` to the disk.
+    fn shelve(&mut self, range: Range<u64>) {
+        for (start, slice) in self.slices.extract_if(range, |_, _| true) {
             if let Some(unwritten) = &mut self.unwritten {
-                unwritten.changed.remove(&oldest);
+                unwritten.retire(Tier::Minute, start, slice);
             }
         }
     }
 
-    /// A clock that was far ahead has been put right. What it dated would keep the present out for good.
-    fn rewind(&mut self, minute: u64) {
-        self.slices.split_off(&minute);
+    fn roll_up_before(&mut self, end: u64) {
+        while let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next()
+            && oldest < end
+        {
+            self.roll_up(Tier::Minute.start(oldest));
+        }
+    }
+
+    /// Whether time has stepped so far back that what is in memory keeps the present out.
+    pub fn is_ahead_of(&self, second: u64) -> bool {
+        self.live_from() > second + 2 * MINUTE || self.rolled_until > second + Tier::Hour.length()
+    }
+
+    /// Makes room for the seconds from `minute` on. Nothing tells whether the clock is wrong now or
+    /// was before, so all that is dated later is left on the disk, for [`Store::leap`].
+    pub fn rewind(&mut self, minute: u64) {
+        self.roll_up_before(u64::MAX);
+        self.ahead.insert(self.live_from());
+        self.ahead.extend(self.slices.range(minute..).map(|(start, _)| start + MINUTE));
+        self.shelve(minute..u64::MAX);
         (self.rolled_until, self.blind_until) = (minute, self.blind_until.min(minute));
-        if self.unwritten.is_some() {
+    }
+
+    /// Time has leapt over `seconds`. What [`Store::rewind`] left in them is the past again.
+    pub fn leap(&mut self, seconds: Range<u64>) {
+        let passed = self.ahead.range(seconds.start..=seconds.end + 2 * MINUTE);
+        let Some(&end) = passed.last() else { return };
+        self.ahead = self.ahead.split_off(&(end + 1));
+        self.shelve(0..self.rolled_until);
+        self.roll_up_before(u64::MAX);
+        // The disk may have minutes of these dates already, which must not be replaced.
+        for (minute, slice) in mem::take(&mut self.slices) {
+            let Some(unwritten) = &mut self.unwritten else { break };
+            unwritten.changed.remove(&minute);
+            slice.cells().for_each(|(job, it)| unwritten.add_late(Tier::Minute, minute, job, &it));
+        }
+        self.rolled_until = self.rolled_until.max(end);
+    }
+
+    /// The second after the last, up to `second`, of which it holds anything.
+    pub fn reached_by(&self, second: u64) -> u64 {
+        let last = self.slices.range(..=second).next_back();
+        last.map_or(0, |(start, _)| start + 1).max(self.rolled_until.min(second))
+    }
+
+    /// Has this copy of a peer's store take the place of `ours`, and keep each cell of `before`, an
+    /// earlier cut of ours, that is fuller than the peer's.
+    pub fn succeed(&mut self, ours: &mut Self, mut before: Self) {
+        self.ahead.append(&mut ours.ahead);
+        if let Some(old) = ours.unwritten.take() {
             self.attach_disk(false);
+            let live_from = self.live_from();
+            let is_shelved =
+                |(tier, start, _): &(Tier, u64, JobId)| *tier == Tier::Minute && *start < live_from;
+            if let Some(new) = &mut self.unwritten {
+                new.retired = old.retired;
+                new.late.extend(old.late.into_iter().filter(|(key, _)| is_shelved(key)));
+            }
+        }
+        let last_minute = before.slices.range(..before.rolled_until).next_back();
+        if let Some(end) = last_minute.map(|(start, _)| start + MINUTE) {
+            self.roll_up_before(end);
+            self.rolled_until = self.rolled_until.max(end);
+        }
+        let first_second = before.rolled_until;
+        before.roll_up_before(self.rolled_until);
+        let live_from = self.live_from();
+        for (start, slice) in before.slices {
+            if start >= live_from {
+                let theirs = self.slices.entry(start).or_default();
+                if let Some(fuller) = theirs.with_fuller_cells_of(&slice) {
+                    *theirs = Arc::new(fuller);
+                }
+                self.unwritten.iter_mut().for_each(|it| _ = it.changed.insert(start));
+            } else if let Some(unwritten) = &mut self.unwritten
+                && start >= first_second
+            {
+                unwritten.retired.insert((Tier::Minute, start), slice);
+            }
         }
     }
 
@@ -291,12 +412,9 @@ impl Store {
         let seconds = self.slices.extract_if(minute..minute + MINUTE, |_, _| true);
         match &mut self.unwritten {
             None => seconds.for_each(drop),
-            Some(Unwritten { changed, writing, retired, .. }) => {
-                retired.extend(seconds.filter(|(at, _)| changed.remove(at) | writing.remove(at)));
-                changed.insert(minute);
-                while retired.len() > MAX_RETIRED {
-                    retired.pop_first();
-                }
+            Some(unwritten) => {
+                seconds.for_each(|(start, slice)| unwritten.retire(Tier::Second, start, slice));
+                unwritten.changed.insert(minute);
             }
         }
         let cells = rollup.sums.into_iter().map(|(job, sum)| (job, sum.finish())).collect();

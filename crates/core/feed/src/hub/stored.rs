@@ -149,8 +149,11 @@ impl Stored {
         self.cell.is_bad() || !self.verdicts.spells.is_empty()
     }
 
-    /// Adds a late arrival, which brings no verdicts.
+    /// Adds a late arrival. Its verdicts, if it has any, stand only where there were none.
     pub(super) fn merge(&mut self, other: &Self) {
+        if self.verdicts.busy_seconds == 0 {
+            self.verdicts.clone_from(&other.verdicts);
+        }
         self.cell.series.merge(&other.cell.series);
         self.add_counts(other);
     }

@@ -186,3 +186,18 @@ fn a_task_that_ends_on_one_host_does_not_stand_in_for_that_of_a_silent_one() {
     let window = asked_now(&fleet, 0, &query, fleet.second()).remove(0);
     assert_eq!((window.sketch.count(), window.coverage), (PER_HOST, 0.5));
 }
+
+#[test]
+fn a_host_that_comes_back_empty_is_no_longer_missed() {
+    let mut fleet = Fleet::new(1, 2);
+    steady(&mut fleet, 10);
+    fleet.hosts[1] = fleet.new_host(1);
+    for _ in 0..20 {
+        fleet.run(1000);
+        fleet.close(0, requests(PER_HOST, 0));
+        let second = fleet.second() - 1;
+        fleet.hosts[1].feed.push_sketches(fleet.now, Some(second), Vec::new());
+    }
+    let coverage: Vec<_> = seconds(&fleet, 0, EPOCH + 25).iter().map(|it| it.coverage).collect();
+    assert_eq!(coverage[12..], [1.0; 13]);
+}

@@ -253,3 +253,37 @@ fn an_agent_that_dies_in_a_split_or_just_after_loses_none_of_what_it_had_spilled
         assert!(fleet.hosts.iter().zip(starts).all(|(it, start)| !it.feed.is_resending(start)));
     }
 }
+
+/// Each side of a split of 40 s has a host that then goes for good, if it is among the `gone`.
+fn counts_after_hosts_go_in_a_split(gone: &[usize]) -> impl Iterator<Item = [Vec<u64>; 3]> {
+    let mut fleet = Fleet::new(1, 7);
+    // So that the second side counts more.
+    [2, 4, 6].into_iter().for_each(|host| fleet.hosts[host].relay = 1);
+    fleet.restart_relay(1);
+    steady(&mut fleet, 10);
+    split(&mut fleet);
+    steady(&mut fleet, 40);
+    fleet.run(1000);
+    gone.iter().for_each(|host| fleet.hosts[*host].reachable = false);
+    (0..900).map(move |_| {
+        let count = |window: &tailbound_feed::Window| window.sketch.count();
+        let counts =
+            [0, 1, 2].map(|at| seconds(&fleet, at, EPOCH + 48).iter().map(count).collect());
+        fleet.cuts.clear();
+        steady(&mut fleet, 1);
+        counts
+    })
+}
+
+#[test]
+fn no_second_shrinks_when_the_only_host_that_could_resend_it_is_gone() {
+    for (gone, in_the_end) in [(&[0][..], 7), (&[0, 1], 6)] {
+        let all = Vec::from_iter(counts_after_hosts_go_in_a_split(gone));
+        for (time, pair) in all.windows(2).enumerate() {
+            let (before, after) = (pair[0].iter().flatten(), pair[1].iter().flatten());
+            assert!(before.zip(after).all(|(before, after)| before <= after), "{gone:?} at {time}");
+        }
+        let least = all.last().unwrap().iter().flatten().min();
+        assert_eq!(least, Some(&(in_the_end * PER_HOST)), "{gone:?}");
+    }
+}

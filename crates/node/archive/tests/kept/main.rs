@@ -1,5 +1,6 @@
 //! What was counted stays counted, once, through crashes, weeks and damage.
 
+mod clocks;
 #[cfg(feature = "mounts")]
 mod no_room;
 mod rig;
@@ -77,6 +78,30 @@ fn seconds_that_have_left_memory_are_read_from_disk_and_still_take_late_requests
 }
 
 #[test]
+fn a_host_that_returns_after_its_minutes_have_left_memory_is_counted() {
+    let mut rig = Rig::new(40, u64::MAX);
+    rig.history.limit_memory(20_000);
+    rig.run(60);
+    rig.cut_off = vec![1];
+    rig.run(900);
+    assert!(rig.history.latency(tailbound_model::JobId(7), EPOCH..EPOCH + 240, 1).is_empty());
+    rig.cut_off.clear();
+    rig.run(40);
+    rig.restart();
+    assert_every_second(&rig, 7, EPOCH..EPOCH + 990);
+}
+
+#[test]
+fn a_file_that_cannot_be_opened_for_a_while_is_kept() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.run(100);
+    let locked_out = tailbound_archive::Archive::new(rig.folder.path(), u64::MAX);
+    assert!(matches!(locked_out.load(), Err(tailbound_archive::Error::Failed(_))));
+    rig.restart();
+    assert_every_second(&rig, 1, EPOCH..EPOCH + 90);
+}
+
+#[test]
 fn what_could_not_be_written_is_written_later() {
     let mut rig = Rig::new(2, u64::MAX);
     rig.run(40);
@@ -112,7 +137,7 @@ fn five_weeks_keep_exact_counts() {
     }
     assert_eq!(account.services.len(), 2);
     let lengths: Vec<_> =
-        rig.windows(1, 0..EPOCH + 39 * DAY - 3600, 1).iter().map(|it| it.seconds).collect();
+        rig.windows(1, 0..EPOCH + 38 * DAY - 3600, 1).iter().map(|it| it.seconds).collect();
     assert_eq!((lengths[0], lengths.last()), (3600, Some(&60)));
 }
 
@@ -159,8 +184,10 @@ fn a_clock_that_was_a_year_ahead_erases_no_week_and_keeps_nothing_out() {
 #[test]
 fn past_its_size_it_gives_up_detail_first_and_then_the_oldest_hours() {
     let mut unbounded = Rig::new(1, u64::MAX);
-    run_days(&mut unbounded, 0..12);
-    let limit = unbounded.archive.bytes() - 1000;
+    run_days(&mut unbounded, 0..1);
+    let seconds_of_a_day = unbounded.archive.bytes();
+    run_days(&mut unbounded, 1..12);
+    let limit = unbounded.archive.bytes() - seconds_of_a_day - 1500;
     let mut rig = Rig::new(1, limit);
     run_days(&mut rig, 0..12);
     assert!(rig.archive.bytes() <= limit);

@@ -120,12 +120,12 @@ impl Rig {
                 let (kept, mut stored_through) = (&mut self.kept[host], 0);
                 let kept_from = *kept.keys().next().unwrap();
                 for (delta, sent) in kept.values_mut().filter(|(_, sent)| !*sent) {
-                    (delta.contributors[0].kept_from, *sent) = (kept_from, true);
+                    delta.contributors[0].kept_from = kept_from;
                     for receipt in self.history.handle_bundle(self.now, delta.clone()) {
                         let Down::Host(_, _, ToHost::Receipt { stored, .. }) = receipt else {
                             panic!()
                         };
-                        stored_through = stored;
+                        (stored_through, *sent) = (stored, true);
                     }
                 }
                 kept.retain(|sequence, _| *sequence > stored_through);

@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use tailbound_archive::{Catalogue, Error};
-use tailbound_feed::{Member, Opening, Slice, Tier};
+use tailbound_archive::{Archive, Catalogue, Error};
+use tailbound_feed::{Member, Opening, Slice, Snapshot, Tier};
 use tailbound_transport::{Receiver, Role, Sender, connect};
 use tokio::{
     task::spawn_blocking,
@@ -31,6 +31,17 @@ const ADOPTED_BYTES: usize = 4 << 20;
 
 type Fetched = (Tier, u64, Slice);
 
+/// What the disk has kept. It fails only if trying again may help.
+pub(super) fn load(archive: &Archive) -> Result<Option<Snapshot>, Error> {
+    match archive.load() {
+        Err(error @ Error::Damaged(_)) => {
+            tracing::warn!("the latency history starts anew, or from a peer's: {error}");
+            Ok(None)
+        }
+        loaded => loaded,
+    }
+}
+
 impl Shared {
     pub(super) async fn keep_writing(self: Arc<Self>) {
         let mut timer = every(CHECKPOINT_INTERVAL);
@@ -44,6 +55,11 @@ impl Shared {
     pub(super) async fn write(self: &Arc<Self>, even_if_idle: bool) {
         self.aside(move |hub| {
             let _one_at_a_time = hub.writer.lock();
+            if hub.unread.load(Relaxed) {
+                let Ok(kept) = load(&hub.archive) else { return };
+                kept.into_iter().for_each(|kept| hub.history.lock().handle_read_late(kept));
+                hub.unread.store(false, Relaxed);
+            }
             if !even_if_idle && !hub.history.lock().has_news() {
                 return;
             }
@@ -62,7 +78,8 @@ impl Shared {
                     hub.history.lock().handle_written(checkpoint.header);
                 }
                 Err(Error::Damaged(_)) => hub.history.lock().handle_disk_lost(),
-                Err(Error::NoRoom(_) | Error::Failed(_)) => {}
+                Err(Error::NoRoom(_)) => hub.history.lock().handle_untried(checkpoint),
+                Err(Error::Failed(_)) => {}
             }
         })
         .await;
@@ -109,7 +126,7 @@ impl Shared {
         }
     }
 
-    async fn fetch_slices(self: &Arc<Self>, peer: Member) -> io::Result<usize> {
+    pub(super) async fn fetch_slices(self: &Arc<Self>, peer: Member) -> io::Result<usize> {
         let dial = connect(peer.address, &self.identity, &[Role::Server]);
         let mut connection = timeout(FRAME_TIMEOUT, dial).await??;
         connection.send(&Opening::Archive).await?;

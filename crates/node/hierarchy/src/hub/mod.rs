@@ -1,8 +1,9 @@
 //! A server's end of the feed.
 //!
 //! Tasks (in `tasks`): one for each channel of each relay, one for beacons, one that settles windows and
-//! orders floors, one that copies a peer's history (`refill`), and two for the `disk`. The two channels share no lock.
+//! orders floors, one that copies a peer's history (`refill`), one for its `arrival`, and two for the `disk`. The two channels share no lock.
 
+mod arrival;
 mod disk;
 mod peers;
 mod refill;
@@ -25,7 +26,7 @@ use tailbound_feed::{
     LogQuery, Measured, Member, Named, Progress, Reading, Request, Service, Spell, ToHost, Tracker,
     Window, WindowQuery,
 };
-use tailbound_model::{HostName, Incarnation, JobId, JobName, UnixMillis};
+use tailbound_model::{HostName, Incarnation, JobId, JobName, Mono, UnixMillis};
 use tailbound_transport::{Identity, Listener, Role, clock};
 use tailbound_wire::{Absences, Assignment};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -36,6 +37,8 @@ use crate::link::{Outlet, read_clocks};
 /// A few from each host of the largest cell. Hosts repeat what is dropped.
 const EVENT_QUEUE: usize = 65_536;
 const MAX_LOG_QUERIES: usize = 1024;
+/// Relays attach to a server that has started within this time.
+const CLOCKS_AWAITED: Duration = Duration::from_secs(4);
 const LOG_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What hosts tell the server.
@@ -106,6 +109,13 @@ struct Shared {
     /// Held from the taking of a checkpoint until it is written, so that they reach the disk in order.
     writer: Mutex<()>,
     unwritten: AtomicBool,
+    /// Whether the disk has a history that could not be read yet, and so must not be written over.
+    unread: AtomicBool,
+    /// Whether the disk has come to hold what the peers had when this replica started.
+    arrived: AtomicBool,
+    started: Mono,
+    /// Whether it began with a history, which its own clock alone should not move.
+    resumed: bool,
     /// Whether the archive has everything that any peer's had, when they were last compared.
     compared: AtomicBool,
     compare_now: Notify,
@@ -126,8 +136,10 @@ impl Hub {
 
     /// Starts serving relays on `listener`, with the history that `archive` holds. Needs a runtime.
     pub fn start(identity: Identity, listener: Listener, archive: Archive) -> (Self, HubEvents) {
-        let kept = archive.load().unwrap_or_else(|error| {
-            tracing::warn!("the latency history starts anew, or from a peer's: {error}");
+        let loaded = disk::load(&archive);
+        let unread = loaded.is_err();
+        let kept = loaded.unwrap_or_else(|error| {
+            tracing::warn!("cannot read the latency history, and will keep trying: {error}");
             None
         });
         let (replica, (now, own)) = (Incarnation(rand::random()), read_clocks());
@@ -141,10 +153,14 @@ impl Hub {
                 members: Vec::new(),
                 progress: Progress::default(),
             }),
+            resumed: kept.is_some(),
             history: Mutex::new(History::resume(replica, own.second(now), kept)),
             archive,
             writer: Mutex::default(),
-            unwritten: AtomicBool::new(false),
+            unwritten: AtomicBool::new(unread),
+            unread: AtomicBool::new(unread),
+            arrived: AtomicBool::new(false),
+            started: now,
             compared: AtomicBool::new(false),
             compare_now: Notify::new(),
             caught_up: watch::Sender::new(false),
@@ -229,6 +245,11 @@ impl Hub {
         drop(self.shared.caught_up.subscribe().wait_for(|caught_up| *caught_up).await);
     }
 
+    /// Whether other servers may have history that this one's disk lacks, since it started not long ago.
+    pub fn is_copying_history(&self) -> bool {
+        !self.shared.arrived.load(Relaxed) && !self.shared.peers().is_empty()
+    }
+
     /// A job's windows of `step` seconds, from fleet second `from` up to but not including `to`.
     /// Windows in which the job had no tasks are left out. Where this server lacks some hosts' spans,
     /// it gives the fullest window that any peer in reach has.
@@ -267,7 +288,8 @@ impl Hub {
         hosts: impl Iterator<Item = (&'a HostName, impl Iterator<Item = JobId>)>,
         services: impl Iterator<Item = Service<'a>>,
     ) {
-        let (second, services) = (self.shared.second(), Vec::from_iter(services));
+        let Some(second) = self.shared.trusted_second() else { return };
+        let services = Vec::from_iter(services);
         let mut history = self.shared.history.lock();
         history.handle_ledger(second, hosts);
         history.handle_services(second, services.into_iter());
@@ -330,6 +352,14 @@ impl Shared {
         if !queued {
             self.dropped.fetch_add(1, Relaxed);
         }
+    }
+
+    /// The second by which the history may move on. A server that has just started knows only its own
+    /// clock, and waits a little for the others'.
+    fn trusted_second(&self) -> Option<u64> {
+        let (clock, now) = (self.clock.lock(), clock::now());
+        let has_waited = !self.resumed || now.since(self.started) >= CLOCKS_AWAITED;
+        Some(clock.agreed().or(has_waited.then(|| clock.time()))?.second(now))
     }
 
     fn second(&self) -> u64 {

@@ -12,11 +12,11 @@ use crate::link::{Broken, every};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// By this long after its start, a replica has compared its history with its peers'.
-const FIRST_COMPARISON: Duration = Duration::from_secs(5);
+pub(super) const FIRST_COMPARISON: Duration = Duration::from_secs(5);
 /// Lets the peer count whatever this replica gave a receipt for.
 const CATCH_UP: Duration = Duration::from_secs(1);
 /// The longest wait for one frame. Hosts hold their deltas while a copy is under way.
-const FRAME_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const FRAME_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Shared {
     pub(super) async fn keep_history_whole(self: Arc<Self>) {
@@ -31,11 +31,17 @@ impl Shared {
             };
             sleep(CATCH_UP).await;
             let copy = self.fetch_history(&peer).await;
-            match &copy {
-                Ok(_) => tracing::info!("copied the latency history of {peer}"),
-                Err(error) => tracing::warn!("cannot copy the latency history of {peer}: {error}"),
-            }
+            let failure = copy.as_ref().err().map(io::Error::to_string);
             let replaced = self.history.lock().finish_refill(copy.ok());
+            match (failure, &replaced) {
+                (Some(error), _) => {
+                    tracing::warn!("cannot copy the latency history of {peer}: {error}")
+                }
+                (None, Some(_)) => tracing::info!("copied the latency history of {peer}"),
+                (None, None) => tracing::info!(
+                    "{peer} lacks some of this server's latency history, which is kept"
+                ),
+            }
             tokio::task::spawn_blocking(|| drop(replaced));
         }
     }

@@ -27,6 +27,7 @@ impl Shared {
         tasks.spawn(self.clone().keep_history_whole());
         tasks.spawn(self.clone().keep_writing());
         tasks.spawn(self.clone().keep_archive_whole());
+        tasks.spawn(self.clone().arrive());
         for id in (0..).map(LinkId) {
             let (connection, hub) = (listener.accept().await, self.clone());
             tasks.spawn(async move {
@@ -51,6 +52,7 @@ impl Shared {
             (Role::Relay, Opening::Channel(Channel::Bulk)) => std::future::pending().right_future(),
             (Role::Server, Opening::History) => return self.send_history(sender, receiver).await,
             (Role::Server, Opening::Archive) => return self.send_slices(sender, receiver).await,
+            (Role::Server, Opening::Progress) => return self.send_progress(sender, receiver).await,
             (Role::Server, Opening::Windows(query)) => {
                 return self.send_windows(query, sender, receiver).await;
             }
@@ -86,9 +88,10 @@ impl Shared {
                     });
                 }
                 Up::Bundle(bundle) | Up::Resent(_, bundle) => {
-                    let second = self.second();
-                    let receipts = self.history.lock().handle_bundle(second, bundle);
-                    receipts.into_iter().for_each(|one| self.count_drop(back.push(one, 1)));
+                    if let Some(second) = self.trusted_second() {
+                        let receipts = self.history.lock().handle_bundle(second, bundle);
+                        receipts.into_iter().for_each(|one| self.count_drop(back.push(one, 1)));
+                    }
                 }
                 Up::Logs { host, query, answer, .. } => {
                     if let Some(reply) = self.log_queries.lock().remove(&(host, query)) {
@@ -139,7 +142,8 @@ impl Shared {
         let mut timer = every(SETTLE_INTERVAL);
         loop {
             timer.tick().await;
-            let (second, peers) = (self.second(), std::mem::take(&mut *self.peer_beacons.lock()));
+            let Some(second) = self.trusted_second() else { continue };
+            let peers = std::mem::take(&mut *self.peer_beacons.lock());
             let (orders, progress) = {
                 let mut history = self.history.lock();
                 history.handle_beacons(&peers);

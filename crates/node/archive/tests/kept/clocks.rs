@@ -1,0 +1,78 @@
+//! Whatever fleet time does, all is well once it is right again.
+
+use crate::{
+    DAY, assert_every_second,
+    rig::{EPOCH, Rig},
+    run_days,
+};
+
+/// Starts with its clock `off` for some `seconds`, in which it writes, and then goes on with the true time.
+fn start_with_wrong_clock(rig: &mut Rig, off: i64, seconds: u64, restarts: bool) {
+    let right = rig.now;
+    rig.now = right.saturating_add_signed(off);
+    rig.restart();
+    rig.run(seconds);
+    rig.write();
+    if restarts {
+        rig.restart();
+    }
+    rig.now = right + seconds;
+    rig.run(200);
+}
+
+#[test]
+fn a_slow_clock_erases_nothing_however_long_it_lasts() {
+    for off in [-5 * 3600, -2 * DAY as i64 - 600, 1000 - EPOCH as i64] {
+        for (seconds, restarts) in [(2, false), (2, true), (200, false), (200, true)] {
+            let mut rig = Rig::new(1, u64::MAX);
+            run_days(&mut rig, 0..4);
+            let last = EPOCH + 3 * DAY;
+            start_with_wrong_clock(&mut rig, off, seconds, restarts);
+            let context = format!("{off} s for {seconds} s, restarting: {restarts}");
+            for day in (0..4).map(|day| EPOCH + day * DAY) {
+                let (_, _, all) = &rig.account(day..day + 120).services[0];
+                let got = (all.sketch.count(), all.sketch.errors(), all.verdicts.spells.len());
+                assert_eq!(got, (120 * 200, 60, 1), "{context}");
+            }
+            // Hosts may be missed in the last, which were not settled.
+            assert_every_second(&rig, 1, last..last + 116);
+            assert_every_second(&rig, 1, rig.now - 100..rig.now);
+        }
+    }
+}
+
+#[test]
+fn a_fast_clock_counts_nothing_twice_and_deletes_no_second() {
+    for days in [2, 3, 1000] {
+        let mut rig = Rig::new(1, u64::MAX);
+        rig.run(307);
+        // The hosts still hold what this has.
+        rig.write();
+        let right = rig.now;
+        rig.now += days * DAY;
+        rig.restart();
+        for _ in 0..10 {
+            rig.now += 1;
+            rig.history.poll(rig.now);
+            rig.write();
+        }
+        rig.now = right;
+        rig.run(200);
+        rig.write();
+        assert_every_second(&rig, 1, EPOCH..rig.now);
+    }
+}
+
+#[test]
+fn a_host_that_falls_silent_after_a_step_back_is_missed() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.run(20);
+    rig.now += 900;
+    rig.run(5);
+    rig.now -= 900;
+    rig.run(20);
+    rig.cut_off = vec![1];
+    rig.run(30);
+    let windows = rig.windows(1, rig.now - 25..rig.now - 5, 1);
+    assert_eq!(Vec::from_iter(windows.iter().map(|it| it.coverage)), [0.5; 20]);
+}
