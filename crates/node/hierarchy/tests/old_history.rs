@@ -60,11 +60,7 @@ async fn an_empty_disk_is_filled_from_a_peer() {
     let finished =
         |hub: &Hub| hub.account(0..now - 4 * DAY - 7200, None, &BTreeMap::new()).attempts.finished;
     assert_eq!((finished(&hubs[0]), finished(&hubs[1])), (DAYS - 2, 0));
-    let filled = async {
-        while hubs[1].is_copying_history() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
+    let filled = hubs[1].history_copied();
     tokio::time::timeout(Duration::from_secs(60), filled).await.expect("the old hours come");
     assert_eq!(finished(&hubs[1]), DAYS - 2);
     let all = |hub: &Hub| hub.account(0..now, None, &BTreeMap::new()).attempts.finished;

@@ -20,38 +20,54 @@ use crate::link::Broken;
 
 /// Lets this replica count the deltas that were on their way to it when the peers answered.
 const IN_FLIGHT: Duration = Duration::from_millis(300);
+const ANSWER: Duration = Duration::from_secs(2);
 
 impl Shared {
+    /// A dead peer must not hold this up, or it could never be removed.
     pub(super) async fn arrive(self: Arc<Self>) {
-        while !self.holds_what_peers_do().await {}
-        self.arrived.store(true, Relaxed);
+        loop {
+            let ask = async |peer: Member| {
+                let progress = timeout(ANSWER, self.ask_progress(&peer)).await.ok()?.ok()?;
+                self.history.lock().handle_progress(&peer.name, progress);
+                Some((peer, progress))
+            };
+            let answers = join_all(self.peers().into_iter().map(ask)).await;
+            let answers = Vec::from_iter(answers.into_iter().flatten());
+            sleep(IN_FLIGHT).await;
+            let ours = self.history.lock().progress();
+            if answers.is_empty() {
+                // It goes on asking, and meanwhile has only its own word for what it lacks.
+                let has_waited = clock::now().since(self.started) >= FIRST_COMPARISON;
+                self.arrived.store(has_waited && (self.resumed || ours.skipped == 0), Relaxed);
+                continue;
+            }
+            let arrived = self.comes_to_hold(ours, answers).await;
+            self.arrived.store(arrived, Relaxed);
+            if arrived {
+                return;
+            }
+        }
     }
 
-    /// A dead peer must not hold this up, or it could never be removed. But one has to answer.
-    async fn holds_what_peers_do(self: &Arc<Self>) -> bool {
-        let ask = async |peer: Member| {
-            let progress = timeout(FRAME_TIMEOUT, self.ask_progress(&peer)).await.ok()?.ok()?;
-            self.history.lock().handle_progress(&peer.name, progress);
-            Some((peer, progress))
-        };
-        let answers =
-            Vec::from_iter(join_all(self.peers().into_iter().map(ask)).await.into_iter().flatten());
-        sleep(IN_FLIGHT).await;
-        if answers.is_empty() {
-            let members = &self.urgent.lock().members;
-            let is_alone = matches!(&members[..], [only] if only.name == *self.identity.name());
-            return is_alone && clock::now().since(self.started) >= FIRST_COMPARISON;
-        }
-        let ours = self.history.lock().progress();
+    /// Whether the disk has, or can now be given, all that the peers do.
+    async fn comes_to_hold(
+        self: &Arc<Self>,
+        ours: Progress,
+        peers: Vec<(Member, Progress)>,
+    ) -> bool {
         let is_fuller = |theirs: &Progress| {
             theirs.admitted > ours.admitted
                 || theirs.admitted == ours.admitted && theirs.skipped < ours.skipped
         };
-        if ours.filling || answers.iter().any(|(_, theirs)| is_fuller(theirs)) {
+        if ours.filling || peers.iter().any(|(_, theirs)| is_fuller(theirs)) {
             return false;
         }
         self.write(true).await;
-        for (peer, _) in answers {
+        // A disk that has run short still has its old history, and can take no more.
+        if self.resumed && self.unwritten.load(Relaxed) {
+            return true;
+        }
+        for (peer, _) in peers {
             if self.fetch_slices(peer).await.is_err() {
                 return false;
             }

@@ -250,6 +250,13 @@ impl Hub {
         !self.shared.arrived.load(Relaxed) && !self.shared.peers().is_empty()
     }
 
+    /// Returns once [`Hub::is_copying_history`] is false.
+    pub async fn history_copied(&self) {
+        while self.is_copying_history() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
     /// A job's windows of `step` seconds, from fleet second `from` up to but not including `to`.
     /// Windows in which the job had no tasks are left out. Where this server lacks some hosts' spans,
     /// it gives the fullest window that any peer in reach has.

@@ -25,6 +25,9 @@ use crate::{
     views,
 };
 
+const COPY_AWAITED: std::time::Duration = std::time::Duration::from_secs(2);
+const COPYING: &str = "is still copying the latency history";
+
 pub async fn read(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
@@ -56,7 +59,8 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
         index: status.applied_index,
         last_index: status.last.map_or(0, |last| last.index),
         log_end: status.last.map_or_else(String::new, |last| last.sortable()),
-        behind: status.behind.map(|behind| behind.to_string()),
+        behind: (status.behind.map(|behind| behind.to_string()))
+            .or_else(|| replica.hub.is_copying_history().then(|| format!("it {COPYING}"))),
         forks: forks.map(|path| path.display().to_string()).collect(),
         later_epoch: epochs::followed_instead(&replica),
         hold: status.hold.map(|hold| hold.to_string()),
@@ -90,6 +94,10 @@ pub async fn remove_member(
     if replica.me.name == name.as_str() && members.iter().filter(|seat| seat.voter).count() > 1 {
         tokio::spawn(async move { replica.consensus.hand_over().await });
         return Err(ApiError::no_quorum(format!("{name} is handing over the lead")));
+    }
+    // The one that leaves may have the only copy.
+    if tokio::time::timeout(COPY_AWAITED, replica.hub.history_copied()).await.is_err() {
+        return Err(ApiError::no_quorum(format!("{} {COPYING}", replica.me.name)));
     }
     replica.consensus.remove(name.as_str()).await?;
     write.cleared.deadline = http::deadline(&Default::default());

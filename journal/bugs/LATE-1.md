@@ -1,0 +1,16 @@
+# LATE-1: late seconds were confirmed and thrown away
+
+**Found by** a model tester, who saw it once. It repeated on the released program.
+
+**How it showed.** With 21,000 services, a host was cut off for 19 minutes. None of the 220 requests that failed early in that time was
+counted.
+
+**Cause.** A cell older than the oldest minute in memory was ignored, and its delta confirmed.
+
+**Fix.** It goes to its minute and hour on the disk, in the checkpoint that names its delta. An hour that was fetched from a peer takes
+none, since it may hold them already; it is fetched again when the peer's is fuller.
+
+**Test.** `a_host_that_returns_after_its_minutes_have_left_memory_is_counted`.
+
+**Cost.** The file has one more table, under the same format. Such cells show after the next checkpoint. If that one write fails with an I/O
+error they are not written again, since it may have committed.
