@@ -75,11 +75,13 @@ pub(super) struct Standoff(Option<Refusal>);
 
 #[derive(Debug)]
 struct Refusal {
-    /// Since when, by the peer's last settled second, the two counts have been as they are.
+    /// Since when, by the peer's last settled second, no resend has changed the two counts.
     since: u64,
+    /// The deltas of ours that the peer lacked.
+    they_lack: u64,
+    /// The peer's deltas when it first lacked that many, and how many of those we did at the last look.
     theirs: Dedup,
-    /// The deltas of ours that the peer lacked, and of `theirs` that we did.
-    lacked: (u64, u64),
+    we_lack: u64,
 }
 
 impl Standoff {
@@ -92,18 +94,21 @@ impl Standoff {
     pub fn accepts(&mut self, ours: &Dedup, copy: &Books) -> bool {
         let (now, theirs) = (copy.settled, &copy.dedup);
         let they_lack = ours.count_beyond(theirs, now);
-        let unchanged =
-            |last: &Refusal| last.lacked == (they_lack, last.theirs.count_beyond(ours, now));
-        let since = self.0.take().filter(unchanged).map(|last| last.since);
+        let last = self.0.take().filter(|last| last.they_lack == they_lack);
+        if they_lack == 0 {
+            return true;
+        }
+        let first = || Refusal { since: now, they_lack, theirs: theirs.clone(), we_lack: 0 };
+        let mut refusal = last.unwrap_or_else(first);
+        let we_lack = refusal.theirs.count_beyond(ours, now);
+        if std::mem::replace(&mut refusal.we_lack, we_lack) != we_lack {
+            refusal.since = now;
+        }
         // What hosts have let go of can come only from a peer.
         let patience =
             if ours.skipped > theirs.skipped { RESEND_SECONDS } else { STANDOFF_SECONDS };
-        if they_lack == 0 || since.is_some_and(|since| now.abs_diff(since) >= patience) {
-            return true;
-        }
-        let lacked = (they_lack, theirs.count_beyond(ours, now));
-        self.0 = Some(Refusal { since: since.unwrap_or(now), theirs: theirs.clone(), lacked });
-        false
+        self.0 = (now.abs_diff(refusal.since) < patience).then_some(refusal);
+        self.0.is_none()
     }
 }
 

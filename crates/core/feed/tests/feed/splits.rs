@@ -287,3 +287,33 @@ fn no_second_shrinks_when_the_only_host_that_could_resend_it_is_gone() {
         assert_eq!(least, Some(&(in_the_end * PER_HOST)), "{gone:?}");
     }
 }
+
+#[test]
+fn sides_that_no_resend_can_make_whole_are_joined_within_a_minute() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    fleet.hosts[1..].iter_mut().for_each(|host| host.feed.skip_silent_servers());
+    fleet.hosts[1..].iter_mut().for_each(|host| host.relay = 1);
+    fleet.restart_relay(1);
+    let second_of = |fleet: &mut Fleet, alone: bool| {
+        fleet.run(1000);
+        (1..HOSTS).for_each(|host| fleet.close(host, spread()));
+        let second = fleet.second() - 1;
+        let window = JobWindow::of_spans(JobId(2), second, spread());
+        fleet.hosts[0].feed.push_sketches(
+            fleet.now,
+            Some(second),
+            Vec::from_iter(alone.then_some(window)),
+        );
+    };
+    (0..10).for_each(|_| second_of(&mut fleet, true));
+    split(&mut fleet);
+    (0..45).for_each(|_| second_of(&mut fleet, true));
+    fleet.run(1000);
+    fleet.hosts[0].reachable = false;
+    fleet.cuts.clear();
+    (0..60).for_each(|_| second_of(&mut fleet, false));
+    for replica in &fleet.replicas {
+        let count = |job| replica.history.latency(job, EPOCH..EPOCH + 55, 55)[0].sketch.count();
+        assert_eq!([JOB, JobId(2)].map(count), [5 * 55 * 999, 55 * 999]);
+    }
+}
