@@ -73,6 +73,8 @@ pub(crate) struct Notes {
     /// For a moved folder that its host is not known to have renamed: the serials under which it may
     /// lie, newest first.
     pub moved_from: OrdMap<(VolumeId, HostId), Vec<u64>>,
+    /// Copies that are known to be older than a folder of the same name on another host.
+    pub outdated: OrdSet<(VolumeId, HostId)>,
     /// From a restore until an operator resumes: the hosts that have told of their folders.
     pub reported: Option<OrdSet<HostId>>,
     /// Homes that have not been used since a restore, and may not be their replicas' latest data.
@@ -157,8 +159,12 @@ impl Ledger {
 
     /// The path of its folder, once its host has said where it keeps them.
     pub fn volume_path(&self, volume: &Volume) -> Option<String> {
-        let folder = self.folders_of(volume).last()?;
-        Some(format!("{}/{folder}", self.volumes.parents.get(&volume.host)?))
+        Some(format!("{}/{}", self.volumes.parents.get(&volume.host)?, self.folder_of(volume)))
+    }
+
+    /// The name under which its host is taken to have it, which tells how recent its data is.
+    pub(crate) fn folder_of(&self, volume: &Volume) -> VolumeId {
+        self.folders_of(volume).last().unwrap_or_else(|| volume.id.clone())
     }
 
     pub(crate) fn moved_from(&self, volume: &Volume) -> &[u64] {

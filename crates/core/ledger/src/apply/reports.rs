@@ -92,6 +92,7 @@ impl Ledger {
         if !task.class.is_committed() && task.intent != Intent::Stop(Afterwards::Nothing) {
             self.follow_up(task, state);
         }
+        self.note_volumes_released(task);
         self.finish_task(task.reference(), state, reason);
     }
 

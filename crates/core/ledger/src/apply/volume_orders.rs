@@ -165,6 +165,7 @@ impl Ledger {
         let serials = folders.iter().map(|id| id.serial).collect();
         self.added.volumes.moved_from.insert(moved.key(), serials);
         self.record_volume(&moved, "were moved here");
+        self.outdate_copies(&moved);
         self.volumes.put(moved);
         Ok(())
     }
@@ -186,14 +187,16 @@ impl Ledger {
     fn check_arrival(&self, there: &Volume, is_chosen: bool) -> Result<(), Refusal> {
         let (id @ VolumeId { job, replica, serial }, to) =
             (&there.id, self.host(there.host).name());
-        let is_left_behind = !there.was_found() && self.moved_from(there).is_empty();
+        let is_new = there.was_found()
+            && self.moved_from(there).is_empty()
+            && !self.added.volumes.outdated.contains(&there.key());
         Err(Refusal::Invalid(if self.deletions_of(there).next().is_some() {
             format!("{to} is deleting {id}; when it has, copy the folder again")
         } else if self.users_of(there).next().is_some() {
             format!("a task still has {id} on {to}; run `tailbound stop {job} --wait` first")
-        } else if is_left_behind && !is_chosen {
+        } else if !is_new && !is_chosen {
             format!(
-                "{to} has {id} from when the replica left it, and a new copy would merge with its old \
+                "{to} has an earlier {id}, and a new copy would merge with its \
                  files. Delete it with `tailbound volume remove {job} --replica {replica} --copy \
                  {serial}`, and copy again; or use it as it is, by adding --copy {serial} here"
             )

@@ -85,22 +85,30 @@ impl Ledger {
         let volume = Volume { id, host, names, role, made: true };
         self.record_volume(&volume, "were found");
         self.volumes.put(volume.clone());
+        let home = self.volumes.home(&volume.id.job, volume.id.replica).cloned();
         if is_latest {
             self.make_home(volume);
+        } else if let Some(home) = home.filter(|it| self.awaits_resume() && !self.is_unsure(it)) {
+            self.outdate_copies(&home);
         }
     }
 
     /// The replica ran on this folder until the restore, so it had not been moved off it.
     fn take_as_live(&mut self, host: HostId, id: &VolumeId) {
         let Some(volume) = self.volumes.get(id, host).cloned() else { return };
-        // Format 2 kept the name of a folder that was moved.
-        let is_outdated = |home: &Volume| home.id == *id && self.is_unsure(home);
+        let is_outdated = |home: &Volume| home.id < *id || self.may_be_behind(home, &volume);
         if volume.role == VolumeRole::Spare
             && self.volumes.home(&id.job, id.replica).is_some_and(is_outdated)
         {
             self.make_home(volume.clone());
         }
         self.vouch_for(&volume);
+    }
+
+    /// Whether the replica may have run on `spare` since it last did on `home`. Their serials do not
+    /// tell if the home was only copied and never used, or was moved in format 2, which kept its name.
+    fn may_be_behind(&self, home: &Volume, spare: &Volume) -> bool {
+        self.is_unsure(home) && self.folder_of(home) <= self.folder_of(spare)
     }
 
     fn make_home(&mut self, volume: Volume) {
@@ -115,6 +123,7 @@ impl Ledger {
     pub(super) fn vouch_for(&mut self, home: &Volume) {
         if self.added.volumes.unsure.remove(&home.key()).is_some() {
             self.reassign(home.host);
+            self.outdate_copies(home);
         }
     }
 
@@ -143,11 +152,10 @@ impl Ledger {
                  back; or make sure that they are off and hold no newer data, and add --force"
             )));
         }
-        let is_newer = |it: &&Volume| {
-            let home = self.volumes.home(&it.id.job, it.id.replica);
-            it.role == VolumeRole::Spare
-                && it.was_found()
-                && home.is_none_or(|home| home.id <= it.id && self.is_unsure(home))
+        let is_newer = |it: &&Volume| match self.volumes.home(&it.id.job, it.id.replica) {
+            _ if it.role != VolumeRole::Spare => false,
+            None => it.was_found(),
+            Some(home) => self.may_be_behind(home, it),
         };
         let copies = self.volumes_from(None).filter(is_newer);
         match listed(copies.map(|it| format!("{} on {}", it.id, self.host(it.host).name()))) {

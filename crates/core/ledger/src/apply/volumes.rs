@@ -84,6 +84,23 @@ impl Ledger {
         }
     }
 
+    /// A copy that was found before a task ended lacks its last writes.
+    pub(super) fn note_volumes_released(&mut self, task: &Task) {
+        let id = self.jobs[&task.job].volume_of(task);
+        if let Some(volume) = id.and_then(|id| self.volumes.get(&id, task.host)).cloned() {
+            self.outdate_copies(&volume);
+        }
+    }
+
+    /// Notes that what other hosts have under the name of its folder is older.
+    pub(super) fn outdate_copies(&mut self, latest: &Volume) {
+        let name = self.folder_of(latest);
+        let copies = self.volumes.of(&name.job, Some(name.replica));
+        let copies = copies.filter(|it| it.host != latest.host && self.folder_of(it) == name);
+        let copies: Vec<_> = copies.map(Volume::key).collect();
+        self.added.volumes.outdated.extend(copies);
+    }
+
     /// Notes that the host has the folder, under its own name.
     pub(super) fn note_made(&mut self, id: &VolumeId, host: HostId) {
         if self.added.volumes.moved_from.remove(&(id.clone(), host)).is_some() {
@@ -106,6 +123,7 @@ impl Ledger {
         self.reassign(volume.host);
         self.volumes.remove(&volume.id, volume.host);
         self.added.volumes.moved_from.remove(&volume.key());
+        self.added.volumes.outdated.remove(&volume.key());
         self.added.volumes.unsure.remove(&volume.key());
     }
 

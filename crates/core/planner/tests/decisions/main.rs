@@ -18,6 +18,7 @@ mod silence;
 mod sizing;
 mod states;
 mod trickles;
+mod volume_disks;
 mod volume_orders;
 mod volumes;
 mod world;

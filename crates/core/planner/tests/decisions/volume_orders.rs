@@ -160,6 +160,17 @@ fn a_copy_that_would_merge_with_a_spare_is_refused() {
 }
 
 #[test]
+fn a_copy_that_was_made_before_the_replica_ended_is_not_taken_for_a_fresh_one() {
+    let (mut world, first) = on_h1();
+    has(&mut world, "h2", &[&first]);
+    stop(&mut world);
+    world.run(2);
+    has(&mut world, "h3", &[&first]);
+    refused(order(&mut world, move_to("h2")), "would merge");
+    accepted(order(&mut world, move_to("h3")));
+}
+
+#[test]
 fn a_replica_between_two_launches_is_not_moved() {
     let (mut world, _) = on_h1();
     world.crashing.insert("h1".into());
