@@ -220,14 +220,16 @@ impl Planner {
         let mut transaction = Transaction::new(survey.ledger);
         let declared = transaction.push(declare.clone()).ok();
         let job = declared.and(transaction.ledger().job_named(spec.name.as_str()));
-        let Some(job) = job.filter(|job| job.current.version > parent).cloned() else {
+        let Some(mut job) = job.filter(|job| job.current.version > parent).cloned() else {
             // The ledger refuses the declaration itself, and will say why.
             return Ok(vec![declare]);
         };
         let urgency = if cause == Cause::Submit { Urgency::New } else { Urgency::Owed };
-        if before.is_some_and(|before| before.current.cpu != job.current.cpu) {
+        if before.is_some_and(|before| may_keep_other_sizes(before, &job, cause)) {
             let moves = resize_kept(survey, &mut transaction, &job);
             grant_openings(survey, &mut self.rng, &mut transaction, (&job, urgency), &moves)?;
+            // Those grants fill their places.
+            job = transaction.ledger().job(job.id).cloned().unwrap_or(job);
         }
         if let Err(no_room) = staff_version(survey, &mut self.rng, &mut transaction, &job, urgency)
         {
@@ -258,6 +260,15 @@ fn scaled(spec: &JobSpec, count: u32) -> Result<Arc<JobSpec>, Refusal> {
         shape: Shape::Service { replicas: count, max_replicas },
         ..spec.clone()
     }))
+}
+
+/// Whether the tasks that a new version keeps may have been given another `cpu` than it has. They are of
+/// the version before, or of the last good one. Those of a promise that are rolled back to keep the
+/// sizes that they were measured to need.
+fn may_keep_other_sizes(before: &Job, job: &Job, cause: Cause) -> bool {
+    let were_measured = cause == Cause::Rollback && job.spec().template.promise.is_some();
+    before.current.cpu != job.current.cpu
+        || before.current.revision != job.current.revision && !were_measured
 }
 
 /// Gives the tasks that a new version keeps its CPU, and returns those that must move to get it.

@@ -14,6 +14,7 @@ mod overpacked;
 mod prepared;
 mod random;
 mod records;
+mod resizes;
 mod silence;
 mod sizing;
 mod states;
