@@ -280,10 +280,12 @@ impl Lifecycle {
         }
     }
 
-    /// A best-effort task is filling the disk. A batch task fails, since it would do so anywhere.
-    pub fn handle_overflow(&mut self, now: Mono, id: TaskId, reason: String) {
+    /// A best-effort task is filling the disk. A batch task fails if its job `is_to_blame` for the
+    /// shortage, since it would then cause one anywhere.
+    pub fn handle_overflow(&mut self, now: Mono, id: TaskId, reason: String, is_to_blame: bool) {
         if let Some(task) = self.best_effort(id) {
-            let verdict = if task.memo.assignment.batch { Ending::Failed } else { Ending::Evicted };
+            let fails = task.memo.assignment.batch && is_to_blame;
+            let verdict = if fails { Ending::Failed } else { Ending::Evicted };
             task.end(now, verdict(reason), Duration::ZERO);
             task.hurry(now);
         }

@@ -72,6 +72,14 @@ pub struct Holder {
     pub processes: Vec<u32>,
 }
 
+/// A task that must end for room.
+pub struct Culprit {
+    pub task: TaskId,
+    pub reason: String,
+    /// Whether the disk would have its reserve without what best-effort tasks of this job hold.
+    pub is_to_blame: bool,
+}
+
 impl Shortage {
     /// What the disk that holds `path` is short of, if anything.
     pub fn at(path: &Path) -> Option<Self> {
@@ -103,9 +111,16 @@ impl Shortage {
         (self.unit == Unit::Files || written < little) && self.held_by(holder) < little
     }
 
-    /// The tasks that must end, each with the reason: the largest of the job that holds the most,
+    /// The tasks that must end: the largest of the job that holds the most,
     /// until the disk has its reserve again. What `leaving` holds counts as free. This may take long.
-    pub fn culprits(&self, holders: &[Holder], leaving: &[Holder]) -> Vec<(TaskId, String)> {
+    ///
+    /// `look` gives the shortage afresh, since tasks go on writing while they are measured.
+    pub fn culprits(
+        &self,
+        holders: &[Holder],
+        leaving: &[Holder],
+        look: impl FnOnce() -> Option<Self>,
+    ) -> Vec<Culprit> {
         let freed = leaving.iter().map(|holder| self.held_by(holder)).sum();
         let mut lack = self.lack().saturating_sub(freed);
         let mut jobs = BTreeMap::<JobId, Vec<(u64, TaskId)>>::new();
@@ -116,6 +131,8 @@ impl Shortage {
         let worst = totals.filter(|it| it.0 >= self.margin(self.unit.least_blamed())).max();
         let Some((total, mut tasks)): Option<(u64, _)> = worst else { return Vec::new() };
         tasks.sort_unstable();
+        let latest = look().filter(|it| it.unit == self.unit);
+        let is_to_blame = total >= self.lack().max(latest.map_or(0, |it| it.lack()));
         let (mut culprits, mut remaining) = (Vec::new(), total);
         while let Some((held, task)) = tasks.pop()
             && lack > 0
@@ -126,7 +143,7 @@ impl Shortage {
             let reason = format!(
                 "it held {held}, and its job {total}, when the host's disk had room for {free}"
             );
-            culprits.push((task, reason));
+            culprits.push(Culprit { task, reason, is_to_blame });
         }
         culprits
     }
@@ -191,7 +208,11 @@ mod tests {
         }
 
         fn blamed(&self, holders: &[Holder], leaving: &[Holder]) -> Vec<u64> {
-            self.full().culprits(holders, leaving).into_iter().map(|(task, _)| task.0).collect()
+            self.full()
+                .culprits(holders, leaving, || None)
+                .into_iter()
+                .map(|it| it.task.0)
+                .collect()
         }
     }
 
@@ -209,6 +230,18 @@ mod tests {
         assert!(
             spared(&holders[0], MIB) && !spared(&holders[0], 9 * MIB) && !spared(&holders[1], 0)
         );
+    }
+
+    #[test]
+    fn a_job_is_not_to_blame_for_a_disk_that_would_be_short_without_it() {
+        let disk = Disk(tempfile::tempdir().unwrap());
+        let holders = [disk.holder(1, 1, 80 * MIB).0];
+        // Its reserve is 400 MiB.
+        let with = |free: u64| Shortage { free: free * MIB, total: 8000 * MIB, ..disk.full() };
+        let is_to_blame =
+            |first, then| with(first).culprits(&holders, &[], || Some(with(then)))[0].is_to_blame;
+        assert!(is_to_blame(330, 330));
+        assert!(!is_to_blame(250, 250) && !is_to_blame(330, 250));
     }
 
     #[test]

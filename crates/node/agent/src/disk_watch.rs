@@ -7,7 +7,11 @@ use tailbound_lifecycle::Exit;
 use tailbound_model::{Mono, TaskId};
 use tokio::task::JoinHandle;
 
-use crate::{disk::Shortage, folder::Folder, residents::Residents};
+use crate::{
+    disk::{Culprit, Shortage},
+    folder::Folder,
+    residents::Residents,
+};
 
 /// A task that meets a full disk may take this long to exit, by when there may be room again.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -21,7 +25,7 @@ pub struct DiskWatch {
     /// When a trial write last failed, and how, unless one has succeeded since.
     broken: Option<(Mono, String)>,
     /// The search for the tasks that are filling the disk, if one is under way.
-    survey: FuturesUnordered<JoinHandle<Vec<(TaskId, String)>>>,
+    survey: FuturesUnordered<JoinHandle<Vec<Culprit>>>,
 }
 
 impl DiskWatch {
@@ -75,12 +79,13 @@ impl DiskWatch {
         let Some(shortage) = self.shortage.filter(|_| self.survey.is_empty()) else { return };
         residents.expire_logs_for(&shortage);
         let (holders, leaving) = residents.holders();
-        self.survey
-            .push(tokio::task::spawn_blocking(move || shortage.culprits(&holders, &leaving)));
+        let root = self.folder.root().to_owned();
+        let survey = move || shortage.culprits(&holders, &leaving, || Shortage::at(&root));
+        self.survey.push(tokio::task::spawn_blocking(survey));
     }
 
-    /// The tasks that must end, each with the reason, once a search has finished.
-    pub async fn culprits(&mut self) -> Option<Vec<(TaskId, String)>> {
+    /// The tasks that must end, once a search has finished.
+    pub async fn culprits(&mut self) -> Option<Vec<Culprit>> {
         self.survey.next().await?.ok()
     }
 

@@ -4,6 +4,7 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
     os::{
+        fd::OwnedFd,
         linux::net::SocketAddrExt,
         unix::net::{self, UnixDatagram},
     },
@@ -96,9 +97,34 @@ impl Claim {
     }
 }
 
-/// Keeps [`Claim::any`] off a port until dropped, so that its owner can claim it again after a restart.
-pub fn hold(port: u16) -> io::Result<UnixDatagram> {
-    UnixDatagram::bind_addr(&aside(port)?)
+/// Keeps [`Claim::any`] and tasks off the port for spans until dropped, so that the next agent has it.
+pub struct Hold {
+    _name: Option<UnixDatagram>,
+    _socket: Option<OwnedFd>,
+}
+
+pub fn hold(port: u16) -> Hold {
+    let name = aside(port).and_then(|name| UnixDatagram::bind_addr(&name));
+    Hold { _name: name.ok(), _socket: tailbound_ingest::reserve(span_address(port)).ok() }
+}
+
+pub fn span_address(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+/// The port for spans: the one that running tasks send to, unless something has taken it meanwhile.
+pub fn claim_for_spans(in_use: Option<u16>, range: PortRange) -> anyhow::Result<Claim> {
+    let Some(port) = in_use else { return Claim::any(range) };
+    let kept = Claim::exactly(port).and_then(|claim| {
+        tailbound_ingest::reserve(span_address(port))?;
+        Ok(claim)
+    });
+    kept.or_else(|error| {
+        tracing::warn!(
+            "port {port} was taken ({error:#}), so running tasks' spans are lost until they restart"
+        );
+        Claim::any(range)
+    })
 }
 
 fn is_held(port: u16) -> bool {
@@ -143,7 +169,7 @@ mod tests {
     #[test]
     fn a_port_that_is_held_goes_only_to_who_asks_for_it() {
         let claim = any();
-        let (port, _held) = (claim.port, hold(claim.port).unwrap());
+        let (port, _held) = (claim.port, hold(claim.port));
         drop(claim);
         assert!(Claim::first_of([port].into_iter()).is_none());
         Claim::exactly(port).unwrap();

@@ -1,6 +1,6 @@
 //! Puts an agent together.
 
-use std::{cell::OnceCell, fs::File, net::Ipv4Addr};
+use std::{cell::OnceCell, fs::File};
 
 use anyhow::Context;
 use tailbound_guard::Guard;
@@ -23,7 +23,7 @@ use crate::{
     load_test::LoadTester,
     logs,
     metrics::Metrics,
-    ports::Claim,
+    ports,
     probe::Prober,
     record::Record,
     residents::Residents,
@@ -76,9 +76,8 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let volumes = Volumes::new(place, &cluster);
 
     let adopting = !folder::numbered(&folder.tasks()).is_empty();
-    let held = earlier.as_ref().filter(|_| adopting).map(|setup| Claim::exactly(setup.otlp_port));
-    let otlp = held.transpose().context("running tasks cannot send spans")?;
-    let otlp = otlp.map_or_else(|| Claim::any(options.ports), Ok)?;
+    let in_use = earlier.as_ref().filter(|_| adopting).map(|setup| setup.otlp_port);
+    let otlp = ports::claim_for_spans(in_use, options.ports)?;
     let link = options.shape.clone().map(|interface| Link { interface, mbit: options.shape_mbit });
     let config =
         tailbound_isolation::Config { key: folder.key(), cpus: options.cpus.clone(), link };
@@ -102,7 +101,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let spool = Spool::start(folder.unsent(), incarnation, uplink.clone());
     tokio::spawn(answer_log_queries(folder.clone(), queries));
 
-    let listen = (Ipv4Addr::LOCALHOST, otlp.port).into();
+    let listen = ports::span_address(otlp.port);
     let (guard, evictions) = Guard::start(tailbound_guard::Config {
         host,
         incarnation,

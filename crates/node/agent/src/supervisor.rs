@@ -21,6 +21,7 @@ use tokio::{signal::unix::Signal, sync::mpsc, time::MissedTickBehavior};
 
 use crate::{
     container,
+    disk::Culprit,
     disk_watch::DiskWatch,
     folder::Folder,
     keeper::{self, Client, Launch, Request, Run, RunState, Update},
@@ -123,9 +124,9 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
                 this.parts.lifecycle.handle_shutdown();
             }
             _ = chore_ticks.tick() => this.do_chores(),
-            Some(culprits) = this.disk.culprits() => for (task, reason) in culprits {
+            Some(culprits) = this.disk.culprits() => for Culprit { task, reason, is_to_blame } in culprits {
                 this.parts.residents.note_overflow(task);
-                this.parts.lifecycle.handle_overflow(clock::now(), task, reason);
+                this.parts.lifecycle.handle_overflow(clock::now(), task, reason, is_to_blame);
             },
             update = this.keeper.next() => match update {
                 Some(update) => {

@@ -70,7 +70,7 @@ pub struct Receiver {
 impl Receiver {
     /// Opens the port, and serves it on a new thread.
     pub fn start(config: Config) -> io::Result<Self> {
-        let port = std::net::TcpListener::bind(config.listen).map_err(|error| {
+        let port = crate::port::listen(config.listen).map_err(|error| {
             let message = format!("cannot listen for OTLP on {}: {error}", config.listen);
             io::Error::new(error.kind(), message)
         })?;

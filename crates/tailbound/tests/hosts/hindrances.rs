@@ -1,7 +1,8 @@
-//! A batch task pays no retry for what its host lacks.
+//! Tasks pay nothing for what their host lacks.
 
 use std::{
     fs,
+    net::{TcpListener, TcpStream},
     os::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixDatagram},
@@ -54,4 +55,25 @@ async fn a_host_whose_disk_takes_no_writes_fails_no_task_and_works_again_once_it
     assert!(cluster.log("host-1").contains("takes no writes"));
     fs::remove_file(&records).and_then(|()| fs::rename(&away, &records)).unwrap();
     task_in(&cluster, "sums", TaskState::Succeeded).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_port_for_spans_is_kept_for_the_next_agent_which_starts_even_without_it() {
+    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let script = "echo $OTEL_EXPORTER_OTLP_ENDPOINT >> $S/endpoint; exec sleep 999";
+    scratch.submit(&cluster, "web", script, "class = 'reserved'").await;
+    let task = ready_task(&cluster, "web").await;
+    let endpoint = eventually("the endpoint", async || scratch.lines("endpoint").pop()).await;
+    let address = endpoint.trim_start_matches("http://").trim_end_matches('/');
+    cluster.kill("host-1").unwrap();
+    assert!(TcpListener::bind(address).is_err());
+    cluster.restart("host-1").unwrap();
+    eventually("the same port", async || TcpStream::connect(address).ok()).await;
+
+    cluster.kill("host-1").unwrap();
+    kill(keeper_of(&task)).await;
+    let _squatter = eventually("the port", async || TcpListener::bind(address).ok()).await;
+    cluster.restart("host-1").unwrap();
+    cluster.client().stop("web").await.unwrap();
+    until_dead(task.pid.unwrap()).await;
 }

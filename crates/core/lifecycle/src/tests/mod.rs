@@ -301,7 +301,7 @@ fn an_evicted_task_has_its_whole_time_to_save_unless_it_is_filling_the_disk() {
     assert_eq!(host.wait(0) + &host.wait(5000), "1 terminate");
     host.life.handle_eviction(host.now, ONE, "still noisy".into());
     assert_eq!(host.wait(3999), "");
-    host.life.handle_overflow(host.now, ONE, "too big".into());
+    host.life.handle_overflow(host.now, ONE, "too big".into(), true);
     assert_eq!(host.wait(1000), "1 kill");
 }
 

@@ -104,3 +104,13 @@ fn a_batch_task_that_is_stopped_for_its_check_fails_even_if_it_exits_cleanly() {
     assert_eq!(host.answer(Purpose::Live, Reply::Refused), "1 terminate");
     assert!(host.exited(1, Exit::Code(0), false).contains("Failed(\"failed its `live` check"));
 }
+
+#[test]
+fn a_task_that_is_ended_for_room_fails_only_if_its_job_is_to_blame() {
+    for (is_to_blame, ending) in [(true, "Failed"), (false, "Evicted")] {
+        let mut host = Host::running(&task(Class::BestEffort, true));
+        host.life.handle_overflow(host.now, ONE, "too big".into(), is_to_blame);
+        assert_eq!(host.wait(0), "1 terminate");
+        assert!(host.exited(1, Exit::Signal(15), false).contains(ending));
+    }
+}

@@ -99,8 +99,8 @@ struct Keeper {
     runs: Runs,
     heard: Mono,
     lease_ends: Mono,
-    /// Where tasks send their spans, kept from other hosts on this machine while the agent is away.
-    span_port: Option<std::os::unix::net::UnixDatagram>,
+    /// Where tasks send their spans, kept from tasks and other hosts while the agent is away.
+    span_port: Option<crate::ports::Hold>,
     floor: Option<Floor>,
 }
 
@@ -156,7 +156,7 @@ impl Keeper {
         // An agent that found no tasks has chosen another port.
         self.span_port = None;
         if let Ok(setup) = folder::load::<Setup>(&self.folder.setup()) {
-            self.span_port = crate::ports::hold(setup.otlp_port).ok();
+            self.span_port = Some(crate::ports::hold(setup.otlp_port));
             self.data_dir = DataDir::seen(setup.data_dir);
         }
         let (mut outgoing, requests) = protocol::split(stream);

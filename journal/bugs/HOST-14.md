@@ -1,0 +1,16 @@
+# HOST-14: a host that others had nearly filled failed batch tasks
+
+**Found by** a model tester, at c88506b.
+
+**How it showed.** Others had left a disk between its two marks. Tasks of 80 MiB, which fitted, were ended there, and 6 of 16 used all their attempts.
+
+**Cause.** Each task that was ended for room failed, on the ground that it would fill any disk.
+
+**Fix.** It fails only if the disk would have its reserve without its job. Otherwise it is queued again and uses no retry.
+
+**Tests.** `a_job_is_not_to_blame_for_a_disk_that_would_be_short_without_it` and `a_task_that_is_ended_for_room_fails_only_if_its_job_is_to_blame`,
+which were written with the fix. The tester's case showed the bug just before the fix, and passes.
+
+**Cost.** A task whose only hosts are that short is tried again and again, where it used to fail.
+
+**Left.** Such a host still takes tasks and ends them. The planner does not know that it is short.
