@@ -7,6 +7,6 @@
 **Fix.** Without a quorum, a server issues a token for the name of one of its members, to a rescue token only. An ordinary token may have been revoked
 without this server knowing, and whoever can make a rescue token holds the authority's key already.
 
-**Test.** `a_rescue_token_gets_a_member_its_join_token_while_the_others_wait_for_it`.
+**Test.** `a_rescue_token_gets_a_member_its_join_token_while_the_others_wait_for_it`, which fails without the fix. The script passes.
 
 **Cost.** None.

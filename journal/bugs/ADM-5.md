@@ -6,6 +6,6 @@
 
 **Fix.** It dates it from the last committed entry in its log. A removed server's log ends before its revocation, so that one stays out.
 
-**Test.** `a_server_under_a_name_that_was_once_removed_can_renew_a_lost_certificate`.
+**Test.** `a_server_under_a_name_that_was_once_removed_can_renew_a_lost_certificate`, which fails without the fix. The script passes.
 
 **Cost.** Such a start checks the log twice.

@@ -9,6 +9,6 @@
 **Fix.** The members then come from the log or the snapshot. The only server refuses to start, and `--recover` needs no record, so nothing is lost.
 No message says to empty a folder any more; each says to move it aside.
 
-**Test.** `damage_to_the_only_copy_stops_the_start`. The script passes.
+**Test.** `damage_to_the_only_copy_stops_the_start`, which fails without the fix. The script passes.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** The leader lists a server only after reaching it, and drops one that it has not reached for 15 s. The joiner logs which address cannot be reached.
 Learners stay in the roll call, since one may have been promoted by an entry that only it holds.
 
-**Test.** `a_join_goes_on_after_the_only_server_has_restarted`. The script passes, with one voter and with three.
+**Test.** `a_join_goes_on_after_the_only_server_has_restarted`, which fails without the fix. The script passes, with one voter and with three.
 
 **Cost.** One more connection for each join.
 

@@ -14,7 +14,8 @@ server that had joined after the backup was not refused, and stopped the other t
 - No seeds are stored.
 
 **Tests.** `a_restore_beside_a_running_cluster_is_a_rehearsal_or_an_order_to_stop_it`, which fails against c88506b; `a_later_epoch_stops_no_server_that_calls_it`;
-`a_restore_on_a_server_that_its_backup_does_not_name_gives_way_to_the_running_ones`. The scripts pass, by the refusal.
+`a_restore_on_a_server_that_its_backup_does_not_name_gives_way_to_the_running_ones`. The last two fail without their fixes.
+The scripts pass by the refusal, and OPS-10's also with `--rehearse`.
 
 **Cost.** A rehearsal needs `--rehearse`. A restored server's first start takes 3 s and not 1 s. Without `--stop-old-servers`, an old majority that was
 cut off and kept running goes on acknowledging writes that the hosts ignore; the manual's recovery therefore gives that option.

@@ -15,7 +15,7 @@ cluster, which showed them fresh and their tasks running.
 - The same mistake on a host: a restarted agent had forgotten its assignment's version, so a server on an old disk or of an ended epoch could stop all its
   tasks. It now keeps the version beside the tasks, and logs that it ignores a lower one.
 
-**Tests.** The three of `epochs.rs`.
+**Tests.** The three of `epochs.rs`. The first and the last were seen to fail without their fixes. The script passes, with the `volume resume` that a restore now needs.
 
 **Cost.** A few bytes in each digest, and one small unsynced write on a host for each assignment. After a cluster of one is rolled back on purpose, restarting the
 agents no longer makes them obey it; `--recover` does.

@@ -12,6 +12,6 @@ A model tester then found that a survivor with a full disk said 0 (ADM-9), since
 reached the disk, and is kept while the folder is closed.
 
 **Tests.** `positions_sort_as_text_by_term_then_leader_then_index`, and `the_end_of_a_log_sorts_after_that_of_an_earlier_leader`, which fails against c88506b.
-`a_server_whose_folder_is_closed_still_says_how_far_its_log_goes`.
+`a_server_whose_folder_is_closed_still_says_how_far_its_log_goes` fails without its fix. Both scripts pass when they compare `log_end`; that of OPS-3 got its tie in one run of four.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** One request stays open beside the roll call until it is answered, the leader changes or 30 s have passed. The leader gives up at the same time.
 
-**Test.** `a_server_rejoins_while_each_commit_takes_longer_than_a_call_may`.
+**Test.** `a_rejoin_waits_out_a_slow_commit_and_adds_one_entry`, which fails with the old limit of 1 s. A first test passed with that limit too, and was replaced.
 
 **Cost.** None.

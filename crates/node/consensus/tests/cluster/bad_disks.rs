@@ -103,28 +103,24 @@ async fn damage_to_the_only_copy_stops_the_start() {
 }
 
 #[tokio::test]
-async fn a_server_rejoins_while_each_commit_takes_longer_than_a_call_may() {
+async fn a_rejoin_waits_out_a_slow_commit_and_adds_one_entry() {
     let mut cluster = Cluster::of(5).await;
     cluster.crash(3).await;
     cluster.crash(4).await;
-    let others: Vec<_> = cluster.running.values().cloned().collect();
-    // With two writes waiting, any entry has a whole slow one ahead of it.
-    let write = async |server: &Server| loop {
-        let _ = server.propose(&SLOW.to_owned()).await;
-        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-    };
-    let writers = futures::future::join_all(others.iter().chain(&others).map(write));
+    cluster.write("settled").await;
+    let leader = cluster.running[&cluster.leader().await].clone();
+    let (before, slow) = (leader.status(), [(); 4].map(|()| SLOW.to_owned()));
+    let writes = futures::future::join_all(slow.iter().map(|text| leader.propose(text)));
     let rejoin = async {
-        let slowed = async || (others[0].applied().borrow().state.texts.len() > 1).then_some(());
-        eventually("the writes have begun", slowed).await;
         cluster.start(4).await;
         let passed = async || cluster.running[&4].status().hold.is_none().then_some(());
         eventually("it passes the gate", passed).await;
     };
-    tokio::select! {
-        _ = writers => {}
-        () = rejoin => {}
-    }
+    tokio::join!(writes, rejoin);
+    let after = leader.status();
+    let added = after.last.unwrap().index - before.last.unwrap().index;
+    // On a busy machine an election adds its own entry, and the new leader is asked too.
+    assert!(added <= 4 + 1 + 2 * (after.term - before.term), "{added} entries were added");
 }
 
 #[tokio::test]
