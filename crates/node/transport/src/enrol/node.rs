@@ -84,8 +84,8 @@ impl NodeArgs {
         );
         if self.token().is_ok_and(|token| token.anchor() != *stored.0.trust.anchor) {
             bail!(
-                "the data folder {folder} and the join token are from different clusters; empty \
-                 the folder to join the token's cluster, or leave the token out"
+                "the data folder {folder} and the join token are from different clusters; move \
+                 the folder aside to join the token's cluster, or leave the token out"
             );
         }
         Ok(Some(stored))
