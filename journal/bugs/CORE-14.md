@@ -8,7 +8,7 @@
 
 **Fix.** The admission lane writes it as it answers. If the lead is lost during the commit, the line says `outcome="unknown"`.
 
-**Test.** `a_write_has_its_audit_line_though_its_client_has_hung_up` in `server/requests/arrival.rs`. With the released program it waits in vain for a line.
+**Test.** `a_write_has_its_audit_line_though_its_client_has_hung_up` in `server/requests/arrival.rs`. It fails with the released program.
 
 **Cost.** The line is written on the lane's thread.
 

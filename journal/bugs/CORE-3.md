@@ -13,6 +13,6 @@ paused, deposed and elected again could commit a plan from before another leader
 itself refuses it in any other term. The route, and no longer the lane, times the client's 504.
 
 **Test.** `consensus/tests/slow_commits.rs` holds a command in the state machine for an hour of the caller's clock, and through a shutdown and
-a hand-over. A storage failure ends the wait by the same step as a shutdown. `server/failover.rs` pauses and kills leaders in mid-write.
+a hand-over. The first test fails with the old time limit. A storage failure ends the wait by the same step as a shutdown. `server/failover.rs` pauses and kills leaders in mid-write.
 
 **Cost.** A 504 comes 6 s after the write was queued, where it took 5 to 9 s. No commit is later, since none could pass the stalled one.

@@ -1,6 +1,7 @@
 //! The interface that a server uses.
 
 use std::{
+    fs::File,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
@@ -209,11 +210,12 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     /// Writes a backup, for [`crate::restore`], that includes every write committed before the call.
-    pub async fn backup(&self, path: &Path) -> Result<(), BackupError> {
+    /// It is a file in `folder` with no name, so nothing of it outlives its reader, even in a crash.
+    pub async fn backup(&self, folder: &Path) -> Result<File, BackupError> {
         let Applied { version, state } = self.read().await?;
         let members = self.members().into_iter().map(|seat| seat.member).collect();
-        let (image, path) = (history::image(version, members, state), path.to_owned());
-        let saved = spawn_blocking(move || image.save(&path)).await;
+        let (image, folder) = (history::image(version, members, state), folder.to_owned());
+        let saved = spawn_blocking(move || image.save_unnamed(&folder)).await;
         Ok(saved.map_err(|_| Refusal::Held(Hold::Stopped))??)
     }
 

@@ -1,6 +1,10 @@
 //! Preparing a data folder: for a new cluster, from a backup, or to join a running cluster.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use tailbound_consensus::{Consensus, OldServers, Restore, Source, StorageError};
@@ -31,6 +35,7 @@ pub struct Folder {
 impl Folder {
     pub fn open(options: &Options) -> Result<Self> {
         let dir = DataDir::lock(&options.node.data_dir, Role::Server)?;
+        remove_partial_backups(dir.path()).context("removing an unfinished backup")?;
         Ok(Self { authority: AuthorityCopy::open(dir.path())?, dir, forks: Vec::new() })
     }
 
@@ -192,6 +197,18 @@ impl Folder {
         );
         Ok(())
     }
+}
+
+/// An earlier version may have left them, with secrets that are deleted since.
+fn remove_partial_backups(dir: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if name == "backup.partial" || name.as_encoded_bytes().starts_with(b".staging") {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 fn first_admin() -> Token {

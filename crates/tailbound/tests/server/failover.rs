@@ -133,28 +133,29 @@ async fn every_answer_stays_true_while_leaders_die_and_pause_in_mid_write() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_is_told_to_stop_in_mid_plan_does_not_panic() {
-    let mut cluster = hollow_cluster(1, 100).await;
-    let deploy = async |api: Api, job: usize| {
+    let mut cluster = hollow_cluster(3, 300).await;
+    let deploy = async |api: Api, job: usize, replicas: u32| {
         for version in 0.. {
             let body = serde_json::json!({
                 "command": ["x", version.to_string()], "class": "reserved", "replace": "start-first",
-                "cpu": 0.01, "memory": "8MiB", "replicas": if job == 0 { 5000 } else { 250 },
+                "cpu": 0.01, "memory": "8MiB", "replicas": replicas,
             });
             if api.call(&format!("PUT /v1/jobs/job-{job}"), &body.to_string()).await.status == 0 {
                 return;
             }
         }
     };
-    for round in 0..5 {
-        let api = Api::of(&cluster, "server-1");
-        api.until(200, &format!("PUT /v1/jobs/probe-{round}"), SERVICE).await;
-        let deploys: JoinSet<_> = (0..8).map(|job| deploy(api.clone(), job)).collect();
-        tokio::time::sleep(Duration::from_millis(200)).await;
-        cluster.signal("server-1", Signal::TERM).unwrap();
+    for _ in 0..6 {
+        let leader = ranked_servers(&cluster).await.remove(0);
+        let api = Api::of(&cluster, &leader);
+        let sizes = [2000, 250, 250, 250].into_iter().enumerate().cycle().take(40);
+        let deploys: JoinSet<_> = sizes.map(|(job, size)| deploy(api.clone(), job, size)).collect();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        cluster.signal(&leader, Signal::TERM).unwrap();
         let ended = common::eventually("the server to stop", async || cluster.reap().pop()).await;
         deploys.join_all().await;
-        let log = cluster.log("server-1");
-        assert!(ended.1.success() && !log.contains("panicked"), "{:?}", ended.1);
-        cluster.restart("server-1").unwrap();
+        assert!(ended.1.success() && !cluster.log(&leader).contains("panicked"), "{:?}", ended.1);
+        cluster.restart(&leader).unwrap();
+        api.until(200, "GET /v1/cluster", "").await;
     }
 }

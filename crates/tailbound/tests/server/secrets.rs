@@ -62,3 +62,31 @@ async fn a_backup_is_private_and_goes_through_no_file_that_was_there() {
     assert_eq!(fs::read_to_string(other).unwrap(), "someone's");
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_never_has_a_name_in_the_servers_folder_and_old_ones_are_removed() {
+    let mut cluster = crate::hollow_cluster(1, 1).await;
+    let (client, dir) = (cluster.client().clone(), cluster.node("server-1").data_dir.clone());
+    let drafts = || {
+        let names =
+            fs::read_dir(&dir).unwrap().map(|it| it.unwrap().file_name().display().to_string());
+        Vec::from_iter(names.filter(|name| name.contains("backup") || name.contains("staging")))
+    };
+    for number in 0..50 {
+        client.set_secret(&format!("s{number}"), Secret::new("x".repeat(60_000))).await.unwrap();
+    }
+    for _ in 0..3 {
+        let client = client.clone();
+        let backup = tokio::spawn(async move { client.snapshot().await });
+        while !backup.is_finished() {
+            assert_eq!(drafts(), [""; 0]);
+        }
+        assert!(backup.await.unwrap().unwrap().len() > 3_000_000);
+    }
+
+    for name in ["backup.partial", ".stagingAb12Cd"] {
+        fs::write(dir.join(name), "secrets").unwrap();
+    }
+    cluster.restart("server-1").unwrap();
+    eventually("their removal", async || drafts().is_empty().then_some(())).await;
+}

@@ -22,22 +22,29 @@ const SYNC_STEP_BYTES: usize = 4 << 20;
 
 /// Writes `body` beside `path`, ready for [`publish`].
 pub(super) fn stage(path: &Path, body: &impl Serialize) -> io::Result<NamedTempFile> {
-    let mut out = BufWriter::with_capacity(1 << 18, Staged::beside(path)?);
+    let staged = beside(path)?;
+    seal(staged.as_file(), body)?;
+    Ok(staged)
+}
+
+/// Writes `body` to an empty file.
+pub(super) fn seal(file: &File, body: &impl Serialize) -> io::Result<()> {
+    let mut out = BufWriter::with_capacity(1 << 18, Staged::new(file));
     out.write_all(MAGIC)?;
     out.write_all(&FORMAT.to_le_bytes())?;
     let encoded = postcard::to_io(body, &mut out).map(drop);
     // postcard hides the system's error, which a full disk raises again here.
     let mut staged = out.into_inner().map_err(io::IntoInnerError::into_error)?;
     encoded.map_err(io::Error::other)?;
-    staged.write_all(&staged.checksum.clone().finalize().to_le_bytes())?;
-    Ok(staged.file)
+    staged.write_all(&staged.checksum.clone().finalize().to_le_bytes())
 }
 
 /// Like [`stage`], for the contents of a file that is sealed already.
 pub(super) fn stage_copy(path: &Path, sealed: &[u8]) -> io::Result<NamedTempFile> {
-    let mut staged = Staged::beside(path)?;
+    let file = beside(path)?;
+    let mut staged = Staged::new(file.as_file());
     sealed.chunks(SYNC_STEP_BYTES).try_for_each(|chunk| staged.write_all(chunk))?;
-    Ok(staged.file)
+    Ok(file)
 }
 
 /// Durably replaces `path`. A crash leaves the old file or the new one.
@@ -85,23 +92,26 @@ fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-struct Staged {
-    file: NamedTempFile,
+fn beside(path: &Path) -> io::Result<NamedTempFile> {
+    NamedTempFile::with_prefix_in(STAGING_PREFIX, folder_of(path))
+}
+
+struct Staged<'a> {
+    file: &'a File,
     checksum: crc32fast::Hasher,
     unsynced_bytes: usize,
 }
 
-impl Staged {
-    fn beside(path: &Path) -> io::Result<Self> {
-        let file = NamedTempFile::with_prefix_in(STAGING_PREFIX, folder_of(path))?;
-        Ok(Self { file, checksum: crc32fast::Hasher::new(), unsynced_bytes: 0 })
+impl<'a> Staged<'a> {
+    fn new(file: &'a File) -> Self {
+        Self { file, checksum: crc32fast::Hasher::new(), unsynced_bytes: 0 }
     }
 }
 
-impl Write for Staged {
+impl Write for Staged<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.unsynced_bytes >= SYNC_STEP_BYTES {
-            self.file.as_file().sync_data()?;
+            self.file.sync_data()?;
             self.unsynced_bytes = 0;
         }
         let written = self.file.write(bytes)?;

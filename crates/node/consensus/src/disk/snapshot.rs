@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io,
+    io::{self, Seek},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -60,6 +60,16 @@ impl<S: Serialize> Image<S> {
     pub fn save(&self, path: &Path) -> Result<(), StorageError> {
         let file = sealed::stage(path, self).and_then(|staged| sealed::publish(staged, path));
         file.map(drop).map_err(StorageError::io(path))
+    }
+
+    /// Writes it to a file in `folder` that has no name, and returns that, ready to be read.
+    pub fn save_unnamed(&self, folder: &Path) -> Result<File, StorageError> {
+        let write = || {
+            let mut file = tempfile::tempfile_in(folder)?;
+            sealed::seal(&file, self)?;
+            file.rewind().map(|()| file)
+        };
+        write().map_err(StorageError::io(folder))
     }
 }
 

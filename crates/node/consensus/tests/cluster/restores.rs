@@ -1,6 +1,6 @@
 //! Backups, and the way out of a lost quorum.
 
-use std::fs;
+use std::{fs, io, path::Path};
 
 use tailbound_consensus::{Hold, OldServers, Restore, Source, StorageError, restore};
 
@@ -25,7 +25,7 @@ fn restore_with(
 
 async fn back_up(cluster: &Cluster, server: usize) -> Source {
     let backup = cluster.root.path().join("backup");
-    cluster.running[&server].backup(&backup).await.unwrap();
+    save_backup(&cluster.running[&server], &backup).await;
     Source::Backup(backup)
 }
 
@@ -103,7 +103,7 @@ async fn a_restored_cluster_stops_the_old_one_for_good() {
     let mut cluster = Cluster::of(3).await;
     cluster.write("backed up").await;
     let backup = cluster.root.path().join("backup");
-    cluster.running[&1].backup(&backup).await.unwrap();
+    save_backup(&cluster.running[&1], &backup).await;
     cluster.write("too late").await;
 
     let source = Source::Backup(backup);
@@ -158,7 +158,7 @@ async fn a_bad_source_changes_nothing() {
     let mut cluster = Cluster::of(1).await;
     cluster.write("kept").await;
     let backup = cluster.root.path().join("backup");
-    cluster.running[&0].backup(&backup).await.unwrap();
+    save_backup(&cluster.running[&0], &backup).await;
     cluster.crash(0).await;
     let bytes = fs::read(&backup).unwrap();
     fs::write(&backup, &bytes[..bytes.len() - 1]).unwrap();
@@ -167,4 +167,9 @@ async fn a_bad_source_changes_nothing() {
     assert!(matches!(restore_on(&cluster, 1, &Source::OwnData), Err(StorageError::Empty(_))));
     cluster.start(0).await;
     cluster.assert_everywhere(&["kept"]).await;
+}
+
+async fn save_backup(server: &crate::harness::Server, path: &Path) {
+    let mut backup = server.backup(path.parent().unwrap()).await.unwrap();
+    io::copy(&mut backup, &mut fs::File::create(path).unwrap()).unwrap();
 }

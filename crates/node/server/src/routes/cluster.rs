@@ -115,14 +115,12 @@ pub async fn snapshot(
     static WRITING: Mutex<()> = Mutex::const_new(());
     let _only_one =
         WRITING.try_lock().map_err(|_| ApiError::overloaded("backup in progress", 1))?;
-    let path = replica.folder.dir.path().join("backup.partial");
-    replica.consensus.backup(&path).await.map_err(|error| match error {
-        BackupError::Refused(refusal) => refusal.into(),
-        BackupError::Storage(error) => ApiError::internal(error),
-    })?;
-    // The open file outlives its name, so a download that is cut short leaves nothing behind.
-    let file = tokio::fs::File::open(&path).await.map_err(ApiError::internal)?;
-    tokio::fs::remove_file(&path).await.map_err(ApiError::internal)?;
+    let file =
+        replica.consensus.backup(replica.folder.dir.path()).await.map_err(|error| match error {
+            BackupError::Refused(refusal) => refusal.into(),
+            BackupError::Storage(error) => ApiError::internal(error),
+        })?;
+    let file = tokio::fs::File::from_std(file);
     let length = file.metadata().await.map_err(ApiError::internal)?.len();
     tracing::info!(target: "audit", token = cleared.caller, "took a backup");
     let headers = [
