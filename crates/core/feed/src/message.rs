@@ -39,6 +39,8 @@ pub enum Opening {
     Archive,
     /// A replica that has started asks for a peer's [`Progress`], which needs no relay.
     Progress,
+    /// A replica has not heard these hosts lately, and asks how long ago a peer did.
+    Silent(Vec<HostName>),
 }
 
 /// A request for a job's windows.
@@ -167,6 +169,8 @@ pub enum FromHost {
         /// Whether nothing newer can be on its way: the host has just changed relays, or got a
         /// diff that it could not apply.
         interrupted: bool,
+        /// Whether it has another relay to turn to.
+        can_move: bool,
     },
     /// Sent, with the host's own clock, while beacons are either late or say that time has stepped back.
     AskTime(Mono),

@@ -85,7 +85,8 @@ impl Uplink {
     ) -> (Self, mpsc::Receiver<LogRequest>) {
         let (logs, requests) = mpsc::channel(MAX_LOG_QUERIES);
         let (host, incarnation) = (hello.host.clone(), hello.incarnation);
-        let feed = HostFeed::new(hello, read_clocks().1);
+        let mut feed = HostFeed::new(hello, read_clocks().1);
+        feed.set_relays(relays.len());
         let shared = Arc::new(Shared {
             identity: identity.clone(),
             host,

@@ -64,6 +64,7 @@ pub struct HostFeed {
     /// Up to when it is known to have reported every exit.
     watched: Option<Mono>,
     interrupted: bool,
+    can_move: bool,
     leader: Option<Incarnation>,
     clock: FleetClock,
     replicas: Replicas,
@@ -87,6 +88,7 @@ impl HostFeed {
             at_work: None,
             watched: None,
             interrupted: false,
+            can_move: false,
             leader: None,
             clock: FleetClock::of_host(own),
             replicas: Replicas::default(),
@@ -105,6 +107,11 @@ impl HostFeed {
     pub fn skip_silent_servers(&mut self) {
         self.replicas.skip_silent = true;
         self.outbox.max_bytes = Some(outbox::FEW_BYTES);
+    }
+
+    /// Takes the number of relays that it may attach to.
+    pub fn set_relays(&mut self, count: usize) {
+        self.can_move = count > 1;
     }
 
     /// Whether every request that was handed over has reached at least one replica.
@@ -295,7 +302,11 @@ impl HostFeed {
         if let Some(held) = &self.held
             && (self.interrupted || self.digest_due || now >= self.holding_at)
         {
-            urgent.push(FromHost::Holding { version: held.version, interrupted: self.interrupted });
+            urgent.push(FromHost::Holding {
+                version: held.version,
+                interrupted: self.interrupted,
+                can_move: self.can_move,
+            });
             self.holding_at = now + HOLDING_INTERVAL;
         }
         if self.digest_due {

@@ -42,11 +42,14 @@ impl Expected {
     }
 
     /// The task-seconds of one cell. A rollup does not say which of its seconds its tasks ran in, so a
-    /// run that touches it speaks for all of them.
-    pub fn in_cell(&self, seconds: &Range<u64>) -> u64 {
+    /// run that touches it speaks for all of them, less those that hosts say had `ended`.
+    pub fn in_cell(&self, seconds: &Range<u64>, ended: u64) -> u64 {
         let touching = self.runs.iter().filter(|(run, _)| overlap(run, seconds) > 0);
         let tasks = touching.map(|(_, tasks)| *tasks).max().unwrap_or(0);
-        tasks.saturating_mul(seconds.end - seconds.start).max(self.by_ledger(seconds))
+        tasks
+            .saturating_mul(seconds.end - seconds.start)
+            .saturating_sub(ended)
+            .max(self.by_ledger(seconds))
     }
 
     fn by_ledger(&self, seconds: &Range<u64>) -> u64 {

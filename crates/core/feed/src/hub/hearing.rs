@@ -26,8 +26,23 @@ struct Host {
     /// When it was last heard, and through which relay. Without one, since when it is expected.
     heard: Mono,
     link: Option<LinkId>,
+    /// When a peer last heard it, and when the peers last answered about it.
+    hearsay: Mono,
+    asked: Mono,
+    can_move: bool,
     /// Its absence, and when that was last found to go on.
     absence: Option<(Absence, Mono)>,
+}
+
+impl Host {
+    fn new(heard: Mono, link: Option<LinkId>) -> Self {
+        Self { heard, link, hearsay: Mono(0), asked: Mono(0), can_move: false, absence: None }
+    }
+
+    /// When any replica is known to have heard it last.
+    fn alive(&self) -> Mono {
+        self.heard.max(self.hearsay)
+    }
 }
 
 #[derive(Debug)]
@@ -50,7 +65,7 @@ impl Hearing {
     /// Notes a host that the ledger has, so that it is missed even if it is never heard.
     pub fn expect(&mut self, now: Mono, name: &HostName) {
         if !self.hosts.contains_key(name) {
-            self.hosts.insert(name.clone(), Host { heard: now, link: None, absence: None });
+            self.hosts.insert(name.clone(), Host::new(now, None));
         }
     }
 
@@ -65,7 +80,7 @@ impl Hearing {
     /// Notes any message of a host. An agent that restarts sends one long before its first digest.
     pub fn handle_host(&mut self, now: Mono, id: LinkId, name: &HostName) {
         let Some(host) = self.hosts.get_mut(name) else {
-            self.hosts.insert(name.clone(), Host { heard: now, link: Some(id), absence: None });
+            self.hosts.insert(name.clone(), Host::new(now, Some(id)));
             return;
         };
         let before = host.link.replace(id).filter(|before| *before != id);
@@ -76,13 +91,47 @@ impl Hearing {
         host.absence = host.absence.map(|(_, at)| (Absence::Over, at));
     }
 
+    /// Notes whether the host would turn to another relay if its own failed.
+    pub fn handle_can_move(&mut self, name: &HostName, can_move: bool) {
+        self.hosts.get_mut(name).into_iter().for_each(|host| host.can_move = can_move);
+    }
+
+    /// The hosts to ask the peers about, since this replica may be the only one that misses them.
+    pub fn overdue(&self, now: Mono) -> Vec<HostName> {
+        let overdue = self.hosts.iter().filter(|(_, host)| now.since(host.heard) >= USUAL_GAP);
+        overdue.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// For a peer: how long ago this replica itself heard the host, if it has.
+    pub fn silence(&self, now: Mono, name: &HostName) -> Option<Duration> {
+        self.hosts.get(name).filter(|host| host.link.is_some()).map(|host| now.since(host.heard))
+    }
+
+    /// Takes a peer's answer to a question that was sent at `asked`.
+    pub fn handle_hearsay(&mut self, asked: Mono, name: &HostName, silence: Duration) {
+        let Some(host) = self.hosts.get_mut(name) else { return };
+        host.hearsay = host.hearsay.max(asked - silence);
+        if silence < USUAL_GAP {
+            host.absence = host.absence.map(|(_, at)| (Absence::Over, at));
+        }
+    }
+
+    /// Most replicas, this one included, have answered a question that was sent at `asked`.
+    pub fn handle_consulted(&mut self, asked: Mono, names: &[HostName]) {
+        for name in names {
+            self.hosts.get_mut(name).into_iter().for_each(|host| host.asked = asked);
+        }
+    }
+
     /// The hosts that are absent now. It looks at every host.
     pub fn poll(&mut self, now: Mono) -> Absences {
         self.links.retain(|_, link| now.since(link.heard) < MEMORY);
         let (mut overdue, mut absences) = (Vec::new(), Absences::new());
+        let mut served = HashMap::new();
         self.hosts.retain(|_, host| {
-            overdue.extend((now.since(host.heard) >= USUAL_GAP).then_some(host.heard));
-            now.since(host.heard) < MEMORY
+            overdue.extend((now.since(host.alive()) >= USUAL_GAP).then_some(host.alive()));
+            *served.entry(host.link).or_insert(0) += 1;
+            now.since(host.alive()) < MEMORY
         });
         overdue.sort_unstable();
         let few = (self.hosts.len() / 4).max(1);
@@ -92,12 +141,22 @@ impl Hearing {
         };
         let is_listening = self.links.values().any(|link| link.heard >= link.since + ATTACHING);
         for (name, host) in &mut self.hosts {
-            if now.since(host.heard) >= SILENT_AFTER {
+            let alive = host.alive();
+            if now.since(alive) >= SILENT_AFTER {
                 let link = host.link.and_then(|id| self.links.get(&id));
-                let had_a_way = link.map_or(is_listening, |link| link.was_open_after(host.heard));
+                // It has no neighbours to show that another relay was open, but no peer hears it either.
+                let could_have_moved = host.can_move
+                    && served[&host.link] == 1
+                    && host.asked >= alive + USUAL_GAP
+                    && self.links.values().any(|other| other.has_outlived(alive));
+                let had_a_way = could_have_moved
+                    || link.map_or(is_listening, |link| link.was_open_after(alive));
                 let own = matches!(host.absence, Some((Absence::Own, _)))
-                    || had_a_way && is_one_of_few(host.heard);
+                    || had_a_way && is_one_of_few(alive);
                 host.absence = Some((if own { Absence::Own } else { Absence::Unclear }, now));
+            } else if now.since(host.heard) >= SILENT_AFTER {
+                // A leader that is as deaf may give it up, and its endpoints are then still of use.
+                host.absence = Some((Absence::Over, now));
             }
             host.absence.take_if(|(_, at)| now.since(*at) > RETURNING);
             absences.extend(host.absence.map(|(absence, _)| (name.clone(), absence)));
@@ -109,7 +168,11 @@ impl Hearing {
 impl Link {
     /// Whether the relay went on working, or else its other hosts found another.
     fn was_open_after(&self, moment: Mono) -> bool {
-        self.heard >= self.since.max(moment) + OUTLIVED || self.left > moment
+        self.has_outlived(moment) || self.left > moment
+    }
+
+    fn has_outlived(&self, moment: Mono) -> bool {
+        self.heard >= self.since.max(moment) + OUTLIVED
     }
 }
 
@@ -164,6 +227,37 @@ mod tests {
         let dead = |relay| move |host: u64| (host != 0).then_some((host / 2).max(relay));
         assert_eq!(Rig::new().run(23, 0..6, dead(0)), [(0, Absence::Own)]);
         assert_eq!(Rig::new().run(23, 1..6, dead(1)), [(0, Absence::Own)]);
+    }
+
+    /// Runs for 3 s in which host 0 and relay 0, which it has to itself, are not heard here.
+    fn verdicts_on_a_lone_host(can_move: bool, peer_hears_it: bool) -> Vec<Absence> {
+        let (mut rig, name) = (Rig::new(), "h0".parse().unwrap());
+        rig.run(30, 0..6, |host| Some(host.min(5)));
+        rig.0.handle_can_move(&name, can_move);
+        let mut verdicts = Vec::new();
+        for _ in 0..30 {
+            let now = Mono(rig.1 * 100_000_000);
+            let asked = rig.0.overdue(now);
+            if peer_hears_it && asked.contains(&name) {
+                rig.0.handle_hearsay(now, &name, Duration::from_millis(500));
+            }
+            rig.0.handle_consulted(now, &asked);
+            let seen = rig.run(1, 1..6, |host| (host > 0).then_some(host.min(5)));
+            verdicts.extend(seen.into_iter().map(|(_, absence)| absence));
+        }
+        verdicts.dedup();
+        verdicts
+    }
+
+    #[test]
+    fn a_host_alone_behind_a_dead_relay_is_blamed_if_it_had_another() {
+        assert_eq!(verdicts_on_a_lone_host(true, false), [Absence::Own]);
+        assert_eq!(verdicts_on_a_lone_host(false, false), [Absence::Unclear]);
+    }
+
+    #[test]
+    fn a_host_that_a_peer_hears_is_not_blamed_or_doubted() {
+        assert_eq!(verdicts_on_a_lone_host(true, true), [Absence::Over]);
     }
 
     #[test]

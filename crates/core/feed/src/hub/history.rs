@@ -13,7 +13,7 @@ use super::{
     names::Service,
     reading::{Reading, Window},
     refill::{Books, Comparison, Meanwhile, Snapshot, Standoff},
-    rosters::Running,
+    rosters::{Running, beyond},
     store::{Excerpt, MAX_BYTES, Store},
     stored::Stored,
 };
@@ -69,6 +69,8 @@ pub struct History {
     behind_since: Option<u64>,
     /// The last second that was settled before time stepped back.
     left_at: u64,
+    /// The first second of the last gap that it noted, and what each host ran then.
+    before_gap: (u64, Running),
     meanwhile: Meanwhile,
     /// No copy begins before this.
     next_copy: Mono,
@@ -112,6 +114,7 @@ impl History {
             copying: None,
             behind_since: None,
             left_at: 0,
+            before_gap: Default::default(),
             meanwhile: Meanwhile::default(),
             next_copy: Mono(0),
             copy_began: None,
@@ -208,6 +211,12 @@ impl History {
             };
             for job in books.debts.pay(&host, second).unwrap_or_default() {
                 add(second, job, Stored { excused: 1, ..Stored::default() });
+            }
+            let (gap_start, listed) = &self.before_gap;
+            if let Some(had) = listed.get(&host).filter(|_| books.is_in_gap(*gap_start, second)) {
+                for ended in beyond(had, &jobs) {
+                    add(second, ended, Stored { excused: 1, ..Stored::default() });
+                }
             }
             if let Some((last, jobs)) =
                 books.rosters.handle_closed((&host, incarnation), second, jobs)

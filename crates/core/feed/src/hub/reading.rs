@@ -222,7 +222,7 @@ impl Building {
         let seconds = tier.seconds(start);
         self.skip_to(start, known);
         self.sum.add((tier == Tier::Second).then_some(start), stored);
-        let tasks = stored.expected().max(known.0.in_cell(&seconds));
+        let tasks = stored.expected().max(known.0.in_cell(&seconds, stored.ended()));
         self.expect(seconds.end, (tasks, stored.cell.tasks), known.1);
         // A rollup cannot be split, so a window that touches it takes all of it.
         self.seconds = self.seconds.start.min(start)..self.seconds.end.max(seconds.end);

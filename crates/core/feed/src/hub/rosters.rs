@@ -42,7 +42,7 @@ static STRANGER: Roster = Roster {
 };
 
 /// What is left of `jobs` when each of `listed` is taken out once.
-fn beyond(jobs: &[JobId], listed: &[JobId]) -> Vec<JobId> {
+pub(super) fn beyond(jobs: &[JobId], listed: &[JobId]) -> Vec<JobId> {
     let mut rest = jobs.to_vec();
     for job in listed {
         if let Some(at) = rest.iter().position(|other| other == job) {
@@ -192,6 +192,13 @@ impl Rosters {
             absent.entry(host.clone()).or_default().push(job);
         }
         absent
+    }
+
+    /// The job of each task that [`Self::all_tasks`] counts, by host.
+    pub fn listed(&self) -> Running {
+        let each =
+            self.hosts.iter().map(|(host, it)| (host.clone(), it.jobs_in(u64::MAX).to_vec()));
+        each.filter(|(_, jobs)| !jobs.is_empty()).collect()
     }
 
     /// Each job's tasks, by each host's latest word.

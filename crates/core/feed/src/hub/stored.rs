@@ -107,7 +107,8 @@ pub struct Stored {
     pub(super) cell: Cell,
     /// The tasks that silent hosts were taken to run.
     pub(super) presumed: u64,
-    /// Those of them whose hosts have since said what they really ran.
+    /// Those of them whose hosts have since said what they really ran. Any more are tasks that a gap
+    /// expects, and that their hosts have said had ended.
     pub(super) excused: u64,
     /// Tasks that were vouched for, but whose agent died before it could send their late spans.
     pub(super) doubted: u64,
@@ -125,6 +126,11 @@ impl Stored {
     /// The task-seconds that should have reported.
     pub(super) fn expected(&self) -> u64 {
         self.cell.tasks.saturating_add(self.presumed.saturating_sub(self.excused))
+    }
+
+    /// The task-seconds that a gap expects wrongly.
+    pub(super) fn ended(&self) -> u64 {
+        self.excused.saturating_sub(self.presumed)
     }
 
     /// The task-seconds for which their hosts vouch.

@@ -94,6 +94,9 @@ impl Tracker {
         message: FromHost,
     ) -> Option<TrackerEvent> {
         self.hearing.handle_host(now, link, &name);
+        if let FromHost::Holding { can_move, .. } = message {
+            self.hearing.handle_can_move(&name, can_move);
+        }
         let leading = self.is_leading();
         let settled = self.leading_since.is_some_and(|since| now.since(since) >= PUBLISHING);
         let host = self.hosts.entry(name.clone()).or_default();
@@ -123,7 +126,7 @@ impl Tracker {
                 return leading.then_some(TrackerEvent::Request(Request::Hello(hello)));
             }
             (FromHost::Hello(_), Some(latest)) => ToHost::Assignment(latest.clone()),
-            (FromHost::Holding { version, interrupted }, Some(latest)) => {
+            (FromHost::Holding { version, interrupted, .. }, Some(latest)) => {
                 let on_its_way = !interrupted && now.since(host.sent_at) < IN_FLIGHT;
                 if version >= latest.version || on_its_way {
                     return None;

@@ -102,6 +102,24 @@ fn a_file_that_cannot_be_opened_for_a_while_is_kept() {
 }
 
 #[test]
+fn a_task_that_ended_in_a_long_outage_is_not_missed_in_the_rest_of_it() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.replicas = 2;
+    rig.run(40);
+    rig.stay_down(10);
+    rig.replicas = 1;
+    rig.stay_down(70);
+    rig.restart();
+    rig.cut_off = vec![1];
+    rig.run(10);
+    let is_short = |it: &tailbound_feed::Window| it.coverage <= 0.5;
+    assert!(rig.windows(1, EPOCH + 50..rig.now, 1).iter().all(is_short));
+    rig.cut_off.clear();
+    rig.run(10);
+    assert_every_second(&rig, 1, EPOCH..rig.now);
+}
+
+#[test]
 fn what_could_not_be_written_is_written_later() {
     let mut rig = Rig::new(2, u64::MAX);
     rig.run(40);

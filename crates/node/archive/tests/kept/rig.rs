@@ -29,6 +29,8 @@ pub struct Rig {
     pub history: History,
     pub archive: Archive,
     pub jobs: u64,
+    /// Of each job on each host.
+    pub replicas: u64,
     pub serve: Box<dyn FnMut(u64, u64) -> Series>,
     /// Hosts that make deltas but cannot send them.
     pub cut_off: Vec<usize>,
@@ -48,6 +50,7 @@ impl Rig {
             history: History::resume(Incarnation(0), EPOCH, None),
             archive: Archive::new(folder.path(), max_bytes),
             jobs,
+            replicas: 1,
             serve: Box::new(|second, _| served(second)),
             cut_off: Vec::new(),
             writes: true,
@@ -72,9 +75,11 @@ impl Rig {
 
     fn delta(&mut self, host: usize) -> Bundle {
         let (second, jobs) = (self.now, (1..=self.jobs).map(JobId));
+        let tasks = self.replicas;
         let mut cell = |job: JobId| {
             let series = (self.serve)(second, job.0);
-            Cell { series, tasks: 1, measured: 1000, spans_measured: 1000, ..Cell::default() }
+            let measured = 1000 * tasks;
+            Cell { series, tasks, measured, spans_measured: measured, ..Cell::default() }
         };
         let mut cells: BTreeMap<_, _> =
             jobs.clone().map(|job| ((second, job), cell(job))).collect();
@@ -86,7 +91,7 @@ impl Rig {
             sequence: self.sequence,
             kept_from: 1,
             made: second,
-            closes: Some((second, jobs.collect())),
+            closes: Some((second, Vec::from_iter(jobs).repeat(tasks as usize))),
             bad: Vec::new(),
             vouches: Vec::new(),
         };

@@ -1,10 +1,11 @@
 //! A server's end of the feed.
 //!
 //! Tasks (in `tasks`): one for each channel of each relay, one for beacons, one that settles windows and
-//! orders floors, one that copies a peer's history (`refill`), one for its `arrival`, and two for the `disk`. The two channels share no lock.
+//! orders floors, one that copies a peer's history (`refill`), one for its `arrival`, one for `hearsay`, and two for the `disk`. The two channels share no lock.
 
 mod arrival;
 mod disk;
+mod hearsay;
 mod peers;
 mod refill;
 mod tasks;

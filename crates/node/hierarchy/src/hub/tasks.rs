@@ -28,6 +28,7 @@ impl Shared {
         tasks.spawn(self.clone().keep_writing());
         tasks.spawn(self.clone().keep_archive_whole());
         tasks.spawn(self.clone().arrive());
+        tasks.spawn(self.clone().ask_after_silent_hosts());
         for id in (0..).map(LinkId) {
             let (connection, hub) = (listener.accept().await, self.clone());
             tasks.spawn(async move {
@@ -53,6 +54,9 @@ impl Shared {
             (Role::Server, Opening::History) => return self.send_history(sender, receiver).await,
             (Role::Server, Opening::Archive) => return self.send_slices(sender, receiver).await,
             (Role::Server, Opening::Progress) => return self.send_progress(sender, receiver).await,
+            (Role::Server, Opening::Silent(hosts)) => {
+                return self.send_silences(&hosts, sender, receiver).await;
+            }
             (Role::Server, Opening::Windows(query)) => {
                 return self.send_windows(query, sender, receiver).await;
             }

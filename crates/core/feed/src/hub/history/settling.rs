@@ -25,6 +25,13 @@ const STANDSTILL_SECONDS: u64 = 60;
 const JITTER_SECONDS: u64 = 2;
 
 impl Books {
+    /// Whether `second` lies in the gap that begins at `start`.
+    pub(super) fn is_in_gap(&self, start: u64, second: u64) -> bool {
+        self.gaps
+            .last()
+            .is_some_and(|gap| gap.seconds.start == start && gap.seconds.contains(&second))
+    }
+
     /// The last settled second, less the gaps that have lately led up to it.
     pub(in crate::hub) fn lived(&self) -> u64 {
         self.gaps.iter().rev().fold(self.settled, |lived, Gap { seconds, .. }| {
@@ -123,6 +130,7 @@ impl History {
             // The rosters may be written off by now, and the ledger speaks only for coming seconds.
             let seconds = first..due + SETTLE_SECONDS + 2;
             gaps.push(Gap { seconds, tasks: books.rosters.all_tasks() });
+            self.before_gap = (first, books.rosters.listed());
             books.settled = due;
         }
     }

@@ -1,0 +1,67 @@
+//! Asks the other replicas about hosts that this one does not hear, since the deafness may be its own.
+
+use std::{io, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tailbound_feed::{Member, Opening};
+use tailbound_model::HostName;
+use tailbound_transport::{Receiver, Role, Sender, clock, connect};
+use tokio::time::timeout;
+
+use super::{Shared, peers::until_hang_up};
+use crate::link::{Broken, every};
+
+/// Two rounds fit between a host's being overdue and its being absent, even if a peer is dead.
+const INTERVAL: Duration = Duration::from_millis(400);
+
+impl Shared {
+    pub(super) async fn ask_after_silent_hosts(self: Arc<Self>) {
+        let mut timer = every(INTERVAL);
+        loop {
+            timer.tick().await;
+            let asked = clock::now();
+            let hosts = self.urgent.lock().tracker.hearing.overdue(asked);
+            if hosts.is_empty() {
+                continue;
+            }
+            let ask = |peer| timeout(INTERVAL, self.ask_silences(peer, &hosts));
+            let mut answers: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
+            let mut wanted = answers.len().div_ceil(2);
+            while let Some(answer) = answers.next().await {
+                let Ok(Ok(silences)) = answer else { continue };
+                wanted = wanted.saturating_sub(1);
+                let hearing = &mut self.urgent.lock().tracker.hearing;
+                for (host, silence) in hosts.iter().zip(silences) {
+                    silence.into_iter().for_each(|it| hearing.handle_hearsay(asked, host, it));
+                }
+            }
+            if wanted == 0 {
+                self.urgent.lock().tracker.hearing.handle_consulted(asked, &hosts);
+            }
+        }
+    }
+
+    async fn ask_silences(
+        &self,
+        peer: Member,
+        hosts: &[HostName],
+    ) -> io::Result<Vec<Option<Duration>>> {
+        let mut connection = connect(peer.address, &self.identity, &[Role::Server]).await?;
+        connection.send(&Opening::Silent(hosts.to_vec())).await?;
+        connection.recv().await
+    }
+
+    pub(super) async fn send_silences(
+        &self,
+        hosts: &[HostName],
+        mut sender: Sender,
+        receiver: Receiver,
+    ) -> Broken {
+        let silences: Vec<_> = {
+            let (hearing, now) = (&self.urgent.lock().tracker.hearing, clock::now());
+            hosts.iter().map(|host| hearing.silence(now, host)).collect()
+        };
+        timeout(INTERVAL, sender.send(&silences)).await??;
+        until_hang_up(receiver).await
+    }
+}

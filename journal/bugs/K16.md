@@ -1,0 +1,14 @@
+# K16: a task that ended in an outage stayed missing
+
+**Found by** earlier fault runs; a model tester traced it.
+
+**How it showed.** After an outage of 65 s, seconds with every request counted kept a coverage of 0.5.
+
+**Cause.** A long outage is one gap, which expects the tasks of its start whatever the hosts say later.
+
+**Fix.** When a host closes a second of the gap with fewer tasks than it had then, the cell notes the difference.
+
+**Test.** `a_task_that_ended_in_a_long_outage_is_not_missed_in_the_rest_of_it`.
+
+**Cost.** What each host ran is kept in memory only, and for the last gap, so a second restart leaves the rest understated. Not fixed: a
+server that was away when an agent died still gives a short `report` for up to a minute.
