@@ -9,5 +9,6 @@
 **Fix.** It adds up all tallies of the quantile.
 
 **Test.** `a_quantile_counts_each_request_once_as_its_target_changes_and_changes_back`, for the sum.
+It was not run without the fix.
 
 **Cost.** None.

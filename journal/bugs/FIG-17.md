@@ -9,5 +9,6 @@
 **Fix.** It keeps 1,024, and a report that has that many gives no verdict unless one is missed.
 
 **Test.** `the_latest_of_many_targets_is_still_judged`.
+It was seen to fail on the released code.
 
 **Cost.** None.

@@ -10,5 +10,6 @@
 peers' clocks, as in REC-1.
 
 **Test.** `clocks::a_fast_clock_counts_nothing_twice_and_deletes_no_second`.
+It was seen to fail on the released code.
 
 **Cost.** After an outage, old senders are remembered for longer.

@@ -10,5 +10,6 @@ the time that they had reached, and missed no silent one.
 **Fix.** Hosts close no skipped second, as in REC-3. After a step back, servers expect the later seconds again.
 
 **Test.** REC-3's, and `clocks::a_host_that_falls_silent_after_a_step_back_is_missed`.
+It was seen to fail on the released code.
 
 **Cost.** The requests of the wrong seconds stay under their wrong dates.

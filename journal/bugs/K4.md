@@ -12,6 +12,7 @@ on a server that lacks what hosts have let go of, the two are joined: both sets 
 file is synced, and has a format number of its own, so that a new wire format does not discard it.
 
 **Test.** `splits::no_second_shrinks_when_the_only_host_that_could_resend_it_is_gone`. No test cuts the power.
+It was seen to fail on the released code.
 
 **Cost.** When servers each lack something, they catch up by resends and not by a copy, which is slower. Where both sides had lost hosts of
 one service, a second holds only the fuller side, and its coverage says so. The file is still not written on a full disk.

@@ -15,6 +15,7 @@ since, so a fast clock deletes none.
 
 **Test.** `clocks::a_slow_clock_erases_nothing_however_long_it_lasts` and `a_fast_clock_counts_nothing_twice_and_deletes_no_second` in the
 archive.
+It was seen to fail on the released code.
 
 **Cost.** A restarted server that hears no relay settles nothing for 4 s. The disk keeps seconds and minutes for up to two hours longer. If
 time stays behind for hours, new minutes replace old ones of the same date. Up to four seconds before the step may keep a low coverage.

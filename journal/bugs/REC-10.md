@@ -10,6 +10,7 @@
 refuse a renewal that has already expired.
 
 **Test.** `a_certificate_that_a_fast_clock_signed_is_accepted_once_the_clock_is_right`.
+It was seen to fail on the released code.
 
 **Cost.** One that a fast clock signed lasts that much longer. An agent or relay that already holds one from the future may need a join
 token.

@@ -10,5 +10,6 @@
 vouches for nothing in the first two.
 
 **Test.** `after_a_step_of_fleet_time_it_closes_the_seconds_that_it_lives_and_no_others`.
+It was seen to fail on the released code.
 
 **Cost.** A step costs about four seconds of coverage.

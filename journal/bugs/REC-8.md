@@ -9,5 +9,6 @@
 **Fix.** Each start closes seconds until a server has one.
 
 **Test.** `coverage::a_host_that_comes_back_empty_is_no_longer_missed`.
+It was seen to fail on the released code.
 
 **Cost.** A delta or two for each start.

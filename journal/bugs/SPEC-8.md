@@ -9,5 +9,6 @@
 **Fix.** The file stays, nothing is written, and each checkpoint tries to read it. It is then joined with what was counted meanwhile.
 
 **Test.** `a_file_that_cannot_be_opened_for_a_while_is_kept`.
+It was seen to fail on the released code.
 
 **Cost.** A second at the seam may hold only the fuller of its two parts, and its coverage says so.

@@ -156,15 +156,7 @@ impl History {
 
     /// Counts a bundle unless any of it has been counted, and yields receipts for its hosts.
     pub fn handle_bundle(&mut self, now_second: u64, bundle: Bundle) -> Vec<Down> {
-        // After a pause, what was missing must be noted before newer deltas hide it.
-        if now_second.abs_diff(self.state.books.settled.saturating_add(SETTLE_SECONDS)) > 1 {
-            self.settle(now_second);
-        }
-        // Hosts keep what gets no receipt.
-        let oldest = bundle.cells.keys().next();
-        if self.behind_since.is_some()
-            || oldest.is_some_and(|(second, _)| self.state.store.is_clogged_at(*second))
-        {
+        if !self.is_ready_for(now_second, &bundle) {
             return Vec::new();
         }
         let contributors = &bundle.contributors;

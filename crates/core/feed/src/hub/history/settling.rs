@@ -43,6 +43,17 @@ impl Books {
 }
 
 impl History {
+    /// Whether the bundle can be counted now. Hosts keep what gets no receipt.
+    pub(super) fn is_ready_for(&mut self, now_second: u64, bundle: &crate::Bundle) -> bool {
+        // After a pause, what was missing must be noted before newer deltas hide it.
+        if now_second.abs_diff(self.state.books.settled.saturating_add(SETTLE_SECONDS)) > 1 {
+            self.settle(now_second);
+        }
+        let oldest = bundle.cells.keys().next();
+        self.behind_since.is_none()
+            && oldest.is_none_or(|(second, _)| !self.state.store.is_clogged_at(*second))
+    }
+
     pub(super) fn settle(&mut self, now_second: u64) {
         let due = now_second.saturating_sub(SETTLE_SECONDS);
         if self.stands_still(due) || due == self.state.books.settled {
