@@ -8,6 +8,6 @@
 
 **Fix.** Letter case is ignored.
 
-**Test.** `the_letter_case_of_a_name_does_not_matter` in `lifecycle/src/address.rs`.
+**Test.** `the_letter_case_of_a_name_does_not_matter` in `lifecycle/src/address.rs`, which fails without the fix.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** With `--key`, a write stays unknown through unreachable servers, 503, 429, 401, 403 and 408, which all come before the key is looked up.
 `join-token` records nothing, so it is no longer sent as a write.
 
-**Test.** `a_repeat_stays_unknown_until_a_server_has_looked_its_key_up` in `client/src/retry.rs`.
+**Test.** `a_repeat_stays_unknown_until_a_server_has_looked_its_key_up` in `client/src/retry.rs`, which fails without the fix.
 
 **Cost.** A script that gives `--key` at its first try gets 3 where it got 1.

@@ -9,7 +9,8 @@
 **Fix.** The process ends without shutting them down. The lanes' own guard against this, which missed requests that plan, is gone.
 
 **Test.** `a_leader_that_is_told_to_stop_in_mid_plan_does_not_panic` in `server/failover.rs`. It is a race, which the released program lost in both
-runs. Two earlier forms of the test, with one server, never showed it.
+runs. Two earlier forms of the test, with one server, never showed it. The tester's script could not judge a development build:
+twelve stops logged no panic, but each restart took longer, and the last outlasted its 60 s.
 
 **Cost.** None.
 

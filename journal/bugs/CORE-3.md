@@ -12,7 +12,7 @@ paused, deposed and elected again could commit a plan from before another leader
 **Fix.** Both lanes use `Consensus::propose_in`, which has no time limit. It returns with the outcome, or when the term is over, and Raft
 itself refuses it in any other term. The route, and no longer the lane, times the client's 504.
 
-**Test.** `consensus/tests/slow_commits.rs` holds a command in the state machine for an hour of the caller's clock, and through a shutdown and
-a hand-over. The first test fails with the old time limit. A storage failure ends the wait by the same step as a shutdown. `server/failover.rs` pauses and kills leaders in mid-write.
+**Test.** `consensus/tests/slow_commits.rs` holds a command for an hour of the caller's clock, which fails with the old time limit. It also
+cuts the leader off, hands over and shuts down, each during a commit. `failed_commit.rs` lets the disk fail during one.
 
 **Cost.** A 504 comes 6 s after the write was queued, where it took 5 to 9 s. No commit is later, since none could pass the stalled one.

@@ -11,6 +11,6 @@ behind its own revocation.
 revocation is only in the draft, the write waits a turn, so that its 401 rests on a committed fact.
 
 **Test.** `a_token_that_is_revoked_before_the_body_comes_does_nothing` in `server/requests/arrival.rs`, which fails with the released program,
-and `a_write_behind_the_revocation_of_its_token_is_refused_once_that_has_committed` in `lanes/tests/turns.rs`.
+and `a_write_behind_the_revocation_of_its_token_is_refused_once_that_has_committed` in `lanes/tests/turns.rs`, which fails without the lane's check.
 
 **Cost.** One more hash and three lookups for each write.

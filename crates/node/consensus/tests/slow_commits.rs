@@ -10,6 +10,7 @@ use harness::{Cluster, eventually};
 use serde::{Deserialize, Serialize};
 use tailbound_consensus::{Config, Consensus, ProposeError, Refusal, StateMachine};
 use tokio::{
+    sync::watch,
     task::{JoinHandle, block_in_place},
     time::{sleep, timeout},
 };
@@ -129,4 +130,44 @@ async fn a_hand_over_ends_the_wait_and_its_term_takes_no_more_commands() {
     release("stale");
     let stale = leader.propose_in(term, &"stale".into()).await.map(drop);
     assert_eq!(stale, Err(Refusal::NotLeader.into()));
+}
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_waits_until_it_hears_from_the_others_again() {
+    let mut cluster = Cluster::of(3).await;
+    // It may lose its followers between two commands, and then refuses the next.
+    let (followers, writer, written) = eventually("a command is caught", async || {
+        let [leader, second, third] = cluster.by_role().await;
+        let leader = cluster.running[&leader].clone();
+        let term = leader.leader().borrow().as_ref()?.term;
+        let (stop, written) = watch::channel(0);
+        let mut writer = tokio::spawn(async move {
+            while !stop.is_closed() {
+                leader.propose_in(term, &"text".into()).await?;
+                stop.send_modify(|count| *count += 1);
+            }
+            Ok::<_, ProposeError>(())
+        });
+        cluster.crash(second).await;
+        cluster.crash(third).await;
+        sleep(Duration::from_secs(1)).await;
+        tokio::time::pause();
+        let early = timeout(Duration::from_secs(3600), &mut writer).await;
+        tokio::time::resume();
+        if early.is_err() {
+            return Some(([second, third], writer, written));
+        }
+        cluster.start(second).await;
+        cluster.start(third).await;
+        None
+    })
+    .await;
+    let acknowledged = *written.borrow();
+    drop(written);
+    for follower in followers {
+        cluster.start(follower).await;
+    }
+    let outcome = timeout(Duration::from_secs(60), writer).await.unwrap().unwrap();
+    let stored = cluster.texts(followers[0]).await.len();
+    assert!(stored >= acknowledged + usize::from(outcome.is_ok()), "{outcome:?}");
 }
