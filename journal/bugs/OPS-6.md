@@ -1,0 +1,15 @@
+# OPS-6: after a restore, a task with no process was `running`, `ready` and an endpoint
+
+**Found by** a model tester, at c88506b.
+
+**How it showed.** A restored backup listed a task as running. Its host had no process for it, and never said so.
+
+**Cause.** The task waited on its host for another copy of its replica to end. A host reported nothing for a task that waits for its first launch, so the backup's state stood.
+
+**Fix.** Such a task reports that it is in back-off, and why (`lifecycle/src/task.rs`, `hindrance`). So does one whose volumes are held after a restore.
+
+**Test.** `a_replica_that_waits_for_its_earlier_copy_says_so`, in the lifecycle's tests. It was written with the fix, and the tester's script is right with it.
+
+**Cost.** None.
+
+**Left.** A task that pulls an image or waits for memory just after a restore reports nothing until it is launched.
