@@ -14,7 +14,8 @@ Stop, copy, `volume move`, and `volume remove --unused` before the `apply`. Both
 
 ## Fix
 
-It asks what the data is. It takes spares, and homes at or above the replica count of a job that is known and has volumes.
+It asks what the data is. It takes spares, and homes at or above the replica count of a job that is known, has volumes, and got its present
+version after the last restore.
 
 Two more ways to lose the only copy were closed. The source of a move is deleted only once the replica has started on the copy, which may never
 have arrived. And a folder that a host merely found is passed over if it is newer than the home, or has the name of a home on a silent host.

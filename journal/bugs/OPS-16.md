@@ -34,6 +34,6 @@ A replica that cannot start must be stopped before it is moved.
 ## What the random test found
 
 `volume_disks.rs`, beside those tests, models hosts' disks under random moves, removals, silences and restores of any earlier backup. It broke the first version
-of this fix in five seeds, all with a restore between a copy and the replica's first start on it. A copy that a host had merely found was taken for the operator's
+of this fix in six seeds, all with a restore between a copy and the replica's first start on it. A copy that a host had merely found was taken for the operator's
 fresh one, though the replica had run on since; and a home that had never been used outranked a folder that had. The ledger now notes which copies are
 outdated, and `volume resume` asks when serials cannot tell. 20,000 seeds then passed, of which the test runs 500.

@@ -75,6 +75,8 @@ pub(crate) struct Notes {
     pub moved_from: OrdMap<(VolumeId, HostId), Vec<u64>>,
     /// Copies that are known to be older than a folder of the same name on another host.
     pub outdated: OrdSet<(VolumeId, HostId)>,
+    /// The index of the last entry before the latest restore.
+    pub restored_at: u64,
     /// From a restore until an operator resumes: the hosts that have told of their folders.
     pub reported: Option<OrdSet<HostId>>,
     /// Homes that have not been used since a restore, and may not be their replicas' latest data.

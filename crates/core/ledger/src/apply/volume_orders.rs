@@ -86,8 +86,9 @@ impl Ledger {
         let (job, replica) = (&volume.id.job, volume.id.replica);
         if volume.role == VolumeRole::Home {
             let job = self.job_named(job.as_str()).filter(|job| job.has_volumes());
-            // One that was found belongs to a version that a restore lost.
-            return !volume.was_found() && job.is_some_and(|job| replica >= job.current.replicas);
+            // A version from before a restore may have been followed by one with more replicas.
+            let job = job.filter(|job| job.declared_index > self.added.volumes.restored_at);
+            return job.is_some_and(|job| replica >= job.current.replicas);
         }
         // A folder that only turned up may be a dead home's disk, or newer than the home.
         let may_be_the_latest = |home: &Volume| {

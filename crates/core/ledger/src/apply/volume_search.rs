@@ -21,6 +21,7 @@ impl Ledger {
         }
         let homes = self.volumes_from(None).filter(|it| it.role == VolumeRole::Home);
         self.added.volumes.unsure = homes.map(Volume::key).collect();
+        self.added.volumes.restored_at = self.version.index;
         self.added.volumes.reported = Some(Default::default());
     }
 

@@ -110,12 +110,21 @@ fn unused_spares_a_home_whether_its_job_is_stopped_changed_or_long_gone() {
 }
 
 #[test]
-fn unused_spares_a_replica_that_was_added_after_the_backup() {
+fn unused_spares_replicas_that_may_have_been_added_after_the_backup() {
     let (mut world, first) = on_h1();
+    for replicas in [2, 1] {
+        world.accept(&format!("{DB}; replicas = {replicas}"));
+        world.run(5);
+    }
     world.ledger.begin_epoch(1);
-    has(&mut world, "h2", &[&VolumeId { replica: 1, ..first }]);
+    has(&mut world, "h2", &[&VolumeId { replica: 2, ..first }]);
     accepted(resume(&mut world, true));
     refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+
+    world.run(2);
+    world.accept("db v2; volumes = ['data']");
+    accepted(order(&mut world, REMOVE_UNUSED));
+    assert!(volumes(&world).iter().map(|it| it.2).eq([Home, Removing, Removing]));
 }
 
 #[test]
