@@ -22,7 +22,7 @@ was restored and the folder is newer than all that the ledger knows of its repli
 In `crates/core/planner/tests/decisions/volume_orders.rs`, seen to fail with the old rules put back:
 
 - `a_disk_that_is_away_for_a_while_brings_back_nothing_that_was_removed_or_abandoned`
-- `a_folder_that_turns_up_is_a_spare_in_a_cluster_that_was_never_restored`
+- `a_folder_that_turns_up_is_a_spare_unless_a_restore_may_have_lost_it`
 
 ## Cost
 

@@ -18,7 +18,7 @@ It asks what the data is. It takes spares, and homes at or above the replica cou
 version after the last restore.
 
 Two more ways to lose the only copy were closed. The source of a move is deleted only once the replica has started on the copy, which may never
-have arrived. And a folder that a host merely found is passed over if it is newer than the home, or has the name of a home on a silent host.
+have arrived. And a folder that a host merely found is passed over unless it is known to be older than the home.
 `volume remove --replica N --copy NUMBER` removes such a spare.
 
 ## Test
@@ -27,7 +27,7 @@ In `crates/core/planner/tests/decisions/volume_orders.rs`, seen to fail with the
 
 - `unused_spares_a_home_whether_its_job_is_stopped_changed_or_long_gone`
 - `the_source_of_a_move_is_deleted_only_when_the_replica_has_started_on_the_copy`
-- `a_dead_homes_disk_in_another_host_is_removed_only_by_its_number`
+- `a_homes_disk_in_another_host_is_removed_only_by_its_number`
 
 ## Cost
 

@@ -23,6 +23,8 @@ inputs! {
         pub unused: Option<bool>,
         /// Remove only this spare `copy` of `replica`.
         pub copy: Option<u64>,
+        /// The host of that `copy`, which is needed if several have it.
+        pub host: Option<HostName>,
     }
 
     /// The body of `POST /v1/volumes/JOB/abandon`.

@@ -28,7 +28,8 @@ pub(crate) struct Added {
 
 impl Ledger {
     /// Carries the state over, just before the first entry of format 3.
-    pub(crate) fn leave_format_2(self) -> Self {
+    pub(crate) fn leave_format_2(mut self) -> Self {
+        self.added.volumes.upgraded_at = Some(self.version.index);
         self
     }
 }

@@ -55,8 +55,8 @@ pub enum VolumeOrder {
     Abandon { replica: u32 },
     /// Says that the folder of `replica`, or its earlier one with this `serial`, is now on host `to`.
     Move { replica: u32, to: HostName, serial: Option<u64> },
-    /// Deletes the spares of `replica` that have this `serial`.
-    RemoveSpare { replica: u32, serial: u64 },
+    /// Deletes the spare of `replica` that has this `serial`. If several have, `host` says which.
+    RemoveSpare { replica: u32, serial: u64, host: Option<HostName> },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -77,8 +77,12 @@ pub(crate) struct Notes {
     pub outdated: OrdSet<(VolumeId, HostId)>,
     /// The index of the last entry before the latest restore.
     pub restored_at: u64,
-    /// From a restore until an operator resumes: the hosts that have told of their folders.
-    pub reported: Option<OrdSet<HostId>>,
+    /// The index of the last entry of format 2, in which a replica could return to a lower serial.
+    pub upgraded_at: Option<u64>,
+    /// Set from a restore until an operator resumes.
+    pub is_searching: bool,
+    /// The hosts that have told of their folders since that restore.
+    pub reported: OrdSet<HostId>,
     /// Homes that have not been used since a restore, and may not be their replicas' latest data.
     pub unsure: OrdSet<(VolumeId, HostId)>,
     /// What hosts mark this cluster's folders with.
@@ -204,14 +208,12 @@ impl Ledger {
 
     /// Whether the cluster was restored, and no operator has said since that every volume is known.
     pub fn awaits_resume(&self) -> bool {
-        self.added.volumes.reported.is_some()
+        self.added.volumes.is_searching
     }
 
     /// The hosts that have not told of their folders since that restore.
-    pub fn unreported_hosts(&self) -> impl Iterator<Item = &Host> {
-        self.added.volumes.reported.iter().flat_map(|reported| {
-            self.hosts_after("").filter(move |host| !reported.contains(&host.id))
-        })
+    pub(crate) fn unreported_hosts(&self) -> impl Iterator<Item = &Host> {
+        self.hosts_after("").filter(|host| !self.added.volumes.reported.contains(&host.id))
     }
 
     pub(crate) fn is_unsure(&self, volume: &Volume) -> bool {

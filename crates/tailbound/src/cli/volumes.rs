@@ -34,6 +34,9 @@ pub enum Command {
         /// Only this spare copy of that replica, as `volume list` numbers it
         #[arg(long, value_name = "NUMBER", requires = "replica")]
         copy: Option<u64>,
+        /// The host of that copy, which is needed if several have it
+        #[arg(long, value_name = "HOST", requires = "copy")]
+        host: Option<HostName>,
         #[command(flatten)]
         writing: Writing,
     },
@@ -90,9 +93,9 @@ impl Command {
                 let list = session.client.volumes(job.clone()).await?;
                 session.show(list, |list| print(list, job));
             }
-            Self::Remove { job, replica, unused, copy, writing } => {
+            Self::Remove { job, replica, unused, copy, host, writing } => {
                 let session = writing.connect()?;
-                let removal = VolumeRemoval { replica, unused: unused.then_some(true), copy };
+                let removal = VolumeRemoval { replica, unused: unused.then_some(true), copy, host };
                 let committed = session.client.remove_volumes(job.as_str(), &removal).await?;
                 let which = match (copy, unused) {
                     (Some(_), _) => "spare copy",

@@ -20,12 +20,8 @@ impl Ledger {
                 self.move_volumes_format_2((job, *replica), to, *serial)
             }
             VolumeOrder::Remove { replica, unused } => self.remove_volumes(job, *replica, *unused),
-            VolumeOrder::RemoveSpare { replica, serial } => {
-                let copies = self.volumes.of(job, Some(*replica));
-                let spares =
-                    copies.filter(|it| (it.role, it.id.serial) == (VolumeRole::Spare, *serial));
-                let none = no_copy((job, *replica), "spare copy", *serial);
-                self.doom(spares.cloned().collect(), none)
+            VolumeOrder::RemoveSpare { replica, serial, host } => {
+                self.remove_spare((job, *replica), *serial, host.as_ref())
             }
             VolumeOrder::Abandon { replica } => {
                 let home = self.volumes.home(job, *replica).cloned();
@@ -56,6 +52,27 @@ impl Ledger {
             )),
         };
         self.doom(doomed, none)
+    }
+
+    fn remove_spare(
+        &mut self,
+        (job, replica): (&JobName, u32),
+        serial: u64,
+        host: Option<&HostName>,
+    ) -> Result<(), Refusal> {
+        let on = |volume: &Volume| self.host(volume.host).name();
+        let spares = self.volumes.of(job, Some(replica)).filter(|it| {
+            (it.role, it.id.serial) == (VolumeRole::Spare, serial)
+                && host.is_none_or(|host| host == on(it))
+        });
+        let spares: Vec<_> = spares.cloned().collect();
+        if let [first, second, ..] = &spares[..] {
+            let (first, second) = (on(first), on(second));
+            return Err(Refusal::Invalid(format!(
+                "both {first} and {second} have a spare copy {serial}; choose one with --host"
+            )));
+        }
+        self.doom(spares, no_copy((job, replica), "such spare copy", serial))
     }
 
     /// Has their hosts delete them all. `none` is the answer if there are none.
@@ -90,13 +107,13 @@ impl Ledger {
             let job = job.filter(|job| job.declared_index > self.added.volumes.restored_at);
             return job.is_some_and(|job| replica >= job.current.replicas);
         }
-        // A folder that only turned up may be a dead home's disk, or newer than the home.
-        let may_be_the_latest = |home: &Volume| {
-            volume.id > home.id
-                || self.folders_of(home).any(|id| id == volume.id)
-                    && self.host(home.host).standing != Standing::Present
+        // A folder that only turned up may be the home's own disk, or newer than the home.
+        let is_older = |home: &Volume| {
+            volume.id < self.folder_of(home)
+                || self.added.volumes.outdated.contains(&volume.key())
+                    && self.host(home.host).standing == Standing::Present
         };
-        !(volume.was_found() && self.volumes.home(job, replica).is_some_and(may_be_the_latest))
+        !volume.was_found() || self.volumes.home(job, replica).is_some_and(is_older)
     }
 
     /// A replica's place stays taken until its task is known to have ended.
@@ -199,7 +216,7 @@ impl Ledger {
             format!(
                 "{to} has an earlier {id}, and a new copy would merge with its \
                  files. Delete it with `tailbound volume remove {job} --replica {replica} --copy \
-                 {serial}`, and copy again; or use it as it is, by adding --copy {serial} here"
+                 {serial} --host {to}`, and copy again; or use it as it is, by adding --copy {serial} here"
             )
         } else {
             return Ok(());

@@ -22,7 +22,8 @@ impl Ledger {
         let homes = self.volumes_from(None).filter(|it| it.role == VolumeRole::Home);
         self.added.volumes.unsure = homes.map(Volume::key).collect();
         self.added.volumes.restored_at = self.version.index;
-        self.added.volumes.reported = Some(Default::default());
+        self.added.volumes.reported.clear();
+        self.added.volumes.is_searching = true;
     }
 
     pub(super) fn take_holdings(&mut self, host: HostId, held: &Holdings) {
@@ -39,11 +40,11 @@ impl Ledger {
         for volume in self.volumes.on(host).cloned().collect::<Vec<_>>() {
             self.check_off(&volume, held);
         }
+        let is_first = held.epoch > 0 && self.added.volumes.reported.insert(host).is_none();
         for id in held.volumes.iter().rev() {
-            self.take_in(host, id, held);
+            self.take_in((host, id), held, is_first || self.awaits_resume());
         }
-        let reported = self.added.volumes.reported.as_mut();
-        if reported.is_some_and(|reported| reported.insert(host).is_none()) {
+        if is_first && self.awaits_resume() {
             held.running.iter().for_each(|id| self.take_as_live(host, id));
         }
     }
@@ -67,8 +68,8 @@ impl Ledger {
         }
     }
 
-    /// Lists a folder that the books lack. It is a spare, unless a restore lost it.
-    fn take_in(&mut self, host: HostId, id: &VolumeId, held: &Holdings) {
+    /// Lists a folder that the books lack. It is a spare, unless a restore `may_have_lost` it.
+    fn take_in(&mut self, (host, id): (HostId, &VolumeId), held: &Holdings, may_have_lost: bool) {
         let copies = || self.volumes.of(&id.job, Some(id.replica));
         let is_listed = |it: &Volume| it.host == host && self.folders_of(it).any(|it| it == *id);
         if copies().any(is_listed) || self.volumes.len() >= MAX_VOLUMES {
@@ -78,10 +79,10 @@ impl Ledger {
         let is_own = mark.is_none_or(|mark| self.added.volumes.former_marks.contains(mark));
         let gives_way = |other: &Volume| match other.role {
             VolumeRole::Spare if other.was_found() => true,
-            VolumeRole::Home if !self.awaits_resume() && !self.is_unsure(other) => false,
+            VolumeRole::Home if !self.is_unsure(other) => false,
             _ => other.id < *id,
         };
-        let is_latest = self.version.epoch > 0 && is_own && copies().all(gives_way);
+        let is_latest = may_have_lost && is_own && copies().all(gives_way);
         let (id, names, role) = (id.clone(), Vec::new(), VolumeRole::Spare);
         let volume = Volume { id, host, names, role, made: true };
         self.record_volume(&volume, "were found");
@@ -97,7 +98,7 @@ impl Ledger {
     /// The replica ran on this folder until the restore, so it had not been moved off it.
     fn take_as_live(&mut self, host: HostId, id: &VolumeId) {
         let Some(volume) = self.volumes.get(id, host).cloned() else { return };
-        let is_outdated = |home: &Volume| home.id < *id || self.may_be_behind(home, &volume);
+        let is_outdated = |home: &Volume| home.id < *id || self.is_unsure(home);
         if volume.role == VolumeRole::Spare
             && self.volumes.home(&id.job, id.replica).is_some_and(is_outdated)
         {
@@ -107,14 +108,19 @@ impl Ledger {
     }
 
     /// Whether the replica may have run on `spare` since it last did on `home`. Their serials do not
-    /// tell if the home was only copied and never used, or was moved in format 2, which kept its name.
+    /// tell if the home was only copied and never used, or if the backup is of format 2.
     fn may_be_behind(&self, home: &Volume, spare: &Volume) -> bool {
-        self.is_unsure(home) && self.folder_of(home) <= self.folder_of(spare)
+        let notes = &self.added.volumes;
+        match self.is_unsure(home) {
+            true if notes.upgraded_at == Some(notes.restored_at) => true,
+            true => self.folder_of(home) <= self.folder_of(spare),
+            false => spare.was_found() && home.id < spare.id,
+        }
     }
 
     fn make_home(&mut self, volume: Volume) {
         if let Some(home) = self.volumes.home(&volume.id.job, volume.id.replica).cloned() {
-            self.leave(home, "are older than a copy that was found");
+            self.leave(home, "gave way to a copy that was found");
         }
         self.added.volumes.unsure.insert(volume.key());
         self.volumes.put(Volume { role: VolumeRole::Home, ..volume });
@@ -135,7 +141,7 @@ impl Ledger {
         if !force {
             self.check_search_is_over()?;
         }
-        self.added.volumes.reported = None;
+        self.added.volumes.is_searching = false;
         // One that no task has may still give way to a newer copy that turns up.
         let homes = self.volumes_from(None).filter(|it| self.users_of(it).next().is_some());
         for home in homes.cloned().collect::<Vec<_>>() {

@@ -210,13 +210,23 @@ fn an_order_to_delete_outlives_neither_a_restore_nor_its_host() {
 }
 
 #[test]
-fn a_dead_homes_disk_in_another_host_is_removed_only_by_its_number() {
-    let (mut world, first) = on_h1();
-    world.request(Request::Forget { host: "h1".parse().unwrap() });
-    has(&mut world, "h2", &[&first]);
-    refused(order(&mut world, REMOVE_UNUSED), "--copy");
-    accepted(order(&mut world, VolumeOrder::RemoveSpare { replica: 0, serial: first.serial }));
-    assert_eq!(volumes(&world), [(0, "h1".into(), Home), (0, "h2".into(), Removing)]);
+fn a_homes_disk_in_another_host_is_removed_only_by_its_number() {
+    for is_dead in [true, false] {
+        let (mut world, first) = on_h1();
+        match is_dead {
+            true => drop(world.request(Request::Forget { host: "h1".parse().unwrap() })),
+            false => stop(&mut world),
+        }
+        world.run(2);
+        has(&mut world, "h2", &[&first]);
+        refused(order(&mut world, REMOVE_UNUSED), "--copy");
+
+        has(&mut world, "h3", &[&first]);
+        let remove = |host| VolumeOrder::RemoveSpare { replica: 0, serial: first.serial, host };
+        refused(order(&mut world, remove(None)), "--host");
+        accepted(order(&mut world, remove("h3".parse().ok())));
+        assert!(volumes(&world).iter().map(|it| it.2).eq([Home, Spare, Removing]));
+    }
 }
 
 #[test]
@@ -246,10 +256,36 @@ fn a_disk_that_is_away_for_a_while_brings_back_nothing_that_was_removed_or_aband
 }
 
 #[test]
-fn a_folder_that_turns_up_is_a_spare_in_a_cluster_that_was_never_restored() {
-    let mut world = World::new(1, 4.0);
-    has(&mut world, "h1", &[&"db.0.7".parse().unwrap()]);
-    assert_eq!(volumes(&world), [(0, "h1".into(), Spare)]);
+fn a_folder_that_turns_up_is_a_spare_unless_a_restore_may_have_lost_it() {
+    for was_restored in [false, true] {
+        let mut world = World::new(1, 4.0);
+        if was_restored {
+            world.ledger.begin_epoch(1);
+            has(&mut world, "h1", &[]);
+            accepted(resume(&mut world, false));
+        }
+        has(&mut world, "h1", &[&"db.0.7".parse().unwrap()]);
+        assert_eq!(volumes(&world), [(0, "h1".into(), Spare)]);
+        refused(order(&mut world, REMOVE_UNUSED), "--copy");
+    }
+}
+
+#[test]
+fn after_a_restore_a_replica_stays_where_it_ran_and_the_operator_is_asked_about_a_higher_copy() {
+    for hosts in [["h1", "h2", "h3"], ["h3", "h2", "h1"]] {
+        let (mut world, first) = on_h1();
+        world.ledger.begin_epoch(1);
+        for host in hosts {
+            match host {
+                "h1" => runs_on(&mut world, host, &first),
+                "h2" => has(&mut world, host, &[&later(&first)]),
+                _ => has(&mut world, host, &[]),
+            }
+        }
+        world.run(5);
+        assert_eq!((home(&world), given(&world, "h1").held), (first, false));
+        refused(resume(&mut world, false), "on h2");
+    }
 }
 
 #[test]

@@ -72,11 +72,14 @@ fn view(ledger: &Ledger, volume: &Volume) -> api::Volume {
 pub async fn remove(
     write: Write,
     Name(job): Name<JobName>,
-    Query(VolumeRemoval { replica, unused, copy }): Query<VolumeRemoval>,
+    Query(VolumeRemoval { replica, unused, copy, host }): Query<VolumeRemoval>,
 ) -> ApiResult<Json<Committed>> {
     let order = match (replica, copy) {
+        (_, None) if host.is_some() => {
+            return Err(ApiError::invalid("copy", "give it along with `host`"));
+        }
         (_, None) => VolumeOrder::Remove { replica, unused: unused == Some(true) },
-        (Some(replica), Some(serial)) => VolumeOrder::RemoveSpare { replica, serial },
+        (Some(replica), Some(serial)) => VolumeOrder::RemoveSpare { replica, serial, host },
         (None, Some(_)) => return Err(ApiError::invalid("replica", "give it along with `copy`")),
     };
     give(write, job, order).await
