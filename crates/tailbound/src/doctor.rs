@@ -171,6 +171,12 @@ async fn check_addresses(report: &mut Report, session: &Session, cluster: Option
             Ok(Health { server, hold: Some(hold), .. }) => {
                 report.add(Verdict::Failure, "server", format!("{server} at {address}: {hold}"));
             }
+            Ok(Health { server, .. })
+                if cluster.is_some() && members.iter().all(|member| member.name != server) =>
+            {
+                let message = format!("{server} at {address} is no member of this cluster");
+                report.add(Verdict::Failure, "server", message);
+            }
             Ok(health) => check_server(report, address, &health),
             Err(error) => {
                 let text = error.to_string();

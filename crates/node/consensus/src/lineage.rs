@@ -71,16 +71,27 @@ pub(crate) fn follow(replica: &Replica, leader: &Member, theirs: ClusterId) {
     }
 }
 
-/// Notes a call from a server of an epoch before this replica's, which is past its gate if `running`.
-pub(crate) fn meet_predecessor(replica: &Replica, old: &Member, running: bool) {
+/// Notes a call from `old`, a server of an epoch before this replica's, which is past its gate if
+/// `running`. Returns why the caller must stand aside, if it must.
+///
+/// A restore that has yet to serve gives way to a running cluster. One that has served in the place
+/// of one of that cluster's voters has its hosts, so what that cluster acknowledged would never be done.
+pub(crate) fn meet_predecessor(
+    replica: &Replica,
+    (old, theirs): (&Member, Option<&Lineage>),
+    running: bool,
+) -> Option<Hold> {
     if replica.record.borrow().stops_old_servers {
         add_predecessors(replica, [old.clone()]);
-    } else if running
-        && replica.is_only_voter()
-        && replica.session().is_ok_and(|session| session.has_had_no_leader())
-    {
-        replica.halt(Hold::OldServerRuns(old.name.clone()));
+        return None;
     }
+    let session = replica.session().ok().filter(|_| running)?;
+    if session.has_had_no_leader() && replica.is_only_voter() {
+        replica.halt(Hold::OldServerRuns(old.name.clone()));
+        return None;
+    }
+    let has_its_seat = theirs?.voters.iter().any(|it| it.peer_address == replica.me.peer_address);
+    has_its_seat.then(|| Hold::Replaced(replica.me.name.clone()))
 }
 
 /// Notes servers that a restore is to stop.

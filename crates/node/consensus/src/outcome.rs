@@ -71,16 +71,16 @@ pub enum Hold {
     WaitingFor(Vec<String>),
     /// Its disk knows of no other server, but its settings or its record do.
     #[error(
-        "this server's disk is from before any other server joined, yet it has been told of {}, so \
-         the disk may be an old one; start them, or, if none has ever joined, start this server \
-         without --join until one has",
+        "this server's disk knows of no other server, yet it has been told of {}. If they have yet to \
+         join, take --join (TAILBOUND_JOIN) away from this server until one has, and restart it. If \
+         they have joined, this disk is an old one: start them",
         .0.join(", ")
     )]
     NotAlone(Vec<String>),
-    /// It waits for a member that now belongs to a later epoch.
+    /// One of its members now belongs to a later epoch.
     #[error(
         "this server's cluster was replaced by a restore on {0}; to join the new one, {START_EMPTY}. \
-         To undo the restore, stop {0} and empty it in the same way"
+         To undo the restore, do that on {0} instead, and restart this one"
     )]
     Replaced(String),
     /// It has no data and has found nobody who does.
@@ -149,7 +149,8 @@ impl Hold {
 
 const START_EMPTY: &str = "move this server's data folder aside and start it with --join";
 const RECOVER: &str = "if they are gone for good, find the surviving server whose `log_end` in \
-    /v1/health sorts last, stop them all, run `tailbound server --recover` on that one, start it, \
+    /v1/health sorts last, stop them all, run `tailbound server --recover \
+    --stop-old-servers` on that one, start it, \
     and join the others to it with their data folders moved aside";
 
 /// Why a data folder or a backup cannot be used.

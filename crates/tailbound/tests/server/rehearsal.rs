@@ -6,6 +6,7 @@ use std::{
     process::{Child, Command, Output},
 };
 
+use tailbound_client::ADDRESS_VARIABLE;
 use tailbound_devcluster::Cluster;
 use tokio::net::TcpSocket;
 
@@ -107,6 +108,10 @@ async fn a_restore_beside_a_running_cluster_is_a_rehearsal_or_an_order_to_stop_i
     let authority = fs::read_to_string(rehearsal.dir.join("ca.pem")).unwrap();
     assert_ne!(Some(authority), cluster.target().ca_pem);
     assert_eq!(job_names(&rehearsal.start(&cluster)).await, ["web"]);
+    let stray = rehearsal.ports[0].1.local_addr().unwrap();
+    let both = format!("{},http://{stray}", cluster.node("server-1").api.as_ref().unwrap());
+    let doctor = cluster.command().env(ADDRESS_VARIABLE, both).arg("doctor").output().unwrap();
+    assert!(String::from_utf8_lossy(&doctor.stdout).contains("is no member"), "{doctor:?}");
     live.expect(200, "PUT /v1/jobs/later", SERVICE).await;
     common::ready_tasks(&cluster, "later", 1).await;
     assert!(!is_stopped().await);

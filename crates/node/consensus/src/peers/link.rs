@@ -80,8 +80,12 @@ impl Link {
         timeout(limit, async {
             self.connection.send(&(replica.cluster(), request)).await?;
             let response = self.connection.recv().await?;
-            if let Response::NameInUse(address) = &response {
-                replica.namesake.send_replace(Some(address.clone()));
+            match &response {
+                Response::NameInUse(address) => {
+                    _ = replica.namesake.send_replace(Some(address.clone()))
+                }
+                Response::StandAside(hold) => replica.halt(hold.clone()),
+                _ => {}
             }
             Ok(response)
         })

@@ -61,6 +61,8 @@ pub(crate) enum Response {
     Declined(String),
     /// The caller's name belongs to the process at this address.
     NameInUse(String),
+    /// The caller must take no further part until it is restarted.
+    StandAside(Hold),
 }
 
 /// A server's answer to a roll call.
@@ -116,7 +118,7 @@ impl Response {
     /// The error for a caller that expected something else.
     pub fn unexpected(self) -> std::io::Error {
         std::io::Error::other(match self {
-            Self::Held(hold) => hold.to_string(),
+            Self::Held(hold) | Self::StandAside(hold) => hold.to_string(),
             Self::Declined(reason) => reason,
             Self::NameInUse(address) => Hold::NameInUse(address).to_string(),
             _ => "the response does not match the request".into(),

@@ -246,6 +246,9 @@ impl<Batches: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, B
                 }
                 received = receiver.recv::<Response>() => {
                     let response = received?;
+                    if let Response::StandAside(hold) = &response {
+                        replica.halt(hold.clone());
+                    }
                     replica.check_address(*target, &self.link.address)?;
                     let Response::Append(appended) = response else { return Err(response.unexpected()) };
                     self.in_flight = self.in_flight.saturating_sub(1);

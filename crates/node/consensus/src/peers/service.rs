@@ -58,7 +58,10 @@ async fn converse(replica: &Replica, mut connection: Connection) -> io::Result<(
         // A server of another history may share its name with one of ours, so its address is no news.
         match (replica.cluster(), cluster) {
             (Some(ours), Some(theirs)) if theirs.epoch < ours.epoch => {
-                lineage::meet_predecessor(replica, caller, greeting.is_running());
+                let old = (caller, greeting.lineage.as_ref());
+                if let Some(hold) = lineage::meet_predecessor(replica, old, greeting.is_running()) {
+                    return connection.send(&Response::StandAside(hold)).await;
+                }
             }
             (Some(ours), Some(theirs)) if theirs != ours => {}
             (None, Some(_)) => replica.learn(caller.clone()),

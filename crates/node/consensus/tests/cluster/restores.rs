@@ -4,7 +4,7 @@ use std::{fs, io, path::Path};
 
 use tailbound_consensus::{Hold, OldServers, Restore, Source, StorageError, restore};
 
-use crate::harness::{Cluster, Notes, eventually, name};
+use crate::harness::{Cluster, Notes, eventually, free_address, name};
 
 pub fn restore_on(cluster: &Cluster, server: usize, source: &Source) -> Result<u64, StorageError> {
     restore_with(cluster, server, source, OldServers::Stop)
@@ -75,6 +75,36 @@ async fn a_restore_on_a_server_that_its_backup_does_not_name_gives_way_to_the_ru
     eventually("it gives way", gave_way).await;
     assert_eq!(cluster.texts(1).await, ["later"]);
     assert_eq!(cluster.texts(2).await, ["later"]);
+}
+
+#[tokio::test]
+async fn a_majority_stands_aside_for_a_restore_that_has_served_in_a_voters_place_until_it_is_undone()
+ {
+    let mut cluster = Cluster::of(3).await;
+    let source = back_up(&cluster, 0).await;
+    cluster.crash(0).await;
+    cluster.write("later").await;
+    // It is restored, and serves, where the others cannot reach it.
+    let usual = cluster.addresses.insert(0, free_address()).unwrap();
+    restore_with(&cluster, 0, &source, OldServers::LeaveAlone).unwrap();
+    cluster.start(0).await;
+    assert!(cluster.texts(0).await.is_empty());
+    cluster.crash(0).await;
+    cluster.addresses.insert(0, usual);
+    cluster.start(0).await;
+    for old in [1, 2] {
+        cluster.await_hold(old, Hold::Replaced(name(0))).await;
+    }
+    assert!(cluster.texts(0).await.is_empty());
+
+    for server in 0..3 {
+        cluster.crash(server).await;
+    }
+    cluster.wipe(0);
+    for server in 0..3 {
+        cluster.join(server, 1).await;
+    }
+    cluster.assert_everywhere(&["later"]).await;
 }
 
 #[tokio::test]
