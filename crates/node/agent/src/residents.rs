@@ -321,6 +321,7 @@ impl Residents {
         }
         // This fails for a moment while the kernel lets go of a process, and is then tried again.
         resident.group.remove().ok()?;
+        self.volumes.close(&resident.record.memo.assignment);
         Some((out_of_memory, cpu))
     }
 

@@ -61,6 +61,24 @@ async fn a_replica_that_is_moved_away_and_back_has_only_its_latest_files() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_does_not_start_on_a_copy_that_broke_off() {
+    let (cluster, scratch) = start(2).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    let first = until_starts(&cluster, "db", 1).await;
+    let hosts = hosts(&cluster).await;
+    let parents = parents(&cluster, &scratch, hosts).await;
+    take_along(&cluster, &first, (hosts[1], &parents[1])).await;
+    let copy = Path::new(&parents[1]).join(Path::new(&first).file_name().unwrap());
+    fs::remove_file(copy.join("data/starts")).unwrap();
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    task_where(&cluster, "db", |task| {
+        assert!(!task.ready, "it was started");
+        task.reason.as_ref().is_some_and(|it| it.contains("are missing"))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn after_a_restore_a_moved_replica_waits_for_its_host_and_starts_on_its_latest_data() {
     let (mut cluster, scratch) = start(2).await;
     scratch.submit(&cluster, "db", WRITER, FIELDS).await;

@@ -7,6 +7,7 @@
 //! JOB.REPLICA.SERIAL/.cluster    which cluster last ran a task on them
 //! ```
 
+mod contents;
 mod disks;
 mod place;
 mod replica;
@@ -126,7 +127,8 @@ impl Volumes {
             if !awaited {
                 write_or_warn(&wait, b"");
             }
-            let unless = note.map(|note| format!(" (to have it empty, delete {})", note.display()));
+            let unless =
+                note.map(|note| format!(" (to take it as it is, delete {})", note.display()));
             bail!(
                 "its volumes are missing from {}; mount their disk, or put them back{} and then \
                  delete {}, or start it empty with `tailbound volume abandon {job} --replica {replica}`",
@@ -172,6 +174,15 @@ impl Volumes {
             && let Ok(parent) = self.place.claim()
         {
             Replica(parent.join(volume.id.to_string())).note(&task.template.volumes, true);
+        }
+    }
+
+    /// Notes what the task has left in its volumes, before its end is told and a copy can begin.
+    pub fn close(&self, task: &TaskAssignment) {
+        if let Some(volume) = &task.volume
+            && let Ok(parent) = self.place.claim()
+        {
+            Replica(parent.join(volume.id.to_string())).note_left(&task.template.volumes);
         }
     }
 

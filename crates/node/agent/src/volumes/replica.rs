@@ -16,6 +16,7 @@ use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    contents::Contents,
     disks::{Mounts, make},
     place::write_or_warn,
 };
@@ -30,6 +31,8 @@ struct Note {
     volume: Inode,
     /// Whether it was on another mount than the replica's folder.
     own_disk: bool,
+    /// What it held when that task's last process had ended.
+    left: Option<Contents>,
 }
 
 /// A number alone may be given out again.
@@ -73,7 +76,11 @@ impl Replica {
             };
             let is_empty = entries(&path)?.is_empty();
             let is_lost = match (last, now) {
-                (Some(last), Some(now)) => has_lost_its_data(last, now, is_empty),
+                (Some(last), Some(now)) => {
+                    let is_short = |left| Contents::of(&path).is_ok_and(|it| it.is_short_of(left));
+                    has_lost_its_data(last, now, is_empty)
+                        || last.folder != now.folder && last.left.is_some_and(is_short)
+                }
                 (Some(_), None) => true,
                 // Last used by a release that kept no notes, and which gave each volume to the job.
                 (None, Some(now)) if must_exist && !self.0.join(NOTES).exists() => {
@@ -95,7 +102,18 @@ impl Replica {
 
     /// Whether the volume is the very folder that a task last started on.
     pub fn is_as_noted(&self, name: &str) -> bool {
-        self.look(name).is_ok_and(|now| Some(now) == self.noted(name))
+        let last = self.noted(name).map(|last| Note { left: None, ..last });
+        self.look(name).is_ok_and(|now| Some(now) == last)
+    }
+
+    /// Notes what the volumes hold, now that no process writes to them.
+    pub fn note_left(&self, names: &[String]) {
+        for name in names.iter().filter(|name| self.is_as_noted(name)) {
+            let Ok(now) = self.look(name) else { continue };
+            let now = Note { left: Contents::of(&self.0.join(name)).ok(), ..now };
+            let text = serde_json::to_vec(&now).unwrap_or_default();
+            write_or_warn(&self.0.join(NOTES).join(name), &text);
+        }
     }
 
     /// Fails, with the cure, if the files belong to another than `user`.
@@ -151,7 +169,7 @@ impl Replica {
     fn look(&self, name: &str) -> io::Result<Note> {
         let (path, mounts) = (self.0.join(name), Mounts::read()?);
         let own_disk = mounts.holding(&path)? != mounts.holding(&self.0)?;
-        Ok(Note { folder: Inode::of(&self.0)?, volume: Inode::of(&path)?, own_disk })
+        Ok(Note { folder: Inode::of(&self.0)?, volume: Inode::of(&path)?, own_disk, left: None })
     }
 }
 
@@ -245,6 +263,28 @@ mod tests {
         assert_eq!(loss(&replica, &names), Some(replica.0.join(&names[0])));
         fs::write(replica.0.join("spool/from-a-backup"), "").unwrap();
         assert_eq!(loss(&replica, &names), None);
+    }
+
+    #[test]
+    fn a_copy_with_less_than_its_replica_left_is_not_used() {
+        let (scratch, names) = (tempfile::tempdir().unwrap(), ["data".into()]);
+        let replica = Replica(scratch.path().join("first"));
+        replica.make(&names, None).unwrap();
+        replica.note(&names, false);
+        fs::create_dir(replica.0.join("data/table")).unwrap();
+        fs::write(replica.0.join("data/table/rows"), "one two").unwrap();
+        replica.note_left(&names);
+        assert!(replica.is_as_noted("data"));
+
+        let copied = copy(&replica.0, &scratch.path().join("copy"));
+        assert_eq!(loss(&copied, &names), None);
+        fs::write(copied.0.join("data/table/rows"), "one").unwrap();
+        assert_eq!(loss(&copied, &names), Some(copied.0.join("data")));
+
+        // A backup of a running replica may hold anything.
+        replica.note(&names, false);
+        fs::remove_dir_all(replica.0.join("data/table")).unwrap();
+        assert_eq!(loss(&copy(&replica.0, &scratch.path().join("backup")), &names), None);
     }
 
     #[test]
