@@ -26,9 +26,9 @@ outside the disk tells them apart: the server's settings, or a call from a peer.
 **Tests.** `forks.rs` and `lineage.rs` in the consensus crate, with servers that must not be taken for a fork, and `old_disks.rs` on real
 processes. Those of `old_disks.rs` fail against c88506b. Those of `forks.rs` that involve a fork fail without the new id. Both scripts pass.
 
-**Cost.** A founder that is given `--join` before any other server has joined now waits, and says to leave it out. That includes a cluster of one that ran so before the
-upgrade, as a model tester showed: its disk and settings are those of a founder that was put back. A joiner whose only
-server restarts in mid-join starts again. An old disk that never led is also refilled from nothing. The record has three more fields in
+**Cost.** A founder that is given `--join` before any other server has joined now waits, and says to leave it out. A model tester showed that this kept a cluster of one down after its upgrade. So a disk
+that served alone under an earlier release is exempt, and is found out only at first contact; `every_stored_folder_and_backup_opens_whole` covers it. A joiner whose only
+server restarts in mid-join starts again. An old disk that never led is also refilled from nothing. The record has four more fields in
 format 3. Nothing on the path of a write.
 
 **Left.** A fork that changed its own membership more often than the real cluster, and then restarted, is not recognised. It still mixes

@@ -69,6 +69,9 @@ pub enum Hold {
         .0.join(", ")
     )]
     WaitingFor(Vec<String>),
+    /// A member that it waits for is running, and will not talk to it.
+    #[error("this server has restarted and cannot talk to a member that is running: {0}")]
+    Rebuffed(String),
     /// Its disk knows of no other server, but its settings or its record do.
     #[error(
         "this server's disk knows of no other server, yet it has been told of {}. If they have yet to \

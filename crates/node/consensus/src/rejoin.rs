@@ -52,8 +52,21 @@ pub(crate) struct Round {
     answered: BTreeSet<String>,
     /// Those who answered from a later epoch.
     restored: Vec<Member>,
+    /// Why the node at each of these addresses would not talk, as for its wire format.
+    refusals: BTreeMap<String, String>,
     /// Whoever claimed to lead under the highest ballot.
     pub leader: Option<Member>,
+}
+
+impl Round {
+    /// What is known of the `missing` members, if any of them is running after all.
+    fn excuse(&self, replica: &Replica, missing: &BTreeSet<ServerId>) -> Option<Hold> {
+        let restored = self.restored.iter().find(|member| missing.contains(&member.id()));
+        let refusal =
+            |id: &ServerId| self.refusals.get(&replica.locate(*id)?.peer_address).cloned();
+        let replaced = restored.map(|member| Hold::Replaced(member.name.clone()));
+        replaced.or_else(|| missing.iter().find_map(refusal).map(Hold::Rebuffed))
+    }
 }
 
 /// Asks every other server that this one has heard of, and learns of more from their answers.
@@ -61,11 +74,18 @@ pub(crate) async fn call_roll(replica: &Replica) -> Round {
     let known = replica.acquaintances().into_iter().map(|member| member.peer_address);
     let addresses: BTreeSet<_> = known.chain(replica.seeds.borrow().addresses.clone()).collect();
     let calls = addresses.iter().map(|address| peers::call(replica, address, &Request::RollCall));
-    let mut present = Vec::new();
-    for response in join_all(calls).await {
+    let (mut present, mut refusals) = (Vec::new(), BTreeMap::new());
+    for (address, response) in addresses.iter().zip(join_all(calls).await) {
         match response {
             Ok(Response::Present(reply)) if reply.member.name != replica.me.name => {
                 present.push(reply)
+            }
+            // The other end's refusal, and not this machine's firewall.
+            Err(error)
+                if error.kind() == io::ErrorKind::PermissionDenied
+                    && error.raw_os_error().is_none() =>
+            {
+                refusals.insert(address.clone(), error.to_string());
             }
             _ => {}
         }
@@ -106,7 +126,7 @@ pub(crate) async fn call_roll(replica: &Replica) -> Round {
     let leader = leader.map(|reply| reply.member.clone());
     let answered = present.iter().map(|reply| reply.member.peer_address.clone()).collect();
     let answers = present.into_iter().map(|reply| (reply.member.id(), reply.answer)).collect();
-    Round { cluster, answers, answered, restored, leader }
+    Round { cluster, answers, answered, restored, refusals, leader }
 }
 
 /// Puts one round to the gate, with this replica's own answer added.
@@ -169,10 +189,7 @@ pub(crate) async fn pass_gate(
                 Verdict::Passed(pass) => break (pass, round.cluster),
                 Verdict::AskAgain => continue,
                 Verdict::Missing(ids) => {
-                    match round.restored.iter().find(|member| ids.contains(&member.id())) {
-                        Some(member) => Hold::Replaced(member.name.clone()),
-                        None => Hold::WaitingFor(names(ids)),
-                    }
+                    round.excuse(replica, &ids).unwrap_or_else(|| Hold::WaitingFor(names(ids)))
                 }
                 Verdict::QuorumLost(ids) => Hold::QuorumLost(names(ids)),
                 Verdict::NoCluster => Hold::NoCluster,
@@ -204,7 +221,8 @@ pub(crate) async fn pass_gate(
 fn unheard(replica: &Replica, session: &Session, round: &Round) -> Vec<String> {
     let (record, seeds) = (replica.record.borrow().clone(), replica.seeds.borrow().clone());
     let epoch = record.cluster.map(|cluster| cluster.epoch);
-    let is_founder = (epoch, record.alone_at) == (Some(FOUNDING.epoch), Some(FOUNDING.index));
+    let is_founder = (epoch, record.alone_at) == (Some(FOUNDING.epoch), Some(FOUNDING.index))
+        && !record.served_despite_seeds;
     let leader = session.log.marks().vote.filter(|vote| vote.committed);
     if !is_founder && leader.is_none_or(|leader| leader.leader_id.node_id == replica.me.id()) {
         return Vec::new();

@@ -77,11 +77,16 @@ impl Session {
         let at_start = answer(rand::random(), &state, log.marks().last);
         let is_alone = at_start.roster.members.iter().eq([&replica.me.id()]);
         let membership_index = state.membership_state.effective().log_id().map(|id| id.index);
+        // Founding takes the first term, and only earlier releases lead alone without noting it.
+        let vote = at_start.vote;
+        let has_served = is_alone && vote.candidate == replica.me.id() && vote.term > 1;
+        let is_upgrade = has_served && record.alone_at.is_none();
         replica.record.send_modify(|wanted| {
             *wanted = Record {
                 superseded: wanted.superseded || record.superseded,
                 end: wanted.end.take().or(record.end.clone()),
                 alone_at: if is_alone { membership_index } else { record.alone_at },
+                served_despite_seeds: record.served_despite_seeds || is_upgrade,
                 ..record.clone()
             }
         });

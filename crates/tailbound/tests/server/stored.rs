@@ -30,6 +30,8 @@ async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
         server.args([
             "server", "--name", "server-1", "--api", &api, "--peer", &peer, "--feed", &feed,
         ]);
+        // Its settings may have named a server that never joined.
+        server.args(["--join", "127.0.0.1:1"]);
         server.arg("--data-dir").arg(stored.join(folder));
         server
     };

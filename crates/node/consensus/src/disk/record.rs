@@ -27,6 +27,9 @@ pub(crate) struct Record {
     pub alone_at: Option<u64>,
     /// What it has learned that rules out going on with this log.
     pub end: Option<End>,
+    /// Whether it served alone under a release that took no notice of the servers that its settings
+    /// name. They may then be servers that were only planned.
+    pub served_despite_seeds: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,9 +42,9 @@ pub(crate) enum End {
     Copy(String),
 }
 
-/// Formats 1 and 2 end before `stops_old_servers`. These are the last three fields' defaults, and a
+/// Formats 1 and 2 end before `stops_old_servers`. These are the last four fields' defaults, and a
 /// record that has its own leaves them unread.
-const ADDED_IN_FORMAT_3: [u8; 3] = [0; 3];
+const ADDED_IN_FORMAT_3: [u8; 4] = [0; 4];
 
 impl Record {
     pub(super) fn load(path: &Path) -> Result<Self, StorageError> {

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use tailbound_consensus::{Hold, Refusal, Source, StartError, StorageError};
+use tailbound_consensus::{Config, Hold, Refusal, Source, StartError, StorageError};
+use tailbound_transport::{Listener, Role};
 
 use crate::{
     harness::{Cluster, SLOW, Server, eventually, name},
@@ -121,6 +122,22 @@ async fn a_rejoin_waits_out_a_slow_commit_and_adds_one_entry() {
     let added = after.last.unwrap().index - before.last.unwrap().index;
     // On a busy machine an election adds its own entry, and the new leader is asked too.
     assert!(added <= 4 + 1 + 2 * (after.term - before.term), "{added} entries were added");
+}
+
+#[tokio::test]
+async fn a_member_that_refuses_to_talk_is_not_taken_for_gone() {
+    let mut cluster = Cluster::of(2).await;
+    cluster.crash(0).await;
+    cluster.crash(1).await;
+    // It refuses in the greeting, as one of another wire format does.
+    let Config { listen, identity, .. } = cluster.config(1);
+    let mut listener = Listener::bind(listen, &identity, &[Role::Relay]).unwrap();
+    tokio::spawn(async move { listener.accept().await });
+    cluster.start(0).await;
+    let hold =
+        async || cluster.running[&0].status().hold.filter(|it| matches!(it, Hold::Rebuffed(_)));
+    let message = eventually("it says why", hold).await.to_string();
+    assert!(message.contains("server-1 refused") && !message.contains("--recover"), "{message}");
 }
 
 #[tokio::test]
