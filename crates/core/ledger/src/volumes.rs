@@ -83,6 +83,8 @@ pub(crate) struct Notes {
     pub is_searching: bool,
     /// The hosts that have told of their folders since that restore.
     pub reported: OrdSet<HostId>,
+    /// For each host, the folders that a process has there which is no task of this ledger.
+    pub lingering: OrdMap<HostId, Vec<VolumeId>>,
     /// Homes that have not been used since a restore, and may not be their replicas' latest data.
     pub unsure: OrdSet<(VolumeId, HostId)>,
     /// What hosts mark this cluster's folders with.

@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{Check, Class, Memory, Mono, TaskId, Version};
-use tailbound_wire::{Assignment, Desired, Ending, TaskAssignment, TaskStatus};
+use tailbound_wire::{Assignment, Desired, Ending, TaskAssignment, TaskStatus, VolumeId};
 
 pub use health::{Answer, Purpose, Reply};
 pub use limits::Reached;
@@ -295,6 +295,13 @@ impl Lifecycle {
         self.tasks.get_mut(&id).filter(|task| !task.class().is_committed())
     }
 
+    /// The volumes of tasks that still have a process though the servers do not know of them, as
+    /// after a restore.
+    pub fn lingering(&self) -> Vec<VolumeId> {
+        let unknown = self.tasks.values().filter(|task| !task.listed && task.has_processes());
+        unknown.filter_map(|task| Some(task.memo.assignment.volume.as_ref()?.id.clone())).collect()
+    }
+
     /// Whether nothing can become due before the next input.
     pub fn is_at_rest(&self) -> bool {
         self.tasks.values().all(Task::is_at_rest)
@@ -320,13 +327,19 @@ impl Lifecycle {
             self.choose_launches(now, host)
         };
         let informed = self.assignment.is_some();
-        let mut actions = Vec::new();
+        let (mut actions, lingering) = (Vec::new(), self.lingering());
         self.tasks.retain(|id, task| {
             let mut due = task.advance(now, host);
             let attempt = task.memo.attempt;
             due.extend(launches.contains(id).then_some(Action::Launch { attempt }));
             let forget = informed && !task.listed && task.has_ended();
-            due.extend(if forget { Some(Action::Forget) } else { task.report() });
+            let volume = task.memo.assignment.volume.as_ref();
+            if forget {
+                due.push(Action::Forget);
+            } else if !(task.has_ended() && volume.is_some_and(|it| lingering.contains(&it.id))) {
+                // The servers take a task's end to mean that nothing writes to its volumes.
+                due.extend(task.report());
+            }
             actions.extend(due.into_iter().map(|action| (*id, action)));
             !forget
         });

@@ -68,6 +68,8 @@ pub struct Holdings {
     pub deleted: Vec<VolumeId>,
     /// Those on which a task's process lived when the host first heard of this epoch.
     pub running: Vec<VolumeId>,
+    /// Those on which a task that is not in its assignment still has a process.
+    pub lingering: Vec<VolumeId>,
 }
 
 /// All the folders that a host had, in a log of disk format 2.

@@ -14,7 +14,7 @@ use tailbound_isolation::{Isolation, Signal, TaskGroup, TaskKey};
 use tailbound_lifecycle::{Exit, Memo, Overrun, Ports, Reached};
 use tailbound_model::{JobId, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
-use tailbound_wire::{Assignment, Notice};
+use tailbound_wire::{Assignment, Notice, VolumeId};
 
 use crate::{
     container,
@@ -265,7 +265,8 @@ impl Residents {
     }
 
     /// Deletes the volumes that are ordered gone, once no task has them, and tells of any change.
-    pub fn tend_volumes(&mut self, now: Mono) -> Option<Notice> {
+    pub fn tend_volumes(&mut self, now: Mono, lingering: Vec<VolumeId>) -> Option<Notice> {
+        self.volumes.note_lingering(lingering);
         let uses =
             || self.residents.values().filter_map(|it| it.record.memo.assignment.volume.as_ref());
         self.volumes.tend(now, |id| !self.strays.is_empty() || uses().any(|used| used.id == *id))

@@ -282,7 +282,8 @@ impl Supervisor {
                 }
             }
         }
-        if let Some(notice) = self.parts.residents.tend_volumes(clock::now()) {
+        let lingering = self.parts.lifecycle.lingering();
+        if let Some(notice) = self.parts.residents.tend_volumes(clock::now(), lingering) {
             self.parts.uplink.notice(notice);
         }
         if let Some(version) = self.parts.lifecycle.settled().filter(|v| *v != self.applied) {

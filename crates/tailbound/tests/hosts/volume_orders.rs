@@ -36,6 +36,14 @@ async fn take_along(cluster: &Cluster, folder: &str, (host, parent): (&str, &str
     order(cluster, &format!("volume move db --replica 0 --to {host}"));
 }
 
+fn restore(cluster: &mut Cluster, backup: &Path) {
+    cluster.wipe("server-1").unwrap();
+    let restored =
+        common::run_offline(cluster, "server-1", &["--restore", backup.to_str().unwrap()]);
+    assert!(restored.status.success(), "{restored:?}");
+    cluster.restart("server-1").unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_is_moved_away_and_back_has_only_its_latest_files() {
     let (cluster, scratch) = start(2).await;
@@ -93,11 +101,7 @@ async fn after_a_restore_a_moved_replica_waits_for_its_host_and_starts_on_its_la
     stop(&cluster, "db").await;
 
     cluster.kill(hosts[1]).unwrap();
-    cluster.wipe("server-1").unwrap();
-    let restored =
-        common::run_offline(&cluster, "server-1", &["--restore", backup.to_str().unwrap()]);
-    assert!(restored.status.success(), "{restored:?}");
-    cluster.restart("server-1").unwrap();
+    restore(&mut cluster, &backup);
     let is_held = |task: &Task| task.reason.as_ref().is_some_and(|it| it.contains("volume resume"));
     task_where(&cluster, "db", is_held).await;
     let (code, said) = tailbound(&cluster, "volume resume");
@@ -108,4 +112,32 @@ async fn after_a_restore_a_moved_replica_waits_for_its_host_and_starts_on_its_la
     eventually("every host's report", resume).await;
     assert_eq!(until_starts(&cluster, "db", 3).await, second);
     assert_eq!(fs::read_to_string(format!("{first}/data/starts")).unwrap().lines().count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_restore_a_job_has_not_stopped_while_a_process_that_the_backup_lacks_lives() {
+    let (mut cluster, scratch) = start(1).await;
+    let script = "echo >> $DIR/starts; trap 'while [ -e $S/slow ]; do sleep 0.1; done; exit' TERM; \
+        while :; do sleep 0.1; done";
+    scratch.submit(&cluster, "db", script, &format!("{FIELDS}\nstop_timeout = '10m'")).await;
+    until_starts(&cluster, "db", 1).await;
+    let backup = scratch.path("backup");
+    fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
+    order(&cluster, "restart db --wait");
+    until_starts(&cluster, "db", 2).await;
+    let process = ready_task(&cluster, "db").await.pid.unwrap();
+    scratch.touch("slow");
+
+    restore(&mut cluster, &backup);
+    let resume = async || (tailbound(&cluster, "volume resume").0 == 0).then_some(());
+    eventually("the host's report", resume).await;
+    let (code, said) = tailbound(&cluster, "stop db --wait --timeout 3s");
+    assert!(code == 3 && is_alive(process), "{said}");
+    let (code, said) = tailbound(&cluster, "volume abandon db --replica 0");
+    assert!(code == 1 && said.contains("from before the restore"), "{said}");
+
+    fs::remove_file(scratch.path("slow")).unwrap();
+    stop(&cluster, "db").await;
+    let remove = async || (tailbound(&cluster, "volume remove db").0 == 0).then_some(());
+    eventually("the removal", remove).await;
 }

@@ -12,6 +12,7 @@ impl Ledger {
         job: &JobName,
         order: &VolumeOrder,
     ) -> Result<(), Refusal> {
+        self.check_none_lingers(job, order)?;
         match order {
             VolumeOrder::Remove { replica, unused } if self.replays_format_2 => {
                 self.remove_volumes_format_2(job, *replica, *unused)
@@ -32,6 +33,39 @@ impl Ledger {
                 self.move_volumes((job, *replica), to, *serial)
             }
         }
+    }
+
+    /// A process that a restore made the ledger forget has its volumes as much as a task has. On a
+    /// silent host, as for a task, only a move or an abandonment is the operator's word for its end.
+    fn check_none_lingers(&self, job: &JobName, order: &VolumeOrder) -> Result<(), Refusal> {
+        let (replica, vouches) = match order {
+            VolumeOrder::Remove { replica, .. } => (*replica, false),
+            VolumeOrder::RemoveSpare { replica, .. } => (Some(*replica), false),
+            VolumeOrder::Abandon { replica } | VolumeOrder::Move { replica, .. } => {
+                (Some(*replica), true)
+            }
+        };
+        for (&host, folders) in &self.added.volumes.lingering {
+            let may_run = |id: &&VolumeId| match self.host(host).standing {
+                Standing::Present => true,
+                Standing::Lost => {
+                    !vouches
+                        && self.volumes.get(id, host).is_some_and(|it| it.role == VolumeRole::Home)
+                }
+                Standing::Forgotten => false,
+            };
+            let meant = folders.iter().filter(|id| id.job == *job);
+            if let Some(id) =
+                meant.filter(|id| replica.is_none_or(|it| it == id.replica)).find(may_run)
+            {
+                return Err(Refusal::InUse(format!(
+                    "a process from before the restore is still stopping on {}, and may write to {id}; \
+                     repeat this, and any copy, when it has ended",
+                    self.host(host).name()
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn remove_volumes(

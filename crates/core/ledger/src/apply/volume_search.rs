@@ -37,6 +37,10 @@ impl Ledger {
         if !held.cluster.is_empty() {
             self.added.volumes.mark = Some(held.cluster.clone());
         }
+        match held.lingering.is_empty() {
+            true => self.added.volumes.lingering.remove(&host),
+            false => self.added.volumes.lingering.insert(host, held.lingering.clone()),
+        };
         for volume in self.volumes.on(host).cloned().collect::<Vec<_>>() {
             self.check_off(&volume, held);
         }

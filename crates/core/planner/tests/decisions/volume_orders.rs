@@ -384,3 +384,21 @@ fn a_new_authority_knows_the_old_ones_folders_and_asks_about_a_strangers() {
         }
     }
 }
+
+#[test]
+fn no_order_passes_while_a_process_that_a_restore_forgot_has_the_volumes() {
+    for given in [move_to("h2"), VolumeOrder::Abandon { replica: 0 }, REMOVE] {
+        let mut world = World::new(2, 4.0);
+        let id: VolumeId = "db.0.7".parse().unwrap();
+        world.ledger.begin_epoch(1);
+        let lingering = vec![id.clone()];
+        report(&mut world, "h1", |world| Holdings {
+            lingering: lingering.clone(),
+            ..holding(world, &lingering)
+        });
+        accepted(resume(&mut world, true));
+        refused(order(&mut world, given.clone()), "still stopping on h1");
+        has(&mut world, "h1", &[&id]);
+        accepted(order(&mut world, given));
+    }
+}

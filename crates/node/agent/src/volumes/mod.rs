@@ -45,6 +45,8 @@ pub struct Volumes {
     epoch: Option<u64>,
     /// Those that had a live process when that epoch's first assignment came.
     running: Vec<VolumeId>,
+    /// Those that a process still has whose task the servers do not know.
+    lingering: Vec<VolumeId>,
     /// What the servers want deleted.
     removals: Vec<VolumeId>,
     deleting: Option<JoinHandle<()>>,
@@ -67,6 +69,7 @@ impl Volumes {
             cluster,
             epoch,
             running,
+            lingering: Vec::new(),
             removals,
             deleting,
             doomed,
@@ -200,6 +203,11 @@ impl Volumes {
         self.removals.clone_from(&assignment.removals);
     }
 
+    pub fn note_lingering(&mut self, lingering: Vec<VolumeId>) {
+        self.unreported |= self.lingering != lingering;
+        self.lingering = lingering;
+    }
+
     /// Deletes what is ordered and not `in_use`, and returns what the servers should be told.
     pub fn tend(&mut self, now: Mono, in_use: impl Fn(&VolumeId) -> bool) -> Option<Notice> {
         self.unreported |= self.deleting.take_if(|work| work.is_finished()).is_some();
@@ -237,7 +245,8 @@ impl Volumes {
     /// What is here, unless the disk does not say.
     fn holdings(&self, parent: Option<&Path>, doomed: &[VolumeId]) -> Option<Holdings> {
         let (epoch, cluster, running) = (self.epoch?, self.cluster.clone(), self.running.clone());
-        let mut holdings = Holdings { epoch, cluster, running, ..Holdings::default() };
+        let lingering = self.lingering.clone();
+        let mut holdings = Holdings { epoch, cluster, running, lingering, ..Holdings::default() };
         let Some(parent) = parent else { return Some(holdings) };
         holdings.parent = parent.display().to_string();
         let entries = match fs::read_dir(parent) {
