@@ -209,8 +209,13 @@ impl Task {
         }
     }
 
-    /// Stops its processes, because the machine is going down. A replica starts again after that.
+    /// Stops its processes, because the machine is going down. A replica with none left may be
+    /// replaced elsewhere, and otherwise starts again after the boot.
     pub fn shut_down(&mut self, now: Mono, drain_delay: Duration) {
+        if let Stage::Waiting { shown, .. } = &mut self.stage {
+            *shown = None;
+            return self.turn_away(now, SHUT_DOWN.into());
+        }
         let is_starting = self.holds_slot(now);
         if is_starting || !matches!(self.stage, Stage::Launching { .. } | Stage::Running { .. }) {
             return;
@@ -387,7 +392,7 @@ impl Task {
             self.memo.ready = health.is_ready();
             if let Some(cause) = health.death() {
                 self.memo.ready = false;
-                if self.memo.assignment.batch {
+                if self.memo.assignment.batch && !host.has_exited(self.id) {
                     // Its work is not done, even if it exits with 0 when asked to stop.
                     self.memo.verdict = Some(Ending::Failed(cause.clone()));
                 }

@@ -84,21 +84,25 @@ impl Folder {
     ) -> io::Result<Self> {
         let (new, data_dir) =
             (Self::locate(parent, name, data_dir)?, std::path::absolute(data_dir)?);
+        let known = new.namesakes(name);
+        let by_cluster = known.iter().find(|(setup, _)| Some(setup.cluster.as_str()) == cluster);
+        let by_data =
+            || known.iter().find(|(setup, _)| resolve(&setup.data_dir) == resolve(&data_dir));
+        Ok(by_cluster.or_else(by_data).map_or(new, |(_, folder)| folder.clone()))
+    }
+
+    /// This folder and those beside it that a host called `name` has set up, in any cluster.
+    pub fn namesakes(&self, name: &HostName) -> Vec<(Setup, Self)> {
         let is_namesake = |entry: &fs::DirEntry| {
             let file_name = entry.file_name();
             let owner = file_name.to_str().and_then(|it| it.rsplit_once('-'));
             owner.is_some_and(|(owner, _)| owner == name.as_str())
                 && entry.metadata().is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
         };
-        let beside = fs::read_dir(new.0.with_file_name("")).into_iter().flatten().flatten();
+        let beside = fs::read_dir(self.0.with_file_name("")).into_iter().flatten().flatten();
         let folders =
-            [new.clone()].into_iter().chain(beside.filter(is_namesake).map(|it| Self(it.path())));
-        let known: Vec<(Setup, Self)> =
-            folders.filter_map(|it| Some((load(&it.setup()).ok()?, it))).collect();
-        let by_cluster = known.iter().find(|(setup, _)| Some(setup.cluster.as_str()) == cluster);
-        let by_data =
-            || known.iter().find(|(setup, _)| resolve(&setup.data_dir) == resolve(&data_dir));
-        Ok(by_cluster.or_else(by_data).map_or(new, |(_, folder)| folder.clone()))
+            [self.clone()].into_iter().chain(beside.filter(is_namesake).map(|it| Self(it.path())));
+        folders.filter_map(|it| Some((load(&it.setup()).ok()?, it))).collect()
     }
 
     pub fn is_same_as(&self, other: &Self) -> bool {

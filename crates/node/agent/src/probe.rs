@@ -28,7 +28,7 @@ impl Prober {
         let asked = async {
             let address = format!("{}:{port}", self.host);
             // A kept connection would occupy a single-threaded service, and hide a closed port.
-            let stream = connect(&address).await?;
+            let stream = connect(lookup_host(&address).await?).await?;
             let Probe::Http(path) = &check.probe else { return Ok(Reply::Passed) };
             anyhow::Ok(match get(stream, &address, path).await? {
                 200..400 => Reply::Passed,
@@ -43,9 +43,9 @@ impl Prober {
 }
 
 /// Connects with the hop limit that keeps a check from being counted as a request.
-async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host(address).await? {
+async fn connect(addresses: impl IntoIterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let mut errors = Vec::new();
+    for address in addresses {
         let socket = if let SocketAddr::V4(_) = address {
             let socket = TcpSocket::new_v4()?;
             sockopt::set_ip_ttl(&socket, CHECK_HOP_LIMIT.into()).map(|()| socket)?
@@ -53,12 +53,18 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
             let socket = TcpSocket::new_v6()?;
             sockopt::set_ipv6_unicast_hops(&socket, Some(CHECK_HOP_LIMIT)).map(|()| socket)?
         };
-        outcome = socket.connect(address).await;
-        if outcome.is_ok() {
-            break;
+        match socket.connect(address).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => errors.push(error),
         }
     }
-    outcome
+    // What was learned of the task at one address counts for more than this host's trouble with another.
+    let most_telling = errors.into_iter().min_by_key(|error| match failure(error) {
+        Reply::Refused => 0,
+        Reply::Unasked(_) => 2,
+        _ => 1,
+    });
+    Err(most_telling.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
 }
 
 async fn get(stream: TcpStream, address: &str, path: &str) -> anyhow::Result<u16> {
@@ -93,5 +99,21 @@ fn failure(root: &(dyn Error + 'static)) -> Reply {
             Reply::Unasked(format!("its host cannot ask: {root}"))
         }
         _ => Reply::Failed(root.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_refusal_is_not_hidden_by_an_address_that_cannot_be_used() {
+        let closed = TcpSocket::new_v4().unwrap();
+        closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        // The kernel sends nothing to a link-local address that names no link.
+        let (closed, unusable) = (closed.local_addr().unwrap(), "[fe80::1]:9".parse().unwrap());
+        for addresses in [[closed, unusable], [unusable, closed]] {
+            assert_eq!(failure(&connect(addresses).await.unwrap_err()), Reply::Refused);
+        }
     }
 }

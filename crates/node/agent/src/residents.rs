@@ -276,6 +276,9 @@ impl Residents {
     pub fn ensure_watched(&mut self, task: TaskId, started: Mono) {
         if let Some(resident) = self.residents.get_mut(&task).filter(|resident| !resident.watched) {
             resident.watch(&self.guard, started, false);
+            if resident.record.memo.asked.is_some() {
+                self.guard.stopping(task);
+            }
             self.volumes.adopt(&resident.record.memo.assignment);
         }
     }

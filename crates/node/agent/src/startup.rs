@@ -8,7 +8,7 @@ use tailbound_hierarchy::{LogChunk, LogRequest};
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{HostName, Incarnation, Memory, Resources};
-use tailbound_transport::{Labels, Role, daemon, enrol::Node};
+use tailbound_transport::{DataDir, Labels, Role, daemon, enrol::Node};
 use tailbound_wire::Hello;
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -49,9 +49,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         let stop = async {
             signal.await;
             tracing::info!("stopping; tasks keep running for the next agent to adopt");
-            if let Some((guard, spool)) = started.get() {
-                guard.hand_over().await;
-                spool.flush().await;
+            if let Some(started) = started.get() {
+                hand_over(started).await;
             }
         };
         tokio::select! {
@@ -64,6 +63,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 }
 
 async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::Result<()> {
+    check_no_twin(&options)?;
     let Node { identity, dir } = options.node.enrol(Role::Agent).await?;
     let host = identity.name().clone();
     check_labels(&options, &identity.labels())?;
@@ -118,7 +118,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         ticked: Box::new(keeper::lease_renewal(&folder)?),
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
-    let (_, spool) = started.get_or_init(|| (guard.clone(), spool));
+    let started = started.get_or_init(|| (guard.clone(), spool));
     let metrics = Metrics::default();
     if let Some(address) = options.metrics {
         metrics.serve(address, guard.clone(), uplink.clone()).await?;
@@ -141,8 +141,34 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         shutdown,
     };
     supervisor::run(parts, evictions).await?;
-    spool.flush().await;
+    hand_over(started).await;
     Ok(())
+}
+
+/// Passes on, or keeps for the next agent, all that this one has measured or accepted.
+async fn hand_over((guard, spool): &(Guard, Spool)) {
+    guard.hand_over().await;
+    spool.flush().await;
+}
+
+/// Enrolling voids the key of whoever has the name, so an agent must not enrol only to find that
+/// another is at work in its task folder.
+fn check_no_twin(options: &Options) -> anyhow::Result<()> {
+    let node = &options.node;
+    let stored = node.load(&DataDir::lock(&node.data_dir, Role::Agent)?, Role::Agent)?;
+    let (None, Ok(token), Ok(name)) = (stored, node.token(), node.name_or_host_name()) else {
+        return Ok(());
+    };
+    let own = Folder::locate(options.task_dir.as_deref(), &name, &node.data_dir)?;
+    let mut twins = own.namesakes(&name).into_iter().filter(|(it, _)| token.is_from(&it.cluster));
+    twins.try_for_each(|(_, folder)| lock(&folder).map(drop))
+}
+
+fn lock(folder: &Folder) -> anyhow::Result<File> {
+    let lock = folder::try_lock(&folder.agent_lock())?;
+    lock.with_context(|| {
+        format!("another agent is using {}; stop it first", folder.root().display())
+    })
 }
 
 /// Relays put fixed labels in place of any that a host declares, so one that differs is a mistake.
@@ -168,8 +194,7 @@ fn take_folder(folder: &Folder, cluster: &str) -> anyhow::Result<(File, Option<S
     }
     let root = folder.root().display();
     folder.create().with_context(|| format!("cannot make {root}; see --task-dir"))?;
-    let lock = folder::try_lock(&folder.agent_lock())?;
-    Ok((lock.with_context(|| format!("another agent is using {root}; stop it first"))?, earlier))
+    Ok((lock(folder)?, earlier))
 }
 
 /// Opens the groups where an earlier agent left tasks, or else beneath this agent's own cgroup.

@@ -113,6 +113,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut chore_ticks = tokio::time::interval(CHORE_INTERVAL);
     chore_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut is_staying = true;
     while !this.parts.lifecycle.has_shut_down() {
         this.parts.turns.count();
         // While a stray lives, no task is started or reported gone: it could be that very task.
@@ -122,6 +123,8 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
             _ = this.parts.shutdown.recv() => {
                 tracing::info!("the machine is going down; stopping every task");
                 this.parts.lifecycle.handle_shutdown();
+                is_staying = false;
+                this.parts.uplink.at_work(Mono(0));
             }
             _ = chore_ticks.tick() => this.do_chores(),
             Some(culprits) = this.disk.culprits() => for Culprit { task, reason, is_to_blame } in culprits {
@@ -131,7 +134,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
             update = this.keeper.next() => match update {
                 Some(update) => {
                     // A start needs this loop and the keeper, which answers a heartbeat each second.
-                    if clear && this.disk.obstacle().is_none() {
+                    if clear && is_staying && this.disk.obstacle().is_none() {
                         this.parts.uplink.at_work(clock::now());
                     }
                     this.handle_update(update);

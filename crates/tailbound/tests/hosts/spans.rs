@@ -59,8 +59,8 @@ impl Service {
         .await;
     }
 
-    async fn stop_agent(&mut self) {
-        self.cluster.signal(HOST, Signal::TERM).unwrap();
+    async fn stop_agent(&mut self, signal: Signal) {
+        self.cluster.signal(HOST, signal).unwrap();
         while self.cluster.reap().is_empty() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
@@ -107,7 +107,7 @@ async fn an_agent_that_is_stopped_sends_up_every_span_that_it_has_accepted() {
     service.export(&batch(1)).await;
     service.windows_with(1).await;
     service.export(&batch(10)).await;
-    service.stop_agent().await;
+    service.stop_agent(Signal::TERM).await;
     assert_eq!(total(&service.windows_with(11).await), 11);
 }
 
@@ -157,6 +157,15 @@ async fn status_and_why_say_that_the_collector_refuses_a_tasks_exports() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_export_outlives_a_restart_of_its_agent_while_the_collector_is_away() {
+    export_outlives(Signal::TERM).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_outlives_a_shutdown_of_its_host_while_the_collector_is_away() {
+    export_outlives(Signal::USR1).await;
+}
+
+async fn export_outlives(signal: Signal) {
     let (is_back, back) = tokio::sync::watch::channel(false);
     let (taken, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
     let collector = axum::Router::new().fallback(async move |body: String| {
@@ -168,7 +177,7 @@ async fn an_export_outlives_a_restart_of_its_agent_while_the_collector_is_away()
     });
     let (mut service, export) = (Service::forwarding_to(collector).await, batch(1));
     service.export(&export).await;
-    service.stop_agent().await;
+    service.stop_agent(signal).await;
     is_back.send_replace(true);
     service.cluster.restart(HOST).unwrap();
     let arrived = tokio::time::timeout(Duration::from_secs(30), arrivals.recv()).await;

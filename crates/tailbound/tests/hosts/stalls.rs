@@ -148,3 +148,24 @@ async fn a_host_that_can_start_no_keeper_loses_its_replica_to_another() {
     kill(first.pid.unwrap()).await;
     task_where(&cluster, "web", |task| task.ready && task.host != first.host).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_that_is_going_down_gives_up_its_stopped_replicas_and_takes_no_work() {
+    let agent_args = vec!["--drain-delay=0s".into()];
+    let cluster = common::start(Config { agent_args, ..small_config(2) }).await;
+    let scratch = Scratch::new();
+    let slow = "class = 'reserved'\nreplicas = 2\nspread = 'host'\nstop_timeout = '5m'";
+    scratch.submit(&cluster, "slow", SAVER, slow).await;
+    scratch.submit(&cluster, "web", "exec sleep 999", "class = 'reserved'").await;
+    until_lines(&scratch, "up", 2).await;
+    let leaving = ready_task(&cluster, "web").await.host;
+    cluster.signal(leaving.as_ref().unwrap().as_str(), Signal::USR1).unwrap();
+    task_where(&cluster, "web", |task| task.ready && task.host != leaving).await;
+
+    scratch.submit(&cluster, "sums", "exec sleep 999", "tasks = 4").await;
+    task_in(&cluster, "sums", TaskState::Running).await;
+    let tasks = cluster.client().job("sums").await.unwrap().tasks;
+    assert!(tasks.iter().all(|task| task.host != leaving), "{tasks:?}");
+    assert!(scratch.lines("saved").is_empty());
+    scratch.touch("go");
+}

@@ -103,6 +103,19 @@ async fn an_agent_does_not_start_beside_tasks_that_have_its_volumes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_second_agent_on_the_same_machine_is_refused_before_it_takes_the_name() {
+    let host = Host::start().await;
+    let (node, typo) = (host.cluster.node("host-1"), host.scratch.path("typo"));
+    let words = node.argv.iter().map(Path::new);
+    let words = words.map(|word| if word == node.data_dir { &typo } else { word });
+    let output = Command::new(&node.argv[0]).args(words.skip(1)).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("another agent is using") && !said.contains("enrolled as"), "{said}");
+    settle(&host.cluster, "host-1", "after").await;
+    assert_eq!(ready_task(&host.cluster, "db").await.pid, host.task.pid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_agent_refuses_a_record_of_a_later_format_and_kills_nothing() {
     let mut host = Host::start().await;
     host.cluster.kill("host-1").unwrap();

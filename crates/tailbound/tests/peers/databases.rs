@@ -102,8 +102,8 @@ fn image() -> Image {
     let root = scratch.path("root");
     let versions = fs::read_dir("/usr/lib/postgresql").unwrap();
     let postgres = versions.map(|version| version.unwrap().path()).max().unwrap();
-    let tools =
-        ["sh", "ls", "tail", "rm", "mv", "redis-server"].map(|it| Path::new("/bin").join(it));
+    let tools = ["sh", "ls", "tail", "rm", "mv", "sync", "redis-server"]
+        .map(|it| Path::new("/bin").join(it));
     for program in
         tools.into_iter().chain(["initdb", "postgres"].map(|it| postgres.join("bin").join(it)))
     {

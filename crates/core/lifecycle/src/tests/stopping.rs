@@ -114,3 +114,13 @@ fn a_task_that_is_ended_for_room_fails_only_if_its_job_is_to_blame() {
         assert!(host.exited(1, Exit::Signal(15), false).contains(ending));
     }
 }
+
+#[test]
+fn a_batch_task_that_had_exited_is_not_failed_by_its_check() {
+    let mut host = Host::running(&with_check(task(Class::BestEffort, true), Purpose::Live));
+    host.wait(60_000);
+    host.weather.exited = true;
+    host.answer(Purpose::Live, Reply::Refused);
+    host.answer(Purpose::Live, Reply::Refused);
+    assert!(host.exited(1, Exit::Code(0), false).contains("Succeeded"));
+}

@@ -9,7 +9,7 @@ use rustls::pki_types::TrustAnchor;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{UnixMillis, Version};
 
-use crate::{Authority, Labels, NodeName, Role};
+use crate::{Authority, Labels, NodeName, Role, trust::Trust};
 
 /// Tells a join token from an API token, and gives the version of its layout.
 const PREFIX: &str = "tbjoin1.";
@@ -85,6 +85,11 @@ impl Authority {
 impl JoinToken {
     pub(super) fn is_signed_by(&self, authority: &Authority) -> bool {
         hmac::verify(&authority.token_key, &encode(&self.terms, &self.labels), &self.tag).is_ok()
+    }
+
+    /// Whether the token came from the authority with this certificate.
+    pub fn is_from(&self, authority_pem: &str) -> bool {
+        Trust::from_pem(authority_pem).is_ok_and(|trust| *trust.anchor == self.anchor())
     }
 
     /// The authority that the token came from.
