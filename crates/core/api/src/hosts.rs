@@ -45,7 +45,7 @@ bodies! {
         pub usage: Option<Usage>,
         /// Controls that it lacks.
         pub missing_controls: Vec<String>,
-        /// The services that could not be replaced elsewhere now, and why.
+        /// The services that could not be replaced elsewhere now, or whose replacements fail, and why.
         /// Only `GET /v1/hosts/NAME` fills it.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub drain_blockers: Vec<String>,
@@ -104,9 +104,9 @@ bodies! {
     pub enum HostState {
         /// It takes work, if its measurements allow.
         Ready,
-        /// Its tasks are being moved away.
+        /// Its tasks are being moved away, or their replacements are not ready yet.
         Draining,
-        /// It is empty and takes no work.
+        /// It is empty and takes no work, and the replacements of its replicas are ready.
         Drained,
         /// It has been silent for so long that its tasks are replaced.
         Lost,

@@ -22,6 +22,7 @@ pub(crate) struct Added {
     pub volumes: Notes,
     pub credentials: Credentials,
     pub event_numbers: Numbering,
+    pub progress: crate::progress::Progress,
     /// Scheduled jobs whose run a new version cut short. It starts again once their tasks have gone.
     pub cut_runs: imbl::OrdSet<tailbound_model::JobId>,
 }
@@ -30,6 +31,8 @@ impl Ledger {
     /// Carries the state over, just before the first entry of format 3.
     pub(crate) fn leave_format_2(mut self) -> Self {
         self.added.volumes.upgraded_at = Some(self.version.index);
+        let draining = self.hosts.iter().filter(|host| host.draining).map(|host| host.id);
+        draining.collect::<Vec<_>>().into_iter().for_each(|host| self.note_drain(host));
         self
     }
 }

@@ -86,7 +86,7 @@ fn audit_books(host: &Host) -> Result<(), String> {
     })?;
     let covered = |task: &Task| match task.intent {
         _ if !task.class.is_committed() => task.charge == Resources::default(),
-        _ if task.charge == task.size => true,
+        _ if task.size.fits(task.charge) => true,
         Intent::Wait(predecessor) => (host.tasks.get(&predecessor))
             .is_some_and(|predecessor| task.size.fits(task.charge + predecessor.charge)),
         Intent::Run | Intent::Stop(_) => false,

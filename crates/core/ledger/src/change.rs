@@ -107,6 +107,12 @@ pub enum Change {
     Publish { job: JobId, version: u32 },
     /// Ends the search for volumes that follows a restore. Without `force`, it must be complete.
     ResumeVolumes { force: bool },
+    /// Records that a replica has passed the checks of a replacement.
+    Trust(TaskRef),
+    /// Records how the replicas that the job's rollout replaces are doing.
+    SetBar { job: JobId, bar: crate::Bar },
+    /// Follows a `scale` that hides the `max_replicas` of the job's file, and remembers that.
+    KeepCeiling { job: JobId, max_replicas: u32 },
 }
 
 impl Change {
@@ -118,6 +124,8 @@ impl Change {
             | Self::Settle { job, .. }
             | Self::Size { job, .. }
             | Self::Block { job, .. }
+            | Self::SetBar { job, .. }
+            | Self::KeepCeiling { job, .. }
             | Self::Learn { job, .. }
             | Self::Publish { job, .. }
             | Self::Dispatch { job, .. } => (Some(*job), [None; 2]),
@@ -126,7 +134,7 @@ impl Change {
                 [inherits.map(|task| TaskRef { host: *host, task }), follows.or(*replaces)],
             ),
             Self::Resize { task, .. } | Self::StopTask { task, .. } => (None, [Some(*task), None]),
-            Self::Drive(task) => (None, [Some(*task), None]),
+            Self::Drive(task) | Self::Trust(task) => (None, [Some(*task), None]),
             Self::Declare(_)
             | Self::Refuse { .. }
             | Self::Teach(_)

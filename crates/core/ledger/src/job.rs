@@ -93,6 +93,13 @@ pub struct Release {
     pub untested: bool,
 }
 
+impl Release {
+    /// Whether going from `other` to this one replaces replicas: by other ones, or on other hosts.
+    pub fn runs_otherwise_than(&self, other: &Self) -> bool {
+        self.revision != other.revision || self.spec.require != other.spec.require
+    }
+}
+
 /// How far a version has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rollout {
@@ -209,6 +216,13 @@ impl Job {
             && task.index < self.current.replicas
             && !task.is_stopping()
             && !task.leaving
+    }
+
+    /// Whether it is on its way back from a version that failed.
+    pub fn is_undoing_a_failure(&self) -> bool {
+        let failed = self.failed_version.as_ref();
+        self.rollout == Rollout::RollingBack
+            && failed.is_some_and(|failed| failed.version + 1 == self.current.version)
     }
 
     /// Its state in one word.

@@ -25,6 +25,7 @@ mod keys;
 mod lessons;
 mod outcome;
 mod programs;
+mod progress;
 mod queue;
 mod records;
 mod specs;
@@ -49,6 +50,7 @@ pub use outcome::{
     Conflict, Displaced, Exclusion, NoRoom, Obstacle, Outcome, Placement, Receipt, Refusal,
 };
 pub use programs::{Programs, Relative};
+pub use progress::{Bar, Course, Track};
 pub use queue::Queued;
 pub use records::{MAX_RECORDS, RECORD_RETENTION, Run};
 pub use state::{Ledger, TaskCounts};

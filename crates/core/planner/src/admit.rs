@@ -134,7 +134,7 @@ impl Planner {
                 return Ok(changes);
             }
             Request::Scale { job, replicas } => {
-                return self.submit(survey, scaled(named(job)?.spec(), *replicas)?, active);
+                return self.scale(survey, named(job)?, *replicas);
             }
             Request::Restart { job } => {
                 return self.new_version(survey, named(job)?.current.spec.clone(), Cause::Restart);
@@ -168,6 +168,23 @@ impl Planner {
             return Ok(vec![Change::Confirm(job.id)]);
         }
         self.new_version(survey, spec, Cause::Submit)
+    }
+
+    fn scale(&mut self, survey: &Survey, job: &Job, count: u32) -> Result<Vec<Change>, Refusal> {
+        let Shape::Service { replicas, max_replicas } = job.spec().shape else {
+            let name = job.name();
+            let text = format!("{name} is a batch job; change `tasks` in its file and apply that");
+            return Err(Refusal::Invalid(text));
+        };
+        let given = (max_replicas > replicas).then_some(max_replicas);
+        let given = given.or(survey.ledger.course(job).ceiling);
+        let shape = Shape::Service { replicas: count, max_replicas: given.unwrap_or(0).max(count) };
+        let spec = Arc::new(JobSpec { shape, ..job.spec().clone() });
+        let mut changes = self.submit(survey, spec, Some(job))?;
+        let hidden = given.filter(|most| *most <= count);
+        changes
+            .extend(hidden.map(|max_replicas| Change::KeepCeiling { job: job.id, max_replicas }));
+        Ok(changes)
     }
 
     pub(crate) fn roll_back(&mut self, survey: &Survey, job: &Job) -> Result<Vec<Change>, Refusal> {
@@ -247,19 +264,6 @@ impl Planner {
 
 fn has_schedule(spec: &JobSpec) -> bool {
     matches!(spec.shape, Shape::Batch { schedule: Some(_), .. })
-}
-
-fn scaled(spec: &JobSpec, count: u32) -> Result<Arc<JobSpec>, Refusal> {
-    let Shape::Service { replicas, max_replicas } = spec.shape else {
-        let text =
-            format!("{} is a batch job; change `tasks` in its file and apply that", spec.name);
-        return Err(Refusal::Invalid(text));
-    };
-    let max_replicas = if max_replicas > replicas { max_replicas.max(count) } else { count };
-    Ok(Arc::new(JobSpec {
-        shape: Shape::Service { replicas: count, max_replicas },
-        ..spec.clone()
-    }))
 }
 
 /// Whether the tasks that a new version keeps may have been given another `cpu` than it has. They are of

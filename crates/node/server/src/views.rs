@@ -94,11 +94,15 @@ pub fn assessed_summary(survey: &Survey, job: &Job, assessment: &Assessment) -> 
 /// While the version that undid a failed one is current, the failure is the news.
 pub fn rollout(job: &Job) -> api::Rollout {
     let version = job.current.version;
-    let went_back = job.stable.as_ref().is_some_and(|stable| stable.spec == job.current.spec);
+    let went_back = job.stable.as_ref().is_some_and(|stable| {
+        stable.spec == job.current.spec && stable.revision == job.current.revision
+    });
     if let Some(failed) = &job.failed_version
-        && (failed.version == version || failed.version + 1 == version && went_back)
+        && (failed.version == version && job.rollout == Rollout::Failed
+            || failed.version + 1 == version && went_back)
     {
-        let (version, reason) = (failed.version.into(), Some(failed.reason.clone()));
+        let obstacle = job.blocked.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
+        let (version, reason) = (failed.version.into(), Some(failed.reason.clone() + &obstacle));
         return api::Rollout { version, state: api::RolloutState::Failed, reason };
     }
     let state = match job.rollout {
@@ -227,7 +231,7 @@ pub fn host(survey: &Survey, host: &Host) -> api::Host {
         state: match (host.standing, host.draining) {
             (Standing::Lost | Standing::Forgotten, _) => api::HostState::Lost,
             (Standing::Present, false) => api::HostState::Ready,
-            (Standing::Present, true) if host.tasks.is_empty() => api::HostState::Drained,
+            (Standing::Present, true) if survey.ledger.is_drained(host) => api::HostState::Drained,
             (Standing::Present, true) => api::HostState::Draining,
         },
         address: host.hello.address.clone(),

@@ -1,12 +1,7 @@
 //! `hosts` and `host`.
 
-use std::collections::BTreeMap;
-
-use tailbound_client::{
-    Error,
-    api::{Host, HostList, HostState, JobState, JobSummary},
-};
-use tailbound_model::{HostName, JobName, MAX_MEASUREMENT_AGE, Memory};
+use tailbound_client::api::{Host, HostList, HostState};
+use tailbound_model::{HostName, MAX_MEASUREMENT_AGE, Memory};
 
 use super::{
     Reading, Session, Waiting, Writing,
@@ -64,10 +59,9 @@ impl Command {
             }
             Command::Drain { host, waiting, writing } => {
                 let session = writing.connect()?;
-                let moving = serving_on(&session, &host).await?;
                 let committed = session.client.drain(host.as_str()).await?;
                 session.confirm(&committed, Text::styled(BOLD, format!("Draining {host}")));
-                let look = async || look_at_drain(&session, &host, &moving).await;
+                let look = async || session.client.host(host.as_str()).await.map(drain_step);
                 waiting.then(poll(&session, look)).await?;
             }
             Command::Undrain { host, writing } => {
@@ -86,42 +80,6 @@ impl Command {
     }
 }
 
-/// The committed services on the host, with how many of their replicas are ready.
-async fn serving_on(session: &Session, host: &HostName) -> Result<BTreeMap<JobName, u32>, Error> {
-    let tasks = session.client.host_usage(host.as_str()).await?.tasks;
-    let mut serving = BTreeMap::new();
-    for task in tasks.into_iter().filter(|task| task.class.is_committed()) {
-        let job = session.client.job_head(task.job.as_str(), 1).await?.summary;
-        serving.extend((!job.batch).then_some((job.name, job.ready)));
-    }
-    Ok(serving)
-}
-
-/// A replica that stops first leaves the host before its successor serves, and the next host must not be
-/// drained until then.
-async fn look_at_drain(
-    session: &Session,
-    host: &HostName,
-    moving: &BTreeMap<JobName, u32>,
-) -> Result<Step, Error> {
-    let step = drain_step(session.client.host(host.as_str()).await?);
-    if matches!(step, Step::Done(_)) {
-        let is_short = |job: &JobSummary| {
-            moving.get(&job.name).is_some_and(|before| {
-                job.ready < job.wanted.min(*before)
-                    && !matches!(job.state, JobState::Stopping | JobState::Stopped)
-            })
-        };
-        if let Some(job) = session.client.jobs().await?.into_iter().find(is_short) {
-            return Ok(Step::Going(format!(
-                "{} has {} of {} ready",
-                job.name, job.ready, job.wanted
-            )));
-        }
-    }
-    Ok(step)
-}
-
 fn drain_step(host: Host) -> Step {
     let name = &host.name;
     match host.state {
@@ -133,7 +91,10 @@ fn drain_step(host: Host) -> Step {
         )),
         HostState::Draining => {
             let blockers: String = host.drain_blockers.iter().map(|it| format!("; {it}")).collect();
-            Step::Going(format!("{} left{blockers}", counted(host.tasks, "task")))
+            Step::Going(match host.tasks {
+                0 => format!("it is empty, but not all replacements are ready{blockers}"),
+                tasks => format!("{} left{blockers}", counted(tasks, "task")),
+            })
         }
     }
 }

@@ -91,6 +91,7 @@ impl Ledger {
         let task = self.withdraw(task);
         self.reassign(task.host);
         self.counts.tally(state, 1);
+        self.note_end(&task);
         let record = Finished {
             id: task.id,
             index: task.index,

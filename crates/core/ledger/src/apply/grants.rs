@@ -5,8 +5,8 @@ use std::cmp::Reverse;
 use tailbound_model::{MAX_MEASUREMENT_AGE, Memory, Millicores, Resources, TaskState};
 
 use crate::{
-    Afterwards, Conflict, Displaced, EventKind, Grant, Host, HostId, Intent, Ledger, Standing,
-    Task, TaskRef,
+    Afterwards, Conflict, Displaced, EventKind, Grant, Host, HostId, Intent, Ledger, Rollout,
+    Standing, Task, TaskRef,
 };
 
 /// The check that every grant and every growth passes.
@@ -82,6 +82,9 @@ impl Ledger {
         let age = format!("measurements {} ms old", grant.measurement_age_ms);
         let reason = grant.reason.as_ref().map_or(age.clone(), |reason| format!("{reason}; {age}"));
         self.record(event.because(&*reason));
+        if grant.reason.is_some() {
+            self.track_mut(id).unasked = true;
+        }
         self.add_task(task);
         self.host_mut(grant.host).rearranged = self.stamp.steady;
         if let Some(leaver) = grant.replaces {
@@ -138,9 +141,9 @@ impl Ledger {
         }
         let now = Some(self.stamp.steady);
         let task = self.edit_task(reference, |task| {
-            (task.size, task.charge, task.resized) = (size, size, now)
+            (task.size, task.charge.cpu, task.resized) = (size, cpu, now)
         });
-        self.record(self.task_event(EventKind::Resized, &task).amount(size).because(reason));
+        self.record(self.task_event(EventKind::Resized, &task).amount(task.charge).because(reason));
         self.fit_budget(task.host);
         Ok(())
     }
@@ -172,7 +175,11 @@ impl Ledger {
     /// Hands the room of a task that has just ended to its heir, if it has one.
     pub(super) fn bequeath(&mut self, ended: &Task) {
         let Some(heir) = self.host(ended.host).heir_of(ended) else { return };
-        let heir = self.start_waiting(heir.reference());
+        let job = &self.jobs[&ended.job];
+        let may_go_back =
+            job.rollout == Rollout::Rolling && job.stable.is_some() && !self.replays_format_2;
+        let kept = if may_go_back { ended.charge } else { Resources::default() };
+        let heir = self.start_waiting(heir.reference(), kept);
         let event = self.task_event(EventKind::Resized, &heir).amount(heir.charge);
         self.record(event.because(&*format!("takes over the room of task {}", ended.id)));
     }

@@ -133,6 +133,7 @@ impl Ledger {
         if std::mem::replace(&mut self.host_mut(id).draining, draining) {
             self.host_mut(id).opened = self.stamp.steady;
         }
+        self.note_drain(id);
         for task in self.tasks_on(id).iter().filter(|task| draining && !task.class.is_committed()) {
             let reason = Some("its host is being drained");
             self.stop_task(task.reference(), Afterwards::Requeue(None), reason);
@@ -149,6 +150,7 @@ impl Ledger {
         self.added.credentials.note_revoked(&format!("agent/{}", self.host(id).name()));
         self.set_standing(id, Standing::Forgotten);
         self.host_mut(id).draining = false;
+        self.note_drain(id);
         self.reassign(id);
         self.fit_budget(id);
         Ok(())

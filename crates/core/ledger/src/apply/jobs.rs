@@ -80,7 +80,7 @@ impl Ledger {
             Some(job) => {
                 let id = job.id;
                 self.added.cut_runs.remove(&id);
-                self.supersede(id, release)
+                self.supersede(id, release, *cause)
             }
             None => self.create(release),
         };
@@ -157,7 +157,7 @@ impl Ledger {
 
     /// Makes `release` the job's present version. Outdated replicas run on until the planner has
     /// replaced them; outdated batch tasks, and heirs that never started, end now.
-    fn supersede(&mut self, id: JobId, release: Release) -> JobId {
+    fn supersede(&mut self, id: JobId, release: Release, cause: Cause) -> JobId {
         let to_batch = release.spec.shape.is_batch();
         self.list_profiled(id, false);
         self.clear_queue(id);
@@ -167,10 +167,15 @@ impl Ledger {
         let job = self.jobs[&id].clone();
         let mut in_use: Vec<u32> = self.tasks_of(&job).map(|(task, _)| task.revision).collect();
         job.live.values().for_each(|host| self.reassign(*host));
-        // A client can see every replica ready before the planner has recorded the rollout's end.
-        let serving = |(task, host): (&Task, &Host)| job.is_current(task) && task.is_ready(host);
-        let good = job.rollout == Rollout::Complete
-            || job.live.len() == job.current.replicas as usize && self.tasks_of(&job).all(serving);
+        let good = self.is_one_to_return_to(&job, &release, cause);
+        if to_batch {
+            self.end_course(id);
+        } else {
+            let course = self.course_mut(id);
+            course.completed = None;
+            course.bar.take_if(|_| cause == Cause::Rollback);
+            course.ceiling.take_if(|_| job.spec().shape != release.spec.shape);
+        }
 
         let job = self.job_mut(id);
         let before = std::mem::replace(&mut job.current, release);
@@ -185,6 +190,23 @@ impl Ledger {
         (job.stopped, job.blocked, job.succeeded, job.failed) = (false, None, 0, 0);
         job.run = Arc::default();
         id
+    }
+
+    /// Whether the present version of `job` becomes its last good one, as `next` follows it.
+    fn is_one_to_return_to(&self, job: &Job, next: &Release, cause: Cause) -> bool {
+        let serving = |(task, host): (&Task, &Host)| job.is_current(task) && task.is_ready(host);
+        let is_up =
+            job.live.len() == job.current.replicas as usize && self.tasks_of(job).all(serving);
+        if self.replays_format_2 {
+            return job.rollout == Rollout::Complete || is_up;
+        }
+        // A client can see every replica ready before the planner has recorded the rollout's end.
+        // That is better than nothing to return to, but does not displace what was proven.
+        let displaces_nothing = match &job.stable {
+            Some(stable) => !job.current.runs_otherwise_than(stable),
+            None => next.runs_otherwise_than(&job.current),
+        };
+        cause != Cause::Rollback && (job.rollout == Rollout::Complete || is_up && displaces_nothing)
     }
 
     fn stop_tasks(&mut self, id: JobId, chosen: impl Fn(&Task) -> bool) {
@@ -207,6 +229,7 @@ impl Ledger {
         (job.stopped, job.blocked) = (true, None);
         self.clear_queue(id);
         self.stop_tasks(id, |_| true);
+        self.end_course(id);
         self.index_job(id);
         Ok(true)
     }
@@ -237,6 +260,13 @@ impl Ledger {
         let event = Event::new(kind).job(job.name()).because(&*reason);
         self.record(event);
         self.recount_spec_bytes(id, bytes_before);
+        if failure.is_none() && !self.replays_format_2 {
+            self.job_mut(id).failed_version.take_if(|failed| failed.version == version);
+            let now = self.stamp.steady;
+            let course = self.course_mut(id);
+            (course.bar, course.completed) = (None, Some(now));
+            self.release_kept_room(id);
+        }
         Ok(())
     }
 

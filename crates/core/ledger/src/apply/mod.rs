@@ -39,6 +39,7 @@ impl Ledger {
     }
 
     pub(crate) fn advance(&mut self, index: u64, stamp: Stamp) {
+        self.note_outage(stamp);
         self.version.index = index;
         self.stamp = Stamp { wall: stamp.wall, steady: self.stamp.steady.max(stamp.steady) };
     }
@@ -157,6 +158,15 @@ impl Ledger {
             Change::Block { job, reason } => self.block(*job, reason.as_deref())?,
             Change::Learn { job, version, profile, vouch } => {
                 self.learn_profile(*job, *version, profile, *vouch)?;
+            }
+            Change::Trust(task) => self.trust(*task)?,
+            Change::SetBar { job, bar } => {
+                self.active_job(*job)?;
+                self.course_mut(*job).bar = Some(*bar);
+            }
+            Change::KeepCeiling { job, max_replicas } => {
+                self.active_job(*job)?;
+                self.course_mut(*job).ceiling = Some(*max_replicas);
             }
             Change::Drive(task) => self.drive(*task)?,
             Change::Publish { job, version } => self.publish(*job, *version)?,

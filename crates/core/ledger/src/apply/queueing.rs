@@ -54,7 +54,10 @@ impl Ledger {
         if job.class().is_committed() || job.schedule().is_some() {
             return;
         }
-        let filled = self.tasks_of(job).filter(|(task, _)| job.is_current(task));
+        let filled = self.tasks_of(job).filter(|(task, host)| {
+            job.is_current(task)
+                && (self.replays_format_2 || host.missing_label(&job.spec().require).is_none())
+        });
         let mut filled: Vec<u32> = filled.map(|(task, _)| task.index).collect();
         filled.sort_unstable();
         let mut next = 0;

@@ -59,6 +59,7 @@ impl Ledger {
             }
             Phase::Backoff { .. } | Phase::Running { .. } => {}
         }
+        self.note_phase(&task, phase, restarts);
         // News of trouble alone must not put off a rollout's deadline.
         let state = |phase: &Phase| match phase {
             Phase::Running { pid, ready, .. } => Some((*pid, *ready)),

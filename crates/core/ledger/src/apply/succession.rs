@@ -1,8 +1,8 @@
 //! Tasks that have room of their own, and yet must not start until another has ended.
 
-use tailbound_model::TaskState;
+use tailbound_model::{JobId, Resources, TaskState};
 
-use crate::{Intent, Ledger, Task, TaskRef};
+use crate::{EventKind, Intent, Ledger, Task, TaskRef};
 
 impl Ledger {
     /// Ends whatever waits to fill the place of `task`, since only one may.
@@ -21,15 +21,29 @@ impl Ledger {
     /// Starts the task that follows one which has ended, or whose host is given up on.
     pub(super) fn release_successor(&mut self, task: &Task) {
         if let Some(successor) = self.successor_of(task) {
-            self.start_waiting(successor.reference());
+            self.start_waiting(successor.reference(), Resources::default());
         }
     }
 
-    pub(super) fn start_waiting(&mut self, task: TaskRef) -> std::sync::Arc<Task> {
+    /// The task holds at least `kept`, which a rollback would need, until its version is rolled out.
+    pub(super) fn start_waiting(&mut self, task: TaskRef, kept: Resources) -> std::sync::Arc<Task> {
         let (index, now) = (self.version.index, self.stamp.steady);
         self.edit_task(task, |task| {
-            (task.intent, task.charge) = (Intent::Run, task.size);
+            (task.intent, task.charge) = (Intent::Run, task.size.at_least(kept));
             (task.assigned_index, task.assigned, task.since) = (index, now, now);
         })
+    }
+
+    /// Frees the room that the job's tasks have kept for a rollback.
+    pub(super) fn release_kept_room(&mut self, job: JobId) {
+        let tasks = self.tasks_of(&self.jobs[&job]);
+        let keeping =
+            tasks.filter(|(task, host)| task.charge != task.size && host.can_bequeath(task));
+        for task in keeping.map(|(task, _)| task.reference()).collect::<Vec<_>>() {
+            let task = self.edit_task(task, |task| task.charge = task.size);
+            let event = self.task_event(EventKind::Resized, &task).amount(task.charge);
+            self.record(event.because("frees the room that it kept for a rollback"));
+            self.fit_budget(task.host);
+        }
     }
 }

@@ -143,8 +143,10 @@ pub(crate) fn staff_version(
     let staffed = match job.spec().stops_first() {
         true => in_turn(rng),
         // Two tasks with one fixed port cannot run side by side, however much room there is.
+        // And a gap is better than a failed version that stays.
         false => side_by_side(rng).or_else(|no_room| {
-            match no_room.exclusions.iter().any(|it| it.obstacle == Obstacle::Port) {
+            let lacks_port = no_room.exclusions.iter().any(|it| it.obstacle == Obstacle::Port);
+            match lacks_port || job.is_undoing_a_failure() {
                 true => in_turn(rng).map_err(|_| no_room),
                 false => Err(no_room),
             }

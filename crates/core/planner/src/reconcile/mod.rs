@@ -14,6 +14,8 @@ mod schedule;
 mod separate;
 mod sizing;
 mod slow_host;
+mod trim;
+mod verdict;
 mod wish;
 
 use std::time::Duration;
@@ -89,10 +91,14 @@ impl Planner {
             return schedule::start_due_run(survey, transaction, job);
         }
         let roster = Roster::new(survey, job);
+        if rollout::is_to_be_undone(job) {
+            return self.undo(survey, transaction, &roster);
+        }
         if !self.prove(survey, transaction, &roster) {
             self.steer_rollout(survey, transaction, &roster);
         }
         if transaction.is_empty() {
+            roster.record_proofs(survey, transaction);
             roster.trim(survey, transaction);
         }
         if !transaction.is_empty() || !job.class().is_committed() {
@@ -116,10 +122,14 @@ impl Planner {
             survey.learn(job, &serving).into_iter().for_each(|change| step(transaction, change));
         }
         depend::tie(survey, transaction, job);
-        let outdated = blocked != job.blocked && survey.since(job.blocked_at) >= REASON_INTERVAL;
-        if outdated || blocked.is_some() != job.blocked.is_some() {
-            step(transaction, tailbound_ledger::Change::Block { job: job.id, reason: blocked });
-        }
+        say_blocked(survey, transaction, job, blocked);
+    }
+}
+
+fn say_blocked(survey: &Survey, transaction: &mut Transaction, job: &Job, reason: Option<String>) {
+    let outdated = reason != job.blocked && survey.since(job.blocked_at) >= REASON_INTERVAL;
+    if outdated || reason.is_some() != job.blocked.is_some() {
+        step(transaction, tailbound_ledger::Change::Block { job: job.id, reason });
     }
 }
 

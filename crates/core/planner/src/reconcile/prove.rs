@@ -59,7 +59,7 @@ impl Planner {
         };
         if failure.is_some() {
             step(transaction, Change::Settle { job: job.id, version, failure });
-            if job.stable.is_none() {
+            if job.stable.is_none() && !roster.has_outdated() {
                 // It has nothing to go back to, and must not keep room for a promise that was not made.
                 step(transaction, Change::StopJob(job.id));
             }

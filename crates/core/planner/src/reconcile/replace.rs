@@ -1,6 +1,6 @@
 //! Fills the places that a service has lost, and says which services stand in the way of a drain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tailbound_ledger::{Change, Host, Transaction};
 use tailbound_model::JobName;
@@ -37,8 +37,21 @@ impl Planner {
 }
 
 impl Survey<'_> {
-    /// The services on `host` that could not be replaced elsewhere right now, with the reasons.
+    /// The services that hold up the drain of `host`, or would, with the reasons.
     pub fn drain_blockers(&self, host: &Host) -> Vec<(JobName, String)> {
+        let mut blockers: BTreeMap<_, _> = self.immovable(host).into_iter().collect();
+        let owing: BTreeMap<_, _> =
+            self.ledger.owed_to(host).map(|(job, _)| (job.id, job)).collect();
+        for job in owing.into_values() {
+            if let Some(reason) = Roster::new(self, job).hindrance(self) {
+                blockers.entry(job.name().clone()).or_insert(reason);
+            }
+        }
+        blockers.into_iter().collect()
+    }
+
+    /// The services on `host` that have nowhere else to go right now.
+    fn immovable(&self, host: &Host) -> Vec<(JobName, String)> {
         let mut trial = Transaction::new(self.ledger);
         if trial.push(Change::SetDraining { host: host.id, draining: true }).is_err() {
             return Vec::new();

@@ -46,7 +46,9 @@ impl Planner {
             let (zone, host) = (in_zone.get(&zone_of(host)), on_host.get(&host.id));
             (zone.copied().unwrap_or(0), host.copied().unwrap_or(0))
         };
-        let later = roster.filled().filter(|it| it.task.assigned_index > job.declared_index);
+        let later = roster.filled().filter(|it| {
+            it.task.assigned_index > job.declared_index || survey.ledger.track(it.task).unasked
+        });
         let crowded = later.max_by_key(|it| (crowding(it.host), it.task.assigned));
         let Some(mover) = crowded else { return };
         let (zone_mates, host_mates) = (crowding(mover.host).0 - 1, crowding(mover.host).1 - 1);

@@ -1,25 +1,17 @@
 //! Decides when a version has rolled out, or has failed and is undone.
 
-use std::time::Duration;
-
-use tailbound_ledger::{Change, Intent, Job, Rollout, Transaction};
-use tailbound_wire::Phase;
+use tailbound_ledger::{Afterwards, Change, Intent, Job, Rollout, Transaction};
 
 use super::{
-    roster::{Roster, Surplus},
-    step,
+    roster::Roster,
+    say_blocked, step,
+    verdict::{DEADLINE, Verdict, deadline, is_heard, is_new_program},
 };
 use crate::{
     Planner, Survey,
-    assess::describe,
     measured::Replica,
     placement::{Opening, Urgency, grant_openings},
 };
-
-/// A new replica that has been restarted this often has failed.
-const MAX_RESTARTS: u32 = 2;
-/// The time, beyond its warm-up, that a running replica has to become ready and healthy.
-const DEADLINE: Duration = Duration::from_secs(60);
 
 impl Planner {
     pub(super) fn steer_rollout(
@@ -31,22 +23,42 @@ impl Planner {
         let job = roster.job;
         let settle =
             |failure| Change::Settle { job: job.id, version: job.current.version, failure };
-        match job.rollout {
-            Rollout::Complete => {}
-            Rollout::Failed if job.stable.is_some() && is_untried(job) => {
-                // Without room it is tried again on the next visit, while the old replicas serve on.
-                for change in self.roll_back(survey, job).unwrap_or_default() {
-                    step(transaction, change);
-                }
-            }
-            _ if roster.is_rolled_out(survey) => step(transaction, settle(None)),
+        let failure = match job.rollout {
+            Rollout::Complete => late_failure(survey, roster).or_else(|| {
+                self.retry_replacement(survey, transaction, roster);
+                None
+            }),
+            _ if roster.is_rolled_out(survey) => return step(transaction, settle(None)),
             Rollout::Rolling | Rollout::RollingBack => {
-                if let Some(failure) = self.find_failure(survey, transaction, roster) {
-                    step(transaction, settle(Some(failure)));
-                }
+                self.find_failure(survey, transaction, roster).or_else(|| unplaced(survey, roster))
             }
-            Rollout::Failed => {}
+            Rollout::Failed => None,
+        };
+        if failure.is_some() {
+            step(transaction, settle(failure));
         }
+    }
+
+    /// Puts the last good version back. If that lacks room, it frees what it can, and says so.
+    pub(super) fn undo(&mut self, survey: &Survey, transaction: &mut Transaction, roster: &Roster) {
+        let job = roster.job;
+        let refusal = match self.roll_back(survey, job) {
+            Ok(changes) => return changes.into_iter().for_each(|change| step(transaction, change)),
+            Err(refusal) => refusal,
+        };
+        for (older, _) in roster.outgoing().filter(|(older, _)| older.is_ready()) {
+            if let Some(Some(failed)) = roster.holders.get(older.task.index as usize)
+                && transaction.ledger().task(failed.task.reference()).is_some()
+            {
+                let (task, reason) = (failed.task.reference(), "its version failed".into());
+                step(
+                    transaction,
+                    Change::StopTask { task, afterwards: Afterwards::Nothing, reason },
+                );
+            }
+        }
+        let reason = format!("the last good version cannot be put back: {refusal}");
+        say_blocked(survey, transaction, job, Some(reason));
     }
 
     /// The evidence that the version is bad. A lone failure among healthy replicas may be its host's
@@ -59,65 +71,107 @@ impl Planner {
     ) -> Option<String> {
         let job = roster.job;
         // Replicas that a good version started get until the deadline to recover from a mishap.
-        let all = is_untried(job) || survey.since(job.declared) > deadline(job);
-        let started = roster.filled().filter(|Replica { task, .. }| {
-            task.intent == Intent::Run && (all || task.assigned_index >= job.declared_index)
-        });
+        let all = is_new_program(job) || survey.since(job.declared) > deadline(job);
+        let started =
+            roster.filled().chain(roster.stand_ins()).filter(|Replica { task, .. }| {
+                task.intent == Intent::Run && (all || task.assigned_index >= job.declared_index)
+            });
         let started: Vec<_> = started.collect();
-        let mut failures = started.iter().filter_map(|r| Some((*r, failure(survey, roster, r)?)));
+        let mut failures = started.iter().filter_map(|it| failure(survey, roster, it));
         let (replica, evidence) = failures.next()?;
         let lone = failures.next().is_none() && started.len() > 2;
-        if !lone
-            || job.has_volumes()
-            || job.moved.is_some_and(|moved| moved >= job.declared)
-            || !job.class().is_committed()
-        {
-            return Some(evidence);
+        let is_first = job.moved.is_none_or(|moved| moved < job.declared);
+        let moved = lone
+            && is_first
+            && self.try_elsewhere(survey, transaction, job, (replica, evidence.clone()));
+        (!moved).then_some(evidence)
+    }
+
+    /// Gives a replacement that has failed in a drain one other host.
+    fn retry_replacement(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) {
+        let job = roster.job;
+        let owed = survey.ledger.owed_by(job);
+        let successors = owed.filter_map(|(index, _)| roster.holders[index as usize].as_ref());
+        let mut untried = successors.filter(|Replica { task, .. }| {
+            task.intent == Intent::Run && job.moved.is_none_or(|moved| moved < task.assigned)
+        });
+        if let Some(failed) = untried.find_map(|it| failure(survey, roster, it)) {
+            self.try_elsewhere(survey, transaction, job, failed);
         }
-        let opening = Opening::moving(replica.task, evidence.clone());
-        let moved =
-            grant_openings(survey, &mut self.rng, transaction, (job, Urgency::Owed), &[opening]);
-        moved.err().map(|_| evidence)
+    }
+
+    fn try_elsewhere(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        job: &Job,
+        (replica, evidence): (&Replica, String),
+    ) -> bool {
+        let opening = [Opening::moving(replica.task, evidence)];
+        !job.has_volumes()
+            && job.class().is_committed()
+            && grant_openings(survey, &mut self.rng, transaction, (job, Urgency::Owed), &opening)
+                .is_ok()
     }
 }
 
-/// Whether the job's tasks run something other than its last good version.
-fn is_untried(job: &Job) -> bool {
-    job.stable.as_ref().is_none_or(|stable| stable.revision != job.current.revision)
-}
-
-fn deadline(job: &Job) -> Duration {
-    DEADLINE + job.spec().template.warmup
-}
-
-fn failure(survey: &Survey, roster: &Roster, replica: &Replica) -> Option<String> {
-    let Replica { task, host, .. } = replica;
-    let place = || format!("task {} on {}", task.id, host.name());
-    let deadline = deadline(roster.job);
-    let overdue =
-        matches!(task.phase, Some(Phase::Running { .. })) && survey.since(task.since) > deadline;
-    // A first version or a rollback is not held to its tail, and is marked broken instead.
-    let replaces = roster.job.rollout == Rollout::Rolling
-        && roster.surplus.iter().any(|(_, cause)| *cause == Surplus::Outdated);
-    if task.restarts >= MAX_RESTARTS && !replica.is_ready() {
-        let cause = task.trouble().unwrap_or("it keeps exiting");
-        Some(format!("{} failed {} times: {cause}", place(), task.restarts))
-    } else if overdue && !replica.is_ready() {
-        let cause = task.trouble().map(|trouble| format!(": {trouble}")).unwrap_or_default();
-        Some(format!("{} was not ready after {} s{cause}", place(), deadline.as_secs()))
-    } else if replaces && !roster.was_breaching && replica.is_breaching() {
-        Some(format!("the new version breaks the promise: {}", describe(replica)))
-    } else if replaces && overdue && !roster.is_proven(survey, replica) && awaited(roster, replica)
-    {
-        Some(format!("no run of good windows in {} s: {}", deadline.as_secs(), describe(replica)))
-    } else {
-        None
+fn failure<'r, 'a>(
+    survey: &Survey,
+    roster: &Roster,
+    replica: &'r Replica<'a>,
+) -> Option<(&'r Replica<'a>, String)> {
+    match roster.verdict(survey, replica) {
+        Verdict::Failed(evidence) => Some((replica, evidence)),
+        Verdict::Proven | Verdict::Pending => None,
     }
 }
 
-/// Whether an older replica is still waiting for this one to take its place.
-fn awaited(roster: &Roster, replica: &Replica) -> bool {
-    let mut surplus = roster.surplus.iter();
-    surplus
-        .any(|(older, cause)| older.task.index == replica.task.index && *cause == Surplus::Outdated)
+/// Whether there is a good version whose replicas the present one replaces.
+fn has_a_way_back(job: &Job) -> bool {
+    job.stable.as_ref().is_some_and(|stable| job.current.runs_otherwise_than(stable))
+}
+
+pub(super) fn is_to_be_undone(job: &Job) -> bool {
+    job.rollout == Rollout::Failed && has_a_way_back(job)
+}
+
+/// The evidence that most replicas of a new program keep exiting, though it has just rolled out.
+fn late_failure(survey: &Survey, roster: &Roster) -> Option<String> {
+    let job = roster.job;
+    let is_recent =
+        || survey.ledger.course(job).completed.is_some_and(|at| survey.since(at) < DEADLINE);
+    if job.stable.is_none() || !is_new_program(job) || !is_recent() {
+        return None;
+    }
+    let exiting = roster.filled().filter(|it| roster.keeps_exiting(survey, it)).count();
+    let evidence = roster.filled().find_map(|it| roster.crash_loop(survey, it));
+    evidence.filter(|_| 2 * exiting > roster.holders.len())
+}
+
+/// The evidence that a best-effort version finds no host for a replica that the last one had.
+fn unplaced(survey: &Survey, roster: &Roster) -> Option<String> {
+    let (job, had) = (roster.job, roster.job.stable.as_ref()?.replicas);
+    let waiting = job.queue().find(|it| it.index < had).filter(|_| has_a_way_back(job))?;
+    let vacated = survey.ledger.course(job).vacated;
+    let stirred = roster.filled().map(|it| it.task.since).fold(job.declared.max(vacated), Ord::max);
+    let mut replicas = roster.filled().chain(roster.outgoing().map(|(it, _)| it));
+    let is_stuck = survey.since(stirred) > DEADLINE
+        && job.live.len() == roster.filled().count() + roster.surplus.len()
+        && roster.filled().all(|it| roster.is_proven(survey, it))
+        && replicas.all(|it| is_heard(survey, it));
+    is_stuck.then(|| {
+        let labels = job.spec().require.iter().map(|(key, value)| format!(", {key}={value}"));
+        format!(
+            "no host took replica {} in {} s; it needs {} of memory{}",
+            waiting.index,
+            DEADLINE.as_secs(),
+            job.spec().template.memory,
+            labels.collect::<String>()
+        )
+    })
 }

@@ -1,29 +1,14 @@
-//! Sorts a service's tasks into those that it keeps and those that are surplus, and trims the surplus.
+//! Sorts a service's tasks into those that it keeps and those that are surplus.
 
 use std::time::Duration;
 
-use tailbound_ledger::{Afterwards, Change, Intent, Job, Rollout, Standing, Transaction};
-use tailbound_model::Class;
-use tailbound_wire::{Phase, Tail};
+use tailbound_ledger::{Bar, Job, Rollout, Standing};
+use tailbound_wire::Phase;
 
-use super::step;
 use crate::{Survey, measured::Replica};
 
 /// A host that declines a replica for this long is given up on.
 const DECLINE_PATIENCE: Duration = Duration::from_secs(5);
-/// How long a new replica stays ready before it is trusted, which catches a crash at start-up.
-const SETTLE: Duration = Duration::from_secs(2);
-/// The good windows under traffic that prove a new guaranteed replica.
-const PROOF_WINDOWS: u32 = 4;
-/// How long a new replica is given to attract traffic while older ones have some.
-const TRAFFIC_PATIENCE: Duration = Duration::from_secs(10);
-/// How long a best-effort replacement may queue before an old replica makes way for it.
-const QUEUE_PATIENCE: Duration = Duration::from_secs(10);
-/// Of replicas that stop before their successors start, one in this many is down at a time, and at
-/// least one. A group of up to 15 that needs a quorum thus keeps it.
-const DOWN_DIVISOR: usize = 8;
-/// Outside a rollout, a replica that has not come up in this time no longer holds up the others.
-const DOWN_PATIENCE: Duration = Duration::from_secs(60);
 
 /// One service's tasks, without those that are already ending.
 pub(super) struct Roster<'a> {
@@ -31,9 +16,8 @@ pub(super) struct Roster<'a> {
     /// For each place, the replica that fills it.
     pub(super) holders: Vec<Option<Replica<'a>>>,
     pub(super) surplus: Vec<(Replica<'a>, Surplus)>,
-    /// Whether most serving surplus replicas are over target, so that new ones are no worse.
-    pub(super) was_breaching: bool,
-    had_traffic: bool,
+    /// How the surplus replicas do under traffic, or did before they were stopped.
+    pub(super) bar: Option<Bar>,
 }
 
 /// Why a replica does not fill its place.
@@ -83,16 +67,6 @@ impl Surplus {
     }
 }
 
-/// Only the time until its host was last measured counts, or a silent host would prove readiness.
-/// So would a report of its exit that was lost, never made or still to come, while digests still come.
-fn stays_ready(survey: &Survey, replica: &Replica) -> bool {
-    let host = replica.host;
-    let Some(digest) = survey.digest(host) else { return false };
-    let settled = |age| survey.since(replica.task.since) >= SETTLE + age + digest.unwatched;
-    let up_to_date = !digest.blocked && digest.awaited_report <= host.report_sequence;
-    replica.is_ready() && up_to_date && survey.age(host).is_some_and(settled)
-}
-
 impl<'a> Roster<'a> {
     pub(super) fn new(survey: &Survey<'a>, job: &'a Job) -> Self {
         let mut holders = vec![None::<Replica>; job.current.replicas as usize];
@@ -111,14 +85,33 @@ impl<'a> Roster<'a> {
         let serving = surplus.iter().map(|(replica, _)| replica).filter(|r| r.tail().is_some());
         let (count, bad) =
             serving.fold((0, 0), |(n, bad), r| (n + 1, bad + u32::from(r.is_breaching())));
-        Self { job, holders, surplus, was_breaching: 2 * bad > count, had_traffic: count > 0 }
+        let bar = (count > 0).then_some(if 2 * bad > count { Bar::Breached } else { Bar::Held });
+        Self { job, holders, surplus, bar: bar.or(survey.ledger.course(job).bar) }
     }
 
     pub(super) fn filled(&self) -> impl Iterator<Item = &Replica<'a>> {
         self.holders.iter().flatten()
     }
 
-    fn is_staffed(&self) -> bool {
+    /// The surplus replicas that can be reached.
+    pub(super) fn outgoing(&self) -> impl Iterator<Item = &(Replica<'a>, Surplus)> {
+        self.surplus.iter().filter(|(_, cause)| *cause != Surplus::Lost)
+    }
+
+    pub(super) fn has_outdated(&self) -> bool {
+        self.surplus.iter().any(|(_, cause)| *cause == Surplus::Outdated)
+    }
+
+    /// Replicas of the present version that have to leave their hosts, and have no successor yet.
+    pub(super) fn stand_ins(&self) -> impl Iterator<Item = &Replica<'a>> {
+        let leaving = self.surplus.iter().filter(|(replica, cause)| {
+            matches!(cause, Surplus::Draining | Surplus::Moved)
+                && self.holders[replica.task.index as usize].is_none()
+        });
+        leaving.map(|(replica, _)| replica)
+    }
+
+    pub(super) fn is_staffed(&self) -> bool {
         self.holders.iter().all(|holder| holder.is_some_and(|holder| holder.is_ready()))
     }
 
@@ -127,97 +120,9 @@ impl<'a> Roster<'a> {
         self.is_staffed() && self.surplus.iter().all(|(_, cause)| *cause == Surplus::Lost)
     }
 
-    /// Whether it is whole, and every replica has outlived a crash at start-up.
-    pub(super) fn is_rolled_out(&self, survey: &Survey) -> bool {
-        self.is_whole() && self.filled().all(|holder| stays_ready(survey, holder))
-    }
-
     /// Whether no rollout or move is under way.
     pub(super) fn is_settled(&self) -> bool {
         self.job.rollout == Rollout::Complete
             && self.surplus.iter().all(|(_, cause)| *cause == Surplus::Lost)
-    }
-
-    /// Whether `holder` has shown that it can take an older replica's traffic.
-    pub(super) fn is_proven(&self, survey: &Survey, holder: &Replica) -> bool {
-        if !stays_ready(survey, holder) {
-            return false;
-        }
-        let ready_for = survey.since(holder.task.since);
-        // A version that is being undone, or is already in breach, sets no bar.
-        let lenient = self.was_breaching || self.job.rollout == Rollout::RollingBack;
-        if holder.task.class != Class::Guaranteed || lenient {
-            return true;
-        }
-        holder.measured.is_some_and(|(resident, usage)| {
-            let patient = !self.had_traffic || ready_for >= TRAFFIC_PATIENCE;
-            let shown = match resident.tail {
-                Tail::Unmeasured => !self.had_traffic && ready_for >= TRAFFIC_PATIENCE,
-                Tail::Idle | Tail::Measured { .. } => usage.windows >= PROOF_WINDOWS || patient,
-            };
-            !resident.warming && shown && u32::from(resident.budget.good_for) >= PROOF_WINDOWS
-        })
-    }
-
-    /// How many more replicas may be stopped for successors that wait for them.
-    fn turns(&self, survey: &Survey) -> usize {
-        let rolling = matches!(self.job.rollout, Rollout::Rolling | Rollout::RollingBack);
-        let is_down = |holder: &&Replica| match holder.task.intent {
-            Intent::Wait(task) => self
-                .job
-                .live
-                .get(&task)
-                .is_some_and(|host| survey.ledger.host(*host).tasks[&task].is_stopping()),
-            _ if rolling || survey.since(holder.task.assigned) < DOWN_PATIENCE => {
-                !self.is_proven(survey, holder)
-            }
-            _ => false,
-        };
-        (self.holders.len() / DOWN_DIVISOR)
-            .max(1)
-            .saturating_sub(self.filled().filter(is_down).count())
-    }
-
-    /// Stops each surplus replica whose place is safely taken. One on a silent host runs on: it may
-    /// be serving, and its room stays on the books anyway until the host returns.
-    pub(super) fn trim(&self, survey: &Survey, transaction: &mut Transaction) {
-        if self.surplus.is_empty() {
-            return;
-        }
-        let proven = |holder: &Option<Replica>| holder.is_some_and(|k| self.is_proven(survey, &k));
-        let all_proven = self.holders.iter().all(proven);
-        let rolled_out = self.job.rollout == Rollout::Complete && self.is_staffed();
-        let nothing_ending = self.job.live.len() == self.filled().count() + self.surplus.len();
-        let mut make_way = self.job.queued() > 0
-            && survey.since(self.job.queued_since) >= QUEUE_PATIENCE
-            && nothing_ending
-            && self.filled().all(Replica::is_ready);
-        let mut turns = self.turns(survey);
-        for (replica, cause) in &self.surplus {
-            let best_effort = !replica.task.class.is_committed();
-            let requeue = best_effort && matches!(cause, Surplus::Labels | Surplus::Draining);
-            let stop = match (cause, self.holders.get(replica.task.index as usize)) {
-                (Surplus::Lost, _) => false,
-                (Surplus::ScaledDown, _) => true,
-                _ if requeue => true,
-                // Its host missed the rollout, which is past failing, so no proof would undo it.
-                (Surplus::Outdated, _) if rolled_out => true,
-                (_, None) => all_proven || !replica.is_ready(),
-                (_, Some(None)) => std::mem::take(&mut make_way),
-                (_, Some(Some(next))) if next.task.intent == Intent::Wait(replica.task.id) => {
-                    let halted = self.job.rollout == Rollout::Failed && *cause == Surplus::Outdated;
-                    let its_turn = turns > 0 && !halted || !replica.is_ready();
-                    turns = turns.saturating_sub(its_turn.into());
-                    its_turn
-                }
-                (_, Some(holder)) => proven(holder) || !replica.is_ready(),
-            };
-            if stop {
-                let afterwards =
-                    if requeue { Afterwards::Requeue(None) } else { Afterwards::Nothing };
-                let (task, reason) = (replica.task.reference(), cause.explain(replica));
-                step(transaction, Change::StopTask { task, afterwards, reason });
-            }
-        }
     }
 }

@@ -193,7 +193,7 @@ fn a_rollout_that_can_never_be_whole_ends_as_failed_and_a_rollback_is_not_undone
         let mut world = World::new(2, 4.0);
         for program in ["v1", "v2"] {
             world.accept(&format!("web {program}; promise; replicas = 2"));
-            world.run(10);
+            world.run(70);
         }
         let broken = Program { starts: false, ..IDLE };
         world.programs.extend([("v1", broken), ("v2", broken)]);

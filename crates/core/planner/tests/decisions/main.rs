@@ -1,6 +1,7 @@
 //! The planner's and the ledger's decisions, against hosts that do as they are told.
 
 mod admission;
+mod bad_versions;
 mod batch;
 mod books;
 mod capacity;
@@ -19,6 +20,7 @@ mod silence;
 mod sizing;
 mod states;
 mod trickles;
+mod turns;
 mod volume_disks;
 mod volume_orders;
 mod volumes;

@@ -1,0 +1,182 @@
+//! What the planner must remember, across leaders, to judge the replacement of a replica.
+
+use std::time::Duration;
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+use tailbound_model::{JobId, TaskId};
+use tailbound_wire::Phase;
+
+use crate::{Conflict, Host, HostId, Job, Ledger, Stamp, Steady, Task, TaskRef};
+
+/// A longer time without a leader is an outage, and no mere election.
+const OUTAGE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    tracks: OrdMap<TaskId, Track>,
+    courses: OrdMap<JobId, Course>,
+    /// Each place that a drain took from a host, until a proven replica fills it elsewhere.
+    owed: OrdSet<(JobId, u32, HostId)>,
+    /// When the last outage ended, and how long it was.
+    outage: (Steady, Duration),
+}
+
+/// The past of one replica of a service.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Track {
+    /// When it first ran, or first after its host's reboot.
+    pub first_ran: Option<Steady>,
+    /// When it last ceased to be ready.
+    pub last_ready: Option<Steady>,
+    /// How long it had been ready by then.
+    pub stint: Duration,
+    /// The restarts that came with a new start of its agent, as after a reboot.
+    pub excused: u32,
+    /// Whether it has passed the checks of a replacement.
+    pub proven: bool,
+    /// Whether the planner placed it, and no client's request.
+    pub unasked: bool,
+    /// The registration of the agent that last started it.
+    agent: u64,
+}
+
+/// The past of one service's rollout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Course {
+    /// How the outgoing replicas did when they last had traffic.
+    pub bar: Option<Bar>,
+    /// When one of its tasks last ended.
+    pub vacated: Steady,
+    /// When its present version was rolled out.
+    pub completed: Option<Steady>,
+    /// The `max_replicas` that its file gave, if a `scale` has made it equal to `replicas`.
+    pub ceiling: Option<u32>,
+}
+
+/// How the replicas that a version replaces did under traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Bar {
+    /// They kept the promise.
+    Held,
+    /// Most were in breach, so that new ones are no worse.
+    Breached,
+}
+
+impl Ledger {
+    /// What is remembered of a replica.
+    pub fn track(&self, task: &Task) -> Track {
+        self.added.progress.tracks.get(&task.id).copied().unwrap_or_default()
+    }
+
+    /// What is remembered of a service's rollout.
+    pub fn course(&self, job: &Job) -> Course {
+        self.added.progress.courses.get(&job.id).copied().unwrap_or_default()
+    }
+
+    /// The job's places that a drain still waits for, each with the host that it was taken from.
+    pub fn owed_by(&self, job: &Job) -> impl Iterator<Item = (u32, HostId)> {
+        let places = (job.id, 0, HostId(0))..(job.id, job.current.replicas, HostId(0));
+        self.added.progress.owed.range(places).map(|&(_, index, host)| (index, host))
+    }
+
+    /// The places that were taken from `host` by its drain, and are not yet filled elsewhere.
+    pub fn owed_to(&self, host: &Host) -> impl Iterator<Item = (&Job, u32)> {
+        let owed = self.added.progress.owed.iter().filter(move |(.., from)| *from == host.id);
+        let owed = owed.filter_map(|&(job, index, _)| Some((self.job(job)?, index)));
+        owed.filter(|(job, index)| *index < job.current.replicas)
+    }
+
+    /// Whether the host is being drained, is empty, and all that it served is served elsewhere.
+    pub fn is_drained(&self, host: &Host) -> bool {
+        host.draining && host.tasks.is_empty() && self.owed_to(host).next().is_none()
+    }
+
+    /// When the cluster last came back from a time without a leader, and how long that was.
+    pub fn last_outage(&self) -> (Steady, Duration) {
+        self.added.progress.outage
+    }
+
+    /// The cluster's clock stands still without a leader, and the wall clock does not.
+    pub(crate) fn note_outage(&mut self, next: Stamp) {
+        let passed = Duration::from_millis(next.wall.0.saturating_sub(self.stamp.wall.0));
+        let gap = passed.saturating_sub(next.steady.since(self.stamp.steady));
+        if gap > OUTAGE && !self.jobs.is_empty() {
+            self.added.progress.outage = (next.steady, gap);
+        }
+    }
+
+    pub(crate) fn track_mut(&mut self, task: TaskId) -> &mut Track {
+        self.added.progress.tracks.entry(task).or_default()
+    }
+
+    pub(crate) fn course_mut(&mut self, job: JobId) -> &mut Course {
+        self.added.progress.courses.entry(job).or_default()
+    }
+
+    /// Notes what its host now says of `task`, which is still as it was before.
+    pub(crate) fn note_phase(&mut self, task: &Task, phase: &Phase, restarts: u32) {
+        if task.batch {
+            return;
+        }
+        let (now, agent) = (self.stamp.steady, self.host(task.host).registered_index);
+        let restarted = restarts > task.restarts;
+        let track = self.track_mut(task.id);
+        if task.was_ready() && (restarted || !matches!(phase, Phase::Running { ready: true, .. })) {
+            (track.last_ready, track.stint) = (Some(now), now.since(task.since));
+        }
+        if restarted && track.first_ran.is_some() && track.agent != agent {
+            (track.first_ran, track.excused) = (None, track.excused + 1);
+        }
+        if restarted || track.first_ran.is_none() {
+            track.agent = agent;
+        }
+        if matches!(phase, Phase::Running { .. }) {
+            track.first_ran.get_or_insert(now);
+        }
+    }
+
+    pub(crate) fn note_end(&mut self, task: &Task) {
+        if task.batch {
+            return;
+        }
+        self.added.progress.tracks.remove(&task.id);
+        if let Some(course) = self.added.progress.courses.get_mut(&task.job) {
+            course.vacated = self.stamp.steady;
+        }
+    }
+
+    pub(crate) fn trust(&mut self, task: TaskRef) -> Result<(), Conflict> {
+        let (job, index) = self.task(task).map(|it| (it.job, it.index)).ok_or(Conflict::Task)?;
+        self.track_mut(task.task).proven = true;
+        if !self.host(task.host).draining {
+            self.forgive((job, index, HostId(0))..=(job, index, HostId(u32::MAX)));
+        }
+        Ok(())
+    }
+
+    /// Notes the places that the host's drain has to fill elsewhere, or drops them if it has ended.
+    pub(crate) fn note_drain(&mut self, id: HostId) {
+        let host = self.hosts[id.0 as usize].clone();
+        let owed = &mut self.added.progress.owed;
+        if host.draining {
+            let served = host.tasks.values().filter(|task| !task.batch && !task.is_stopping());
+            owed.extend(served.map(|task| (task.job, task.index, id)));
+        } else {
+            *owed = owed.iter().copied().filter(|(.., from)| *from != id).collect();
+        }
+    }
+
+    /// Drops what is remembered of a job that no longer is a service.
+    pub(crate) fn end_course(&mut self, job: JobId) {
+        self.added.progress.courses.remove(&job);
+        self.forgive((job, 0, HostId(0))..=(job, u32::MAX, HostId(u32::MAX)));
+    }
+
+    fn forgive(&mut self, places: std::ops::RangeInclusive<(JobId, u32, HostId)>) {
+        let owed = &mut self.added.progress.owed;
+        for place in owed.range(places).copied().collect::<Vec<_>>() {
+            owed.remove(&place);
+        }
+    }
+}

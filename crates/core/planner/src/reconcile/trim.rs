@@ -1,0 +1,152 @@
+//! Stops surplus replicas. One that has served goes only for a proven successor, or in a counted turn.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tailbound_ledger::{Afterwards, Change, Intent, Rollout, Transaction};
+
+use super::{
+    roster::{Roster, Surplus},
+    step,
+    verdict::{DEADLINE, is_heard},
+};
+use crate::{Survey, measured::Replica};
+
+/// How long a best-effort replacement may queue before an old replica makes way for it.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(10);
+/// Of replicas that stop before their successors start, one in this many is down at a time, and at
+/// least one. A group of up to 15 that needs a quorum thus keeps it.
+const DOWN_DIVISOR: usize = 8;
+/// The longest that a load balancer backs off after its polls have failed.
+const POLL_BACKOFF: Duration = Duration::from_secs(20);
+
+/// How many more replicas may be stopped before their successors start.
+struct Turns {
+    /// Every place that is down counts against those that serve.
+    serving: usize,
+    /// Only the replacements under way count against those that do not, or none could be mended.
+    ailing: usize,
+}
+
+impl Turns {
+    fn take(&mut self, is_serving: bool) -> bool {
+        let left = if is_serving { self.serving } else { self.ailing };
+        if left > 0 {
+            self.serving -= usize::from(is_serving);
+            self.ailing = self.ailing.saturating_sub(1);
+        }
+        left > 0
+    }
+}
+
+impl Roster<'_> {
+    fn is_serving(&self, survey: &Survey, replica: &Replica) -> bool {
+        replica.is_ready()
+            && is_heard(survey, replica)
+            && !(self.job.is_undoing_a_failure() && replica.is_breaching())
+    }
+
+    fn turns(&self, survey: &Survey) -> Turns {
+        let (mut served, mut occupied) = (BTreeSet::new(), BTreeSet::new());
+        for (replica, _) in self.outgoing() {
+            occupied.insert(replica.task.index);
+            served.extend(self.is_serving(survey, replica).then_some(replica.task.index));
+        }
+        let (mut down, mut under_way) = (0, 0);
+        for (index, holder) in (0..).zip(&self.holders) {
+            let is_up = |it: Replica| is_heard(survey, &it) && self.is_proven(survey, &it);
+            if !served.contains(&index) && !holder.is_some_and(is_up) {
+                down += 1;
+                let is_coming = holder.is_some() || !self.job.class().is_committed();
+                under_way += usize::from(is_coming && !occupied.contains(&index));
+            }
+        }
+        let most = match self.job.rollout {
+            Rollout::Failed => 1,
+            _ => (self.holders.len() / DOWN_DIVISOR).max(1),
+        };
+        Turns { serving: most.saturating_sub(down), ailing: most.saturating_sub(under_way) }
+    }
+
+    /// Whether nothing is lost with it: it is down, and has never served or is of a failed version.
+    fn is_useless(&self, survey: &Survey, replica: &Replica, cause: Surplus) -> bool {
+        let has_failed = cause == Surplus::Outdated && self.job.is_undoing_a_failure();
+        !replica.is_ready()
+            && (has_failed || survey.ledger.track(replica.task).last_ready.is_none())
+    }
+
+    /// Whether it was down before this version came, and for longer than a blip. A group that has
+    /// lost its quorum needs several new replicas before the first can be ready.
+    fn is_long_down(&self, survey: &Survey, replica: &Replica) -> bool {
+        let last = survey.ledger.track(replica.task).last_ready.filter(|_| !replica.is_ready());
+        last.is_some_and(|last| last <= self.job.declared && survey.since(last) >= DEADLINE / 2)
+    }
+
+    /// Whether a queued replica has waited long enough, and would fit where `replica` is.
+    fn is_in_the_way(&self, survey: &Survey, Replica { task, host, .. }: &Replica) -> bool {
+        let (job, spec) = (self.job, self.job.spec());
+        survey.since(job.queued_since) >= QUEUE_PATIENCE
+            && host.is_open()
+            && host.missing_label(&spec.require).is_none()
+            && spec.template.memory <= host.spare_memory() + task.size.memory
+    }
+
+    /// Whether load balancers may still be backing off from an outage, and would miss a withdrawal.
+    fn may_go_unnoticed(survey: &Survey) -> bool {
+        let (ended, length) = survey.ledger.last_outage();
+        survey.since(ended) < length.min(POLL_BACKOFF)
+    }
+
+    /// Stops each surplus replica whose place is safely taken, or whose turn has come.
+    pub(super) fn trim(&self, survey: &Survey, transaction: &mut Transaction) {
+        if self.surplus.is_empty() {
+            return;
+        }
+        let job = self.job;
+        let proven = |holder: &Option<Replica>| holder.is_some_and(|k| self.is_proven(survey, &k));
+        let all_proven = self.holders.iter().all(proven);
+        let stand_ins = self.stand_ins().filter(|it| self.is_proven(survey, it));
+        let stood_in: BTreeSet<_> = stand_ins.map(|it| it.task.index).collect();
+        let queued: BTreeSet<_> = job.queue().map(|it| it.index).collect();
+        let rolled_out = job.rollout == Rollout::Complete && self.is_staffed();
+        let mut make_way = job.live.len() == self.filled().count() + self.surplus.len()
+            && self.filled().all(|it| self.is_proven(survey, it));
+        let mut turns = self.turns(survey);
+        for (replica, cause) in &self.surplus {
+            let Replica { task, .. } = replica;
+            if replica.is_ready() && Self::may_go_unnoticed(survey) {
+                continue;
+            }
+            let is_useless = self.is_useless(survey, replica, *cause);
+            let mut take_turn =
+                || is_heard(survey, replica) && turns.take(self.is_serving(survey, replica));
+            let mut afterwards = Afterwards::Nothing;
+            let stop = match (cause, self.holders.get(task.index as usize)) {
+                // It may be serving, and so runs on for as long as its place needs it.
+                (Surplus::Lost, place) => place.is_none_or(proven),
+                (Surplus::ScaledDown, _) => true,
+                // Its host missed the rollout, which is past failing, so no proof would undo it.
+                (Surplus::Outdated, _) if rolled_out => true,
+                (_, None) => all_proven || is_useless,
+                (Surplus::Outdated, Some(None)) if stood_in.contains(&task.index) => true,
+                (_, Some(None)) if queued.contains(&task.index) => {
+                    let goes = make_way && self.is_in_the_way(survey, replica) && take_turn();
+                    make_way &= !goes;
+                    goes
+                }
+                (Surplus::Labels | Surplus::Draining, Some(None)) if !task.class.is_committed() => {
+                    afterwards = Afterwards::Requeue(None);
+                    is_useless || take_turn()
+                }
+                (_, Some(None)) => false,
+                (_, Some(Some(next))) if next.task.intent == Intent::Wait(task.id) => {
+                    is_useless || self.is_long_down(survey, replica) || take_turn()
+                }
+                (_, Some(holder)) => proven(holder) || is_useless,
+            };
+            if stop {
+                let (task, reason) = (task.reference(), cause.explain(replica));
+                step(transaction, Change::StopTask { task, afterwards, reason });
+            }
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Judges whether a replica may take another's place. Rollouts, drains and moves all go by this.
+
+use std::time::Duration;
+
+use tailbound_ledger::{Bar, Change, Intent, Job, Rollout, Transaction};
+use tailbound_model::Class;
+use tailbound_wire::{Phase, Tail};
+
+use super::{
+    roster::{Roster, Surplus},
+    step,
+};
+use crate::{Survey, assess::describe, measured::Replica};
+
+/// How long a new replica stays ready before it is trusted, which catches a crash at start-up.
+const SETTLE: Duration = Duration::from_secs(2);
+/// A new replica that died sooner than this must outlast that life by half.
+const SHORT_LIFE: Duration = Duration::from_secs(30);
+/// The good windows under traffic that prove a new guaranteed replica.
+const PROOF_WINDOWS: u32 = 4;
+/// How long a new replica is given to attract traffic while older ones have some.
+const TRAFFIC_PATIENCE: Duration = Duration::from_secs(10);
+/// A new replica that has been restarted this often has failed.
+const MAX_RESTARTS: u32 = 2;
+/// The time, beyond its warm-up, that a running replica has to become ready and healthy.
+pub(super) const DEADLINE: Duration = Duration::from_secs(60);
+
+pub(super) enum Verdict {
+    Proven,
+    Pending,
+    /// With the evidence.
+    Failed(String),
+}
+
+pub(super) fn deadline(job: &Job) -> Duration {
+    DEADLINE + job.spec().template.warmup
+}
+
+/// Whether the job's tasks run another program than its last good version did.
+pub(super) fn is_new_program(job: &Job) -> bool {
+    job.stable.as_ref().is_none_or(|stable| stable.revision != job.current.revision)
+}
+
+/// Whether the ledger has all that the replica's host had to say when it was last measured.
+fn is_up_to_date(survey: &Survey, replica: &Replica) -> bool {
+    let digest = survey.digest(replica.host);
+    digest.is_some_and(|it| !it.blocked && it.awaited_report <= replica.host.report_sequence)
+}
+
+pub(super) fn is_heard(survey: &Survey, replica: &Replica) -> bool {
+    survey.fresh(replica.host).is_some()
+}
+
+/// Its restarts, without those that its host's reboots caused.
+fn crashes(survey: &Survey, replica: &Replica) -> u32 {
+    replica.task.restarts.saturating_sub(survey.ledger.track(replica.task).excused)
+}
+
+impl Roster<'_> {
+    /// How long `replica` must have been ready.
+    fn settling_time(&self, survey: &Survey, replica: &Replica) -> Duration {
+        let on_trial = self.job.rollout != Rollout::Complete && is_new_program(self.job);
+        if !on_trial || crashes(survey, replica) == 0 {
+            return SETTLE;
+        }
+        let stint = survey.ledger.track(replica.task).stint;
+        if stint < SHORT_LIFE { SETTLE.max(stint * 3 / 2) } else { SETTLE }
+    }
+
+    /// Only the time until its host was last measured counts, or a silent host would prove readiness.
+    /// So would a report of its exit that was lost, never made or still to come, while digests still come.
+    fn stays_ready(&self, survey: &Survey, replica: &Replica) -> bool {
+        let Some(digest) = survey.digest(replica.host) else { return false };
+        let needed = self.settling_time(survey, replica) + digest.unwatched;
+        let settled = |age| survey.since(replica.task.since) >= needed + age;
+        replica.is_ready()
+            && is_up_to_date(survey, replica)
+            && survey.age(replica.host).is_some_and(settled)
+    }
+
+    /// Whether it is whole, and every replica has outlived a crash at start-up, and has done as well
+    /// as any that it replaces.
+    pub(super) fn is_rolled_out(&self, survey: &Survey) -> bool {
+        self.is_whole()
+            && self.filled().all(|holder| match self.bar {
+                Some(_) if is_new_program(self.job) => self.is_proven(survey, holder),
+                _ => self.stays_ready(survey, holder),
+            })
+    }
+
+    pub(super) fn is_proven(&self, survey: &Survey, replica: &Replica) -> bool {
+        self.stays_ready(survey, replica)
+            && (survey.ledger.track(replica.task).proven
+                || self.shows_good_windows(survey, replica)
+                || self.is_good_enough(survey, replica))
+    }
+
+    fn shows_good_windows(&self, survey: &Survey, replica: &Replica) -> bool {
+        // A version that is being undone, or is already in breach, sets no bar.
+        let lenient = self.bar == Some(Bar::Breached) || self.job.rollout == Rollout::RollingBack;
+        if replica.task.class != Class::Guaranteed || lenient {
+            return true;
+        }
+        let waited = survey.since(replica.task.since) >= TRAFFIC_PATIENCE;
+        replica.measured.is_some_and(|(resident, usage)| {
+            let shown = match resident.tail {
+                Tail::Unmeasured => self.bar.is_none() && waited,
+                Tail::Idle | Tail::Measured { .. } => {
+                    usage.windows >= PROOF_WINDOWS || self.bar.is_none() || waited
+                }
+            };
+            !resident.warming && shown && u32::from(resident.budget.good_for) >= PROOF_WINDOWS
+        })
+    }
+
+    /// A service can keep its promise and never have a run of good windows. Once the deadline has
+    /// passed that will do, except for a new program while the old one is still there.
+    fn is_good_enough(&self, survey: &Survey, replica: &Replica) -> bool {
+        if !is_heard(survey, replica) || survey.since(replica.task.since) <= deadline(self.job) {
+            return false;
+        }
+        match self.predecessor(replica) {
+            Some(Surplus::Outdated) if is_new_program(self.job) => false,
+            None if !self.is_held_to_the_promise() => true,
+            _ => !replica.is_breaching(),
+        }
+    }
+
+    /// Why the replica that waits for this one to take its place has to go.
+    pub(super) fn predecessor(&self, replica: &Replica) -> Option<Surplus> {
+        let Replica { task, .. } = replica;
+        let mut older = self.outgoing();
+        older.find(|(it, _)| it.task.index == task.index && it.task.id != task.id).map(|it| it.1)
+    }
+
+    /// A first version or a rollback is not held to its tail, and is marked broken instead.
+    fn is_held_to_the_promise(&self) -> bool {
+        self.job.rollout == Rollout::Rolling
+            && (self.has_outdated() || self.bar.is_some() && is_new_program(self.job))
+    }
+
+    pub(super) fn keeps_exiting(&self, survey: &Survey, replica: &Replica) -> bool {
+        crashes(survey, replica) >= MAX_RESTARTS
+    }
+
+    /// The evidence that it keeps exiting, and has just done so again.
+    pub(super) fn crash_loop(&self, survey: &Survey, replica: &Replica) -> Option<String> {
+        let (Replica { task, host, .. }, crashes) = (replica, crashes(survey, replica));
+        let is_back =
+            replica.is_ready() && (!is_new_program(self.job) || survey.since(task.since) >= SETTLE);
+        (self.keeps_exiting(survey, replica) && !is_back).then(|| {
+            let cause = task.trouble().unwrap_or("it keeps exiting");
+            format!("task {} on {} failed {crashes} times: {cause}", task.id, host.name())
+        })
+    }
+
+    pub(super) fn verdict(&self, survey: &Survey, replica: &Replica) -> Verdict {
+        if let Some(evidence) = self.crash_loop(survey, replica) {
+            return Verdict::Failed(evidence);
+        }
+        if self.is_held_to_the_promise()
+            && self.bar != Some(Bar::Breached)
+            && replica.is_breaching()
+        {
+            let evidence = describe(replica);
+            return Verdict::Failed(format!("the new version breaks the promise: {evidence}"));
+        }
+        if self.is_proven(survey, replica) {
+            return Verdict::Proven;
+        }
+        // What has not been heard may be good news.
+        let is_known = is_heard(survey, replica) && is_up_to_date(survey, replica);
+        self.overdue(survey, replica).filter(|_| is_known).map_or(Verdict::Pending, Verdict::Failed)
+    }
+
+    /// The evidence that a replica which is not proven has had its time.
+    fn overdue(&self, survey: &Survey, replica: &Replica) -> Option<String> {
+        let (Replica { task, host, .. }, job) = (replica, self.job);
+        let (track, seconds) = (survey.ledger.track(task), deadline(job).as_secs());
+        let is_past = |moment| survey.since(moment) > deadline(job);
+        if replica.is_ready() {
+            let matters = self.is_held_to_the_promise() || self.predecessor(replica).is_some();
+            return (matters && is_past(task.since) && self.stays_ready(survey, replica))
+                .then(|| format!("no run of good windows in {seconds} s: {}", describe(replica)));
+        }
+        // Moments of readiness do not put off the deadline of one that has yet to prove itself.
+        let began = match track.first_ran.filter(|_| !track.proven) {
+            Some(first) if is_new_program(job) => first,
+            Some(first) => first.max(job.declared).min(task.since),
+            None => task.since,
+        };
+        (matches!(task.phase, Some(Phase::Running { .. })) && is_past(began)).then(|| {
+            let cause = task.trouble().map(|trouble| format!(": {trouble}")).unwrap_or_default();
+            format!("task {} on {} was not ready after {seconds} s{cause}", task.id, host.name())
+        })
+    }
+
+    /// Logs what will be needed once the outgoing replicas have gone: how they did, and who is proven.
+    pub(super) fn record_proofs(&self, survey: &Survey, transaction: &mut Transaction) {
+        let (job, ledger) = (self.job, survey.ledger);
+        let owed: Vec<u32> = ledger.owed_by(job).map(|(index, _)| index).collect();
+        if self.is_settled() && owed.is_empty() {
+            return;
+        }
+        let is_news = |bar: &Bar| {
+            job.rollout == Rollout::Rolling
+                && self.has_outdated()
+                && ledger.course(job).bar != Some(*bar)
+        };
+        if let Some(bar) = self.bar.filter(is_news) {
+            step(transaction, Change::SetBar { job: job.id, bar });
+        }
+        for holder in self.filled() {
+            let is_owed = !holder.host.draining && owed.binary_search(&holder.task.index).is_ok();
+            if (is_owed || !ledger.track(holder.task).proven) && self.is_proven(survey, holder) {
+                step(transaction, Change::Trust(holder.task.reference()));
+            }
+        }
+    }
+
+    /// What keeps the job's replacements from ending by themselves.
+    pub(super) fn hindrance(&self, survey: &Survey) -> Option<String> {
+        let mut started = self.filled().filter(|it| it.task.intent == Intent::Run);
+        let failed = started.find_map(|it| match self.verdict(survey, it) {
+            Verdict::Failed(evidence) => Some(evidence),
+            Verdict::Proven | Verdict::Pending => None,
+        });
+        let is_empty = self.holders.iter().any(Option::is_none);
+        let queued =
+            self.job.queue().next().map(|it| format!("replica {} waits for a host", it.index));
+        failed.or(queued).or(self.job.blocked.clone().filter(|_| is_empty))
+    }
+}

@@ -1,0 +1,180 @@
+//! A bad version fails, is undone and never comes back, and a good one is not blamed.
+
+use tailbound_ledger::{Outcome, Rollout, Task};
+use tailbound_model::{Memory, Shape};
+use tailbound_planner::Request;
+
+use crate::{
+    turns::{TOLD, programs, serving, tell},
+    world::{HEALTHY, IDLE, Program, World},
+};
+
+const FAILING: Program = Program { failed: 100, ..HEALTHY };
+
+fn newest(world: &World) -> Task {
+    world.tasks("web").pop().unwrap()
+}
+
+fn roll_back(world: &mut World) -> Outcome {
+    world.request(Request::Rollback { job: "web".parse().unwrap() })
+}
+
+fn scale(world: &mut World, replicas: u32) {
+    let outcome = world.request(Request::Scale { job: "web".parse().unwrap(), replicas });
+    assert!(matches!(outcome, Outcome::Accepted(_)), "{outcome:?}");
+}
+
+#[test]
+fn a_stop_first_version_is_held_to_what_its_predecessor_did() {
+    for (before, after) in [(HEALTHY, "v1"), (FAILING, "bad")] {
+        let mut world = serving(1, "promise; volumes = ['data']");
+        world.programs.extend([("v1", before), ("bad", FAILING)]);
+        world.run(2);
+        world.accept("web bad; promise; volumes = ['data']");
+        world.run(20);
+        assert_eq!(programs(&world), [after]);
+    }
+}
+
+#[test]
+fn a_smaller_version_keeps_its_predecessors_room_until_it_is_rolled_out() {
+    let mut world = serving(1, "class = 'reserved'; memory = '6GiB'");
+    world.accept("web told; class = 'reserved'; memory = '1GiB'");
+    world.run(5);
+    world.refuse("other x; class = 'reserved'; memory = '6GiB'");
+    world.programs.insert("told", IDLE);
+    world.run(5);
+    assert_eq!(world.host("h1").committed.memory, Memory::mib(1024));
+}
+
+#[test]
+fn a_rollback_takes_the_room_of_the_replica_that_failed() {
+    let mut world = World::new(1, 2.0);
+    world.programs.insert("bad", Program { starts: false, ..IDLE });
+    world.accept("web v1; promise = 'p99 under 25 ms at 300 rps'; cpu = 1.5");
+    world.run(5);
+    world.accept("web bad; promise = 'p99 under 25 ms at 150 rps'; cpu = 0.8");
+    world.run_checking(10, |world| assert!(!world.ready("web").is_empty()));
+    assert_eq!((programs(&world), world.job("web").current.version), (vec!["v1".into()], 3));
+}
+
+#[test]
+fn a_version_whose_readiness_comes_and_goes_fails_at_its_deadline() {
+    let mut world = serving(1, "replicas = 1");
+    world.accept("web told");
+    world.run(1);
+    let task = newest(&world);
+    for second in 0..70 {
+        tell(&mut world, &task, second % 10 == 0, 0);
+        world.run(1);
+    }
+    assert_eq!(programs(&world), ["v1"]);
+}
+
+#[test]
+fn a_version_that_dies_seconds_after_each_start_is_undone_even_once_rolled_out() {
+    let mut world = serving(1, "class = 'reserved'");
+    world.accept("web told; class = 'reserved'");
+    world.run(1);
+    let task = newest(&world);
+    for restarts in 0..3 {
+        tell(&mut world, &task, true, restarts);
+        world.run(6);
+    }
+    assert_eq!(programs(&world), ["v1"]);
+}
+
+#[test]
+fn reboots_do_not_fail_a_version() {
+    let mut world = serving(1, "class = 'reserved'");
+    world.accept("web told; class = 'reserved'");
+    world.run(1);
+    let task = newest(&world);
+    for boots in 0..3 {
+        world.register(1, 4.0, 2 + u64::from(boots));
+        tell(&mut world, &task, false, boots);
+        world.run(30);
+    }
+    tell(&mut world, &task, true, 2);
+    world.run(5);
+    assert_eq!(
+        (world.job("web").current.version, world.job("web").rollout),
+        (2, Rollout::Complete)
+    );
+}
+
+#[test]
+fn a_moment_of_readiness_does_not_make_a_version_the_last_good_one() {
+    let mut world = serving(1, "class = 'reserved'");
+    world.accept("web v2; class = 'reserved'");
+    world.run(1);
+    scale(&mut world, 2);
+    world.programs.insert("v2", Program { starts: false, ..IDLE });
+    world.run(10);
+    assert_eq!(programs(&world), ["v1"]);
+}
+
+#[test]
+fn a_version_that_was_rolled_back_is_not_one_to_return_to() {
+    let mut world = serving(1, "replicas = 1");
+    world.accept("web v2");
+    world.run(10);
+    assert!(matches!(roll_back(&mut world), Outcome::Accepted(_)));
+    world.run(10);
+    assert!(matches!(roll_back(&mut world), Outcome::Refused(_)));
+    assert_eq!(programs(&world), ["v1"]);
+}
+
+#[test]
+fn a_rollback_that_stumbles_goes_on_and_is_no_longer_failed() {
+    let fields = "class = 'reserved'; replicas = 3";
+    let mut world = serving(3, fields);
+    world.accept(&format!("web v2; {fields}"));
+    world.run(20);
+    world.programs.insert("v1", Program { starts: false, ..IDLE });
+    roll_back(&mut world);
+    world.run(5);
+    assert_eq!((world.job("web").rollout, world.ready("web").len()), (Rollout::Failed, 2));
+    world.programs.insert("v1", HEALTHY);
+    world.run(20);
+    assert_eq!(programs(&world), ["v1"; 3]);
+    assert_eq!(world.job("web").failed_version, None);
+}
+
+#[test]
+fn a_first_version_that_recovers_is_no_longer_failed() {
+    let mut world = World::new(1, 4.0);
+    world.crashing.insert("h1".into());
+    world.accept("web v1");
+    world.run(2);
+    assert!(world.job("web").failed_version.is_some());
+    world.crashing.clear();
+    world.run(5);
+    assert_eq!(world.job("web").failed_version, None);
+}
+
+#[test]
+fn a_failed_load_test_leaves_older_replicas_serving_though_they_never_rolled_out() {
+    let mut world = World::new(3, 4.0);
+    world.programs.extend([("v1", TOLD), ("v2", Program { tested: Some((0.001, 5.0)), ..IDLE })]);
+    world.accept("web v1; promise; replicas = 2");
+    let first = newest(&world);
+    tell(&mut world, &first, true, 0);
+    world.accept("web v2; promise; replicas = 2; load_test = { http = '/' }");
+    world.run(10);
+    assert_eq!((world.job("web").rollout, world.ready("web").len()), (Rollout::Failed, 1));
+}
+
+#[test]
+fn scaling_keeps_the_max_replicas_that_the_file_gave_and_invents_none() {
+    for (fields, most) in [("promise; max_replicas = 3", 3), ("promise", 1)] {
+        let mut world = serving(2, fields);
+        for replicas in [3, 3, 4, 1] {
+            scale(&mut world, replicas);
+        }
+        assert_eq!(
+            world.job("web").spec().shape,
+            Shape::Service { replicas: 1, max_replicas: most }
+        );
+    }
+}

@@ -1,0 +1,245 @@
+//! A replica that serves goes only for a proven successor or in a counted turn, and a drain tells the truth.
+
+use tailbound_ledger::{Change, Draft, Rollout, Stamp, Task};
+use tailbound_model::UnixMillis;
+use tailbound_planner::Request;
+use tailbound_wire::{Phase, Report, TaskStatus};
+
+use crate::world::{HEALTHY, IDLE, Program, SHAKY, World};
+
+/// Its host says nothing of it but what a test has it `tell`.
+pub const TOLD: Program = Program { heard: false, ..IDLE };
+const DB: &str = "volumes = ['data']; replicas = 3";
+
+pub fn tell(world: &mut World, task: &Task, ready: bool, restarts: u32) {
+    let phase = Phase::Running { pid: None, port: 80, ports: [].into(), ready, trouble: None };
+    let host = world.ledger.host(task.host);
+    world.commit(Change::Report(Report {
+        host: host.name().clone(),
+        incarnation: host.hello.incarnation,
+        sequence: host.report_sequence + 1,
+        tasks: vec![TaskStatus { task: task.id, phase, restarts }],
+        notices: Vec::new(),
+    }));
+}
+
+pub fn programs(world: &World) -> Vec<String> {
+    let job = world.job("web");
+    world.tasks("web").iter().map(|task| job.template_of(task).command[0].clone()).collect()
+}
+
+pub fn serving(hosts: u32, fields: &str) -> World {
+    let mut world = World::new(hosts, 4.0);
+    world.programs.extend([("v1", HEALTHY), ("v2", HEALTHY), ("told", TOLD)]);
+    world.accept(&format!("web v1; {fields}"));
+    world.run(10);
+    world
+}
+
+fn keep(world: &mut World, ready: usize, seconds: u32) {
+    world.run_checking(seconds, |world| assert!(world.ready("web").len() >= ready));
+}
+
+fn drain(world: &mut World, host: &str) {
+    world.request(Request::Drain { host: host.parse().unwrap() });
+}
+
+fn is_drained(world: &World, host: &str) -> bool {
+    world.ledger.is_drained(world.host(host))
+}
+
+#[test]
+fn a_best_effort_version_that_fits_nowhere_stops_nothing_and_is_undone() {
+    for typo in ["memory = '64GiB'", "require = { disc = 'ssd' }"] {
+        let mut world = serving(3, "replicas = 3");
+        let before = world.tasks("web");
+        world.accept(&format!("web v1; replicas = 3; {typo}"));
+        keep(&mut world, 3, 70);
+        let job = world.job("web");
+        assert!(job.failed_version.as_ref().unwrap().reason.contains("no host took"));
+        assert_eq!((job.current.version, job.rollout), (3, Rollout::Complete));
+        assert_eq!(world.tasks("web"), before);
+    }
+}
+
+#[test]
+fn best_effort_replicas_follow_a_new_requirement_successor_first() {
+    let mut world = serving(2, "replicas = 3; require = { host = 'h1' }");
+    world.accept("web v1; replicas = 3; require = { host = 'h2' }");
+    world.run_checking(1, |world| assert!(world.ready("web").starts_with(&vec!["h1".into(); 3])));
+    keep(&mut world, 3, 10);
+    assert_eq!(world.ready("web"), ["h2"; 3]);
+}
+
+#[test]
+fn a_blip_during_a_rollout_stops_no_old_replica() {
+    for (fields, kept) in [("promise; replicas = 3", 3), (DB, 2)] {
+        let mut world = serving(3, fields);
+        let old = world.tasks("web");
+        world.accept(&format!("web told; {fields}"));
+        world.run(2);
+        world.programs.insert("v1", TOLD);
+        old.iter().for_each(|task| tell(&mut world, task, false, 0));
+        world.run(5);
+        world.programs.insert("v1", HEALTHY);
+        world.run(1);
+        assert_eq!(world.ready("web").len(), kept, "{fields}");
+    }
+}
+
+#[test]
+fn a_sick_replica_is_replaced_before_any_that_serves() {
+    for sick in 0..3 {
+        let mut world = serving(3, DB);
+        world.programs.insert("v1", TOLD);
+        let task = world.tasks("web").remove(sick);
+        tell(&mut world, &task, false, 0);
+        world.accept(&format!("web v2; {DB}"));
+        keep(&mut world, 2, 30);
+        assert_eq!(programs(&world), ["v2"; 3]);
+    }
+}
+
+#[test]
+fn a_stop_first_rollout_waits_for_a_silent_host() {
+    let mut world = serving(3, DB);
+    world.accept(&format!("web v2; {DB}"));
+    world.run(1);
+    let last = world.tasks("web").into_iter().find(|task| task.index == 2).unwrap();
+    world.silent.insert(world.ledger.host(last.host).name().to_string());
+    world.programs.insert("v2", TOLD);
+    let first =
+        world.tasks("web").into_iter().find(|it| (it.index, it.revision) == (0, 2)).unwrap();
+    tell(&mut world, &first, false, 0);
+    world.run(5);
+    world.programs.insert("v2", HEALTHY);
+    world.run(30);
+    assert!(world.tasks("web").iter().any(|it| (it.index, it.revision) == (1, 1)));
+    world.silent.clear();
+    world.run(30);
+    assert_eq!(programs(&world), ["v2"; 3]);
+}
+
+#[test]
+fn a_group_that_has_been_down_for_long_gets_its_fix_all_at_once() {
+    let mut world = serving(3, DB);
+    world.programs.insert("v1", Program { starts: false, ..IDLE });
+    world.run(40);
+    world.accept(&format!("web told; {DB}"));
+    world.run(2);
+    assert_eq!(programs(&world), ["told"; 3]);
+}
+
+#[test]
+fn a_drain_takes_one_replica_at_a_time_however_long_a_start_takes() {
+    let mut world = serving(1, "class = 'reserved'; replicas = 3");
+    world.register(2, 4.0, 1);
+    world.run(2);
+    world.programs.insert("v1", TOLD);
+    drain(&mut world, "h1");
+    keep(&mut world, 2, 100);
+    world.programs.insert("v1", HEALTHY);
+    keep(&mut world, 2, 20);
+    assert!(is_drained(&world, "h1"));
+}
+
+#[test]
+fn a_host_is_drained_only_once_its_replacements_are_ready() {
+    for fields in ["class = 'reserved'", "replicas = 1"] {
+        let mut world = serving(2, fields);
+        let host = world.ready("web").remove(0);
+        world.programs.insert("v1", TOLD);
+        for _ in 0..2 {
+            drain(&mut world, &host);
+            world.run(5);
+            assert!(world.host(&host).tasks.is_empty() && !is_drained(&world, &host));
+        }
+        world.programs.insert("v1", HEALTHY);
+        world.run(5);
+        assert!(is_drained(&world, &host), "{fields}");
+    }
+}
+
+#[test]
+fn a_drain_accepts_a_replica_that_keeps_its_promise_without_a_run_of_good_windows() {
+    let mut world = serving(2, "promise");
+    world.programs.insert("v1", Program { budget: SHAKY, ..HEALTHY });
+    let host = world.ready("web").remove(0);
+    drain(&mut world, &host);
+    keep(&mut world, 1, 70);
+    assert!(is_drained(&world, &host));
+}
+
+#[test]
+fn a_drain_tries_one_other_host_for_a_replacement_that_crashes_and_then_names_it() {
+    for other_is_well in [true, false] {
+        let mut world = serving(3, "promise");
+        let host = world.ready("web").remove(0);
+        world.crashing.extend(["h1", "h2", "h3"].map(String::from));
+        world.crashing.remove(&host);
+        drain(&mut world, &host);
+        world.run(1);
+        if other_is_well {
+            let last = world.tasks("web").pop().unwrap();
+            world.crashing.remove(world.ledger.host(last.host).name().as_str());
+        }
+        keep(&mut world, 1, 20);
+        assert!(world.job("web").moved.is_some());
+        assert_eq!(is_drained(&world, &host), other_is_well);
+        let blockers = world.survey().drain_blockers(world.host(&host));
+        assert_eq!(blockers.iter().any(|(_, why)| why.contains("exit code 1")), !other_is_well);
+    }
+}
+
+#[test]
+fn a_drain_during_the_deploy_of_a_fixed_port_lets_both_end() {
+    let fields = "promise; replicas = 2; ports = { admin = 9000 }";
+    let mut world = serving(3, fields);
+    let host = world.accept(&format!("web v2; {fields}")).placements[0].host.to_string();
+    drain(&mut world, &host);
+    keep(&mut world, 2, 40);
+    assert_eq!(programs(&world), ["v2"; 2]);
+    assert!(is_drained(&world, &host));
+}
+
+#[test]
+fn a_replica_on_a_lost_host_is_stopped_once_it_is_replaced_or_scaled_away() {
+    for hosts in [2, 3] {
+        let fields = "class = 'reserved'; replicas = 2; cpu = 3";
+        let mut world = serving(hosts, fields);
+        let lost = world.tasks("web").remove(1);
+        world.silent.insert(world.ledger.host(lost.host).name().to_string());
+        world.run(40);
+        if hosts == 2 {
+            assert!(!world.ledger.task(lost.reference()).unwrap().is_stopping());
+            world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 1 });
+            world.run(1);
+            world.refuse(&format!("web v1; {fields}"));
+        }
+        assert!(world.ledger.task(lost.reference()).unwrap().is_stopping());
+    }
+}
+
+#[test]
+fn replicas_that_a_drain_crowded_spread_again_after_a_new_version_too() {
+    let mut world = serving(2, "promise; replicas = 2");
+    drain(&mut world, "h1");
+    world.run(15);
+    world.accept("web v1; promise; replicas = 2; max_replicas = 3");
+    world.request(Request::Undrain { host: "h1".parse().unwrap() });
+    world.run(60);
+    assert_eq!(world.ready("web"), ["h1", "h2"]);
+}
+
+#[test]
+fn no_endpoint_is_withdrawn_while_load_balancers_back_off_from_an_outage() {
+    let mut world = serving(1, "replicas = 1");
+    let stamp = world.ledger.stamp();
+    let later = Stamp { wall: UnixMillis(stamp.wall.0 + 40_000), ..stamp };
+    world.propose(Draft::new(world.ledger.clone(), later));
+    world.accept("web v2");
+    world.run(19);
+    assert_eq!(world.ready("web").len(), 2);
+    world.run(3);
+    assert_eq!(programs(&world), ["v2"]);
+}
