@@ -1,0 +1,13 @@
+# CLI-14: `scale` up to `max_replicas` and back removed it
+
+**Found by** a model tester, at c88506b.
+
+**How it showed.** It went from 3 to 1 without a word.
+
+**Cause.** Equal counts were taken to mean that the file gave none.
+
+**Fix.** A `scale` that hides the file's figure has the ledger remember it.
+
+**Tests.** `bad_versions::scaling_keeps_the_max_replicas_that_the_file_gave_and_invents_none`, seen to fail without the fix.
+
+**Cost and limits.** A file that gives a `max_replicas` equal to `replicas` still counts as giving none.

@@ -1,0 +1,13 @@
+# CLI-2: a second `rollback` deployed the bad version again
+
+**Found by** a model tester, at c88506b.
+
+**How it showed.** It exited with 0, and the service ran the version that the first had left.
+
+**Cause.** Every new version stored the one before it as the last good one.
+
+**Fix.** A rollback does not.
+
+**Tests.** `bad_versions::a_version_that_was_rolled_back_is_not_one_to_return_to`, seen to fail without the fix.
+
+**Cost and limits.** A job that an earlier release rolled back still holds the version that it left, until its next change.

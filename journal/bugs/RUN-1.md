@@ -1,0 +1,1 @@
+RUN-1 has the cause and the fix of [RUN-2](RUN-2.md).

@@ -1,0 +1,13 @@
+# RUN-2: `scale` was acknowledged with a placement on a dead host
+
+**Found by** a model tester, at c88506b.
+
+**How it showed.** A replica on a lost host was scaled away, and counted again when the job was scaled up.
+
+**Cause.** A replica on a lost host was never stopped.
+
+**Fix.** It is, once it is scaled away or its successor is proven. So a host that boots again is not told to start it, and a larger `cpu` needs no room for it.
+
+**Tests.** `turns::a_replica_on_a_lost_host_is_stopped_once_it_is_replaced_or_scaled_away`, seen to fail without the fix.
+
+**Cost and limits.** A lost replica that has no successor yet still counts as placed.
