@@ -6,7 +6,7 @@
 
 **Cause.** A replica on a lost host was never stopped.
 
-**Fix.** It is, once it is scaled away or its successor is proven. So a host that boots again is not told to start it, and a larger `cpu` needs no room for it.
+**Fix.** It is, once it is scaled away or its successor is proven. So a host that boots again is not told to start it. That alone left the first scripts failing, since they write within a moment of the change. So the next version also stops one that was scaled away, and a larger `cpu` passes over one that has a successor.
 
 **Tests.** `turns::a_replica_on_a_lost_host_is_stopped_once_it_is_replaced_or_scaled_away`, seen to fail without the fix.
 

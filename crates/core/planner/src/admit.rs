@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tailbound_ledger::{
     AccessChange, Cause, Change, Command, Declaration, HostId, Job, NoRoom, Refusal, RequestKey,
-    Transaction, VolumeOrder,
+    Standing, Transaction, VolumeOrder,
 };
 use tailbound_model::{HostName, JobName, JobSpec, Millicores, Resources, Shape};
 
@@ -282,7 +282,11 @@ fn resize_kept(survey: &Survey, transaction: &mut Transaction, job: &Job) -> Vec
     let kept = declared.tasks_of(job).filter(|(task, host)| {
         job.is_current(task) && host.missing_label(&job.spec().require).is_none()
     });
-    let kept = kept.map(|(task, _)| task).filter(|task| task.size.cpu != job.current.cpu);
+    let (present, lost): (Vec<_>, Vec<_>) =
+        kept.partition(|(_, host)| host.standing == Standing::Present);
+    let is_replaced = |index| present.iter().any(|(task, _)| task.index == index);
+    let kept = present.iter().chain(lost.iter().filter(|(task, _)| !is_replaced(task.index)));
+    let kept = kept.map(|(task, _)| *task).filter(|task| task.size.cpu != job.current.cpu);
     kept.filter_map(|task| {
         let obstacle = resize(survey, transaction, job, task, job.current.cpu, &reason).err()?;
         Some(Opening::moving(task, format!("{reason}; {obstacle}")))

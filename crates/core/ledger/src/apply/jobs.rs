@@ -6,7 +6,7 @@ use tailbound_model::{JobId, Millicores, Shape};
 
 use crate::{
     Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Host, Intent, Job,
-    Ledger, Lengths, Refusal, Release, Rollout, Task, events::bounded, history::Chains,
+    Ledger, Lengths, Refusal, Release, Rollout, Standing, Task, events::bounded, history::Chains,
     outcome::Rejection, queue::Queue,
 };
 
@@ -161,8 +161,14 @@ impl Ledger {
         let to_batch = release.spec.shape.is_batch();
         self.list_profiled(id, false);
         self.clear_queue(id);
-        self.stop_tasks(id, |task| {
-            to_batch || task.batch || task.is_stopping() || matches!(task.intent, Intent::Wait(_))
+        // A lost replica that was scaled away must not count again if its place comes back.
+        let places = if self.replays_format_2 { u32::MAX } else { self.jobs[&id].current.replicas };
+        self.stop_tasks(id, |task, host| {
+            to_batch
+                || task.batch
+                || task.is_stopping()
+                || matches!(task.intent, Intent::Wait(_))
+                || task.index >= places && host.standing != Standing::Present
         });
         let job = self.jobs[&id].clone();
         let mut in_use: Vec<u32> = self.tasks_of(&job).map(|(task, _)| task.revision).collect();
@@ -209,8 +215,8 @@ impl Ledger {
         cause != Cause::Rollback && (job.rollout == Rollout::Complete || is_up && displaces_nothing)
     }
 
-    fn stop_tasks(&mut self, id: JobId, chosen: impl Fn(&Task) -> bool) {
-        let tasks = self.tasks_of(&self.jobs[&id]).filter(|(task, _)| chosen(task));
+    fn stop_tasks(&mut self, id: JobId, chosen: impl Fn(&Task, &Host) -> bool) {
+        let tasks = self.tasks_of(&self.jobs[&id]).filter(|(task, host)| chosen(task, host));
         for task in tasks.map(|(task, _)| task.reference()).collect::<Vec<_>>() {
             self.stop_task(task, Afterwards::Nothing, None);
         }
@@ -228,7 +234,7 @@ impl Ledger {
         let job = self.job_mut(id);
         (job.stopped, job.blocked) = (true, None);
         self.clear_queue(id);
-        self.stop_tasks(id, |_| true);
+        self.stop_tasks(id, |_, _| true);
         self.end_course(id);
         self.index_job(id);
         Ok(true)

@@ -213,11 +213,21 @@ fn a_replica_on_a_lost_host_is_stopped_once_it_is_replaced_or_scaled_away() {
         if hosts == 2 {
             assert!(!world.ledger.task(lost.reference()).unwrap().is_stopping());
             world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 1 });
-            world.run(1);
             world.refuse(&format!("web v1; {fields}"));
+            world.run(1);
         }
         assert!(world.ledger.task(lost.reference()).unwrap().is_stopping());
     }
+}
+
+#[test]
+fn a_lost_replica_whose_successor_is_starting_needs_no_larger_cpu() {
+    let fields = "class = 'reserved'; memory = '6GiB'";
+    let mut world = serving(2, fields);
+    world.silent.extend(world.ready("web"));
+    world.programs.insert("v1", TOLD);
+    world.run(30);
+    assert_eq!(world.accept(&format!("web v1; {fields}; cpu = 2")).placements.len(), 1);
 }
 
 #[test]
