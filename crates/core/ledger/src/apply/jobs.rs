@@ -59,7 +59,13 @@ impl Ledger {
         let is_scheduled = matches!(spec.shape, Shape::Batch { schedule: Some(_), .. });
         let going = before.filter(|job| !job.stopped && job.spec().shape.is_batch());
         let going = going.filter(|_| is_scheduled && !self.replays_format_2);
-        let cuts_a_run = going.is_some_and(|job| !job.is_idle());
+        let cuts_a_run = going.is_some_and(|job| {
+            job.queued() > 0
+                || self
+                    .tasks_of(job)
+                    .any(|(task, _)| task.intent != Intent::Stop(Afterwards::Nothing))
+                || self.added.cut_runs.contains(&job.id)
+        });
         let schedule = going.map(|job| (job.schedule().map(String::from), job.scheduled));
 
         let revision = before.map_or(1, |job| job.revision_for(declaration));

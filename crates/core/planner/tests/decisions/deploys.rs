@@ -329,3 +329,14 @@ fn a_run_with_a_new_version_is_one_run_and_a_stop_ends_one_that_was_cut_short() 
     world.run(10);
     assert!(world.job("nightly").is_idle() && world.ledger.counts().succeeded == 0);
 }
+
+#[test]
+fn a_new_version_does_not_start_a_run_again_that_a_stop_has_ended() {
+    let (mut world, edited) = in_a_run("hog");
+    world.run(5);
+    world.request(Request::Stop { job: "nightly".parse().unwrap() });
+    world.accept(&edited);
+    world.accept(&format!("{edited}; retries = 2"));
+    world.run(10);
+    assert!(world.job("nightly").is_idle() && world.ledger.counts().succeeded == 0);
+}
