@@ -8,7 +8,10 @@ use tailbound_hierarchy::{LogChunk, LogRequest};
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{HostName, Incarnation, Memory, Resources};
-use tailbound_transport::{DataDir, Labels, Role, daemon, enrol::Node};
+use tailbound_transport::{
+    Labels, Role, daemon,
+    enrol::{JoinToken, Node},
+};
 use tailbound_wire::Hello;
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -63,8 +66,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 }
 
 async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::Result<()> {
-    check_no_twin(&options)?;
-    let Node { identity, dir } = options.node.enrol(Role::Agent).await?;
+    let is_alone = |name: &_, token: &_| check_no_twin(&options, name, token);
+    let Node { identity, dir } = options.node.enrol_if(Role::Agent, is_alone).await?;
     let host = identity.name().clone();
     check_labels(&options, &identity.labels())?;
     let cluster = identity.authority_pem().to_string();
@@ -153,14 +156,9 @@ async fn hand_over((guard, spool): &(Guard, Spool)) {
 
 /// Enrolling voids the key of whoever has the name, so an agent must not enrol only to find that
 /// another is at work in its task folder.
-fn check_no_twin(options: &Options) -> anyhow::Result<()> {
-    let node = &options.node;
-    let stored = node.load(&DataDir::lock(&node.data_dir, Role::Agent)?, Role::Agent)?;
-    let (None, Ok(token), Ok(name)) = (stored, node.token(), node.name_or_host_name()) else {
-        return Ok(());
-    };
-    let own = Folder::locate(options.task_dir.as_deref(), &name, &node.data_dir)?;
-    let mut twins = own.namesakes(&name).into_iter().filter(|(it, _)| token.is_from(&it.cluster));
+fn check_no_twin(options: &Options, name: &HostName, token: &JoinToken) -> anyhow::Result<()> {
+    let own = Folder::locate(options.task_dir.as_deref(), name, &options.node.data_dir)?;
+    let mut twins = own.namesakes(name).into_iter().filter(|(it, _)| token.is_from(&it.cluster));
     twins.try_for_each(|(_, folder)| lock(&folder).map(drop))
 }
 

@@ -116,6 +116,21 @@ async fn a_second_agent_on_the_same_machine_is_refused_before_it_takes_the_name(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_agent_that_enrols_afresh_with_a_token_from_a_pipe_adopts_its_replica() {
+    let mut host = Host::start().await;
+    let argv = &host.cluster.node("host-1").argv;
+    let file = &argv[argv.iter().position(|word| word == "--join-token-file").unwrap() + 1];
+    let (file, pipe) = (PathBuf::from(file), host.scratch.path("pipe"));
+    run(Command::new("mkfifo").arg(&pipe));
+    let (token, end) = (fs::read(&file).unwrap(), pipe.clone());
+    std::thread::spawn(move || fs::write(end, token));
+    host.cluster.wipe("host-1").unwrap();
+    host.restart_with(&file, &pipe);
+    settle(&host.cluster, "host-1", "after").await;
+    assert_eq!(ready_task(&host.cluster, "db").await.pid, host.task.pid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_agent_refuses_a_record_of_a_later_format_and_kills_nothing() {
     let mut host = Host::start().await;
     host.cluster.kill("host-1").unwrap();

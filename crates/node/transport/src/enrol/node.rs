@@ -42,8 +42,17 @@ impl NodeArgs {
     /// Starts a relay or an agent: locks its folder, loads its identity or joins the cluster, and
     /// renews its certificate in the background from then on.
     pub async fn enrol(&self, role: Role) -> Result<Node> {
+        self.enrol_if(role, |_, _| Ok(())).await
+    }
+
+    /// As [`Self::enrol`], but a node that has to join does so only if `may_join` agrees.
+    pub async fn enrol_if(
+        &self,
+        role: Role,
+        may_join: impl FnOnce(&NodeName, &JoinToken) -> Result<()>,
+    ) -> Result<Node> {
         let dir = DataDir::lock(&self.data_dir, role)?;
-        let identity = self.load_or_join(&dir, role, &[]).await?;
+        let identity = self.load_or_join_if(&dir, role, &[], may_join).await?;
         tokio::spawn(renew_remotely(identity.clone(), dir.clone(), Vec::new(), self.join.clone()));
         Ok(Node { identity, dir })
     }
@@ -56,6 +65,16 @@ impl NodeArgs {
         role: Role,
         addresses: &[String],
     ) -> Result<Identity> {
+        self.load_or_join_if(dir, role, addresses, |_, _| Ok(())).await
+    }
+
+    async fn load_or_join_if(
+        &self,
+        dir: &DataDir,
+        role: Role,
+        addresses: &[String],
+        may_join: impl FnOnce(&NodeName, &JoinToken) -> Result<()>,
+    ) -> Result<Identity> {
         let (name, need) = match self.load(dir, role)? {
             None => (self.name_or_host_name()?, "this node has not enrolled yet"),
             // A server holds the authority, and renews even an expired certificate itself.
@@ -65,6 +84,7 @@ impl NodeArgs {
             Some(stored) => return Ok(stored),
         };
         let token = self.token().context(need)?;
+        may_join(&name, &token)?;
         let servers = Servers::new(&self.join, token.anchor()).context(need)?;
         let key = Key::load_or_create(dir)?;
         let node = (role, slice::from_ref(&name));
