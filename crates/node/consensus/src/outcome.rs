@@ -83,7 +83,8 @@ pub enum Hold {
     /// One of its members now belongs to a later epoch.
     #[error(
         "this server's cluster was replaced by a restore on {0}; to join the new one, {START_EMPTY}. \
-         To undo the restore, do that on {0} instead, and restart this one"
+         To undo the restore instead, stop every server, and run `tailbound server --recover` on \
+         one of the old ones, as for a lost quorum. Hosts that have met the restore follow no other way back"
     )]
     Replaced(String),
     /// It has no data and has found nobody who does.
