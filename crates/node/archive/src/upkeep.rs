@@ -24,6 +24,16 @@ pub(crate) fn is_past_keeping(header: &Header, tier: Tier, start: u64) -> bool {
     tier.is_expired(start, header.settled().min(recorded))
 }
 
+/// So many of the newest slices stay whatever their date, which may be judged by a wrong clock.
+fn always_kept(tier: Tier) -> usize {
+    match tier {
+        Tier::Second => 0,
+        // Time may return to the hour in which it leapt, which is then added up anew from its minutes.
+        Tier::Minute => 62,
+        Tier::Hour => (tier.kept() / tier.length()) as usize,
+    }
+}
+
 fn hours(tables: &Tables) -> Result<BTreeSet<u64>, Error> {
     Ok(entries(&tables.slices, Tier::Hour, 0..u64::MAX)?
         .into_iter()
@@ -62,17 +72,15 @@ pub(crate) fn roll_up_an_hour(tables: &mut Tables, header: &Header) -> Result<()
 /// hours remain, then the seconds, and the oldest hours last.
 pub(crate) fn prune(tables: &mut Tables, header: &Header, max_bytes: u64) -> Result<u64, Error> {
     let (hours, mut total, mut spare) = (hours(tables)?, 0, Vec::new());
-    // Hours go by their number and not by the date alone, so that a wrong clock erases no weeks.
-    let surplus = hours.iter().rev().nth((Tier::Hour.kept() / Tier::Hour.length()) as usize);
-    let is_expired = |tier: Tier, start| {
-        is_past_keeping(header, tier, start) && (tier != Tier::Hour || Some(&start) <= surplus)
-    };
     for tier in TIERS {
-        for (start, (_, bytes, _)) in entries(&tables.slices, tier, 0..u64::MAX)? {
+        let all = entries(&tables.slices, tier, 0..u64::MAX)?;
+        let surplus = all.iter().rev().nth(always_kept(tier)).map(|(start, _)| *start);
+        let is_expired = |start| is_past_keeping(header, tier, start) && Some(start) <= surplus;
+        for (start, (_, bytes, _)) in all {
             total += bytes;
             let summed = tier != Tier::Minute || hours.contains(&Tier::Hour.start(start));
             if summed && is_shelved(header, tier, start) {
-                spare.push((!is_expired(tier, start), tier != Tier::Minute, tier, start, bytes));
+                spare.push((!is_expired(start), tier != Tier::Minute, tier, start, bytes));
             }
         }
     }

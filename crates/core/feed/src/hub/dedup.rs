@@ -147,6 +147,15 @@ impl Dedup {
         each.fold(0, u64::saturating_add)
     }
 
+    /// The hosts of which it has counted a delta that `other` lacks, or has given up.
+    pub fn hosts_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a HostName> {
+        let is_beyond = |(sender, ours): &(&(Incarnation, HostName), &Seen)| {
+            let theirs = other.seen.get(*sender);
+            theirs.is_none_or(|theirs| ours.count_beyond(theirs) > 0 || theirs.lost > ours.lost)
+        };
+        self.seen.iter().filter(is_beyond).map(|((_, host), _)| host)
+    }
+
     /// From now on, knows every delta that `other` does.
     pub fn absorb(&mut self, other: &Self) {
         for (sender, theirs) in &other.seen {

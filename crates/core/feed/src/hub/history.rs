@@ -69,6 +69,10 @@ pub struct History {
     behind_since: Option<u64>,
     /// The last second that was settled before time stepped back.
     left_at: u64,
+    /// The hosts' own time, which need not be this replica's: when the oldest of the latest deltas was made.
+    hosts_at: u64,
+    /// The same for the deltas since the last second was settled, if there were any.
+    oldest_made: Option<u64>,
     /// The first second of the last gap that it noted, and what each host ran then.
     before_gap: (u64, Running),
     meanwhile: Meanwhile,
@@ -114,6 +118,8 @@ impl History {
             copying: None,
             behind_since: None,
             left_at: 0,
+            hosts_at: 0,
+            oldest_made: None,
             before_gap: Default::default(),
             meanwhile: Meanwhile::default(),
             next_copy: Mono(0),
@@ -181,6 +187,7 @@ impl History {
             self.meanwhile.push(&bundle);
         }
         let Bundle { contributors, cells } = bundle;
+        self.oldest_made = contributors.iter().map(|one| one.made).chain(self.oldest_made).min();
 
         // Hosts were reporting before they heard of this replica, and it cannot tell how much.
         if let Some(began) = self.began
@@ -191,6 +198,7 @@ impl History {
         }
         let repeated = contributors.iter().any(|one| self.replaced.knows(one));
         let horizon = now_second + MAX_AHEAD_SECONDS;
+        let last_counted = self.last_counted(now_second, &contributors);
         let Snapshot { books, store } = &mut self.state;
         let mut add = |second, job, more: Stored| match repeated {
             true => drop(store.add_in_memory(second, job, &more)),
@@ -217,12 +225,12 @@ impl History {
                     .for_each(|job| add(last, job, Stored { doubted: 1, ..Stored::default() }));
             }
         }
-        let vouches = vouches.into_iter().filter(|it| it.second <= horizon);
+        let vouches = vouches.into_iter().filter(|it| it.second <= last_counted);
         for Vouch { second, job, measured, spans_measured } in vouches {
             add(second, job, Cell { measured, spans_measured, ..Cell::default() }.into());
         }
         for ((second, job), cell) in cells {
-            if second > horizon {
+            if second > last_counted {
                 let count = if repeated { 0 } else { cell.series.requests().count() };
                 self.counts.misdated_requests = self.counts.misdated_requests.saturating_add(count);
                 continue;
@@ -235,6 +243,12 @@ impl History {
             add(second, job, cell.into());
         }
         receipts
+    }
+
+    /// An agent that has dated seconds rightly follows fleet time. If it is ahead, this clock is slow.
+    fn last_counted(&self, now_second: u64, contributors: &[Contributor]) -> u64 {
+        let proven = contributors.iter().filter(|one| self.state.books.rosters.knows_start(one));
+        proven.map(|one| one.made).fold(now_second, u64::max).saturating_add(MAX_AHEAD_SECONDS)
     }
 
     /// Takes the services that have promises, so that their names outlast them. Call it once a second.
@@ -461,9 +475,14 @@ impl History {
     /// history that it replaces.
     fn adopt(&mut self, mut copy: Snapshot, before: Snapshot) -> Snapshot {
         let ours = &before.books.dedup;
+        // The fuller of two cells may lack requests of deltas that it names. Such a history claims
+        // no more than the copy did, so that no peer takes it, and it takes one that resends make whole.
+        let gained = match before.books.overlaps(&copy.books) {
+            true => 0,
+            false => ours.count_beyond(&copy.books.dedup, copy.books.settled),
+        };
         let dedup = &mut copy.books.dedup;
-        let both = dedup.admitted.saturating_add(ours.count_beyond(dedup, copy.books.settled));
-        dedup.admitted = both.max(ours.admitted);
+        dedup.admitted = dedup.admitted.saturating_add(gained).max(ours.admitted);
         dedup.absorb(ours);
         copy.store.succeed(&mut self.state.store, before.store);
         let replaced = std::mem::replace(&mut self.state, copy);

@@ -5,13 +5,13 @@
 //! replica has counted is refused, since their hosts may never send them again.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, Mono};
+use tailbound_model::{HostName, JobId, Mono};
 
 use super::{
     checkpoint::Header, debts::Debts, dedup::Dedup, expected::Gap, names::Names, rosters::Rosters,
@@ -155,6 +155,17 @@ pub(super) struct Books {
     pub names: Arc<Names>,
     /// The last second whose expected tasks have been worked out.
     pub settled: u64,
+}
+
+impl Books {
+    /// Whether each has requests of one job that the other lacks, so that neither's cell is whole.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let jobs = |of: &Self, beyond: &Self| -> BTreeSet<JobId> {
+            let hosts = of.dedup.hosts_beyond(&beyond.dedup);
+            hosts.flat_map(|host| of.rosters.last_jobs(host)).copied().collect()
+        };
+        !jobs(self, other).is_disjoint(&jobs(other, self))
+    }
 }
 
 /// All of a replica's latency history that is in memory, at one moment.

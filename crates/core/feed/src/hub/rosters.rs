@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, mem};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId};
 
+use crate::Contributor;
+
 /// After this much silence only the ledger speaks for a host, since its tasks may be long gone.
 const TRUSTED_SECONDS: u64 = 300;
 /// A sound host's last closed second is at most this far back.
@@ -118,6 +120,16 @@ impl Rosters {
 
     pub fn knows(&self, host: &HostName) -> bool {
         self.hosts.contains_key(host)
+    }
+
+    /// Whether the same start of the delta's agent has closed a second here.
+    pub fn knows_start(&self, delta: &Contributor) -> bool {
+        self.hosts.get(&delta.host).is_some_and(|it| it.incarnation == Some(delta.incarnation))
+    }
+
+    /// What the host ran at its last word, however long ago.
+    pub fn last_jobs(&self, host: &HostName) -> &[JobId] {
+        &self.hosts.get(host).unwrap_or(&STRANGER).jobs
     }
 
     /// Picks the hosts of which the ledger knows more than their rosters. It reads the jobs only of

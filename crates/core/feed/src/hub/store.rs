@@ -283,8 +283,8 @@ impl Store {
     }
 
     /// Packs, rolls up and drops the oldest data. Call it every second: it does little at a time, so that
-    /// memory is flat and no call is slow.
-    pub fn trim(&mut self, max_bytes: usize, settled: u64) {
+    /// memory is flat and no call is slow. While there is room, data ages only up to `surely_past`.
+    pub fn trim(&mut self, max_bytes: usize, settled: u64, surely_past: u64) {
         self.ahead = self.ahead.split_off(&settled);
         let packed_until = settled.saturating_sub(SECONDS_LOOSE);
         for (_, slice) in self.slices.range_mut(..packed_until) {
@@ -295,13 +295,13 @@ impl Store {
         self.prepare_roll_up(packed_until);
         let crowded = self.bytes() > max_bytes;
         if let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next()
-            && let age = settled.saturating_sub(oldest)
-            && (age > SECONDS_KEPT + MINUTE || crowded && age > SECONDS_ALWAYS_KEPT + MINUTE)
+            && (surely_past.saturating_sub(oldest) > SECONDS_KEPT + MINUTE
+                || crowded && settled.saturating_sub(oldest) > SECONDS_ALWAYS_KEPT + MINUTE)
         {
             self.roll_up(oldest - oldest % MINUTE);
         }
         while let Some((&oldest, _)) = self.slices.range(..self.rolled_until).next()
-            && (settled.saturating_sub(oldest) > MINUTES_KEPT && !self.is_unwritten(oldest)
+            && (surely_past.saturating_sub(oldest) > MINUTES_KEPT && !self.is_unwritten(oldest)
                 || self.bytes_in(0..self.rolled_until) > minutes_share(max_bytes))
         {
             self.shelve(oldest..oldest + 1);
@@ -487,7 +487,7 @@ mod tests {
         let second_bytes = Slice::from_iter([(JobId(1), stored)]).bytes();
         for second in START..START + 12 * 3600 {
             store.add(second, JobId(1), one_request());
-            store.trim(BUDGET, second);
+            store.trim(BUDGET, second, second);
             let least = if second < START + 1200 { 0 } else { BUDGET - 60 * second_bytes };
             assert!((least..=BUDGET).contains(&store.bytes()), "{second}: {}", store.bytes());
         }
@@ -506,7 +506,7 @@ mod tests {
         for second in START..START + 600 {
             store.add(second, JobId(1), one_request());
             store.add(START + (second - START) / 2, JobId(2), one_request());
-            store.trim(20_000, second);
+            store.trim(20_000, second, second);
             let loose = store.slices.values().filter(|slice| !slice.is_packed());
             assert!(loose.count() as u64 <= SECONDS_LOOSE + 1);
         }
@@ -520,11 +520,11 @@ mod tests {
         let mut store = Store::default();
         for second in START..START + 120 {
             store.add(second, JobId(1), one_request());
-            store.trim(MAX_BYTES, second);
+            store.trim(MAX_BYTES, second, second);
         }
         assert_eq!(store.next_minute.seconds.len() as u64, MINUTE);
         store.add(START + 7, JobId(1), one_request());
-        store.trim(store.bytes() - 1, START + 120);
+        store.trim(store.bytes() - 1, START + 120, START + 120);
         assert_eq!(counts(&store)[0], (START, MINUTE, MINUTE + 1));
     }
 }

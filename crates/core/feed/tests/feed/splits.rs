@@ -317,3 +317,25 @@ fn sides_that_no_resend_can_make_whole_are_joined_within_a_minute() {
         assert_eq!([JOB, JobId(2)].map(count), [5 * 55 * 999, 55 * 999]);
     }
 }
+
+#[test]
+fn hosts_that_return_after_two_sides_were_joined_make_every_replica_whole() {
+    for (emptied, away) in [(true, 50), (false, 700)] {
+        let mut fleet = Fleet::new(1, HOSTS);
+        steady(&mut fleet, 30);
+        split(&mut fleet);
+        if emptied {
+            fleet.replicas[0] = fleet.new_replica();
+        }
+        steady(&mut fleet, 12);
+        fleet.hosts.iter_mut().filter(|it| it.relay == 0).for_each(|it| it.reachable = false);
+        steady(&mut fleet, 3);
+        fleet.hosts.iter_mut().for_each(|host| host.reachable = false);
+        fleet.cuts.clear();
+        steady(&mut fleet, away);
+        assert!(fleet.replicas[0].history.counts().refills > 0, "the sides were not joined");
+        fleet.hosts.iter_mut().for_each(|host| host.reachable = true);
+        (0..3).for_each(|_| heal(&mut fleet));
+        assert_exact(&fleet, fleet.second() - 2, &format!("{away} s away"));
+    }
+}

@@ -1,5 +1,8 @@
 //! Whatever fleet time does, all is well once it is right again.
 
+use tailbound_feed::History;
+use tailbound_model::{Incarnation, JobId};
+
 use crate::{
     DAY, assert_every_second,
     rig::{EPOCH, Rig},
@@ -75,4 +78,51 @@ fn a_host_that_falls_silent_after_a_step_back_is_missed() {
     rig.run(30);
     let windows = rig.windows(1, rig.now - 25..rig.now - 5, 1);
     assert_eq!(Vec::from_iter(windows.iter().map(|it| it.coverage)), [0.5; 20]);
+}
+
+#[test]
+fn a_copy_from_a_server_whose_clock_was_fast_holds_all_that_it_names() {
+    for seconds in [30, 300] {
+        let mut rig = Rig::new(1, u64::MAX);
+        rig.run(25);
+        rig.server_ahead = 2 * DAY as i64;
+        rig.run(seconds);
+        rig.server_ahead = 0;
+        rig.run(100);
+        let mut peer = History::new(Incarnation(9), rig.now);
+        peer.finish_refill(Some(rig.history.snapshot()));
+        let windows = peer.latency(JobId(1), EPOCH..rig.now, 1);
+        let counted = windows.iter().map(|it| it.sketch.count()).sum::<u64>();
+        assert_eq!(counted, (rig.now - EPOCH) * 200, "fast for {seconds} s");
+    }
+}
+
+#[test]
+fn a_server_whose_clock_is_slow_counts_what_it_confirms() {
+    for behind in [40, 70, 900] {
+        let mut rig = Rig::new(1, u64::MAX);
+        rig.run(1007);
+        rig.stay_down(15);
+        rig.server_ahead = -behind;
+        rig.restart();
+        rig.run(30);
+        rig.server_ahead = 0;
+        rig.run(100);
+        let counted =
+            rig.windows(1, EPOCH..rig.now, 1).iter().map(|it| it.sketch.count()).sum::<u64>();
+        assert_eq!(counted, (rig.now - EPOCH) * 200, "{behind} s behind");
+    }
+}
+
+#[test]
+fn a_clock_that_was_days_ahead_erases_nothing_of_the_hour_in_which_it_leapt() {
+    let mut rig = Rig::new(40, u64::MAX);
+    rig.history.limit_memory(20_000);
+    rig.run(120);
+    rig.now += 3 * DAY;
+    rig.run(900);
+    rig.now -= 3 * DAY;
+    rig.run(900);
+    let (_, _, all) = &rig.account(EPOCH..EPOCH + 120).services[0];
+    assert_eq!((all.sketch.count(), all.sketch.errors()), (120 * 200, 60));
 }

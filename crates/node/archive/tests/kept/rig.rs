@@ -26,6 +26,8 @@ fn host_name(host: usize) -> HostName {
 
 pub struct Rig {
     pub now: u64,
+    /// How far the server's clock is ahead of the hosts'.
+    pub server_ahead: i64,
     pub history: History,
     pub archive: Archive,
     pub jobs: u64,
@@ -47,6 +49,7 @@ impl Rig {
         let folder = tempfile::tempdir().unwrap();
         Self {
             now: EPOCH,
+            server_ahead: 0,
             history: History::resume(Incarnation(0), EPOCH, None),
             archive: Archive::new(folder.path(), max_bytes),
             jobs,
@@ -65,11 +68,18 @@ impl Rig {
         self.folder.path().join("history.redb")
     }
 
+    fn server_now(&self) -> u64 {
+        self.now.saturating_add_signed(self.server_ahead)
+    }
+
     /// As after kill -9: only the disk remains.
     pub fn restart(&mut self) {
         self.archive = Archive::new(self.folder.path(), self.max_bytes);
-        self.history =
-            History::resume(Incarnation(self.now), self.now, self.archive.load().ok().flatten());
+        self.history = History::resume(
+            Incarnation(self.now),
+            self.server_now(),
+            self.archive.load().ok().flatten(),
+        );
         self.kept.iter_mut().flat_map(BTreeMap::values_mut).for_each(|(_, sent)| *sent = false);
     }
 
@@ -117,8 +127,9 @@ impl Rig {
         let promise = Promise { targets: vec![TARGET], rate: 200 };
         for _ in 0..seconds {
             self.stay_down(1);
+            let now = self.server_now();
             self.history.handle_services(
-                self.now,
+                now,
                 (1..).map(JobId).zip(&names).map(|(job, name)| (job, name, &promise)),
             );
             for host in (0..HOSTS).filter(|host| !self.cut_off.contains(host)) {
@@ -126,7 +137,7 @@ impl Rig {
                 let kept_from = *kept.keys().next().unwrap();
                 for (delta, sent) in kept.values_mut().filter(|(_, sent)| !*sent) {
                     delta.contributors[0].kept_from = kept_from;
-                    for receipt in self.history.handle_bundle(self.now, delta.clone()) {
+                    for receipt in self.history.handle_bundle(now, delta.clone()) {
                         let Down::Host(_, _, ToHost::Receipt { stored, .. }) = receipt else {
                             panic!()
                         };
@@ -136,8 +147,8 @@ impl Rig {
                 kept.retain(|sequence, _| *sequence > stored_through);
             }
             let ledger = hosts.iter().map(|host| (host, (1..=self.jobs).map(JobId)));
-            self.history.handle_ledger(self.now, ledger);
-            self.history.poll(self.now);
+            self.history.handle_ledger(now, ledger);
+            self.history.poll(now);
             if self.writes && self.now.is_multiple_of(20) {
                 self.write();
             }

@@ -21,6 +21,8 @@ const MAX_CATCH_UP_SECONDS: u64 = 50;
 const MAX_GAPS: usize = 64;
 /// A clock that is set soon after a boot then costs no rewind, which empties the memory.
 const STANDSTILL_SECONDS: u64 = 60;
+/// By this long after a leap, the minute in which it began is over by any clock, and has been reported.
+const LEAPT_SECONDS: u64 = 70;
 /// Time that moves by no more than this has not stepped.
 const JITTER_SECONDS: u64 = 2;
 
@@ -84,7 +86,11 @@ impl History {
         books.dedup.sweep(now_second, lived);
         books.debts.sweep(lived);
         self.replaced.sweep(now_second, lived);
-        store.trim(self.max_bytes, due);
+        // A clock that has leapt, or is ahead of the hosts', may make the present minute look old.
+        self.hosts_at = self.oldest_made.take().unwrap_or(self.hosts_at);
+        let leap = books.gaps.last().filter(|gap| due < gap.seconds.end + LEAPT_SECONDS);
+        let surely_past = leap.map_or(due, |gap| gap.seconds.start.min(due)).min(self.hosts_at);
+        store.trim(self.max_bytes, due, surely_past);
     }
 
     /// Whether time is too far behind the history for this to follow yet.

@@ -1,0 +1,20 @@
+# HIS-3: a join of two histories refused the resends that would have mended it
+
+**Found by** a model tester. It came with the fix of [K4](K4.md), and was never released.
+
+**How it showed.** Two hosts of one service were each heard by one side of a split, left, and returned with all that they had kept. Every
+server ended with 190 of 300 requests.
+
+**Cause.** The join named both sides' deltas but kept only the fuller of two cells. It then counted as the fullest history, so the peers
+took it, and all refused the resends.
+
+**Fix.** If both sides have deltas of one job that the other lacks, the join claims no more than the copy did. The peers keep theirs,
+resends make those whole, and the server that joined copies again.
+
+**Test.** `splits::hosts_that_return_after_two_sides_were_joined_make_every_replica_whole`. It was seen to fail without the fix.
+The tester's script, with an emptied server, now ends with 300 of 300.
+
+**Cost.** If those hosts never return, what only the joining server had stays on it alone. The others' coverage shows it.
+
+**Left.** A host's jobs are taken from its last word, so a task that ended before that is overlooked. A server that starts empty may still
+copy the joined history.
