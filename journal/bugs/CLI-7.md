@@ -10,4 +10,4 @@
 
 **Tests.** `turns::a_host_is_drained_only_once_its_replacements_are_ready`, seen to fail without the fix.
 
-**Cost and limits.** A host stays `draining` while a service that it ran has nowhere to go.
+**Cost and limits.** A host stays `draining` while a guaranteed or reserved service that it ran has nowhere to go. See DEP-2.

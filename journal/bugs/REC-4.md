@@ -10,4 +10,4 @@
 
 **Tests.** `turns::a_drain_accepts_a_replica_that_keeps_its_promise_without_a_run_of_good_windows` and `turns::a_drain_tries_one_other_host_for_a_replacement_that_crashes_and_then_names_it`, seen to fail without the fix.
 
-**Cost and limits.** None.
+**Cost and limits.** A stop-first replacement is not moved: see DEP-6.

@@ -113,6 +113,10 @@ pub enum Change {
     SetBar { job: JobId, bar: crate::Bar },
     /// Follows a `scale` that hides the `max_replicas` of the job's file, and remembers that.
     KeepCeiling { job: JobId, max_replicas: u32 },
+    /// Lets drains end without a replica in this place.
+    Forgo { job: JobId, index: u32 },
+    /// Frees the room that the job's replicas keep for a rollback, before its rollout ends.
+    FreeKeptRoom(JobId),
 }
 
 impl Change {
@@ -126,6 +130,8 @@ impl Change {
             | Self::Block { job, .. }
             | Self::SetBar { job, .. }
             | Self::KeepCeiling { job, .. }
+            | Self::Forgo { job, .. }
+            | Self::FreeKeptRoom(job)
             | Self::Learn { job, .. }
             | Self::Publish { job, .. }
             | Self::Dispatch { job, .. } => (Some(*job), [None; 2]),

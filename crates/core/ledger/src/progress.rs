@@ -11,6 +11,8 @@ use crate::{Conflict, Host, HostId, Job, Ledger, Stamp, Steady, Task, TaskRef};
 
 /// A longer time without a leader is an outage, and no mere election.
 const OUTAGE: Duration = Duration::from_secs(5);
+/// A replica that has not been ready for this long is down, and no longer starting.
+const STARTING: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Progress {
@@ -150,17 +152,23 @@ impl Ledger {
         let (job, index) = self.task(task).map(|it| (it.job, it.index)).ok_or(Conflict::Task)?;
         self.track_mut(task.task).proven = true;
         if !self.host(task.host).draining {
-            self.forgive((job, index, HostId(0))..=(job, index, HostId(u32::MAX)));
+            self.forgive_place(job, index);
         }
         Ok(())
+    }
+
+    pub(crate) fn forgive_place(&mut self, job: JobId, index: u32) {
+        self.forgive((job, index, HostId(0))..=(job, index, HostId(u32::MAX)));
     }
 
     /// Notes the places that the host's drain has to fill elsewhere, or drops them if it has ended.
     pub(crate) fn note_drain(&mut self, id: HostId) {
         let host = self.hosts[id.0 as usize].clone();
-        let owed = &mut self.added.progress.owed;
+        let (owed, now) = (&mut self.added.progress.owed, self.stamp.steady);
         if host.draining {
+            let is_starting = |task: &Task| task.restarts == 0 && now.since(task.since) < STARTING;
             let served = host.tasks.values().filter(|task| !task.batch && !task.is_stopping());
+            let served = served.filter(|task| task.was_ready() || is_starting(task));
             owed.extend(served.map(|task| (task.job, task.index, id)));
         } else {
             *owed = owed.iter().copied().filter(|(.., from)| *from != id).collect();

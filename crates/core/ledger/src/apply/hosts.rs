@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tailbound_model::{Resources, TaskState};
-use tailbound_wire::Hello;
+use tailbound_wire::{Hello, Phase};
 
 use crate::{
     Afterwards, Conflict, Event, EventKind, Host, HostId, Intent, Ledger, Refusal, Standing, Task,
@@ -32,6 +32,13 @@ impl Ledger {
         };
         if !self.replays_format_2 {
             self.review_removals(id);
+            // A shutdown sends its replicas elsewhere, even if it is back before it is lost.
+            let tasks = &self.host(id).tasks;
+            let was_declined =
+                |task: &Arc<Task>| matches!(task.phase, Some(Phase::Declined { .. }));
+            if tasks.is_empty() || tasks.values().any(was_declined) {
+                self.host_mut(id).opened = self.stamp.steady;
+            }
         }
         self.set_standing(id, Standing::Present);
         self.record(Event::new(EventKind::HostJoined).host(&hello.host));

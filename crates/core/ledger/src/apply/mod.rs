@@ -168,6 +168,11 @@ impl Ledger {
                 self.active_job(*job)?;
                 self.course_mut(*job).ceiling = Some(*max_replicas);
             }
+            Change::Forgo { job, index } => self.forgive_place(*job, *index),
+            Change::FreeKeptRoom(job) => {
+                self.active_job(*job)?;
+                self.release_kept_room(*job);
+            }
             Change::Drive(task) => self.drive(*task)?,
             Change::Publish { job, version } => self.publish(*job, *version)?,
             Change::Grant(grant) => self.grant(grant, &mut receipt.displaced)?,

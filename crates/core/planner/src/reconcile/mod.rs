@@ -20,10 +20,10 @@ mod wish;
 
 use std::time::Duration;
 
-use tailbound_ledger::{Draft, Job, Transaction};
+use tailbound_ledger::{Change, Draft, Job, Rollout, Transaction};
 use tailbound_model::{JobId, Mono};
 
-use crate::{Fleet, Planner, Survey};
+use crate::{Fleet, Planner, Survey, measured::Replica};
 use roster::Roster;
 
 /// The shortest time between two visits to one job.
@@ -91,20 +91,31 @@ impl Planner {
             return schedule::start_due_run(survey, transaction, job);
         }
         let roster = Roster::new(survey, job);
-        if rollout::is_to_be_undone(job) {
-            return self.undo(survey, transaction, &roster);
-        }
-        if !self.prove(survey, transaction, &roster) {
+        let mut no_way_back = None;
+        if rollout::is_to_be_undone(survey, job) {
+            no_way_back = self.undo(survey, transaction, &roster);
+        } else if !self.prove(survey, transaction, &roster) {
             self.steer_rollout(survey, transaction, &roster);
         }
         if transaction.is_empty() {
             roster.record_proofs(survey, transaction);
+            roster.forgo_unplaced(survey, transaction);
             roster.trim(survey, transaction);
         }
         if !transaction.is_empty() || !job.class().is_committed() {
             return;
         }
         let mut blocked = self.replace_missing(survey, transaction, &roster).err();
+        // A replica that is missing matters more than a rollback that may never come.
+        let keeps_room =
+            |it: &Replica| it.task.charge != it.task.size && it.host.can_bequeath(it.task);
+        if blocked.is_some()
+            && transaction.is_empty()
+            && job.rollout == Rollout::Rolling
+            && roster.filled().any(keeps_room)
+        {
+            return step(transaction, Change::FreeKeptRoom(job.id));
+        }
         if blocked.is_none() && transaction.is_empty() && roster.is_settled() {
             self.leave_slow_host(survey, transaction, &roster);
             if transaction.is_empty() {
@@ -122,19 +133,19 @@ impl Planner {
             survey.learn(job, &serving).into_iter().for_each(|change| step(transaction, change));
         }
         depend::tie(survey, transaction, job);
-        say_blocked(survey, transaction, job, blocked);
+        say_blocked(survey, transaction, job, no_way_back.or(blocked));
     }
 }
 
 fn say_blocked(survey: &Survey, transaction: &mut Transaction, job: &Job, reason: Option<String>) {
     let outdated = reason != job.blocked && survey.since(job.blocked_at) >= REASON_INTERVAL;
     if outdated || reason.is_some() != job.blocked.is_some() {
-        step(transaction, tailbound_ledger::Change::Block { job: job.id, reason });
+        step(transaction, Change::Block { job: job.id, reason });
     }
 }
 
 /// Adds a change that was derived from the transaction's own ledger, and so cannot conflict with it.
-fn step(transaction: &mut Transaction, change: tailbound_ledger::Change) {
+fn step(transaction: &mut Transaction, change: Change) {
     let pushed = transaction.push(change);
     debug_assert_eq!(pushed, Ok(()));
 }

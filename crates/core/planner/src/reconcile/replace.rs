@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use tailbound_ledger::{Change, Host, Transaction};
 use tailbound_model::JobName;
 
-use super::roster::{Roster, Surplus};
+use super::{
+    rollout::is_to_be_undone,
+    roster::{Roster, Surplus},
+};
 use crate::{
     Planner, Survey,
     placement::{Opening, Urgency, grant_openings},
@@ -19,7 +22,13 @@ impl Planner {
         transaction: &mut Transaction,
         roster: &Roster,
     ) -> Result<(), String> {
-        let empty = (0..).zip(&roster.holders).filter(|(_, holder)| holder.is_none());
+        // A failed version takes no more places from the one before it.
+        let is_halted = is_to_be_undone(survey, roster.job);
+        let kept = roster.outgoing().filter(|(_, cause)| is_halted && cause.is_superseded());
+        let kept: BTreeSet<_> = kept.map(|(replica, _)| replica.task.index).collect();
+        let empty = (0..)
+            .zip(&roster.holders)
+            .filter(|(index, holder)| holder.is_none() && !kept.contains(index));
         let openings = empty.map(|(index, _)| {
             let before =
                 roster.surplus.iter().rev().find(|(replica, _)| replica.task.index == index);

@@ -1,10 +1,10 @@
 //! Decides when a version has rolled out, or has failed and is undone.
 
-use tailbound_ledger::{Afterwards, Change, Intent, Job, Rollout, Transaction};
+use tailbound_ledger::{Afterwards, Change, Intent, Job, Release, Rollout, Transaction};
 
 use super::{
     roster::Roster,
-    say_blocked, step,
+    step,
     verdict::{DEADLINE, Verdict, deadline, is_heard, is_new_program},
 };
 use crate::{
@@ -39,14 +39,24 @@ impl Planner {
         }
     }
 
-    /// Puts the last good version back. If that lacks room, it frees what it can, and says so.
-    pub(super) fn undo(&mut self, survey: &Survey, transaction: &mut Transaction, roster: &Roster) {
+    /// Puts the last good version back. If that lacks room, it frees what it can, and returns why.
+    pub(super) fn undo(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) -> Option<String> {
         let job = roster.job;
         let refusal = match self.roll_back(survey, job) {
-            Ok(changes) => return changes.into_iter().for_each(|change| step(transaction, change)),
+            Ok(changes) => {
+                changes.into_iter().for_each(|change| step(transaction, change));
+                return None;
+            }
             Err(refusal) => refusal,
         };
-        for (older, _) in roster.outgoing().filter(|(older, _)| older.is_ready()) {
+        for (older, _) in
+            roster.outgoing().filter(|(older, cause)| cause.is_superseded() && older.is_ready())
+        {
             if let Some(Some(failed)) = roster.holders.get(older.task.index as usize)
                 && transaction.ledger().task(failed.task.reference()).is_some()
             {
@@ -57,8 +67,7 @@ impl Planner {
                 );
             }
         }
-        let reason = format!("the last good version cannot be put back: {refusal}");
-        say_blocked(survey, transaction, job, Some(reason));
+        Some(format!("the last good version cannot be put back: {refusal}"))
     }
 
     /// The evidence that the version is bad. A lone failure among healthy replicas may be its host's
@@ -87,7 +96,8 @@ impl Planner {
         (!moved).then_some(evidence)
     }
 
-    /// Gives a replacement that has failed in a drain one other host.
+    /// Gives a replacement that has failed in a drain one other host, while the old replica runs on.
+    /// Once that has gone, a move would only begin a slow start again.
     fn retry_replacement(
         &mut self,
         survey: &Survey,
@@ -97,8 +107,10 @@ impl Planner {
         let job = roster.job;
         let owed = survey.ledger.owed_by(job);
         let successors = owed.filter_map(|(index, _)| roster.holders[index as usize].as_ref());
-        let mut untried = successors.filter(|Replica { task, .. }| {
-            task.intent == Intent::Run && job.moved.is_none_or(|moved| moved < task.assigned)
+        let mut untried = successors.filter(|it| {
+            it.task.intent == Intent::Run
+                && roster.predecessor(it).is_some()
+                && job.moved.is_none_or(|moved| moved < it.task.assigned)
         });
         if let Some(failed) = untried.find_map(|it| failure(survey, roster, it)) {
             self.try_elsewhere(survey, transaction, job, failed);
@@ -131,13 +143,21 @@ fn failure<'r, 'a>(
     }
 }
 
-/// Whether there is a good version whose replicas the present one replaces.
-fn has_a_way_back(job: &Job) -> bool {
-    job.stable.as_ref().is_some_and(|stable| job.current.runs_otherwise_than(stable))
+fn has_a_host(survey: &Survey, release: &Release) -> bool {
+    let mut hosts = survey.ledger.hosts_after("");
+    hosts.any(|host| host.is_open() && host.missing_label(&release.spec.require).is_none())
 }
 
-pub(super) fn is_to_be_undone(job: &Job) -> bool {
-    job.rollout == Rollout::Failed && has_a_way_back(job)
+/// Whether there is a good version whose replicas the present one replaces.
+fn has_a_way_back(survey: &Survey, job: &Job) -> bool {
+    job.stable.as_ref().is_some_and(|stable| {
+        job.current.runs_otherwise_than(stable)
+            && (is_new_program(job) || has_a_host(survey, stable))
+    })
+}
+
+pub(super) fn is_to_be_undone(survey: &Survey, job: &Job) -> bool {
+    job.rollout == Rollout::Failed && has_a_way_back(survey, job)
 }
 
 /// The evidence that most replicas of a new program keep exiting, though it has just rolled out.
@@ -148,7 +168,7 @@ fn late_failure(survey: &Survey, roster: &Roster) -> Option<String> {
     if job.stable.is_none() || !is_new_program(job) || !is_recent() {
         return None;
     }
-    let exiting = roster.filled().filter(|it| roster.keeps_exiting(survey, it)).count();
+    let exiting = roster.filled().filter(|it| roster.cannot_stay_up(survey, it)).count();
     let evidence = roster.filled().find_map(|it| roster.crash_loop(survey, it));
     evidence.filter(|_| 2 * exiting > roster.holders.len())
 }
@@ -156,12 +176,16 @@ fn late_failure(survey: &Survey, roster: &Roster) -> Option<String> {
 /// The evidence that a best-effort version finds no host for a replica that the last one had.
 fn unplaced(survey: &Survey, roster: &Roster) -> Option<String> {
     let (job, had) = (roster.job, roster.job.stable.as_ref()?.replicas);
-    let waiting = job.queue().find(|it| it.index < had).filter(|_| has_a_way_back(job))?;
+    let waiting = job.queue().find(|it| it.index < had).filter(|_| has_a_way_back(survey, job))?;
     let vacated = survey.ledger.course(job).vacated;
     let stirred = roster.filled().map(|it| it.task.since).fold(job.declared.max(vacated), Ord::max);
     let mut replicas = roster.filled().chain(roster.outgoing().map(|(it, _)| it));
+    // Otherwise the last good version would fare no better.
+    let is_to_blame = roster.outgoing().next().is_some()
+        || roster.filled().next().is_none() && has_a_host(survey, job.stable.as_ref()?);
     let is_stuck = survey.since(stirred) > DEADLINE
-        && job.live.len() == roster.filled().count() + roster.surplus.len()
+        && is_to_blame
+        && !roster.awaits_an_end(survey)
         && roster.filled().all(|it| roster.is_proven(survey, it))
         && replicas.all(|it| is_heard(survey, it));
     is_stuck.then(|| {

@@ -18,6 +18,8 @@ pub(super) struct Roster<'a> {
     pub(super) surplus: Vec<(Replica<'a>, Surplus)>,
     /// How the surplus replicas do under traffic, or did before they were stopped.
     pub(super) bar: Option<Bar>,
+    /// Whether any of them has traffic now.
+    pub(super) has_traffic: bool,
 }
 
 /// Why a replica does not fill its place.
@@ -34,6 +36,11 @@ pub(super) enum Surplus {
 }
 
 impl Surplus {
+    /// Whether an earlier version would keep it.
+    pub(super) fn is_superseded(self) -> bool {
+        matches!(self, Self::Outdated | Self::Labels)
+    }
+
     pub(super) fn explain(self, replica: &Replica) -> String {
         let host = replica.host.name();
         match self {
@@ -86,7 +93,13 @@ impl<'a> Roster<'a> {
         let (count, bad) =
             serving.fold((0, 0), |(n, bad), r| (n + 1, bad + u32::from(r.is_breaching())));
         let bar = (count > 0).then_some(if 2 * bad > count { Bar::Breached } else { Bar::Held });
-        Self { job, holders, surplus, bar: bar.or(survey.ledger.course(job).bar) }
+        Self {
+            job,
+            holders,
+            surplus,
+            bar: bar.or(survey.ledger.course(job).bar),
+            has_traffic: count > 0,
+        }
     }
 
     pub(super) fn filled(&self) -> impl Iterator<Item = &Replica<'a>> {
@@ -109,6 +122,12 @@ impl<'a> Roster<'a> {
                 && self.holders[replica.task.index as usize].is_none()
         });
         leaving.map(|(replica, _)| replica)
+    }
+
+    /// Whether a task that was stopped is about to free its room.
+    pub(super) fn awaits_an_end(&self, survey: &Survey) -> bool {
+        let mut tasks = survey.ledger.tasks_of(self.job);
+        tasks.any(|(task, host)| task.is_stopping() && host.standing == Standing::Present)
     }
 
     pub(super) fn is_staffed(&self) -> bool {

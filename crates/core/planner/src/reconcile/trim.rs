@@ -5,9 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use tailbound_ledger::{Afterwards, Change, Intent, Rollout, Transaction};
 
 use super::{
+    rollout::is_to_be_undone,
     roster::{Roster, Surplus},
     step,
-    verdict::{DEADLINE, is_heard},
+    verdict::{is_heard, stays_down},
 };
 use crate::{Survey, measured::Replica};
 
@@ -51,34 +52,62 @@ impl Roster<'_> {
             occupied.insert(replica.task.index);
             served.extend(self.is_serving(survey, replica).then_some(replica.task.index));
         }
-        let (mut down, mut under_way) = (0, 0);
+        let (mut down, mut under_way, mut vacant) = (0, 0, 0);
         for (index, holder) in (0..).zip(&self.holders) {
             let is_up = |it: Replica| is_heard(survey, &it) && self.is_proven(survey, &it);
             if !served.contains(&index) && !holder.is_some_and(is_up) {
                 down += 1;
                 let is_coming = holder.is_some() || !self.job.class().is_committed();
                 under_way += usize::from(is_coming && !occupied.contains(&index));
+                vacant += usize::from(!is_coming && !occupied.contains(&index));
             }
         }
         let most = match self.job.rollout {
             Rollout::Failed => 1,
             _ => (self.holders.len() / DOWN_DIVISOR).max(1),
         };
-        Turns { serving: most.saturating_sub(down), ailing: most.saturating_sub(under_way) }
+        // A bad version must not stay for as long as a host is lost, if a majority can do without one more.
+        let is_urgent = self.job.rollout == Rollout::RollingBack
+            && down == vacant
+            && 2 * (down + 1) < self.holders.len();
+        let serving = most.saturating_sub(down).max(is_urgent.into());
+        Turns { serving, ailing: most.saturating_sub(under_way) }
     }
 
-    /// Whether nothing is lost with it: it is down, and has never served or is of a failed version.
+    /// Whether nothing is lost with it: it is down, and has never served, is of a failed version, or
+    /// would hold up a drain for as long as its job is broken.
     fn is_useless(&self, survey: &Survey, replica: &Replica, cause: Surplus) -> bool {
         let has_failed = cause == Surplus::Outdated && self.job.is_undoing_a_failure();
+        let is_broken = cause == Surplus::Draining
+            && (stays_down(survey, replica) || self.cannot_stay_up(survey, replica));
         !replica.is_ready()
-            && (has_failed || survey.ledger.track(replica.task).last_ready.is_none())
+            && (has_failed || is_broken || survey.ledger.track(replica.task).last_ready.is_none())
     }
 
     /// Whether it was down before this version came, and for longer than a blip. A group that has
     /// lost its quorum needs several new replicas before the first can be ready.
     fn is_long_down(&self, survey: &Survey, replica: &Replica) -> bool {
-        let last = survey.ledger.track(replica.task).last_ready.filter(|_| !replica.is_ready());
-        last.is_some_and(|last| last <= self.job.declared && survey.since(last) >= DEADLINE / 2)
+        let last = survey.ledger.track(replica.task).last_ready;
+        stays_down(survey, replica) && last.is_some_and(|last| last <= self.job.declared)
+    }
+
+    /// Whether the room that was last freed for this version has been taken. If so, the places
+    /// that are still empty were not emptied by it, and waiting will not fill them.
+    fn has_refilled(&self, survey: &Survey) -> bool {
+        let vacated = survey.ledger.course(self.job).vacated;
+        vacated <= self.job.declared || self.filled().any(|it| it.task.assigned >= vacated)
+    }
+
+    /// Lets drains end without the best-effort replicas that no host takes, since those hold no room.
+    pub(super) fn forgo_unplaced(&self, survey: &Survey, transaction: &mut Transaction) {
+        let (job, ledger) = (self.job, survey.ledger);
+        for (index, _) in ledger.owed_by(job) {
+            if survey.since(job.queued_since.max(ledger.course(job).vacated)) >= QUEUE_PATIENCE
+                && job.queue().any(|it| it.index == index)
+            {
+                step(transaction, Change::Forgo { job: job.id, index });
+            }
+        }
     }
 
     /// Whether a queued replica has waited long enough, and would fit where `replica` is.
@@ -108,12 +137,15 @@ impl Roster<'_> {
         let stood_in: BTreeSet<_> = stand_ins.map(|it| it.task.index).collect();
         let queued: BTreeSet<_> = job.queue().map(|it| it.index).collect();
         let rolled_out = job.rollout == Rollout::Complete && self.is_staffed();
-        let mut make_way = job.live.len() == self.filled().count() + self.surplus.len()
-            && self.filled().all(|it| self.is_proven(survey, it));
+        let mut make_way =
+            !self.awaits_an_end(survey) && self.filled().all(|it| self.is_proven(survey, it));
         let mut turns = self.turns(survey);
+        let is_halted = is_to_be_undone(survey, job);
         for (replica, cause) in &self.surplus {
             let Replica { task, .. } = replica;
-            if replica.is_ready() && Self::may_go_unnoticed(survey) {
+            if is_halted && cause.is_superseded()
+                || replica.is_ready() && Self::may_go_unnoticed(survey)
+            {
                 continue;
             }
             let is_useless = self.is_useless(survey, replica, *cause);
@@ -129,7 +161,9 @@ impl Roster<'_> {
                 (_, None) => all_proven || is_useless,
                 (Surplus::Outdated, Some(None)) if stood_in.contains(&task.index) => true,
                 (_, Some(None)) if queued.contains(&task.index) => {
-                    let goes = make_way && self.is_in_the_way(survey, replica) && take_turn();
+                    let goes = make_way
+                        && self.is_in_the_way(survey, replica)
+                        && (take_turn() || is_heard(survey, replica) && self.has_refilled(survey));
                     make_way &= !goes;
                     goes
                 }

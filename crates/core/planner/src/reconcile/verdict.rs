@@ -16,6 +16,8 @@ use crate::{Survey, assess::describe, measured::Replica};
 const SETTLE: Duration = Duration::from_secs(2);
 /// A new replica that died sooner than this must outlast that life by half.
 const SHORT_LIFE: Duration = Duration::from_secs(30);
+/// A replica that is restarted after a longer life than this has done some work in it.
+const USEFUL_LIFE: Duration = Duration::from_secs(10);
 /// The good windows under traffic that prove a new guaranteed replica.
 const PROOF_WINDOWS: u32 = 4;
 /// How long a new replica is given to attract traffic while older ones have some.
@@ -49,6 +51,12 @@ fn is_up_to_date(survey: &Survey, replica: &Replica) -> bool {
 
 pub(super) fn is_heard(survey: &Survey, replica: &Replica) -> bool {
     survey.fresh(replica.host).is_some()
+}
+
+/// Whether it has served, and has since been down for longer than a blip.
+pub(super) fn stays_down(survey: &Survey, replica: &Replica) -> bool {
+    let last = survey.ledger.track(replica.task).last_ready;
+    !replica.is_ready() && last.is_some_and(|last| survey.since(last) >= DEADLINE / 2)
 }
 
 /// Its restarts, without those that its host's reboots caused.
@@ -104,7 +112,7 @@ impl Roster<'_> {
         let waited = survey.since(replica.task.since) >= TRAFFIC_PATIENCE;
         replica.measured.is_some_and(|(resident, usage)| {
             let shown = match resident.tail {
-                Tail::Unmeasured => self.bar.is_none() && waited,
+                Tail::Unmeasured => !self.has_traffic && waited,
                 Tail::Idle | Tail::Measured { .. } => {
                     usage.windows >= PROOF_WINDOWS || self.bar.is_none() || waited
                 }
@@ -139,8 +147,15 @@ impl Roster<'_> {
             && (self.has_outdated() || self.bar.is_some() && is_new_program(self.job))
     }
 
-    pub(super) fn keeps_exiting(&self, survey: &Survey, replica: &Replica) -> bool {
+    fn keeps_exiting(&self, survey: &Survey, replica: &Replica) -> bool {
         crashes(survey, replica) >= MAX_RESTARTS
+    }
+
+    /// Whether it keeps exiting, and not as a worker does that is restarted after a spell of work.
+    pub(super) fn cannot_stay_up(&self, survey: &Survey, replica: &Replica) -> bool {
+        self.keeps_exiting(survey, replica)
+            && (survey.ledger.track(replica.task).stint < USEFUL_LIFE
+                || stays_down(survey, replica))
     }
 
     /// The evidence that it keeps exiting, and has just done so again.

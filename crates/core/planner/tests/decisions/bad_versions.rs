@@ -178,3 +178,93 @@ fn scaling_keeps_the_max_replicas_that_the_file_gave_and_invents_none() {
         );
     }
 }
+
+#[test]
+fn a_worker_that_is_restarted_after_each_spell_of_work_keeps_its_version() {
+    let mut world = serving(1, "class = 'reserved'");
+    world.accept("web told; class = 'reserved'");
+    world.run(1);
+    let task = newest(&world);
+    for restarts in 0..4 {
+        tell(&mut world, &task, true, restarts);
+        world.run(20);
+    }
+    assert_eq!(programs(&world), ["told"]);
+}
+
+#[test]
+fn a_job_whose_every_version_breaks_just_after_a_deploy_ends_as_failed() {
+    let mut world = serving(2, "promise; replicas = 2");
+    world.accept("web v2; promise; replicas = 2");
+    world.run(10);
+    let broken = Program { starts: false, ..IDLE };
+    world.programs.extend([("v1", broken), ("v2", broken)]);
+    world.run(70);
+    let state = |world: &World| (world.job("web").current.version, world.job("web").rollout);
+    assert_eq!(state(&world), (3, Rollout::Failed));
+    scale(&mut world, 1);
+    world.run(70);
+    assert_eq!(state(&world), (4, Rollout::Failed));
+    world.programs.insert("v1", HEALTHY);
+    world.run(20);
+    assert_eq!((state(&world), programs(&world)), ((4, Rollout::Complete), vec!["v1".into()]));
+}
+
+#[test]
+fn a_job_that_cannot_go_back_to_its_host_is_still_tended() {
+    for (program, drains) in [("v1", false), ("v2", false), ("v2", true)] {
+        let mut world = serving(3, "class = 'reserved'; require = { host = 'h1' }");
+        if program == "v1" {
+            world.silent.insert("h1".into());
+        } else {
+            world.request(Request::Drain { host: "h1".parse().unwrap() });
+        }
+        world.run(30);
+        world.crashing.extend(["h2", "h3"].map(String::from));
+        world.accept(&format!("web {program}; class = 'reserved'"));
+        world.run(5);
+        world.crashing.clear();
+        world.run(5);
+        let host = world.ready("web").remove(0);
+        if drains {
+            world.request(Request::Drain { host: host.parse().unwrap() });
+        } else {
+            world.silent.insert(host.clone());
+        }
+        world.run(40);
+        assert_eq!(world.ready("web"), [if host == "h2" { "h3" } else { "h2" }], "{program}");
+    }
+}
+
+#[test]
+fn a_lost_replica_gets_the_room_that_was_kept_for_a_rollback() {
+    let mut world = serving(3, "class = 'reserved'; replicas = 3; memory = '7GiB'");
+    world.accept("web v2; class = 'reserved'; replicas = 3; memory = '2GiB'");
+    let last = world.tasks("web").into_iter().find(|task| task.index == 2).unwrap();
+    world.run(4);
+    world.silent.insert(world.ledger.host(last.host).name().to_string());
+    world.run(60);
+    assert_eq!((world.ready("web").len(), world.job("web").rollout), (3, Rollout::Complete));
+}
+
+#[test]
+fn a_version_is_not_blamed_for_traffic_that_has_paused() {
+    let mut world = serving(2, "promise");
+    world.accept("web told; promise");
+    world.run(2);
+    let polling = Program { cores: 0.75, ..IDLE };
+    world.programs.extend([("v1", polling), ("told", polling)]);
+    world.run(30);
+    assert_eq!(programs(&world), ["told"]);
+}
+
+#[test]
+fn a_best_effort_version_is_not_blamed_while_its_only_host_is_drained() {
+    let mut world = serving(1, "replicas = 1");
+    world.request(Request::Drain { host: "h1".parse().unwrap() });
+    world.accept("web v2");
+    world.run(70);
+    world.request(Request::Undrain { host: "h1".parse().unwrap() });
+    world.run(10);
+    assert_eq!(programs(&world), ["v2"]);
+}

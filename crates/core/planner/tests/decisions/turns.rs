@@ -253,3 +253,102 @@ fn no_endpoint_is_withdrawn_while_load_balancers_back_off_from_an_outage() {
     world.run(3);
     assert_eq!(programs(&world), ["v2"]);
 }
+
+#[test]
+fn a_drain_lets_a_stop_first_successor_take_its_time() {
+    for program in [TOLD, Program { starts: false, ..IDLE }] {
+        let mut world = serving(3, "class = 'reserved'");
+        let host = world.ready("web").remove(0);
+        world.programs.insert("v1", program);
+        drain(&mut world, &host);
+        world.run(1);
+        let successor = world.tasks("web").pop().unwrap();
+        tell(&mut world, &successor, false, 0);
+        world.run(130);
+        assert_eq!(world.tasks("web").pop().unwrap().id, successor.id);
+        assert_eq!(world.survey().drain_blockers(world.host(&host)).len(), 1);
+        world.programs.insert("v1", HEALTHY);
+        world.run(5);
+        assert!(is_drained(&world, &host));
+    }
+}
+
+#[test]
+fn a_best_effort_rollout_without_spare_room_passes_over_a_place_that_was_empty() {
+    for (replicas, dead) in [(4, None), (3, Some("h1")), (3, Some("h2")), (3, Some("h3"))] {
+        let fields = format!("replicas = {replicas}; ports = {{ admin = 9000 }}");
+        let mut world = serving(3, &fields);
+        world.silent.extend(dead.map(String::from));
+        world.run(30);
+        world.accept(&format!("web v2; {fields}"));
+        keep(&mut world, replicas - 2, 120);
+        let job = world.job("web");
+        let ready = world.ledger.tasks_of(job).filter(|(task, host)| task.is_ready(host));
+        let revisions: Vec<_> = ready.map(|(task, _)| task.revision).collect();
+        assert_eq!((job.current.version, revisions), (2, vec![2; replicas - 1]), "{dead:?}");
+    }
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_job_that_was_down_before_it() {
+    for fields in ["replicas = 3", "class = 'reserved'; replicas = 3", "promise"] {
+        let mut world = serving(2, fields);
+        let host = world.ready("web").remove(0);
+        world.run(70);
+        world.programs.insert("v1", Program { starts: false, ..IDLE });
+        world.run(5);
+        drain(&mut world, &host);
+        world.run(40);
+        assert!(is_drained(&world, &host), "{fields}");
+    }
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_best_effort_replica_that_no_host_takes() {
+    let mut world = serving(2, "require = { host = 'h1' }");
+    drain(&mut world, "h1");
+    world.run(5);
+    assert!(!is_drained(&world, "h1"));
+    world.run(10);
+    assert!(is_drained(&world, "h1"));
+}
+
+#[test]
+fn a_rollback_passes_over_a_lost_host_if_a_majority_stays_up() {
+    for (replicas, least, undone) in [(5, 3, 4), (4, 3, 0), (3, 2, 0)] {
+        let fields = format!("volumes = ['data']; replicas = {replicas}");
+        let mut world = serving(replicas, &fields);
+        world.accept(&format!("web v2; {fields}"));
+        world.run(40);
+        world.silent.insert("h1".into());
+        world.run(30);
+        world.request(Request::Rollback { job: "web".parse().unwrap() });
+        keep(&mut world, least, 40);
+        let ready = world.ledger.tasks_of(world.job("web")).filter(|(it, host)| it.is_ready(host));
+        assert_eq!(ready.filter(|(task, _)| task.revision == 1).count(), undone);
+    }
+}
+
+#[test]
+fn replicas_spread_again_after_a_reboot_too_short_for_a_host_to_be_lost() {
+    let mut world = serving(2, "promise; replicas = 2");
+    let host = world.host("h1");
+    let (task, phase) = (
+        *host.tasks.keys().next().unwrap(),
+        Phase::Declined { reason: "it is shutting down".into() },
+    );
+    world.commit(Change::Report(Report {
+        host: host.name().clone(),
+        incarnation: host.hello.incarnation,
+        sequence: host.report_sequence + 1,
+        tasks: vec![TaskStatus { task, phase, restarts: 0 }],
+        notices: Vec::new(),
+    }));
+    world.silent.insert("h1".into());
+    world.run(7);
+    assert_eq!(world.ready("web"), ["h2"; 2]);
+    world.silent.clear();
+    world.register(1, 4.0, 2);
+    world.run(70);
+    assert_eq!(world.ready("web"), ["h1", "h2"]);
+}

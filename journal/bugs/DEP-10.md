@@ -1,0 +1,13 @@
+# DEP-10: a good best-effort version was rolled back during maintenance
+
+**Found by** a model tester, in changes made since c88506b. It was never released.
+
+**How it showed.** Its only host was drained for 70 s.
+
+**Cause.** A minute in the queue failed a version, whether or not the old one had a host.
+
+**Fix.** It fails only if an old replica still runs, or if it has no replica and an open host has the labels of the old version.
+
+**Tests.** `bad_versions::a_best_effort_version_is_not_blamed_while_its_only_host_is_drained`, seen to fail without the fix.
+
+**Cost and limits.** A version that has replaced every old replica and still lacks one stays in progress.

@@ -1,0 +1,13 @@
+# DEP-7: a job was rolled back to a dead host
+
+**Found by** a model tester, in changes made since c88506b. It was never released.
+
+**How it showed.** Its `require` was dropped to leave that host, and the new replica exited twice. Its next lost replica was never replaced.
+
+**Cause.** A change of `require` alone was always undone.
+
+**Fix.** It is undone only if an open host has the old labels.
+
+**Tests.** `bad_versions::a_job_that_cannot_go_back_to_its_host_is_still_tended`, seen to fail without the fix.
+
+**Cost and limits.** A version that also changes the program is still rolled back to the dead host, as at c88506b.

@@ -1,0 +1,13 @@
+# DEP-9: a good version was rolled back when traffic paused
+
+**Found by** a model tester, in changes made since c88506b. It was never released.
+
+**How it showed.** A worker that polls with a fifth of a core had no requests after `apply`.
+
+**Cause.** A busy replica without measurements never passed if the old ones had ever had traffic in the rollout.
+
+**Fix.** That holds only while they have traffic.
+
+**Tests.** `bad_versions::a_version_is_not_blamed_for_traffic_that_has_paused`, seen to fail without the fix.
+
+**Cost and limits.** A stop-first version that cannot be measured passes after 10 s.
