@@ -8,6 +8,6 @@
 
 **Fix.** It goes on, but leaves the older replicas and their places alone.
 
-**Tests.** `bad_versions::a_job_that_cannot_go_back_to_its_host_is_still_tended`, seen to fail without the fix.
+**Tests.** `bad_versions::a_job_that_cannot_go_back_to_its_host_is_still_tended`. Without the fixes it failed at DEP-7's input, before it reached this one's.
 
 **Cost and limits.** An older replica of such a job still holds up a drain.

@@ -142,9 +142,12 @@ impl Roster<'_> {
     }
 
     /// A first version or a rollback is not held to its tail, and is marked broken instead.
+    /// Nor is a restart whose old replicas have gone: undoing it would only be another restart.
     fn is_held_to_the_promise(&self) -> bool {
-        self.job.rollout == Rollout::Rolling
-            && (self.has_outdated() || self.bar.is_some() && is_new_program(self.job))
+        let job = self.job;
+        let is_restart = || job.stable.as_ref().is_some_and(|it| it.spec == job.current.spec);
+        job.rollout == Rollout::Rolling
+            && (self.has_outdated() || self.bar.is_some() && is_new_program(job) && !is_restart())
     }
 
     fn keeps_exiting(&self, survey: &Survey, replica: &Replica) -> bool {

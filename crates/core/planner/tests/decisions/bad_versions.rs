@@ -268,3 +268,16 @@ fn a_best_effort_version_is_not_blamed_while_its_only_host_is_drained() {
     world.run(10);
     assert_eq!(programs(&world), ["v2"]);
 }
+
+#[test]
+fn a_cold_start_does_not_fail_the_restart_of_a_lone_stop_first_replica() {
+    let mut world = serving(1, "promise; volumes = ['data']");
+    world.request(Request::Restart { job: "web".parse().unwrap() });
+    world.run(1);
+    world.programs.insert("v1", Program { tail: 3.0, ..HEALTHY });
+    world.run(4);
+    world.programs.insert("v1", HEALTHY);
+    world.run(20);
+    let job = world.job("web");
+    assert_eq!((job.current.version, job.rollout), (2, Rollout::Complete));
+}
