@@ -128,3 +128,65 @@ fn inherit(folder: &Path, uplink: &Uplink) -> Vec<(Incarnation, PathBuf)> {
     }
     files
 }
+
+#[cfg(test)]
+mod tests {
+    use tailbound_hierarchy::JobWindow;
+    use tailbound_model::{JobId, Mono, UnixMillis};
+    use tailbound_transport::{Role, testing::TestAuthority};
+    use tailbound_wire::Hello;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    /// Its relay never answers.
+    fn cut_off(relay: &std::net::TcpListener) -> Uplink {
+        let hello = Hello {
+            host: "host".parse().unwrap(),
+            incarnation: Incarnation(1),
+            address: String::new(),
+            capacity: Default::default(),
+            labels: Default::default(),
+            threads_per_core: None,
+            missing_controls: Vec::new(),
+            virtio: false,
+        };
+        let identity = TestAuthority::default().identity(Role::Agent, "host");
+        Uplink::start(identity, vec![relay.local_addr().unwrap().to_string()], hello).0
+    }
+
+    fn scratch() -> (tempfile::TempDir, std::net::TcpListener) {
+        (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap())
+    }
+
+    #[tokio::test]
+    async fn a_second_that_no_server_confirms_is_on_the_disk_within_three_of_its_start() {
+        let (data, relay) = scratch();
+        let spool = Spool::start(data.path().join("unsent"), Incarnation(1), cut_off(&relay));
+        spool.uplink.sketches(Some(1000), vec![JobWindow::empty(JobId(1), 1000)]);
+        // It was closed 1.25 s after it began. This is the earliest that its last turn can come.
+        sleep(Duration::from_millis(3000 - 1250) - INTERVAL).await;
+        spool.save(LATE);
+        assert_eq!(read(&spool.path).len(), 1);
+    }
+
+    #[tokio::test]
+    async fn the_next_start_goes_on_from_fleet_time_unless_the_machine_has_rebooted() {
+        let (data, relay) = scratch();
+        let (fleet, file) = (FleetTime::at(Mono(0), UnixMillis(1000)), data.path().join("clock"));
+        let start = |uplink| Spool::start(data.path().join("unsent"), Incarnation(1), uplink);
+        let first = cut_off(&relay);
+        first.resume_clock(fleet);
+        start(first);
+        let written = async {
+            while !file.exists() {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), written).await.expect("the time is kept");
+        assert_eq!(start(cut_off(&relay)).uplink.clock(), fleet);
+
+        folder::store(&file, &(Some(b"another boot".to_vec()), fleet)).unwrap();
+        assert_ne!(start(cut_off(&relay)).uplink.clock(), fleet);
+    }
+}
