@@ -9,7 +9,7 @@
 **Fix.** It asks its peers, over their feed ports, when they last heard each overdue host. A host is absent only if none has.
 
 **Test.** `a_host_that_a_peer_hears_is_not_blamed_or_doubted`.
-It was not run without the fix.
+With the peers' answers ignored, it failed: the host was doubted.
 
 **Cost.** While any host is overdue, a server opens a connection to each peer every 0.4 s. If relays are down for every server, replicas
 that the promise can spare are withdrawn as before.

@@ -10,7 +10,7 @@
 works, is blamed.
 
 **Test.** `a_host_alone_behind_a_dead_relay_is_blamed_if_it_had_another`.
-It was not run without the fix.
+With the rule taken out, it failed: the host was not blamed.
 
 **Cost.** A lone host that loses all its own relays at once, while some other works, is blamed too. A host with one relay still cannot be
 told from it.

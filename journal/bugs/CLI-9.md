@@ -9,6 +9,6 @@
 **Fix.** It adds up all tallies of the quantile.
 
 **Test.** `a_quantile_counts_each_request_once_as_its_target_changes_and_changes_back`, for the sum.
-It was not run without the fix.
+With only the present target's tally, it failed.
 
 **Cost.** None.

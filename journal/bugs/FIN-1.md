@@ -20,7 +20,8 @@ which covers a job that the backup lacks.
 ## Test
 
 `after_a_restore_a_job_has_not_stopped_while_a_process_that_the_backup_lacks_lives` in `crates/tailbound/tests/hosts/volume_orders.rs`, and
-`no_order_passes_while_a_process_that_a_restore_forgot_has_the_volumes` in `crates/core/planner/tests/decisions/volume_orders.rs`. Both were seen to fail without the fix.
+`no_order_passes_while_a_process_that_a_restore_forgot_has_the_volumes` in `crates/core/planner/tests/decisions/volume_orders.rs`.
+With the host silent about such a process, the first failed: `stop --wait` returned. Both were seen to fail without the fix.
 
 ## Cost
 

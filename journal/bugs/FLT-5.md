@@ -9,6 +9,7 @@ errors.
 
 **Fix.** Each agent keeps fleet time in a small file, with the boot's id, and the next goes on from it. Skipped seconds are not closed.
 
-**Test.** REC-3's, for the skipped seconds. Only the tester's script covers the file.
+**Test.** REC-3's, for the skipped seconds. `the_next_start_goes_on_from_fleet_time_unless_the_machine_has_rebooted` covers the file,
+and failed when that was not read.
 
 **Cost.** The file does not outlast a reboot, and the released agent does not write it.

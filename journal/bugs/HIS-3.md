@@ -12,7 +12,7 @@ took it, and all refused the resends.
 resends make those whole, and the server that joined copies again.
 
 **Test.** `splits::hosts_that_return_after_two_sides_were_joined_make_every_replica_whole`. It was seen to fail without the fix.
-The tester's script, with an emptied server, now ends with 300 of 300.
+The tester's script, with and without an emptied server, now passes.
 
 **Cost.** If those hosts never return, what only the joining server had stays on it alone. The others' coverage shows it.
 

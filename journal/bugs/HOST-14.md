@@ -9,7 +9,7 @@
 **Fix.** It fails only if the disk would have its reserve without its job. Otherwise it is queued again and uses no retry.
 
 **Tests.** `a_job_is_not_to_blame_for_a_disk_that_would_be_short_without_it` and `a_task_that_is_ended_for_room_fails_only_if_its_job_is_to_blame`,
-which were written with the fix. The tester's case showed the bug just before the fix, and passes.
+which both failed with every job taken to be to blame. The tester's case showed the bug just before the fix, and passes.
 
 **Cost.** A task whose only hosts are that short is tried again and again, where it used to fail.
 

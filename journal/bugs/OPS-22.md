@@ -10,7 +10,7 @@
 and it removes no member. Seconds are now fetched in the same round as their minute.
 
 **Test.** `an_empty_disk_is_filled_from_a_peer`, which has no relay, checks everything at the moment that the server says it is done.
-It was not run without the fix.
+With the wait taken out, it failed: the server said that it was done with 0 of 18 attempts.
 
 **Cost.** A server is `up` about a second later, or some 5 s later if it needs a copy. One message is new.
 

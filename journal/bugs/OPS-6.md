@@ -8,7 +8,7 @@
 
 **Fix.** Such a task reports that it is in back-off, and why (`lifecycle/src/task.rs`, `hindrance`). So does one whose volumes are held after a restore.
 
-**Test.** `a_replica_that_waits_for_its_earlier_copy_says_so`, in the lifecycle's tests. It was written with the fix, and the tester's script is right with it.
+**Test.** `a_replica_that_waits_for_its_earlier_copy_says_so`, in the lifecycle's tests. It failed with that reason taken out, and the tester's script is right with it.
 
 **Cost.** None.
 

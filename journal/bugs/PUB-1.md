@@ -10,6 +10,6 @@ counted.
 **Fix.** Times that are still to come are dropped when the file is read. One that has passed is before every span of the new boot.
 
 **Test.** `times_from_before_a_reboot_are_not_taken_for_the_future`.
-It was not run without the fix.
+With the times that are still to come kept, it failed.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 the schedule's first time since a minute ago, and that run mends the date.
 
 **Test.** `schedules_go_on_at_their_times_after_a_clock_was_ahead`.
-It was not run without the fix.
+With the rule for a misdated run taken out, it failed: 0 of 4 runs started.
 
 **Cost.** If most clocks are ahead, one run still starts early.
 

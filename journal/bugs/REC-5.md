@@ -8,6 +8,6 @@
 
 **Fix.** It is saved when 1.2 s late, at a poll of 0.2 s.
 
-**Test.** The tester's script. There is no test of the two constants in the repository.
+**Test.** `a_second_that_no_server_confirms_is_on_the_disk_within_three_of_its_start`, which failed with the old 2 s, and the tester's script.
 
 **Cost.** A host whose receipts take over 1.2 s writes and syncs a small file each second.

@@ -10,6 +10,6 @@
 untold, those that it left are asked first.
 
 **Tests.** `the_time_to_stop_runs_from_the_signal_however_late_that_is` and `what_a_shell_left_behind_during_a_pause_is_asked_before_it_is_killed`,
-which were written with the fix. The tester's case showed the bug at c88506b, and passes.
+which both failed with an early SIGKILL when their rules were taken out. The tester's case showed the bug at c88506b, and passes.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** It syncs the file before the rename, and the volume before each start.
 
-**Tests.** The tester's case, which cuts the power of a disk of its own, showed the bug at c88506b and passes. The project's harness has no test of
-it.
+**Tests.** The tester's case, which cuts the power of a disk of its own, showed the bug at c88506b and passes.
+`its_access_rule_is_synced_before_the_rename_and_that_before_every_start` runs the example with stand-ins, and failed without the two syncs.
 
 **Cost.** None.

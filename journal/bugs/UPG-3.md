@@ -10,7 +10,7 @@ agent looked. Without root, the system's cleaner of `/var/tmp` deleted a running
 **Fix.** The default is `/var/lib/tailbound-volumes/HOST`, or the same under `~/.local/share` without root. Only an agent with an unusual data folder
 adds the hash. Existing volumes are moved there as the agent starts, in one step that leaves a link at the old path for running tasks.
 
-**Tests.** The unit tests in `volumes/place.rs`, which were written with the fix. The tester's case showed the bug at c88506b, and passes.
+**Tests.** The unit tests in `volumes/place.rs`, which both failed with the old default and no move. The tester's case showed the bug at c88506b, and passes.
 
 **Cost.** A host with a `--task-dir` on another disk and no `--volume-dir` now makes its first volume on the disk of `/var/lib`. A user with no home
 folder must give `--volume-dir`.

@@ -20,6 +20,7 @@ A copy with less counts as missing. The next launch clears the figures, so a bac
 ## Test
 
 `a_replica_does_not_start_on_a_copy_that_broke_off` in `crates/tailbound/tests/hosts/volume_orders.rs`, seen to fail without the fix, and a unit test in `crates/node/agent/src/volumes/replica.rs`.
+With the comparison taken out, the first failed: the replica was started.
 
 ## Cost
 
