@@ -9,6 +9,6 @@
 **Fix.** A task is timed out only if its main process is seen alive after the limit, by the agent or [by the keeper](HOST-10.md).
 
 **Tests.** `stalls::a_timeout_fails_the_task_that_outlived_it_while_the_agent_was_paused_and_no_other`. Against c88506b it failed at an earlier step,
-so the evidence is the tester's two cases, which showed the bug there and pass.
+but with only this rule taken out it fails where it should. The tester's two cases showed the bug there, and pass.
 
 **Cost.** None.
