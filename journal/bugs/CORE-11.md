@@ -12,6 +12,8 @@
 runs. Two earlier forms of the test, with one server, never showed it. The tester's script could not judge a development build:
 twelve stops logged no panic, but each restart took longer, and the last outlasted its 60 s.
 
+A later run of that script, with more CPUs, judged the build right.
+
 **Cost.** None.
 
 K35 has two more parts, and neither was changed. The ledger still panics on a block of events or keys that does not decode, but reads blocks

@@ -10,6 +10,6 @@
 
 **Test.** `a_write_has_its_audit_line_though_its_client_has_hung_up` in `server/requests/arrival.rs`. It fails with the released program.
 
-**Cost.** The line is written on the lane's thread.
+**Cost.** The line is written on the lane's thread. [Timings](../cost-of-correctness-fixes.md).
 
 A leader that is killed between its proposal and its answer still logs nothing. The events, which are in the ledger, name the token then too.

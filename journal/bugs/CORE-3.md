@@ -15,4 +15,4 @@ itself refuses it in any other term. The route, and no longer the lane, times th
 **Test.** `consensus/tests/slow_commits.rs` holds a command for an hour of the caller's clock, which fails with the old time limit. It also
 cuts the leader off, hands over and shuts down, each during a commit. `failed_commit.rs` lets the disk fail during one.
 
-**Cost.** A 504 comes 6 s after the write was queued, where it took 5 to 9 s. No commit is later, since none could pass the stalled one.
+**Cost.** A 504 comes 6 s after the write was queued, where it took 5 to 9 s. No commit is later, since none could pass the stalled one. [Timings](../cost-of-correctness-fixes.md).

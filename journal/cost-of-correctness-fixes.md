@@ -1,0 +1,25 @@
+# What the fixes after c88506b cost in speed
+
+Each write now has more hashing and its audit line on the admission thread. A task's status, and each bundle of measurements, take a few more look-ups.
+
+Release builds of c88506b and of a build with nearly all of those fixes ran in turn, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores:
+
+```sh
+tailbound-lab lab scale burst --seed 5
+tailbound-lab lab scale api --seconds 10 --snapshots 0 --samples 0 --seed 5
+```
+
+Times are in ms, as p50; p99.
+
+| Run | Admission when light | At 500 a second | During the burst | CPU seconds of both commands |
+|---|---|---|---|--:|
+| c88506b, 1 | 4.6; 8.4 | 5.6; 15.1 | 6.6; 154 | 332 |
+| Fixed, 1 | 4.7; 9.0 | 5.7; 12.7 | 7.7; 253 | 353 |
+| c88506b, 2 | 4.0; 9.6 | 5.5; 14.2 | 6.2; 199 | 320 |
+| Fixed, 2 | 4.0; 9.2 | 5.7; 13.9 | 7.1; 217 | 344 |
+| c88506b, 3 | 7.7; 18.4 | 20.9; 70.4 | 6.6; 203 | 415 |
+| Fixed, 3 | 4.5; 10.2 | 6.1; 17.2 | 20.5; 425 | 380 |
+
+The machine's host was busy during the third pair. In the other two, ordinary admission is level, admission during a burst is about 1 ms slower with a longer
+tail, and the whole cluster uses 6 to 8% more CPU. The burst's own rate was cut from the output by mistake. The hub's handling of bundles, an agent's costs and
+the containers' filter on system calls were not timed apart.
