@@ -77,6 +77,9 @@ pub struct Records {
     pub at_port: Vec<Piece>,
     /// How many of those, by second, were on time and may have been errors that could not be seen.
     pub unread: Vec<(u64, u64)>,
+    /// How many more requests there were, by second, of which neither a port nor a span showed whether
+    /// they were good, late or failed. They are in no piece.
+    pub unknown: Vec<(u64, u64)>,
     /// Spans that are requests by themselves.
     pub by_span: Vec<Piece>,
     /// The other spans, whose requests were timed at a port.
@@ -97,6 +100,7 @@ struct Found {
     at_port: Vec<Record>,
     /// Those that were on time, and whose answers could not be read.
     unread: Vec<Record>,
+    unknown: u64,
     /// Those that get no verdict now: they were told of as overdue, or are set aside.
     alerted: Vec<Record>,
     /// Those that are told of as overdue.
@@ -245,6 +249,7 @@ impl Join {
     }
 
     fn take_exchanges(&mut self, now: Mono, traffic: &Traffic) {
+        self.found.unknown += traffic.unknown;
         for overdue in &traffic.overdue {
             if self.polls.is_news(now, overdue, traffic.stuck) && !self.sets_aside(overdue) {
                 self.found.overdue.push((overdue.answered, overdue.took, false));
@@ -459,6 +464,8 @@ impl Join {
         });
         let verdicts = [&at_port[..], &by_span, &overdue].concat();
         at_port.extend(alerted);
-        Records { at_port, unread: counts, by_span, other_spans, verdicts, settled }
+        let unknown = std::mem::take(&mut found.unknown);
+        let unknown = Vec::from_iter((unknown > 0).then_some((clocks.fleet.as_secs(), unknown)));
+        Records { at_port, unread: counts, unknown, by_span, other_spans, verdicts, settled }
     }
 }

@@ -92,7 +92,7 @@ impl Signs {
             self.opaque +=
                 f64::from(exchange.sight == Sight::Opaque && exchange.outcome == Outcome::Answered);
         }
-        self.has_requests |= !traffic.overdue.is_empty();
+        self.has_requests |= !traffic.overdue.is_empty() || traffic.unknown > 0;
         self.has_traffic |= traffic.oldest_waiting.is_some() || !traffic.exchanges.is_empty();
         if !spans.is_empty() {
             (self.last_span, self.unspanned_since) = (Some(now), None);

@@ -17,7 +17,7 @@ pub(super) const ROOM: usize = 32 << 10;
 const LEAST_PAUSE: Duration = Duration::from_millis(5);
 /// A handshake delayed the request that follows it within this long, which allows for a round trip.
 const PROMPT: Duration = Duration::from_millis(250);
-/// Past this many on one connection, the oldest is taken as never answered.
+/// Past this many on one connection, the oldest is counted as unknown.
 const MAX_ASKS: usize = 16_384;
 /// A connection is regular once it has had this many answers within this time each.
 const REGULAR: (u8, Duration) = (16, Duration::from_millis(25));
@@ -137,7 +137,7 @@ impl Talk<'_> {
     /// Starts a request. It is whole, unless the caller says otherwise.
     pub fn open(&mut self, sight: Sight, names: Option<Names<'_>>) -> &mut Ask {
         if self.asks.queue.len() >= MAX_ASKS {
-            self.fail(0);
+            self.lose(0);
         }
         let prelude = self.asks.prelude.take().filter(|it| self.at.since(it.answered) <= PROMPT);
         let verdict = match names {
@@ -253,6 +253,13 @@ impl Talk<'_> {
     pub fn fail(&mut self, place: usize) {
         self.mark_failed(place);
         self.finish(place);
+    }
+
+    /// What becomes of the request at `place` cannot be seen.
+    pub fn lose(&mut self, place: usize) {
+        let Some(ask) = self.asks.queue.remove(place) else { return };
+        let counts = ask.stage == Stage::Waiting && ask.record.verdict != Verdict::Excluded;
+        self.port.traffic.unknown += u64::from(counts && !ask.prelude);
     }
 
     /// The client no longer waits for the request at `place`. Within the target, that is its own affair.

@@ -92,6 +92,8 @@ pub struct Exchange {
 pub struct Traffic {
     /// The requests that have ended, nearly in order.
     pub exchanges: Vec<Exchange>,
+    /// How many more there were, of which it could not be seen whether they were good, late or failed.
+    pub unknown: u64,
     /// Those found waiting past every target, with their ages so far.
     pub overdue: Vec<Exchange>,
     /// Whether requests are overdue and none is being answered.
