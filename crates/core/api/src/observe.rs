@@ -179,6 +179,21 @@ bodies! {
         /// Why the output could not be read.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub error: Option<String>,
+        /// Whether the `error` is only that too much is being read, so that asking again will do.
+        #[serde(default)]
+        pub busy: bool,
+        /// The bytes between the cursor and `text` that the host no longer has.
+        #[serde(default)]
+        pub skipped: u64,
+        /// The bytes that the task had written by the end of `text`.
+        #[serde(default)]
+        pub offset: u64,
+        /// The bytes that it has written in all.
+        #[serde(default)]
+        pub size: u64,
+        /// Whether the task has ended, and nothing follows `text`.
+        #[serde(default)]
+        pub complete: bool,
     }
 
     /// The answer to `GET /v1/jobs/NAME/endpoints`.
@@ -201,5 +216,13 @@ bodies! {
         pub address: String,
         /// Its named ports.
         pub ports: BTreeMap<String, u16>,
+    }
+}
+
+impl TaskLog {
+    /// For a task whose output could not be read.
+    pub fn unread(task: TaskId, host: HostName, error: String, busy: bool) -> Self {
+        let (text, error) = (String::new(), Some(error));
+        Self { task, host, text, error, busy, skipped: 0, offset: 0, size: 0, complete: false }
     }
 }

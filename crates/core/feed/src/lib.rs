@@ -30,6 +30,6 @@ pub use hub::{
 };
 pub use message::{
     BEACON_INTERVAL, Beacon, Channel, Down, Echo, FloorOrder, FromHost, LinkId, LogChunk, LogQuery,
-    Member, Opening, Progress, TimeAnswer, ToHost, Up, WindowQuery,
+    Member, Opening, Piece, Position, Progress, TimeAnswer, ToHost, Up, WindowQuery,
 };
 pub use relay::{Child, MERGE_INTERVAL, Merger, Pace, Router};

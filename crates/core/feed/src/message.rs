@@ -131,9 +131,10 @@ impl Up {
                     FromHost::Hello(hello) => &hello.host,
                     FromHost::Report(report) => &report.host,
                     FromHost::Digest { digest, .. } => &digest.host,
-                    FromHost::Holding { .. } | FromHost::AskTime(_) | FromHost::Challenge(_) => {
-                        host
-                    }
+                    FromHost::Holding { .. }
+                    | FromHost::AskTime(_)
+                    | FromHost::Challenge(_)
+                    | FromHost::Received(_) => host,
                 };
                 host == name && inner == name
             }
@@ -176,6 +177,8 @@ pub enum FromHost {
     AskTime(Mono),
     /// A random number for a server to sign, by which the host renews its [`crate::Lease`].
     Challenge(u128),
+    /// It has every [`Piece`] before this.
+    Received(Position),
 }
 
 /// A message towards the hosts.
@@ -198,7 +201,9 @@ pub enum ToHost {
     Assignment(Arc<Assignment>),
     /// The change from the assignment that it was sent before.
     Diff(AssignmentDiff),
-    /// One of those two as it passes through relays, which is for the transport.
+    /// Part of one of those two, which is for the transport.
+    Piece(Piece),
+    /// One of those three as it passes through relays, which is for the transport.
     Sealed {
         /// The message, encoded.
         body: Bytes,
@@ -235,6 +240,26 @@ pub enum ToHost {
         /// What is wanted.
         query: LogQuery,
     },
+}
+
+/// A place in the bytes that one transfer brings to a host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// Chosen at random for each transfer.
+    pub transfer: u64,
+    /// The number of bytes before it.
+    pub offset: u64,
+}
+
+/// Part of an encoded message that is too large to be sent at once, or that follows such a one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// Where it begins.
+    pub at: Position,
+    /// The part.
+    pub bytes: Bytes,
+    /// Whether the message is whole with it.
+    pub ends_message: bool,
 }
 
 /// A replica's sign of life.
@@ -325,4 +350,6 @@ pub struct LogChunk {
     pub from: u64,
     /// The output.
     pub bytes: Vec<u8>,
+    /// The offset that the task's next byte will have.
+    pub end: u64,
 }

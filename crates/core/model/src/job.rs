@@ -268,14 +268,14 @@ named! {
     }
 }
 
-/// Text that must stay out of logs and API answers; `Debug` hides it.
+/// Text that must stay out of logs and API answers; `Debug` hides it. Its clones share the text.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Secret(String);
+pub struct Secret(Arc<str>);
 
 impl Secret {
     /// Wraps `text`.
     pub fn new(text: impl Into<String>) -> Self {
-        Self(text.into())
+        Self(text.into().into())
     }
 
     /// The text itself.

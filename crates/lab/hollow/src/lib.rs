@@ -135,7 +135,7 @@ async fn host(identity: Identity, zone: &str, relays: Vec<String>, catalogue: Ar
                 changes.into_iter().flatten().for_each(|status| uplink.status(status));
             }
             Some(request) = log_requests.recv() => {
-                let empty = LogChunk { from: 0, bytes: Vec::new() };
+                let empty = LogChunk { from: 0, bytes: Vec::new(), end: 0 };
                 drop(request.reply.send(Ok(empty)));
             }
         }

@@ -4,7 +4,7 @@ use std::{cell::OnceCell, fs::File};
 
 use anyhow::Context;
 use tailbound_guard::Guard;
-use tailbound_hierarchy::{LogChunk, LogRequest};
+use tailbound_hierarchy::LogRequest;
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{HostName, Incarnation, Memory, Resources};
@@ -295,7 +295,6 @@ async fn answer_log_queries(folder: Folder, mut queries: mpsc::Receiver<LogReque
         let (logs, limit) = (folder.logs(query.task), u64::from(query.limit).min(MAX_LOG_CHUNK));
         let answer = tokio::task::spawn_blocking(move || {
             let chunk = logs::read(&logs, query.from, limit);
-            let chunk = chunk.map(|(from, bytes)| LogChunk { from, bytes });
             let _ = reply.send(chunk.map_err(|error| format!("cannot read the log: {error}")));
         });
         let _ = answer.await;

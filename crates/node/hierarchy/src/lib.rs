@@ -7,6 +7,7 @@
 mod hub;
 mod link;
 mod parent;
+mod pieces;
 pub mod relay;
 mod revoked;
 mod seal;

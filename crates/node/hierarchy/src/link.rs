@@ -58,15 +58,15 @@ impl<T: Serialize> Outlet<T> {
 
     /// Writes messages as they come, and pauses for `linger` after each batch.
     pub async fn drain(&self, sender: &mut Sender, linger: Duration) -> Broken {
-        self.drain_through(sender, linger, Ok).await
+        self.drain_through(sender, linger, |message| Ok(Some(message))).await
     }
 
-    /// Like [`Outlet::drain`], but passes each message through `last_step`, with no lock held.
+    /// Like [`Outlet::drain`], but passes each message through `last_step`, with no lock held. That may hold it back.
     pub async fn drain_through(
         &self,
         sender: &mut Sender,
         linger: Duration,
-        last_step: impl Fn(T) -> io::Result<T>,
+        last_step: impl Fn(T) -> io::Result<Option<T>>,
     ) -> Broken {
         loop {
             let (batch, _) = mem::take(&mut *self.queue.lock());
@@ -75,7 +75,7 @@ impl<T: Serialize> Outlet<T> {
                 continue;
             }
             for message in batch {
-                sender.queue(&last_step(message)?)?;
+                last_step(message)?.map_or(Ok(()), |message| sender.queue(&message))?;
                 if sender.queued_bytes() >= WRITE_BYTES {
                     sender.flush().await?;
                 }

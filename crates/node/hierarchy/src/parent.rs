@@ -107,8 +107,11 @@ impl Parents {
     ) -> Broken {
         loop {
             let down = self.next(receiver).await?;
-            if let Down::Pulse(beacons) = &down {
-                attachment.lock().handle_pulse(clock::now(), beacons);
+            match &down {
+                Down::Pulse(beacons) => attachment.lock().handle_pulse(clock::now(), beacons),
+                // It is from a server, and on a narrow link the pulses may be waiting behind its like.
+                Down::Host(..) => attachment.lock().handle_pulse(clock::now(), &[]),
+                Down::Members(_) | Down::Revoked(_) => {}
             }
             session.handle_down(down);
         }

@@ -6,6 +6,8 @@
 use std::io;
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
+use serde::Serialize;
 use tailbound_feed::{Down, ToHost};
 use tailbound_model::{HostName, Incarnation};
 use tailbound_transport::{Identity, Verifier};
@@ -13,23 +15,32 @@ use tailbound_transport::{Identity, Verifier};
 const PURPOSE: &str = "tailbound: an assignment";
 
 fn needs_seal(message: &ToHost) -> bool {
-    matches!(message, ToHost::Assignment(_) | ToHost::Diff(_))
+    matches!(message, ToHost::Assignment(_) | ToHost::Diff(_) | ToHost::Piece(_))
 }
 
 /// Seals `down` if it needs that.
 pub fn seal(server: &Identity, down: Down) -> io::Result<Down> {
-    let sealed = |host: &HostName, start: Incarnation, message: &ToHost| -> Result<_> {
-        let body = postcard::to_stdvec(message)?;
-        let signature = postcard::to_stdvec(&server.sign(&(PURPOSE, host, start, &body))?)?;
-        Ok(ToHost::Sealed { body: body.into(), signature: signature.into() })
-    };
     match down {
         Down::Host(host, start, message) if needs_seal(&message) => {
-            let message = sealed(&host, start, &message).map_err(io::Error::other)?;
-            Ok(Down::Host(host, start, message))
+            seal_encoded(server, host, start, encode(&message)?)
         }
         other => Ok(other),
     }
+}
+
+pub(crate) fn encode(message: &impl Serialize) -> io::Result<Bytes> {
+    postcard::to_stdvec(message).map(Bytes::from).map_err(io::Error::other)
+}
+
+/// Seals a message that [`encode`] gave.
+pub(crate) fn seal_encoded(
+    server: &Identity,
+    host: HostName,
+    start: Incarnation,
+    body: Bytes,
+) -> io::Result<Down> {
+    let signature = server.sign(&(PURPOSE, &host, start, &body)).map_err(io::Error::other)?;
+    Ok(Down::Host(host, start, ToHost::Sealed { body, signature: encode(&signature)? }))
 }
 
 /// Undoes [`seal`], and refuses what lacks a seal that it needs.

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tailbound_feed::{
     Attempts, Down, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, HostEvent, HostFeed, JobWindow,
-    Lease, LogChunk, LogQuery, Spill, ToHost, Unsent, Up,
+    Lease, LogChunk, LogQuery, Position, Spill, ToHost, Unsent, Up,
 };
 use tailbound_model::{HostName, Incarnation, Mono};
 use tailbound_transport::{Identity, Role, Sender, Verifier, clock, revocation};
@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     link::{Broken, read_clocks},
     parent::{Parents, Session},
+    pieces::Incoming,
     seal,
 };
 
@@ -58,6 +59,9 @@ struct State {
     feed: HostFeed,
     lease: Lease,
     answers: Vec<Up>,
+    incoming: Incoming,
+    /// How far a transfer has come, until that is sent.
+    received: Option<Position>,
     heard: Mono,
     attachments: u64,
 }
@@ -95,6 +99,8 @@ impl Uplink {
                 feed,
                 lease: Lease::default(),
                 answers: Vec::new(),
+                incoming: Incoming::default(),
+                received: None,
                 heard: Mono(0),
                 attachments: 0,
             }),
@@ -268,6 +274,15 @@ impl Session for Arc<Shared> {
                     None
                 }
                 Down::Host(..) if !state.lease.holds(now) => None,
+                Down::Host(host, start, ToHost::Piece(piece))
+                    if host == self.host && start == self.incarnation =>
+                {
+                    let (at, message) = state.incoming.handle(&piece);
+                    state.received = Some(at);
+                    let message = message?
+                        .inspect_err(|error| tracing::warn!("ignoring an assignment: {error}"));
+                    state.feed.handle_down(now, own, Down::Host(host, start, message.ok()?))
+                }
                 down => state.feed.handle_down(now, own, down),
             }
         });
@@ -301,9 +316,11 @@ impl Session for Arc<Shared> {
                 }
                 // It goes first, so that its answer is back before any other.
                 let challenge = state.lease.poll(now, rand::random).map(FromHost::Challenge);
-                let wrap = |challenge| Up::Host(self.host.clone(), self.incarnation, challenge);
+                let wrap = |message| Up::Host(self.host.clone(), self.incarnation, message);
                 let mut due = Vec::from_iter(challenge.map(wrap));
                 due.extend(state.feed.poll(now));
+                // After the feed's word on what it holds, which is only heeded once a transfer has ended.
+                due.extend(state.received.take().map(FromHost::Received).map(wrap));
                 due.append(&mut state.answers);
                 due
             };

@@ -9,13 +9,14 @@ use std::{
 use tailbound_archive::Archive;
 use tailbound_feed::{Channel, Down, FromHost, Opening, Up};
 use tailbound_hierarchy::{
-    Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, Member, Request, Uplink, WindowQuery,
+    Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, LogRequest, Member, Request, Uplink,
+    WindowQuery,
     relay::{Above, Relay},
 };
-use tailbound_model::{Incarnation, JobId, Resources, TaskId, Version};
+use tailbound_model::{Incarnation, JobId, Millicores, Resources, TaskId, Template, Version};
 use tailbound_sketch::Recorder;
-use tailbound_transport::{Listener, Role, connect, testing::TestAuthority};
-use tailbound_wire::{Assignment, Hello};
+use tailbound_transport::{Listener, MAX_FRAME_BYTES, Role, connect, testing::TestAuthority};
+use tailbound_wire::{Assignment, Desired, Hello, TaskAssignment};
 use tokio::{runtime::Runtime, time::sleep};
 
 const JOB: JobId = JobId(1);
@@ -188,7 +189,7 @@ async fn a_host_hears_its_refusal_then_its_assignment_and_answers_a_follower() {
         .await;
     assert_eq!(*uplink.refusal().borrow(), None);
 
-    let chunk = LogChunk { from: 3, bytes: b"output".to_vec() };
+    let chunk = LogChunk { from: 3, bytes: b"output".to_vec(), end: 9 };
     let answer = chunk.clone();
     tokio::spawn(async move {
         while let Some(request) = log_requests.recv().await {
@@ -291,4 +292,93 @@ async fn a_full_relay_turns_a_host_away_until_another_leaves() {
 
     drop(first);
     eventually("the late host's window", || counted(&server) == 100).await;
+}
+
+/// A leader, a relay and a host that holds its first assignment.
+struct Chain {
+    leader: Server,
+    uplink: Uplink,
+    log_requests: tokio::sync::mpsc::Receiver<LogRequest>,
+    _relay: RelayNode,
+}
+
+async fn chain(first: &Assignment) -> Chain {
+    let authority = TestAuthority::default();
+    let leader = server(&authority, "a");
+    introduce(std::slice::from_ref(&leader));
+    leader.hub.set_leading(true);
+    leader.hub.publish(&hello("host").host, first.clone());
+    let relay = RelayNode::start(&authority, Above::Servers(vec![leader.member.address.clone()]));
+    let identity = authority.identity(Role::Agent, "host");
+    let (uplink, log_requests) =
+        Uplink::start(identity, vec![relay.address.clone()], hello("host"));
+    eventually("the assignment", || uplink.assignments().borrow().is_some()).await;
+    Chain { leader, uplink, log_requests, _relay: relay }
+}
+
+/// Each job has one task, with a quarter of a MiB of variables.
+fn large_jobs(jobs: u64) -> Assignment {
+    let mut template = Template::new(Vec::new());
+    template.env.insert("TEXT".into(), "x".repeat(256 << 10));
+    let template = Arc::new(template);
+    let task = |job| TaskAssignment {
+        job: JobId(job),
+        job_name: "job".parse().unwrap(),
+        index: 0,
+        count: 1,
+        batch: false,
+        timeout: None,
+        volume: None,
+        first_id: None,
+        load_test: None,
+        cpu: Millicores(1),
+        template: template.clone(),
+        secrets: BTreeMap::new(),
+        desired: Desired::Run,
+        priors: Vec::new(),
+        reliance: None,
+    };
+    Assignment {
+        version: Version { epoch: 0, index: jobs },
+        incarnation: Incarnation(1),
+        tasks: (1..=jobs).map(|job| (TaskId(job), task(job))).collect(),
+        removals: Vec::new(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_assignment_larger_than_a_frame_arrives_and_so_do_its_changes() {
+    let jobs = (MAX_FRAME_BYTES >> 18) as u64 + 1;
+    let Chain { leader, uplink, _relay, .. } = chain(&large_jobs(jobs)).await;
+    assert!(uplink.assignments().borrow().as_deref() == Some(&large_jobs(jobs)));
+    for more in 1..=3 {
+        leader.hub.publish(&hello("host").host, large_jobs(jobs + more));
+    }
+    let last = large_jobs(jobs + 3);
+    eventually("the changes", || uplink.assignments().borrow().as_deref() == Some(&last)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_of_logs_wait_at_the_server_and_not_in_front_of_a_hosts_measurements() {
+    let Chain { leader, mut log_requests, uplink: _uplink, _relay } = chain(&large_jobs(0)).await;
+    let read = |task| {
+        let (hub, query) =
+            (leader.hub.clone(), LogQuery { task: TaskId(task), from: None, limit: 9 });
+        tokio::spawn(async move { hub.logs(&hello("host").host, query).await })
+    };
+    let readers = Vec::from_iter((0..12).map(read));
+    let (mut answered, mut most_at_once) = (0, 0);
+    while answered < readers.len() {
+        let mut asked = vec![log_requests.recv().await.unwrap()];
+        sleep(Duration::from_millis(100)).await;
+        asked.extend(std::iter::from_fn(|| log_requests.try_recv().ok()));
+        (answered, most_at_once) = (answered + asked.len(), most_at_once.max(asked.len()));
+        for LogRequest { query, reply } in asked {
+            reply.send(Ok(LogChunk { from: query.task.0, bytes: Vec::new(), end: 99 })).unwrap();
+        }
+    }
+    assert!(most_at_once <= 4, "{most_at_once}");
+    for (task, reader) in (0..).zip(readers) {
+        assert_eq!(reader.await.unwrap().unwrap().from, task);
+    }
 }

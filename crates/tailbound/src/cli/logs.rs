@@ -21,7 +21,7 @@ use crate::{
 /// A task that never ends its line must not fill our memory.
 const MAX_LINE_BYTES: usize = 64 << 10;
 /// Requests in flight for the tasks that the first answer has no room for. One host may have them all.
-const READS_AT_ONCE: usize = 4;
+const READS_AT_ONCE: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Logs {
@@ -53,25 +53,28 @@ impl Logs {
             false => Vec::new(),
         };
         newest.more_tasks &= self.follow;
-        let mut printer =
-            LogPrinter { prefixed: task.is_none(), json: session.json, ..LogPrinter::default() };
         let one_document = session.json && !self.follow && !self.all;
+        let mut printer = LogPrinter {
+            prefixed: task.is_none(),
+            json: session.json,
+            document: one_document.then(Vec::new),
+            ..LogPrinter::default()
+        };
         let reads = stream::iter(older.chunks(api::MAX_LOG_TASKS));
         let mut reads = reads
             .map(|tasks| self.read_some(client, tasks, cursor.clone()))
             .buffered(READS_AT_ONCE);
-        while let Some((query, answer)) = reads.next().await.filter(|_| !terminal::is_closed()) {
-            match one_document {
-                true => newest.logs.extend(answer.logs),
-                false => self.print_from(client, query, answer, &mut printer).await?,
-            }
+        while let Some(answer) = reads.next().await.filter(|_| !terminal::is_closed()) {
+            self.print_kept(client, answer, &mut printer).await;
         }
-        if one_document {
-            newest.logs.sort_by_key(|log| log.task);
-            newest.logs.iter().for_each(|log| printer.note_error(log));
-            say_json(&newest);
-        } else {
-            self.print_from(client, query, newest, &mut printer).await?;
+        let (cursor, more_tasks) = (newest.cursor.clone(), newest.more_tasks);
+        match self.follow {
+            true => self.print_new(client, query, newest, &mut printer).await?,
+            false => self.print_kept(client, newest, &mut printer).await,
+        }
+        if let Some(mut logs) = printer.document {
+            logs.sort_by_key(|log| log.task);
+            say_json(&api::Logs { logs, cursor, more_tasks });
         }
         match printer.errors.len() {
             0 => Ok(()),
@@ -88,10 +91,10 @@ impl Logs {
         client: &Client,
         tasks: &[(TaskId, HostName)],
         cursor: Option<String>,
-    ) -> (LogQuery, api::Logs) {
+    ) -> api::Logs {
         let ids = Vec::from_iter(tasks.iter().map(|(task, _)| task.to_string())).join(",");
         let query = LogQuery { task: None, tasks: Some(ids), cursor };
-        let (mut answer, error) = match client.logs(self.job.as_str(), query.clone()).await {
+        let (mut answer, error) = match client.logs(self.job.as_str(), query).await {
             Ok(answer) => (answer, "it ended too long ago".to_owned()),
             Err(error) => {
                 let nothing =
@@ -101,39 +104,60 @@ impl Logs {
         };
         for (task, host) in tasks.iter().cloned() {
             if answer.logs.iter().all(|log| log.task != task) {
-                let (text, error) = (String::new(), Some(error.clone()));
-                answer.logs.push(TaskLog { task, host, text, error });
+                answer.logs.push(TaskLog::unread(task, host, error.clone(), false));
             }
         }
-        (query, answer)
+        answer
     }
 
-    /// Prints an answer, and with `--all` or `--follow` what comes after it.
-    async fn print_from(
+    /// Prints an answer, and what it lacks of the output that there was when it was given.
+    async fn print_kept(&self, client: &Client, mut answer: api::Logs, printer: &mut LogPrinter) {
+        let mut sizes = BTreeMap::new();
+        while !terminal::is_closed() {
+            let mut lacking = Vec::new();
+            for log in answer.logs {
+                // What is left may be half a character, which no answer holds.
+                let has_more = self.all
+                    && !log.text.is_empty()
+                    && log.offset < *sizes.entry(log.task).or_insert(log.size);
+                let goes_on = log.busy || has_more;
+                lacking.extend(goes_on.then(|| (log.task, log.host.clone())));
+                printer.print(log, goes_on);
+            }
+            if lacking.is_empty() {
+                return;
+            }
+            answer = self.read_some(client, &lacking, self.all.then_some(answer.cursor)).await;
+        }
+    }
+
+    /// Prints an answer, and all that comes after it.
+    async fn print_new(
         &self,
         client: &Client,
         query: LogQuery,
         mut answer: api::Logs,
         printer: &mut LogPrinter,
     ) -> Outcome {
-        let (streaming, mut warned) = (self.follow || self.all, false);
-        loop {
-            if self.follow && answer.more_tasks && !std::mem::replace(&mut warned, true) {
+        let mut warned = false;
+        while !terminal::is_closed() {
+            if answer.more_tasks && !std::mem::replace(&mut warned, true) {
                 let warning = "Only the newest tasks are followed; choose another with --task.";
                 note(Text::styled(WARN, warning));
             }
             let idle = answer.logs.iter().all(|log| log.text.is_empty());
-            answer.logs.into_iter().for_each(|log| printer.print(log, streaming));
-            if !streaming || (idle && !self.follow) || terminal::is_closed() {
-                return Ok(());
+            for log in answer.logs {
+                let goes_on = !log.complete;
+                printer.print(log, goes_on);
             }
             if idle {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
-            let cursor = Some(answer.cursor).filter(|cursor| !cursor.is_empty());
-            let (job, query) = (self.job.as_str(), LogQuery { cursor, ..query.clone() });
+            let query = LogQuery { cursor: Some(answer.cursor), ..query.clone() };
+            let job = self.job.as_str();
             answer = outlast_outages(async || client.logs(job, query.clone()).await).await?;
         }
+        Ok(())
     }
 }
 
@@ -170,6 +194,8 @@ async fn left_out(
 struct LogPrinter {
     prefixed: bool,
     json: bool,
+    /// The answers so far, if they are to be printed as one.
+    document: Option<Vec<TaskLog>>,
     /// Lines whose ends have not arrived yet.
     unfinished: BTreeMap<TaskId, String>,
     /// The errors that have been reported, so that each is reported once.
@@ -188,23 +214,37 @@ impl LogPrinter {
     }
 
     fn print(&mut self, log: TaskLog, more_may_come: bool) {
+        if log.busy {
+            return;
+        }
         self.note_error(&log);
+        let source = format!("{} {}", log.task, log.host);
+        let prefix = if self.prefixed { format!("{source} | ") } else { String::new() };
+        let say_lines =
+            |text: &str| text.lines().for_each(|line| say(Text::styled(DIM, &prefix).then(line)));
+        let mut text = self.unfinished.remove(&log.task).unwrap_or_default();
+        if log.skipped > 0 {
+            say_lines(&std::mem::take(&mut text));
+            let bytes = counted(log.skipped, "byte");
+            note(Text::styled(
+                WARN,
+                format!("task {source}: skipped {bytes}, which its host no longer has"),
+            ));
+        }
+        if let Some(document) = &mut self.document {
+            return document.push(log);
+        }
         if self.json {
             if !log.text.is_empty() {
                 say_json_line(&log);
             }
             return;
         }
-        let source = format!("{} {}", log.task, log.host);
-        let mut text = self.unfinished.remove(&log.task).unwrap_or_default() + &log.text;
+        text += &log.text;
         let finished = text.rfind('\n').map_or(0, |newline| newline + 1);
-        let rest = text.len() - finished;
-        if more_may_come && !log.text.is_empty() && (1..MAX_LINE_BYTES).contains(&rest) {
+        if more_may_come && (1..MAX_LINE_BYTES).contains(&(text.len() - finished)) {
             self.unfinished.insert(log.task, text.split_off(finished));
         }
-        let prefix = if self.prefixed { format!("{source} | ") } else { String::new() };
-        for line in text.lines() {
-            say(Text::styled(DIM, &prefix).then(line));
-        }
+        say_lines(&text);
     }
 }

@@ -9,6 +9,7 @@ mod deploys;
 mod explanations;
 mod failures;
 mod hindrances;
+mod logs;
 mod programs;
 mod reports;
 mod silence;

@@ -259,7 +259,10 @@ impl HostFeed {
             ToHost::Refused(reason) => return self.hello_at.map(|_| HostEvent::Refused(reason)),
             ToHost::Confirmed(sequence) => self.reports.handle_confirmed(sequence),
             ToHost::Time(answer) => self.clock.handle_answer(answer),
-            ToHost::Attestation(..) | ToHost::Sealed { .. } | ToHost::Receipt { .. } => {}
+            ToHost::Attestation(..)
+            | ToHost::Piece(_)
+            | ToHost::Sealed { .. }
+            | ToHost::Receipt { .. } => {}
             ToHost::Floor(order) => {
                 let new = self.floors.insert(order);
                 if self.floors.len() > FLOORS_REMEMBERED {

@@ -117,8 +117,8 @@ impl Tracker {
             (FromHost::AskTime(asked), _) => {
                 ToHost::Time(TimeAnswer { replica: self.replica, asked, answered: now })
             }
-            // The hub answers, since it holds the key.
-            (FromHost::Challenge(_), _) => return None,
+            // The hub answers, since it holds the key and the pieces.
+            (FromHost::Challenge(_) | FromHost::Received(_), _) => return None,
             (FromHost::Report(report), _) => {
                 return leading.then_some(TrackerEvent::Request(Request::Report(report)));
             }

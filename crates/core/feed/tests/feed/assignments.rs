@@ -213,7 +213,7 @@ fn digests_tell_of_an_agent_that_has_not_been_at_work_for_three_seconds() {
 }
 
 #[test]
-fn a_jobs_secrets_travel_once_however_many_of_its_tasks_a_host_has() {
+fn a_jobs_secrets_travel_and_are_held_once_however_many_of_its_tasks_a_host_has() {
     let secrets =
         BTreeMap::from([("KEY".into(), tailbound_model::Secret::new("x".repeat(60_000)))]);
     let tasks = (0..500).map(|index| {
@@ -227,7 +227,12 @@ fn a_jobs_secrets_travel_once_however_many_of_its_tasks_a_host_has() {
     ledger.change(&mut Fleet::new(1, 1), |next| next.tasks.extend(tasks));
     let bytes = postcard::to_stdvec(&ledger.assignment).unwrap();
     assert!(bytes.len() < 130_000, "{} bytes", bytes.len());
-    assert!(postcard::from_bytes::<Option<Assignment>>(&bytes).unwrap() == ledger.assignment);
+    let decoded = postcard::from_bytes::<Option<Assignment>>(&bytes).unwrap();
+    assert!(decoded == ledger.assignment);
+    for (assignment, copies) in [(ledger.assignment.unwrap(), 1), (decoded.unwrap(), 2)] {
+        let texts = assignment.tasks.values().map(|task| task.secrets["KEY"].expose().as_ptr());
+        assert_eq!(std::collections::BTreeSet::from_iter(texts).len(), copies);
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use std::{
 
 pub use redact::Redactor;
 pub use retention::Retention;
+use tailbound_hierarchy::LogChunk;
 
 use crate::folder::numbered;
 
@@ -69,14 +70,14 @@ impl Writer {
     }
 }
 
-/// Reads up to `limit` bytes from offset `from`, or the last `limit` bytes. Returns them with the
-/// offset of the first, which is later than `from` if that part has been rotated away.
-pub fn read(folder: &Path, from: Option<u64>, limit: u64) -> io::Result<(u64, Vec<u8>)> {
+/// Reads up to `limit` bytes from offset `from`, or the last `limit` bytes. They begin later than
+/// `from` if that part has been rotated away.
+pub fn read(folder: &Path, from: Option<u64>, limit: u64) -> io::Result<LogChunk> {
     // Opened first, so that a rotation cannot take a segment away in mid-read.
     let open = |start: u64| Some((start, File::open(folder.join(start.to_string())).ok()?));
     let segments: Vec<(u64, File)> = numbered(folder).into_iter().filter_map(open).collect();
     let (Some((oldest, _)), Some((newest, last))) = (segments.first(), segments.last()) else {
-        return Ok((0, Vec::new()));
+        return Ok(LogChunk { from: 0, bytes: Vec::new(), end: 0 });
     };
     let end = newest + last.metadata()?.len();
     let from = from.unwrap_or(end.saturating_sub(limit)).clamp(*oldest, end);
@@ -87,7 +88,7 @@ pub fn read(folder: &Path, from: Option<u64>, limit: u64) -> io::Result<(u64, Ve
         file.seek(SeekFrom::Start(offset))?;
         file.take(limit - read).read_to_end(&mut bytes)?;
     }
-    Ok((from, bytes))
+    Ok(LogChunk { from, bytes, end })
 }
 
 /// The bytes that a task's log takes on disk.
@@ -110,7 +111,8 @@ mod tests {
             Writer::new(folder.clone()).append(&chunk).unwrap();
             written.extend(chunk);
             while followed.len() < written.len() {
-                let (from, bytes) = read(&folder, Some(followed.len() as u64), 300_000).unwrap();
+                let LogChunk { from, bytes, .. } =
+                    read(&folder, Some(followed.len() as u64), 300_000).unwrap();
                 assert_eq!(from, followed.len() as u64);
                 followed.extend(bytes);
             }
@@ -118,9 +120,16 @@ mod tests {
         assert!(followed == written);
         assert!(size(&folder) <= SEGMENTS as u64 * (SEGMENT_BYTES + 400_000));
 
-        let (from, bytes) = read(&folder, Some(0), 3_000_000).unwrap();
+        let LogChunk { from, bytes, .. } = read(&folder, Some(0), 3_000_000).unwrap();
         assert!(from > 0 && bytes == written[from as usize..][..3_000_000]);
-        assert_eq!(read(&folder, None, 2).unwrap(), (written.len() as u64 - 2, vec![39, 39]));
-        assert_eq!(read(&folder, Some(u64::MAX), 9).unwrap(), (written.len() as u64, vec![]));
+        let end = written.len() as u64;
+        assert_eq!(
+            read(&folder, None, 2).unwrap(),
+            LogChunk { from: end - 2, bytes: vec![39, 39], end }
+        );
+        assert_eq!(
+            read(&folder, Some(u64::MAX), 9).unwrap(),
+            LogChunk { from: end, bytes: vec![], end }
+        );
     }
 }

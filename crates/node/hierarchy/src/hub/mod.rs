@@ -6,6 +6,7 @@
 mod arrival;
 mod disk;
 mod hearsay;
+mod logs;
 mod peers;
 mod refill;
 mod tasks;
@@ -23,24 +24,26 @@ use std::{
 use parking_lot::Mutex;
 use tailbound_archive::Archive;
 use tailbound_feed::{
-    Account, Beacon, Cell, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId, LogChunk,
-    LogQuery, Measured, Member, Named, Progress, Reading, Request, Service, Spell, ToHost, Tracker,
-    Window, WindowQuery,
+    Account, Beacon, Cell, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId, Measured,
+    Member, Named, Progress, Reading, Request, Service, Spell, ToHost, Tracker, Window,
+    WindowQuery,
 };
 use tailbound_model::{HostName, Incarnation, JobId, JobName, Mono, UnixMillis};
 use tailbound_transport::{Identity, Listener, Role, clock};
 use tailbound_wire::{Absences, Assignment};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::link::{Outlet, read_clocks};
+pub use self::logs::LogError;
+use crate::{
+    link::{Outlet, read_clocks},
+    pieces::Outgoing,
+};
 
 /// A few from each host of the largest cell. Hosts repeat what is dropped.
 const EVENT_QUEUE: usize = 65_536;
-const MAX_LOG_QUERIES: usize = 1024;
 /// Relays attach to a server that has started within this time.
 const CLOCKS_AWAITED: Duration = Duration::from_secs(4);
-const LOG_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What hosts tell the server.
 #[derive(Debug)]
@@ -49,20 +52,6 @@ pub struct HubEvents {
     pub requests: mpsc::Receiver<Request>,
     /// Digests, on every replica.
     pub digests: mpsc::Receiver<Measured>,
-}
-
-/// Why a task's output could not be had.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum LogError {
-    /// No answer came.
-    #[error("host {0} does not answer")]
-    Unreachable(HostName),
-    /// Too many queries are waiting.
-    #[error("this server is fetching {MAX_LOG_QUERIES} logs already; try again")]
-    Busy,
-    /// The host's own reason.
-    #[error("{0}")]
-    Refused(String),
 }
 
 /// Figures about a [`Hub`], for metrics.
@@ -98,8 +87,6 @@ struct Urgent {
     progress: Progress,
 }
 
-type LogReply = oneshot::Sender<Result<LogChunk, String>>;
-
 #[derive(Debug)]
 struct Shared {
     identity: Identity,
@@ -125,7 +112,8 @@ struct Shared {
     clock: Mutex<FleetClock>,
     /// The latest from any relay, on their way from the urgent channel to the history.
     peer_beacons: Mutex<Vec<Beacon>>,
-    log_queries: Mutex<HashMap<(HostName, u64), LogReply>>,
+    log_queries: Mutex<logs::Queries>,
+    transfers: Mutex<Outgoing>,
     requests: mpsc::Sender<Request>,
     digests: mpsc::Sender<Measured>,
     dropped: AtomicU64,
@@ -168,6 +156,7 @@ impl Hub {
             clock: Mutex::new(FleetClock::new(own)),
             peer_beacons: Mutex::default(),
             log_queries: Mutex::default(),
+            transfers: Mutex::default(),
             requests: requests.0,
             digests: digests.0,
             dropped: AtomicU64::new(0),
@@ -219,26 +208,6 @@ impl Hub {
     pub fn refuse(&self, host: &HostName, incarnation: Incarnation, reason: String) {
         self.shared
             .at_tracker(|tracker| tracker.send(host, Some(incarnation), ToHost::Refused(reason)));
-    }
-
-    /// Fetches part of a task's output from its host. Any replica can.
-    pub async fn logs(&self, host: &HostName, query: LogQuery) -> Result<LogChunk, LogError> {
-        let (shared, number, (reply, answer)) = (&self.shared, rand::random(), oneshot::channel());
-        {
-            let mut waiting = shared.log_queries.lock();
-            waiting.retain(|_, reply| !reply.is_closed());
-            if waiting.len() >= MAX_LOG_QUERIES {
-                return Err(LogError::Busy);
-            }
-            waiting.insert((host.clone(), number), reply);
-        }
-        let message = ToHost::Logs { replica: shared.replica, number, query };
-        if shared.at_tracker(|tracker| tracker.send(host, None, message))
-            && let Ok(Ok(answer)) = tokio::time::timeout(LOG_TIMEOUT, answer).await
-        {
-            return answer.map_err(LogError::Refused);
-        }
-        Err(LogError::Unreachable(host.clone()))
     }
 
     /// Returns once a server that has just started holds all the history that its peers can give it.

@@ -10,7 +10,11 @@ use tailbound_transport::{Connection, Listener, Receiver, Role, clock};
 use tokio::task::JoinSet;
 
 use super::Shared;
-use crate::link::{Broken, Outlet, SHARED_LINGER, every, read_clocks};
+use crate::{
+    link::{Broken, Outlet, SHARED_LINGER, every, read_clocks},
+    pieces::Next,
+    seal,
+};
 
 /// Messages that may wait for one channel of one relay: a few for each host of the largest cell.
 const RELAY_QUEUE: usize = 100_000;
@@ -62,18 +66,49 @@ impl Shared {
             }
             (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),
         };
-        let seal = |down| crate::seal(&self.identity, down);
         tokio::select! {
             biased;
-            broken = outlet.drain_through(&mut sender, SHARED_LINGER, seal) => broken,
+            broken = outlet.drain_through(&mut sender, SHARED_LINGER, |down| self.pack(down)) => broken,
             broken = self.receive(id, &mut receiver, &outlet) => broken,
             broken = revocations => broken,
         }
     }
 
+    /// Turns a queued message into the one that is written now, if any.
+    fn pack(&self, down: Down) -> io::Result<Option<Down>> {
+        let (host, start, message) = match down {
+            Down::Host(host, start, message @ (ToHost::Assignment(_) | ToHost::Diff(_))) => {
+                (host, start, message)
+            }
+            other => return seal::seal(&self.identity, other).map(Some),
+        };
+        let is_repeat = matches!(message, ToHost::Assignment(_))
+            && self.transfers.lock().is_sending(&host, start);
+        let next = if is_repeat {
+            self.transfers.lock().repeat(clock::now(), &host)
+        } else {
+            let encoded = seal::encode(&message)?;
+            self.transfers.lock().push(clock::now(), &host, start, encoded)
+        };
+        let body = match next {
+            Next::Whole(body) => body,
+            Next::Piece(piece) => seal::encode(&ToHost::Piece(piece))?,
+            Next::Nothing => return Ok(None),
+        };
+        seal::seal_encoded(&self.identity, host, start, body).map(Some)
+    }
+
     async fn receive(&self, id: LinkId, receiver: &mut Receiver, back: &Outlet<Down>) -> Broken {
         loop {
             match receiver.recv().await? {
+                Up::Host(host, start, FromHost::Received(at)) => {
+                    let next = self.transfers.lock().handle_received(clock::now(), &host, at);
+                    if let Some(piece) = next {
+                        self.count_drop(
+                            back.push(Down::Host(host, start, ToHost::Piece(piece)), 1),
+                        );
+                    }
+                }
                 Up::Host(host, incarnation, message) => {
                     if let FromHost::Challenge(challenge) = message {
                         let signed = self.identity.attest(challenge).map_err(io::Error::other)?;
@@ -98,9 +133,7 @@ impl Shared {
                     }
                 }
                 Up::Logs { host, query, answer, .. } => {
-                    if let Some(reply) = self.log_queries.lock().remove(&(host, query)) {
-                        drop(reply.send(answer));
-                    }
+                    self.log_queries.lock().handle_answer(&(host, query), answer);
                 }
                 Up::Beacons(beacons) => {
                     let (now, own) = read_clocks();
@@ -138,6 +171,7 @@ impl Shared {
             }
             if round.is_multiple_of(BEACONS_PER_SWEEP) {
                 urgent.tracker.sweep(now);
+                self.transfers.lock().sweep(now);
             }
         }
     }

@@ -87,7 +87,8 @@ impl Session for (Arc<Relay>, Arc<Upstream>) {
                 }
             }
             Down::Members(members) => upstream.heard.lock().members.clone_from(members),
-            Down::Host(..) | Down::Revoked(_) => {}
+            Down::Host(..) => upstream.heard.lock().at = clock::now(),
+            Down::Revoked(_) => {}
         }
         relay.handle_down(down);
     }

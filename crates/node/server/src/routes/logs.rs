@@ -1,16 +1,14 @@
 //! `GET /v1/jobs/NAME/logs`: asking hosts, through the relays, for their tasks' output.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{Extension, Json, extract::State};
 use tailbound_api::{LogQuery, Logs, MAX_LOG_TASKS as MAX_TASKS, TaskLog};
+use tailbound_hierarchy::{LogChunk, LogError};
 use tailbound_ledger::{HostId, Job, Ledger, Listed};
 use tailbound_model::{JobName, TaskId};
 
-use super::{find_job, with_record};
+use super::{find_job, log_cursor::Cursor, with_record};
 use crate::{
     http::{ApiError, ApiResult, Cleared, Name, Query},
     replica::Replica,
@@ -19,40 +17,48 @@ use crate::{
 /// The most bytes from each task, which bounds an answer at 2 MiB.
 const MAX_BYTES: u32 = 64 << 10;
 
-/// The cursor that has read nothing.
-const START: &str = "start";
-
-/// How far each task's output has been read. One that is not listed is read from its beginning.
-type Cursor = BTreeMap<TaskId, u64>;
-
 pub async fn read(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Name(name): Name<JobName>,
     Query(query): Query<LogQuery>,
 ) -> ApiResult<Json<Logs>> {
-    let cursor = query.cursor.as_deref().map(parse_cursor).transpose()?;
+    let cursor = query.cursor.as_deref().map(Cursor::parse).transpose()?;
     let ledger = with_record(ledger, &name);
-    let (tasks, more_tasks) = choose(&ledger, find_job(&ledger, &name)?, &query)?;
+    let job = find_job(&ledger, &name)?;
+    let (mut tasks, more_tasks) = choose(&ledger, job, &query)?;
+    tasks.retain(|(task, _)| !cursor.as_ref().is_some_and(|it| it.has_forgotten(*task)));
     let ask = async |(task, host): (TaskId, HostId)| {
         let host = ledger.host(host).name().clone();
-        let from = cursor.as_ref().map(|cursor| cursor.get(&task).copied().unwrap_or(0));
+        let from = cursor.as_ref().map(|cursor| cursor.offset(task));
         let query = tailbound_hierarchy::LogQuery { task, from, limit: MAX_BYTES };
-        let chunk = replica.hub.logs(&host, query).await;
-        let mut log = TaskLog { task, host, text: String::new(), error: None };
-        match chunk {
-            Ok(chunk) => {
-                let bytes = whole_characters(&chunk.bytes);
-                log.text = String::from_utf8_lossy(bytes).into();
-                (log, Some(chunk.from.saturating_add(bytes.len() as u64)))
+        let LogChunk { from: first, bytes, end: size } = match replica.hub.logs(&host, query).await
+        {
+            Ok(chunk) => chunk,
+            Err(error) => {
+                return TaskLog::unread(task, host, error.to_string(), error == LogError::Busy);
             }
-            Err(error) => (TaskLog { error: Some(error.to_string()), ..log }, from),
+        };
+        let complete =
+            !job.live.contains_key(&task) && first.saturating_add(bytes.len() as u64) >= size;
+        let bytes = if complete { &bytes } else { whole_characters(&bytes) };
+        TaskLog {
+            task,
+            host,
+            text: String::from_utf8_lossy(bytes).into(),
+            error: None,
+            busy: false,
+            skipped: from.map_or(0, |from| first.saturating_sub(from)),
+            offset: first.saturating_add(bytes.len() as u64),
+            size,
+            complete,
         }
     };
-    let answers = futures::future::join_all(tasks.into_iter().map(ask)).await;
-    let read = answers.iter().filter_map(|(log, end)| Some(format!("{}-{}", log.task, (*end)?)));
-    let cursor = [START.into()].into_iter().chain(read).collect::<Vec<_>>().join("_");
-    Ok(Json(Logs { logs: answers.into_iter().map(|(log, _)| log).collect(), cursor, more_tasks }))
+    let logs = futures::future::join_all(tasks.into_iter().map(ask)).await;
+    let ended_last = BTreeSet::from_iter(ledger.finished_of(job).take(MAX_TASKS).map(|it| it.id));
+    let may_return = |task| job.live.contains_key(&task) || ended_last.contains(&task);
+    let cursor = cursor.unwrap_or_default().advance(&logs, may_return).to_string();
+    Ok(Json(Logs { logs, cursor, more_tasks }))
 }
 
 /// The tasks asked for, or else the newest live ones and then those that ended last;
@@ -106,16 +112,6 @@ fn parse_tasks(list: &str) -> ApiResult<BTreeSet<TaskId>> {
     ids.collect::<Option<BTreeSet<_>>>().filter(|ids| ids.len() <= MAX_TASKS).ok_or_else(|| {
         ApiError::invalid("tasks", format!("give 1 to {MAX_TASKS} task ids, such as 7,8,12"))
     })
-}
-
-fn parse_cursor(text: &str) -> ApiResult<Cursor> {
-    let pair = |pair: &str| {
-        let (task, offset) = pair.split_once('-')?;
-        Some((TaskId(task.parse().ok()?), offset.parse().ok()?))
-    };
-    text.split('_').filter(|part| *part != START).map(pair).collect::<Option<_>>().ok_or_else(
-        || ApiError::invalid("cursor", "pass the `cursor` of the previous answer, unchanged"),
-    )
 }
 
 /// Leaves a character that was cut in two for the next read.

@@ -10,6 +10,7 @@ mod events;
 mod hosts;
 mod jobs;
 mod latency;
+mod log_cursor;
 mod logs;
 mod report;
 mod volumes;

@@ -1,0 +1,111 @@
+//! `logs --all` ends, and `logs --follow` prints each line once and whole, or says what it missed.
+
+use std::{
+    io::{BufRead, BufReader, Read},
+    process::{Child, Stdio},
+};
+
+use tailbound_client::api::LogQuery;
+use tailbound_devcluster::Cluster;
+use tailbound_model::TaskState;
+
+use crate::{
+    common::{self, small_config},
+    support::*,
+};
+
+fn logs(cluster: &Cluster, arguments: &[&str]) -> Child {
+    let mut command = cluster.command();
+    command.arg("logs").args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command.spawn().unwrap()
+}
+
+fn lines(child: &mut Child) -> impl Iterator<Item = String> + use<> {
+    let lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+    lines.map(|line| line.split_once(" | ").unwrap().1.to_owned())
+}
+
+/// Ends it, and gives its warnings.
+fn end(mut child: Child) -> String {
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let mut warnings = String::new();
+    child.stderr.unwrap().read_to_string(&mut warnings).unwrap();
+    warnings
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_ends_with_what_was_kept_when_it_began() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let go = scratch.path("go");
+    let go = go.display();
+    let script = format!(
+        "seq 200000; until [ -e {go} ]; do sleep 0.05; done; seq 200001 900000; exec sleep 600"
+    );
+    scratch.submit(&cluster, "talker", &script, "").await;
+    logs_with(&cluster, "talker", "200000").await;
+
+    // The reader's pipe is full, and so it waits, while the task writes more.
+    let mut child = logs(&cluster, &["talker", "--all"]);
+    let mut printed = lines(&mut child);
+    assert_eq!(printed.next().unwrap(), "1");
+    scratch.touch("go");
+    logs_with(&cluster, "talker", "900000").await;
+    let rest = Vec::from_iter(printed);
+    assert!(child.wait().unwrap().success());
+    assert!(
+        rest.iter().eq(&Vec::from_iter((2..=200_000).map(|it| it.to_string()))),
+        "{:?}",
+        rest.last()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follow_holds_a_line_until_it_or_its_task_ends() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let go = scratch.path("go");
+    let script = format!(
+        r#"printf "first\nsec"; until [ -e {} ]; do sleep 0.05; done; sleep 3; printf "ond\nlast""#,
+        go.display()
+    );
+    scratch.submit(&cluster, "halting", &script, "tasks = 1").await;
+    logs_with(&cluster, "halting", "sec").await;
+    let mut child = logs(&cluster, &["halting", "--follow"]);
+    let mut printed = lines(&mut child);
+    assert_eq!(printed.next().unwrap(), "first");
+    scratch.touch("go");
+    assert_eq!(Vec::from_iter(printed.take(2)), ["second", "last"]);
+    assert_eq!(end(child), "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_that_falls_behind_is_told_how_much_it_missed() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    scratch.submit(&cluster, "flood", "seq 2500000", "tasks = 1").await;
+    task_in(&cluster, "flood", TaskState::Succeeded).await;
+    let query = LogQuery { task: None, tasks: None, cursor: Some("start".into()) };
+    let log = cluster.client().logs("flood", query).await.unwrap().logs.remove(0);
+    assert!(log.skipped > 0 && log.skipped + log.text.len() as u64 == log.offset);
+
+    let mut child = logs(&cluster, &["flood", "--all", "--follow"]);
+    let mut printed = lines(&mut child);
+    printed.next().unwrap();
+    assert!(end(child).contains("which its host no longer has"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_keeps_the_place_of_a_task_that_an_answer_leaves_out() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    scratch.submit(&cluster, "pair", "echo hello; exec sleep 600", "replicas = 2").await;
+    let read = async |task, cursor| {
+        cluster.client().logs("pair", LogQuery { task, tasks: None, cursor }).await.unwrap()
+    };
+    let both = common::eventually("both have printed", async || {
+        let answer = read(None, None).await;
+        (answer.logs.iter().filter(|log| log.text == "hello\n").count() == 2).then_some(answer)
+    })
+    .await;
+    let one = read(Some(both.logs[0].task), Some(both.cursor)).await;
+    let again = read(None, Some(one.cursor)).await;
+    assert_eq!(Vec::from_iter(again.logs.iter().map(|log| log.text.as_str())), ["", ""]);
+}
