@@ -24,8 +24,8 @@ pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
 pub use host::{HostEvent, HostFeed, Lease, Spill, Unsent};
 pub use hub::{
-    Account, Checkpoint, Excerpt, Header, History, HistoryCounts, HistoryPiece, Measured, Named,
-    Reading, Recent, Request, Service, Shelf, Slice, Snapshot, Spell, Stored, Tier, Tracker,
+    Account, Checkpoint, Excerpt, Header, Hearsay, History, HistoryCounts, HistoryPiece, Measured,
+    Named, Reading, Recent, Request, Service, Shelf, Slice, Snapshot, Spell, Stored, Tier, Tracker,
     TrackerEvent, Verdicts, Window, Worst,
 };
 pub use message::{

@@ -56,6 +56,11 @@ impl<T: Serialize> Outlet<T> {
         true
     }
 
+    /// Drops what is waiting.
+    pub fn clear(&self) {
+        *self.queue.lock() = (Vec::new(), 0);
+    }
+
     /// Writes messages as they come, and pauses for `linger` after each batch.
     pub async fn drain(&self, sender: &mut Sender, linger: Duration) -> Broken {
         self.drain_through(sender, linger, |message| Ok(Some(message))).await

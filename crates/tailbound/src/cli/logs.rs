@@ -115,11 +115,15 @@ impl Logs {
         let mut sizes = BTreeMap::new();
         while !terminal::is_closed() {
             let mut lacking = Vec::new();
-            for log in answer.logs {
+            for mut log in answer.logs {
+                let size = if log.busy { 0 } else { *sizes.entry(log.task).or_insert(log.size) };
+                // A line that was begun later would be cut off.
+                let whole = log.text.rfind('\n').map_or(0, |newline| newline + 1);
+                if (log.text.len() - whole) as u64 <= log.offset.saturating_sub(size) {
+                    log.text.truncate(whole);
+                }
                 // What is left may be half a character, which no answer holds.
-                let has_more = self.all
-                    && !log.text.is_empty()
-                    && log.offset < *sizes.entry(log.task).or_insert(log.size);
+                let has_more = self.all && !log.text.is_empty() && log.offset < size;
                 let goes_on = log.busy || has_more;
                 lacking.extend(goes_on.then(|| (log.task, log.host.clone())));
                 printer.print(log, goes_on);
@@ -213,19 +217,19 @@ impl LogPrinter {
         }
     }
 
-    fn print(&mut self, log: TaskLog, more_may_come: bool) {
+    fn print(&mut self, mut log: TaskLog, more_may_come: bool) {
         if log.busy {
             return;
         }
         self.note_error(&log);
         let source = format!("{} {}", log.task, log.host);
-        let prefix = if self.prefixed { format!("{source} | ") } else { String::new() };
-        let say_lines =
-            |text: &str| text.lines().for_each(|line| say(Text::styled(DIM, &prefix).then(line)));
         let mut text = self.unfinished.remove(&log.task).unwrap_or_default();
         if log.skipped > 0 {
-            say_lines(&std::mem::take(&mut text));
-            let bytes = counted(log.skipped, "byte");
+            // The pieces on both sides of the gap would pass for lines.
+            let piece = log.text.find('\n').filter(|_| !self.json).map_or(0, |newline| newline + 1);
+            log.text.drain(..piece);
+            let pieces = std::mem::take(&mut text).len() + piece;
+            let bytes = counted(log.skipped + pieces as u64, "byte");
             note(Text::styled(
                 WARN,
                 format!("task {source}: skipped {bytes}, which its host no longer has"),
@@ -245,6 +249,9 @@ impl LogPrinter {
         if more_may_come && (1..MAX_LINE_BYTES).contains(&(text.len() - finished)) {
             self.unfinished.insert(log.task, text.split_off(finished));
         }
-        say_lines(&text);
+        let prefix = if self.prefixed { format!("{source} | ") } else { String::new() };
+        for line in text.lines() {
+            say(Text::styled(DIM, &prefix).then(line));
+        }
     }
 }

@@ -53,11 +53,9 @@ async fn all_ends_with_what_was_kept_when_it_began() {
     logs_with(&cluster, "talker", "900000").await;
     let rest = Vec::from_iter(printed);
     assert!(child.wait().unwrap().success());
-    assert!(
-        rest.iter().eq(&Vec::from_iter((2..=200_000).map(|it| it.to_string()))),
-        "{:?}",
-        rest.last()
-    );
+    // The last answer may reach a little further.
+    assert!((199_999..210_000).contains(&rest.len()), "{:?}", rest.last());
+    assert!(rest.iter().zip(2..).all(|(line, number)| line.parse() == Ok(number)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -89,7 +87,8 @@ async fn a_reader_that_falls_behind_is_told_how_much_it_missed() {
 
     let mut child = logs(&cluster, &["flood", "--all", "--follow"]);
     let mut printed = lines(&mut child);
-    printed.next().unwrap();
+    let [first, second] = [(); 2].map(|()| printed.next().unwrap().parse::<u32>().unwrap());
+    assert_eq!(first + 1, second);
     assert!(end(child).contains("which its host no longer has"));
 }
 

@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
+use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Mono};
 use tailbound_wire::{Absence, Absences};
 
@@ -21,13 +22,22 @@ const RETURNING: Duration = Duration::from_secs(5);
 /// A host or relay is forgotten after this much silence.
 const MEMORY: Duration = Duration::from_secs(600);
 
+/// What one replica tells another of a host.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hearsay {
+    /// How long ago it was last heard.
+    pub silence: Duration,
+    /// Whether the silence is known to be the host's own.
+    pub is_own: bool,
+}
+
 #[derive(Debug)]
 struct Host {
     /// When it was last heard, and through which relay. Without one, since when it is expected.
     heard: Mono,
     link: Option<LinkId>,
     /// When a peer last heard it, and when the peers last answered about it.
-    hearsay: Mono,
+    hearsay: Option<Mono>,
     asked: Mono,
     can_move: bool,
     /// Its absence, and when that was last found to go on.
@@ -36,12 +46,16 @@ struct Host {
 
 impl Host {
     fn new(heard: Mono, link: Option<LinkId>) -> Self {
-        Self { heard, link, hearsay: Mono(0), asked: Mono(0), can_move: false, absence: None }
+        Self { heard, link, hearsay: None, asked: Mono(0), can_move: false, absence: None }
     }
 
-    /// When any replica is known to have heard it last.
+    /// When any replica is known to have heard it last, or else since when it is expected.
     fn alive(&self) -> Mono {
-        self.heard.max(self.hearsay)
+        self.link.map(|_| self.heard).max(self.hearsay).unwrap_or(self.heard)
+    }
+
+    fn is_own_absence(&self) -> bool {
+        matches!(self.absence, Some((Absence::Own, _)))
     }
 }
 
@@ -52,6 +66,8 @@ struct Link {
     heard: Mono,
     /// When one of its hosts last turned up through another relay.
     left: Mono,
+    /// When this replica sent the latest beacon that has come back through it.
+    echo: Option<Mono>,
 }
 
 /// When each host and each relay was last heard.
@@ -69,9 +85,11 @@ impl Hearing {
         }
     }
 
-    /// Notes a message that a relay sends several times a second.
-    pub fn handle_relay(&mut self, now: Mono, id: LinkId) {
-        let link = self.links.entry(id).or_insert(Link { since: now, heard: now, left: Mono(0) });
+    /// Notes a message that a relay sends several times a second, with the last beacon that it had from here.
+    pub fn handle_relay(&mut self, now: Mono, id: LinkId, echo: Option<Mono>) {
+        let link =
+            self.links.entry(id).or_insert(Link { since: now, heard: now, left: Mono(0), echo });
+        link.echo = link.echo.max(echo);
         if now.since(std::mem::replace(&mut link.heard, now)) > HOST_PATIENCE {
             link.since = now;
         }
@@ -79,16 +97,24 @@ impl Hearing {
 
     /// Notes any message of a host. An agent that restarts sends one long before its first digest.
     pub fn handle_host(&mut self, now: Mono, id: LinkId, name: &HostName) {
+        // What has lain in a socket, while this replica was paused or cut off, is no news.
+        let echo = self.links.get(&id).and_then(|link| link.echo);
+        let sent = echo.map_or(now, |echo| now.min(echo + USUAL_GAP));
         let Some(host) = self.hosts.get_mut(name) else {
-            self.hosts.insert(name.clone(), Host::new(now, Some(id)));
+            self.hosts.insert(name.clone(), Host::new(sent, Some(id)));
             return;
         };
+        if host.link.is_some() && sent < host.heard {
+            return;
+        }
         let before = host.link.replace(id).filter(|before| *before != id);
         if let Some(link) = before.and_then(|before| self.links.get_mut(&before)) {
             link.left = now;
         }
-        host.heard = now;
-        host.absence = host.absence.map(|(_, at)| (Absence::Over, at));
+        host.heard = sent;
+        if now.since(sent) < USUAL_GAP {
+            host.absence = host.absence.map(|(_, at)| (Absence::Over, at));
+        }
     }
 
     /// Notes whether the host would turn to another relay if its own failed.
@@ -98,21 +124,29 @@ impl Hearing {
 
     /// The hosts to ask the peers about, since this replica may be the only one that misses them.
     pub fn overdue(&self, now: Mono) -> Vec<HostName> {
-        let overdue = self.hosts.iter().filter(|(_, host)| now.since(host.heard) >= USUAL_GAP);
+        let overdue = self
+            .hosts
+            .iter()
+            .filter(|(_, host)| host.link.is_none() || now.since(host.heard) >= USUAL_GAP);
         overdue.map(|(name, _)| name.clone()).collect()
     }
 
-    /// For a peer: how long ago this replica itself heard the host, if it has.
-    pub fn silence(&self, now: Mono, name: &HostName) -> Option<Duration> {
-        self.hosts.get(name).filter(|host| host.link.is_some()).map(|host| now.since(host.heard))
+    /// For a peer: when this replica itself last heard the host, or if it never has, what it was told.
+    pub fn hearsay(&self, now: Mono, name: &HostName) -> Option<Hearsay> {
+        let host = self.hosts.get(name)?;
+        let heard = host.link.map(|_| host.heard).or(host.hearsay)?;
+        Some(Hearsay { silence: now.since(heard), is_own: host.is_own_absence() })
     }
 
     /// Takes a peer's answer to a question that was sent at `asked`.
-    pub fn handle_hearsay(&mut self, asked: Mono, name: &HostName, silence: Duration) {
+    pub fn handle_hearsay(&mut self, asked: Mono, name: &HostName, told: Hearsay) {
         let Some(host) = self.hosts.get_mut(name) else { return };
-        host.hearsay = host.hearsay.max(asked - silence);
-        if silence < USUAL_GAP {
+        host.hearsay = host.hearsay.max(Some(asked - told.silence));
+        if told.silence < USUAL_GAP {
             host.absence = host.absence.map(|(_, at)| (Absence::Over, at));
+        } else if told.is_own && asked.since(host.alive()) >= SILENT_AFTER {
+            // The peer saw the host fall silent, which this replica may have missed.
+            host.absence = Some((Absence::Own, asked));
         }
     }
 
@@ -127,10 +161,10 @@ impl Hearing {
     pub fn poll(&mut self, now: Mono) -> Absences {
         self.links.retain(|_, link| now.since(link.heard) < MEMORY);
         let (mut overdue, mut absences) = (Vec::new(), Absences::new());
-        let mut served = HashMap::new();
+        let mut served = HashMap::<_, Vec<Mono>>::new();
         self.hosts.retain(|_, host| {
             overdue.extend((now.since(host.alive()) >= USUAL_GAP).then_some(host.alive()));
-            *served.entry(host.link).or_insert(0) += 1;
+            served.entry(host.link).or_default().push(host.alive());
             now.since(host.alive()) < MEMORY
         });
         overdue.sort_unstable();
@@ -146,13 +180,16 @@ impl Hearing {
                 let link = host.link.and_then(|id| self.links.get(&id));
                 // It has no neighbours to show that another relay was open, but no peer hears it either.
                 let could_have_moved = host.can_move
-                    && served[&host.link] == 1
+                    && served[&host.link]
+                        .iter()
+                        .filter(|it| **it + USUAL_GAP >= alive)
+                        .nth(1)
+                        .is_none()
                     && host.asked >= alive + USUAL_GAP
                     && self.links.values().any(|other| other.has_outlived(alive));
                 let had_a_way = could_have_moved
                     || link.map_or(is_listening, |link| link.was_open_after(alive));
-                let own = matches!(host.absence, Some((Absence::Own, _)))
-                    || had_a_way && is_one_of_few(alive);
+                let own = host.is_own_absence() || had_a_way && is_one_of_few(alive);
                 host.absence = Some((if own { Absence::Own } else { Absence::Unclear }, now));
             } else if now.since(host.heard) >= SILENT_AFTER {
                 // A leader that is as deaf may give it up, and its endpoints are then still of use.
@@ -201,7 +238,7 @@ mod tests {
             for _ in 0..tenths {
                 self.1 += 1;
                 let now = Mono(self.1 * 100_000_000);
-                relays.clone().for_each(|id| self.0.handle_relay(now, LinkId(id)));
+                relays.clone().for_each(|id| self.0.handle_relay(now, LinkId(id), Some(now)));
                 for host in (0..12).filter(|host| host % 10 == self.1 % 10) {
                     let name = format!("h{host}").parse().unwrap();
                     self.0.expect(now, &name);
@@ -239,7 +276,11 @@ mod tests {
             let now = Mono(rig.1 * 100_000_000);
             let asked = rig.0.overdue(now);
             if peer_hears_it && asked.contains(&name) {
-                rig.0.handle_hearsay(now, &name, Duration::from_millis(500));
+                rig.0.handle_hearsay(
+                    now,
+                    &name,
+                    Hearsay { silence: Duration::from_millis(500), is_own: false },
+                );
             }
             rig.0.handle_consulted(now, &asked);
             let seen = rig.run(1, 1..6, |host| (host > 0).then_some(host.min(5)));
@@ -253,6 +294,17 @@ mod tests {
     fn a_host_alone_behind_a_dead_relay_is_blamed_if_it_had_another() {
         assert_eq!(verdicts_on_a_lone_host(true, false), [Absence::Own]);
         assert_eq!(verdicts_on_a_lone_host(false, false), [Absence::Unclear]);
+    }
+
+    #[test]
+    fn a_neighbour_that_died_earlier_does_not_hide_a_dead_host() {
+        let (mut rig, name) = (Rig::new(), "h0".parse().unwrap());
+        rig.0.handle_can_move(&name, true);
+        rig.run(100, 0..6, |host| (host != 1).then_some(host / 2));
+        let dead = |host| (host > 1).then_some(host / 2);
+        rig.run(20, 1..6, dead);
+        rig.0.handle_consulted(Mono(rig.1 * 100_000_000), &[name]);
+        assert!(own(rig.run(10, 1..6, dead)).contains(&0));
     }
 
     #[test]
@@ -280,5 +332,31 @@ mod tests {
         let (mut rig, route) = (Rig(Hearing::default(), 1000), |host| (host != 3).then_some(0));
         assert_eq!(rig.run(45, 0..1, route), [(3, Absence::Unclear)]);
         assert_eq!(own(rig.run(10, 0..1, route)), [3]);
+    }
+
+    #[test]
+    fn what_waited_for_a_paused_replica_revives_no_host() {
+        let (mut rig, name) = (Rig::new(), "h0".parse().unwrap());
+        let (paused, resumed) = (Mono(rig.1 * 100_000_000), Mono((rig.1 + 100) * 100_000_000));
+        rig.0.handle_relay(resumed, LinkId(0), Some(paused));
+        rig.0.handle_host(resumed, LinkId(0), &name);
+        assert!(rig.0.hearsay(resumed, &name).unwrap().silence > Duration::from_secs(8));
+        assert_ne!(rig.0.poll(resumed)[&name], Absence::Over);
+    }
+
+    #[test]
+    fn a_replica_that_has_just_started_takes_its_peers_word_on_dead_hosts() {
+        let (mut peer, mut fresh) = (Rig::new(), Hearing::default());
+        for dead in 1..=4 {
+            peer.run(40, 0..6, |host| (host % 3 > 0 || host / 3 >= dead).then_some(host / 2));
+        }
+        let now = Mono(peer.1 * 100_000_000);
+        (0..12).for_each(|host| fresh.expect(now, &format!("h{host}").parse().unwrap()));
+        for name in fresh.overdue(now) {
+            fresh.handle_hearsay(now, &name, peer.0.hearsay(now, &name).unwrap());
+        }
+        let absences = fresh.poll(now);
+        assert_eq!(absences.values().filter(|it| **it == Absence::Own).count(), 4);
+        assert_eq!(absences, peer.0.poll(now));
     }
 }

@@ -17,6 +17,7 @@ mod stored;
 mod tracker;
 
 pub use checkpoint::{Checkpoint, Header};
+pub use hearing::Hearsay;
 pub use history::{History, HistoryCounts};
 pub use names::{Named, Service};
 pub use reading::{Account, Reading, Shelf, Window};

@@ -8,7 +8,7 @@ use super::{
     rollout::is_to_be_undone,
     roster::{Roster, Surplus},
     step,
-    verdict::{is_heard, stays_down},
+    verdict::{SETTLE, is_heard, stays_down},
 };
 use crate::{Survey, measured::Replica};
 
@@ -50,7 +50,10 @@ impl Roster<'_> {
         let (mut served, mut occupied) = (BTreeSet::new(), BTreeSet::new());
         for (replica, _) in self.outgoing() {
             occupied.insert(replica.task.index);
-            served.extend(self.is_serving(survey, replica).then_some(replica.task.index));
+            // One that has only just turned ready may be about to exit, and has no traffic yet.
+            let is_up =
+                self.is_serving(survey, replica) && survey.since(replica.task.since) >= SETTLE;
+            served.extend(is_up.then_some(replica.task.index));
         }
         let (mut down, mut under_way, mut vacant) = (0, 0, 0);
         for (index, holder) in (0..).zip(&self.holders) {

@@ -13,7 +13,7 @@ use super::{
 use crate::{Survey, assess::describe, measured::Replica};
 
 /// How long a new replica stays ready before it is trusted, which catches a crash at start-up.
-const SETTLE: Duration = Duration::from_secs(2);
+pub(super) const SETTLE: Duration = Duration::from_secs(2);
 /// A new replica that died sooner than this must outlast that life by half.
 const SHORT_LIFE: Duration = Duration::from_secs(30);
 /// A replica that is restarted after a longer life than this has done some work in it.

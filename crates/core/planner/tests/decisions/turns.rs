@@ -1,6 +1,6 @@
 //! A replica that serves goes only for a proven successor or in a counted turn, and a drain tells the truth.
 
-use tailbound_ledger::{Change, Draft, Rollout, Stamp, Task};
+use tailbound_ledger::{Change, Draft, Intent, Rollout, Stamp, Task};
 use tailbound_model::UnixMillis;
 use tailbound_planner::Request;
 use tailbound_wire::{Phase, Report, TaskStatus};
@@ -98,6 +98,29 @@ fn a_sick_replica_is_replaced_before_any_that_serves() {
         keep(&mut world, 2, 30);
         assert_eq!(programs(&world), ["v2"; 3]);
     }
+}
+
+#[test]
+fn a_rollback_does_not_lean_on_a_replica_that_has_only_just_started() {
+    let mut world = serving(3, DB);
+    world.accept(&format!("web v2; {DB}"));
+    let is_last = |task: &Task| (task.index, task.revision) == (2, 2) && task.intent == Intent::Run;
+    while !world.tasks("web").iter().any(is_last) {
+        world.run(1);
+    }
+    world.programs.insert("v2", TOLD);
+    let last = world.tasks("web").into_iter().find(is_last).unwrap();
+    tell(&mut world, &last, false, 0);
+    world.run(1);
+    tell(&mut world, &last, true, 0);
+    world.request(Request::Rollback { job: "web".parse().unwrap() });
+    world.run(1);
+    tell(&mut world, &last, false, 1);
+    let kept = world.tasks("web").into_iter().filter(|it| it.index < 2 && it.revision == 2);
+    assert_eq!(kept.filter(|it| it.intent == Intent::Run).count(), 2);
+    world.programs.insert("v2", HEALTHY);
+    world.run(40);
+    assert_eq!(programs(&world), ["v1"; 3]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tailbound_feed::{Member, Opening};
+use tailbound_feed::{Hearsay, Member, Opening};
 use tailbound_model::HostName;
 use tailbound_transport::{Receiver, Role, Sender, clock, connect};
 use tokio::time::timeout;
@@ -45,7 +45,7 @@ impl Shared {
         &self,
         peer: Member,
         hosts: &[HostName],
-    ) -> io::Result<Vec<Option<Duration>>> {
+    ) -> io::Result<Vec<Option<Hearsay>>> {
         let mut connection = connect(peer.address, &self.identity, &[Role::Server]).await?;
         connection.send(&Opening::Silent(hosts.to_vec())).await?;
         connection.recv().await
@@ -59,7 +59,7 @@ impl Shared {
     ) -> Broken {
         let silences: Vec<_> = {
             let (hearing, now) = (&self.urgent.lock().tracker.hearing, clock::now());
-            hosts.iter().map(|host| hearing.silence(now, host)).collect()
+            hosts.iter().map(|host| hearing.hearsay(now, host)).collect()
         };
         timeout(INTERVAL, sender.send(&silences)).await??;
         until_hang_up(receiver).await

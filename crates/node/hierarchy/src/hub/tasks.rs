@@ -137,7 +137,9 @@ impl Shared {
                 }
                 Up::Beacons(beacons) => {
                     let (now, own) = read_clocks();
-                    self.urgent.lock().tracker.hearing.handle_relay(now, id);
+                    let echo =
+                        beacons.iter().find(|it| it.replica == self.replica).map(|it| it.sent);
+                    self.urgent.lock().tracker.hearing.handle_relay(now, id, echo);
                     self.clock.lock().handle_relayed(now, own, self.replica, &beacons);
                     self.peer_beacons.lock().clone_from(&beacons);
                 }

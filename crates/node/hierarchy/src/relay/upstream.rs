@@ -78,6 +78,10 @@ impl Upstream {
 impl Session for (Arc<Relay>, Arc<Upstream>) {
     fn handle_down(&self, down: Down) {
         let (relay, upstream) = self;
+        if !upstream.is_live(clock::now()) {
+            // The parent would take it for news.
+            upstream.urgent.clear();
+        }
         match &down {
             Down::Pulse(beacons) => {
                 let mut heard = upstream.heard.lock();
