@@ -44,6 +44,9 @@ tests:
       - { series: 'tailbound_promise_good_requests_total{service="slow",target="p99.9"}', values: 0+998x90 }
       - { series: 'tailbound_promise_state{service="down",state="broken"}', values: 1+0x90 }
       - { series: 'tailbound_promise_state{service="mute",state="unmeasured"}', values: 1+0x90 }
+      - { series: 'tailbound_promise_idle{service="mute"}', values: 0+0x90 }
+      - { series: 'tailbound_promise_state{service="asleep",state="unmeasured"}', values: 1+0x90 }
+      - { series: 'tailbound_promise_idle{service="asleep"}', values: 1+0x90 }
       - { series: 'tailbound_service_requests_total{service="cache",source="port"}', values: 0+1000x90 }
       - { series: 'tailbound_service_requests_total{service="cache",source="spans"}', values: 0+0x90 }
       - { series: 'tailbound_service_errors_total{service="cache"}', values: 0+300x90 }

@@ -47,7 +47,9 @@ groups:
           summary: "The promise of {{ $labels.service }} is broken."
           runbook: docs/monitoring.md#promises
       - alert: TailboundPromiseUnmeasured
-        expr: min by (service) (tailbound_promise_state{state="unmeasured"}) == 1
+        expr: |
+          min by (service) (tailbound_promise_state{state="unmeasured"}) == 1
+            unless max by (service) (tailbound_promise_idle) == 1
         for: 30m
         labels: { severity: ticket }
         annotations:

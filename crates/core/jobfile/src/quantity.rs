@@ -31,6 +31,8 @@ const TIME_UNITS: [(&[&str], u64); 7] = [
 pub(crate) struct Decimal {
     digits: u64,
     places: u32,
+    /// Whether its only mark is one comma, as in `1,500`.
+    has_lone_comma: bool,
 }
 
 impl Decimal {
@@ -46,6 +48,21 @@ impl Decimal {
     /// Whether the point could be a thousands separator, as in `8.000`.
     pub fn point_may_group(self) -> bool {
         self.places == 3 && (1_000..1_000_000).contains(&self.digits)
+    }
+
+    /// Refuses `1,500` of a unit that comes in fractions, and `1.500` of one that comes in thousands.
+    fn check_mark(self, is_large_unit: bool) -> Result<(), String> {
+        // A program that prints a fraction leaves no zero at its end.
+        let mark = match is_large_unit {
+            true if self.has_lone_comma => ',',
+            false if self.point_may_group() && self.digits.is_multiple_of(10) => '.',
+            _ => return Ok(()),
+        };
+        let (name, digits) = (if mark == ',' { "comma" } else { "point" }, self.digits);
+        let (whole, rest, fraction) = (digits / 1000, digits % 1000, digits as f64 / 1000.0);
+        Err(format!(
+            "the {name} in {whole}{mark}{rest:03} is ambiguous; write {fraction} or {digits}"
+        ))
     }
 
     fn product(self, factor: u64) -> u128 {
@@ -120,6 +137,7 @@ impl Scanner {
     pub fn number(&mut self, what: &str) -> Result<Decimal, String> {
         self.take(&["+"]);
         self.advance(0);
+        let start = self.position;
         let mut whole = self.digits();
         if (1..=3).contains(&whole.len()) && !whole.starts_with('0') {
             while self.mark(&GROUP_MARKS, |length| length == 3) {
@@ -145,10 +163,12 @@ impl Scanner {
             return Err(self.expected(what));
         }
         let places = fraction.len() as i32 - self.exponent();
+        let marks = self.text[start..self.position].matches(|c: char| !c.is_ascii_digit());
+        let has_lone_comma = marks.eq([","]);
         let zeros = "0".repeat((-places).max(0) as usize);
         match format!("{whole}{fraction}{zeros}").parse() {
             Ok(digits) if places <= MAX_DIGITS => {
-                Ok(Decimal { digits, places: places.max(0) as u32 })
+                Ok(Decimal { digits, places: places.max(0) as u32, has_lone_comma })
             }
             _ => Err(format!("a number has at most {MAX_DIGITS} digits; use another unit")),
         }
@@ -176,6 +196,7 @@ impl Scanner {
                     return Err(self.expected("a unit of time (as in \"25ms\", \"60s\" or \"5m\")"));
                 }
             };
+            amount.check_mark(unit >= 1_000_000_000)?;
             (total, last_unit) = (total.saturating_add(amount.times(unit)), unit);
             let more = self.rest().trim_start_matches(|c: char| c.is_ascii_digit() || c == '.');
             let is_quantile = more.trim_start().starts_with(['%', 't']);
@@ -215,6 +236,7 @@ pub(crate) fn parse_cpu(text: &str) -> Result<Millicores, String> {
     let in_thousandths = scanner.take(&["m", "mcpu", "millicore", "millicores"]);
     scanner.take(&["core", "cores", "cpu", "cpus", "vcpu", "vcpus"]);
     scanner.end(WHAT)?;
+    amount.check_mark(!in_thousandths)?;
     let factor = if in_thousandths { 1 } else { 1_000 };
     // Rounded to the nearest, so that a program's 0.30000000000000004 means 0.3.
     let millicores = amount.times(factor * 1_000).saturating_add(500) / 1_000;
@@ -252,6 +274,7 @@ pub fn parse_memory(text: &str) -> Result<Memory, String> {
     }
     let unit = scanner.unit(&UNITS);
     scanner.end(WHAT)?;
+    amount.check_mark(unit >= Some(1_000_000_000))?;
     match Memory(amount.times(unit.unwrap_or(1))) {
         memory if memory < MIN_MEMORY && unit.is_none() && memory.0 > 0 => Err(format!(
             "{text} without a unit is {text} bytes; write \"{text}MiB\" or \"{text}GiB\""

@@ -176,6 +176,12 @@ fn each_mistake_gets_its_field_its_line_and_a_fix() {
         ("replicas = 2.5", "replicas", "whole number"),
         ("tasks = 1000001", "tasks", "from 1 to 1000000"),
         ("tasks = 1.000", "tasks", "ambiguous"),
+        ("cpu = \"1,000\"", "cpu", "write 1 or 1000"),
+        ("cpu = \"1.500m\"", "cpu", "write 1.5 or 1500"),
+        ("memory = \"1,500 GB\"", "memory", "write 1.5 or 1500"),
+        ("memory = \"16.000 MiB\"", "memory", "write 16 or 16000"),
+        ("promise = \"p99 < 1,500 s at 800 rps\"", "promise", "write 1.5 or 1500"),
+        ("promise = \"p99 < 1.500 ms at 800 rps\"", "promise", "write 1.5 or 1500"),
         ("cpu = \"1,5\"", "cpu", "write 1.5"),
         ("cpu = \"0,500\"", "cpu", "write 0.500"),
         ("cpu = nan", "cpu", "such as 2"),
@@ -231,6 +237,8 @@ fn a_field_added_below_a_section_is_not_taken_for_one_of_its_entries() {
     let promise = "promise = 'p99 < 5ms at 5 rps'";
     for (lines, field) in [
         (format!("[env]\nMODE = 'live'\n{promise}"), "env.promise"),
+        ("[env]\nMODE = 'live'\npromise = 'p99 under 25 ms'".into(), "env.promise"),
+        ("[env]\nMODE = 'live'\nmemory = '4G'".into(), "env.memory"),
         ("[ports]\nadmin = 0\nreplicas = 3".into(), "ports.replicas"),
         ("memory = '1GiB'\n[require]\nmemory = '2GiB'".into(), "require.memory"),
         ("[secrets]\nKEY = 'key'\ntasks = 50".into(), "secrets.tasks"),

@@ -107,6 +107,8 @@ pub struct Health {
     excused: bool,
     ready: bool,
     ever_ready: bool,
+    /// When the first `ready` probe went out that no good answer has followed.
+    asked: Option<Mono>,
     death: Option<String>,
     /// Why it is not ready, and when that may next be replaced.
     unready: Option<String>,
@@ -127,6 +129,7 @@ impl Health {
             excused: false,
             ready,
             ever_ready: ready,
+            asked: None,
             death: None,
             unready: None,
             reason_due: started + USUAL_START,
@@ -135,6 +138,11 @@ impl Health {
 
     pub fn is_ready(&self) -> bool {
         self.ready
+    }
+
+    /// If it counts as ready though its check may be failing, since when.
+    pub fn unconfirmed_since(&self) -> Option<Mono> {
+        self.asked.filter(|_| self.ready && self.readiness.is_some())
     }
 
     pub fn has_checks(&self) -> bool {
@@ -169,6 +177,7 @@ impl Health {
         }
         let ready = self.readiness.as_mut().and_then(|schedule| schedule.take_due(now));
         let live = self.liveness.as_mut().and_then(|schedule| schedule.take_due(now));
+        self.asked = self.asked.or(ready.as_ref().map(|_| now));
         self.excused = throttled || (self.excused && live.is_none());
         let ready = ready.map(|check| (Purpose::Ready, check));
         ready.into_iter().chain(live.map(|check| (Purpose::Live, check))).collect()
@@ -181,6 +190,7 @@ impl Health {
                 let failed = schedule.count(now, &reply, true);
                 self.ready = reply == Reply::Passed || (self.ready && !failed);
                 self.ever_ready |= self.ready;
+                self.asked.take_if(|_| schedule.failures == 0);
                 if self.ready {
                     self.unready = None;
                 } else if now >= self.reason_due && self.presumed_ready_at.is_none() {
@@ -200,5 +210,28 @@ impl Health {
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ready_task_is_unconfirmed_from_its_first_unanswered_probe_until_one_passes() {
+        let check = Check { interval: Duration::from_secs(1), failures: 3, ..port_check() };
+        let template = Template { ready: Some(check), ..Template::new(Vec::new()) };
+        let mut health = Health::new(&template, Mono(0), false);
+        let at = |second| Mono(0) + Duration::from_secs(second);
+        let mut probe = |second, reply| {
+            assert_eq!(health.advance(at(second), || false, false).len(), 1);
+            let while_out = health.unconfirmed_since();
+            health.handle_answer(at(second), Answer { purpose: Purpose::Ready, reply });
+            (while_out, health.unconfirmed_since())
+        };
+        assert_eq!(probe(0, Reply::Passed), (None, None));
+        assert_eq!(probe(1, Reply::TimedOut), (Some(at(1)), Some(at(1))));
+        assert_eq!(probe(2, Reply::TimedOut), (Some(at(1)), Some(at(1))));
+        assert_eq!(probe(3, Reply::Passed), (Some(at(1)), None));
     }
 }

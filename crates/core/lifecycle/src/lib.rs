@@ -246,6 +246,11 @@ impl Lifecycle {
         }
     }
 
+    /// The earliest moment since which a task that counts as ready may have been failing its check.
+    pub fn unconfirmed_since(&self) -> Option<Mono> {
+        self.tasks.values().filter_map(Task::unconfirmed_since).min()
+    }
+
     /// No process of the task is left. `out_of_memory` tells if the kernel killed any for memory.
     pub fn handle_emptied(&mut self, now: Mono, id: TaskId, out_of_memory: bool) {
         if let Some(task) = self.tasks.get_mut(&id) {

@@ -124,6 +124,11 @@ impl Task {
         }
     }
 
+    pub fn unconfirmed_since(&self) -> Option<Mono> {
+        let Stage::Running { health, .. } = &self.stage else { return None };
+        health.unconfirmed_since()
+    }
+
     pub fn is_at_rest(&self) -> bool {
         match &self.stage {
             Stage::Running { health, .. } => {

@@ -12,6 +12,8 @@ use crate::{
     measured::{Outcomes, Replica},
 };
 
+/// The reason of a promise that is unmeasured only because it is idle.
+pub const NO_REQUESTS: &str = "no requests arrive";
 /// A promise is on probation until a replica has served this many windows after its warm-up.
 const PROBATION_WINDOWS: u32 = 5;
 /// A service with no ready replica is broken, unless its version is younger than this.
@@ -248,7 +250,7 @@ impl<'a> Survey<'a> {
     fn judge_slack(&self, job: &'a Job, replicas: &[Replica]) -> (PromiseState, String) {
         let tails = replicas.iter().filter_map(|replica| Some((replica, replica.tail()?)));
         let Some((worst, tail)) = tails.max_by(|a, b| a.1.total_cmp(&b.1)) else {
-            return (PromiseState::Unmeasured, "no requests arrive".into());
+            return (PromiseState::Unmeasured, NO_REQUESTS.into());
         };
         let is_suspect = |it: &Replica| it.doubt().is_some_and(|doubt| doubt != Doubt::Unread);
         let shaky = replicas.iter().find(|it| it.budget() != BudgetState::Within || is_suspect(it));

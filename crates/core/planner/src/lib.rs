@@ -22,7 +22,7 @@ mod tenure;
 mod withdrawal;
 
 pub use admit::Request;
-pub use assess::Assessment;
+pub use assess::{Assessment, NO_REQUESTS};
 pub use batch::Dispatcher;
 pub use capacity::{Capacity, Limit, Range};
 pub use census::Census;

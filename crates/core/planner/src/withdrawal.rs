@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use tailbound_ledger::{Host, Job, Standing, Task};
+use tailbound_ledger::{Host, HostId, Job, Standing, Task};
 use tailbound_model::{JobId, TaskId};
 use tailbound_wire::{Absence, Absences};
 
@@ -34,6 +34,8 @@ impl<'a> Survey<'a> {
     /// Withdraws the endpoints of absent hosts, as far as each service can spare them.
     pub fn withdrawals(&self, absences: &Absences) -> Withdrawals {
         let hosts = absences.keys().filter_map(|name| self.ledger.host_named(name.as_str()));
+        let all = (0..self.ledger.host_slots()).map(|id| self.ledger.host(HostId(id)));
+        let hosts = hosts.chain(all.filter(|host| self.is_lost_to_others(host)));
         let tasks = hosts.flat_map(|host| host.tasks.values()).filter(|task| !task.batch);
         let jobs: BTreeSet<JobId> = tasks.map(|task| task.job).collect();
         let mut withdrawals = Withdrawals::default();
@@ -43,6 +45,11 @@ impl<'a> Survey<'a> {
         withdrawals
     }
 
+    /// Whether a leader has given up a host that this server hears.
+    fn is_lost_to_others(&self, host: &Host) -> bool {
+        host.standing == Standing::Lost && self.fresh(host).is_some()
+    }
+
     fn withdraw(&self, job: &'a Job, absences: &Absences, out: &mut Withdrawals) {
         let (mut heard, mut unclear, mut dead) = (Vec::new(), Vec::new(), Vec::new());
         for replica in self.ledger.tasks_of(job).filter(|(task, _)| task.was_ready()) {
@@ -50,6 +57,7 @@ impl<'a> Survey<'a> {
                 (Standing::Present, None | Some(Absence::Over)) => heard.push(replica),
                 (Standing::Present, Some(Absence::Own)) => dead.push(replica),
                 (_, Some(Absence::Unclear | Absence::Over)) => unclear.push(replica),
+                (_, None) if self.is_lost_to_others(replica.1) => unclear.push(replica),
                 _ => {}
             }
         }

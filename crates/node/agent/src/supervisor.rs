@@ -161,7 +161,9 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
             }
         }
         this.advance();
-        this.parts.uplink.watched(this.keeper.told_through);
+        let (told, unconfirmed) =
+            (this.keeper.told_through, this.parts.lifecycle.unconfirmed_since());
+        this.parts.uplink.watched(unconfirmed.map_or(told, |since| since.min(told)));
     }
     Ok(())
 }

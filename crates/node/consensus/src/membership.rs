@@ -288,7 +288,8 @@ pub(crate) async fn hand_over(raft: &Raft) {
     let others = now.membership_config.voter_ids().filter(|&id| id != now.id);
     let heir = others
         .filter(|&id| heard_within(&now, id, SILENCE))
-        .max_by_key(|&id| matched_index(&now, id));
+        // By chance among equals, so that two unfit servers do not pass the lead back and forth.
+        .max_by_key(|&id| (matched_index(&now, id), rand::random::<u32>()));
     if let Some(heir) = heir {
         let _ = raft.trigger().transfer_leader(heir).await;
         let _ = raft.wait(Some(HAND_OVER_TIMEOUT)).current_leader(heir, "hand over").await;

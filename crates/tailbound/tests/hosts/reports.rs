@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tailbound_client::api::{Report, ReportQuery};
 use tailbound_devcluster::Cluster;
-use tailbound_model::TaskState;
+use tailbound_model::{PromiseState, TaskState};
 
 use crate::{
     common::{self, eventually},
@@ -72,6 +72,7 @@ async fn quick_failures_are_called_failures_everywhere() {
         .await
         .unwrap();
     assert!(metrics.contains(r#"kind="caveat",cause="the pattern \"/nowhere\" in"#), "{metrics}");
+    assert!(metrics.contains(r#"promise_idle{service="web"} 0"#), "{metrics}");
 
     cluster.client().stop("web").await.unwrap();
     let all =
@@ -123,4 +124,32 @@ async fn each_attempt_counts_once_with_its_cpu_time_as_finished_or_lost() {
         (after.finished_tasks, after.lost_attempts, after.lost_core_hours),
         (2, 2, before.lost_core_hours)
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_tell_an_idle_promise_and_count_a_reserved_jobs_replicas() {
+    let cluster = common::start(common::small_config(1)).await;
+    common::submit(&cluster, &FAILING.replace("0.3", "0")).await;
+    let reserved = "name = 'db'\ncommand = ['sleep', '600']\nclass = 'reserved'\ncpu = 0.1";
+    common::submit(&cluster, reserved).await;
+    let http = tailbound_transport::https::client(None).unwrap().build().unwrap();
+    let url = format!("http://{}/key/1", ready_task(&cluster, "web").await.address.unwrap());
+    eventually("the promise to hold", async || {
+        http.get(&url).send().await.unwrap();
+        let state = cluster.client().job("web").await.ok()?.summary.promise_state;
+        (state == Some(PromiseState::Holding)).then_some(())
+    })
+    .await;
+    let wanted = [
+        r#"promise_idle{service="web"} 1"#,
+        r#"service_replicas_ready{service="db"} 1"#,
+        r#"service_replicas_wanted{service="db"} 1"#,
+    ];
+    eventually("the gauges", async || {
+        let scrape = http.get(cluster.node("server-1").metrics.as_ref().unwrap());
+        let answer = scrape.bearer_auth(cluster.target().token.expose()).send().await.ok()?;
+        let metrics = answer.text().await.ok()?;
+        wanted.iter().all(|line| metrics.contains(line)).then_some(())
+    })
+    .await;
 }

@@ -165,7 +165,7 @@ impl HostFeed {
         self.at_work = Some(now);
     }
 
-    /// Every task that had exited by `through` has had its status pushed.
+    /// Every task that had exited by `through` has had its status pushed, and no ready one was failing its check.
     pub fn handle_watched(&mut self, through: Mono) {
         self.watched = Some(through);
     }

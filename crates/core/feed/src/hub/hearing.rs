@@ -157,6 +157,14 @@ impl Hearing {
         }
     }
 
+    /// Whether this replica has heard no host for some time, though a peer hears one.
+    pub fn is_deaf(&self, now: Mono) -> bool {
+        let is_heard_elsewhere =
+            |host: &Host| host.hearsay.is_some_and(|at| now.since(at) < SILENT_AFTER);
+        self.hosts.values().all(|host| now.since(host.heard) >= ATTACHING)
+            && self.hosts.values().any(is_heard_elsewhere)
+    }
+
     /// The hosts that are absent now. It looks at every host.
     pub fn poll(&mut self, now: Mono) -> Absences {
         self.links.retain(|_, link| now.since(link.heard) < MEMORY);
@@ -358,5 +366,16 @@ mod tests {
         let absences = fresh.poll(now);
         assert_eq!(absences.values().filter(|it| **it == Absence::Own).count(), 4);
         assert_eq!(absences, peer.0.poll(now));
+    }
+
+    #[test]
+    fn a_replica_is_deaf_only_if_it_hears_no_host_and_a_peer_hears_some() {
+        for (heard_here, silence, is_deaf) in [(0, 1, true), (1, 1, false), (0, 9, false)] {
+            let mut rig = Rig::new();
+            rig.run(90, 0..heard_here, |host| (host < heard_here).then_some(0));
+            let (now, silence) = (Mono(rig.1 * 100_000_000), Duration::from_secs(silence));
+            rig.0.handle_hearsay(now, &"h5".parse().unwrap(), Hearsay { silence, is_own: false });
+            assert_eq!(rig.0.is_deaf(now), is_deaf);
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Bar, Change, Intent, Job, Rollout, Transaction};
+use tailbound_ledger::{Bar, Change, Intent, Job, Rollout, Track, Transaction};
 use tailbound_model::Class;
 use tailbound_wire::{Phase, Tail};
 
@@ -71,8 +71,9 @@ impl Roster<'_> {
         if !on_trial || crashes(survey, replica) == 0 {
             return SETTLE;
         }
-        let stint = survey.ledger.track(replica.task).stint;
-        if stint < SHORT_LIFE { SETTLE.max(stint * 3 / 2) } else { SETTLE }
+        let Track { stint, proven, .. } = survey.ledger.track(replica.task);
+        let is_short = stint < if proven { USEFUL_LIFE } else { SHORT_LIFE };
+        if is_short { SETTLE.max(stint * 3 / 2) } else { SETTLE }
     }
 
     /// Only the time until its host was last measured counts, or a silent host would prove readiness.
@@ -129,7 +130,7 @@ impl Roster<'_> {
         }
         match self.predecessor(replica) {
             Some(Surplus::Outdated) if is_new_program(self.job) => false,
-            None if !self.is_held_to_the_promise() => true,
+            None if !self.has_to_match_the_old() => true,
             _ => !replica.is_breaching(),
         }
     }
@@ -142,12 +143,17 @@ impl Roster<'_> {
     }
 
     /// A first version or a rollback is not held to its tail, and is marked broken instead.
-    /// Nor is a restart whose old replicas have gone: undoing it would only be another restart.
+    fn has_to_match_the_old(&self) -> bool {
+        self.job.rollout == Rollout::Rolling
+            && (self.has_outdated() || self.bar.is_some() && is_new_program(self.job))
+    }
+
+    /// Whether one breach fails it. A restart whose old replicas have gone has until the deadline,
+    /// since undoing it would only be another restart.
     fn is_held_to_the_promise(&self) -> bool {
-        let job = self.job;
-        let is_restart = || job.stable.as_ref().is_some_and(|it| it.spec == job.current.spec);
-        job.rollout == Rollout::Rolling
-            && (self.has_outdated() || self.bar.is_some() && is_new_program(job) && !is_restart())
+        let is_restart =
+            self.job.stable.as_ref().is_some_and(|it| it.spec == self.job.current.spec);
+        self.has_to_match_the_old() && (self.has_outdated() || !is_restart)
     }
 
     fn keeps_exiting(&self, survey: &Survey, replica: &Replica) -> bool {
@@ -166,7 +172,11 @@ impl Roster<'_> {
         let (Replica { task, host, .. }, crashes) = (replica, crashes(survey, replica));
         let is_back =
             replica.is_ready() && (!is_new_program(self.job) || survey.since(task.since) >= SETTLE);
-        (self.keeps_exiting(survey, replica) && !is_back).then(|| {
+        let has_failed = match survey.ledger.track(task).proven {
+            true => self.cannot_stay_up(survey, replica),
+            false => self.keeps_exiting(survey, replica),
+        };
+        (has_failed && !is_back).then(|| {
             let cause = task.trouble().unwrap_or("it keeps exiting");
             format!("task {} on {} failed {crashes} times: {cause}", task.id, host.name())
         })
@@ -197,7 +207,7 @@ impl Roster<'_> {
         let (track, seconds) = (survey.ledger.track(task), deadline(job).as_secs());
         let is_past = |moment| survey.since(moment) > deadline(job);
         if replica.is_ready() {
-            let matters = self.is_held_to_the_promise() || self.predecessor(replica).is_some();
+            let matters = self.has_to_match_the_old() || self.predecessor(replica).is_some();
             return (matters && is_past(task.since) && self.stays_ready(survey, replica))
                 .then(|| format!("no run of good windows in {seconds} s: {}", describe(replica)));
         }

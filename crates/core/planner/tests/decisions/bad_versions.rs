@@ -281,3 +281,34 @@ fn a_cold_start_does_not_fail_the_restart_of_a_lone_stop_first_replica() {
     let job = world.job("web");
     assert_eq!((job.current.version, job.rollout), (2, Rollout::Complete));
 }
+
+#[test]
+fn a_restart_that_fails_every_request_is_not_called_rolled_out() {
+    let mut world = serving(1, "promise; volumes = ['data']");
+    world.request(Request::Restart { job: "web".parse().unwrap() });
+    world.run(1);
+    world.programs.insert("v1", FAILING);
+    world.run(80);
+    assert_eq!(world.job("web").failed_version.as_ref().map(|it| it.version), Some(2));
+}
+
+#[test]
+fn a_proven_worker_that_is_restarted_does_not_fail_a_long_rollout() {
+    let fields = "class = 'reserved'; replicas = 2";
+    let mut world = serving(2, fields);
+    world.accept(&format!("web told; {fields}"));
+    world.run(1);
+    let of = |world: &World, index| {
+        world.tasks("web").into_iter().find(|it| (it.index, it.revision) == (index, 2)).unwrap()
+    };
+    let first = of(&world, 0);
+    for restarts in 0..3 {
+        tell(&mut world, &first, true, restarts);
+        world.run(15);
+    }
+    let second = of(&world, 1);
+    tell(&mut world, &second, true, 0);
+    world.run(4);
+    let job = world.job("web");
+    assert_eq!((job.current.version, job.rollout), (2, Rollout::Complete));
+}

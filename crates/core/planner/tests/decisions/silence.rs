@@ -1,5 +1,6 @@
 //! Which endpoints a silence takes away, and which replicas leave a slow host.
 
+use tailbound_ledger::Change;
 use tailbound_wire::Absence;
 
 use tailbound_wire::ErrorBudget;
@@ -94,4 +95,11 @@ fn no_replica_moves_for_a_common_slowness_a_hot_key_or_with_its_volumes() {
         let stays = |id| world.tasks("web").iter().any(|task| task.id == id && !task.leaving);
         assert!(tasks.iter().all(|task| stays(task.id)), "{slow} slow at {requests}{more}");
     }
+}
+
+#[test]
+fn a_server_that_hears_a_host_keeps_its_needed_endpoint_though_the_leader_gave_it_up() {
+    let mut world = serving(1, 1, HEAVY, "");
+    world.commit(Change::SetLost { host: world.tasks("web")[0].host, lost: true });
+    assert_eq!((world.ready("web").len(), listed(&world, 0, Absence::Over)), (0, 1));
 }

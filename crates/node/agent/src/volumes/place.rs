@@ -38,11 +38,19 @@ struct LastSeen {
     mount_point: PathBuf,
 }
 
+impl LastSeen {
+    fn read(tasks: &Folder) -> Option<Self> {
+        serde_json::from_slice(&fs::read(tasks.volume_disk()).ok()?).ok()
+    }
+}
+
 impl Place {
     /// Fails if tasks that this agent cannot adopt may be using the volumes.
     pub fn open(given: Option<&Path>, host: &HostName, tasks: &Folder) -> anyhow::Result<Self> {
         let parent = match given {
-            Some(given) => Some(std::path::absolute(given.join(host.as_str()))?),
+            Some(given) => {
+                Some(given_or_former(std::path::absolute(given.join(host.as_str()))?, tasks))
+            }
             None => leave_task_dir(&tasks.former_volumes(), default_parent(host, tasks)),
         };
         let lock = parent.iter().find_map(|it| File::open(it).ok());
@@ -76,7 +84,7 @@ impl Place {
         let parent = (self.parent.as_deref())
             .context("the agent's user has no home folder for volumes; give it --volume-dir")?;
         let (mounts, note) = (Mounts::read()?, self.tasks.volume_disk());
-        let last = fs::read(&note).ok().and_then(|it| serde_json::from_slice::<LastSeen>(&it).ok());
+        let last = LastSeen::read(&self.tasks);
         if let Some(LastSeen { mount_point, .. }) = last.as_ref().filter(|it| it.parent == parent) {
             ensure!(
                 mounts.has(mount_point),
@@ -138,6 +146,26 @@ pub fn default_parent(host: &HostName, tasks: &Folder) -> Option<PathBuf> {
     let usual = Folder::locate(None, host, Path::new(USUAL_DATA_DIR)).ok()?;
     let name = if usual.key() == tasks.key() { host.to_string() } else { tasks.key() };
     Some(base.join("tailbound-volumes").join(name))
+}
+
+/// Volumes that an earlier release kept in the task folder stay in use until they are moved to `given`.
+fn given_or_former(given: PathBuf, tasks: &Folder) -> PathBuf {
+    let has_volumes = |parent: &Path| {
+        fs::read_dir(parent).into_iter().flatten().flatten().any(|it| it.path().is_dir())
+    };
+    let former = tasks.former_volumes();
+    let has_moved =
+        has_volumes(&given) || LastSeen::read(tasks).is_some_and(|it| it.parent == given);
+    if has_moved || former.is_symlink() || !has_volumes(&former) {
+        return given;
+    }
+    tracing::warn!(
+        "the volumes stay in {}, which must not be emptied; to use --volume-dir, stop their jobs, \
+         move them into {}, and restart the agent",
+        former.display(),
+        given.display()
+    );
+    former
 }
 
 /// Moves the volumes that an earlier release kept at `former`, if it can, and says where they are.
@@ -208,5 +236,17 @@ mod tests {
         assert_eq!(leave_task_dir(&other, Some(default.clone())).unwrap(), other);
         fs::remove_file(former).unwrap();
         assert!(default.join("db.0.1").is_dir() && other.join("db.0.1").is_dir());
+    }
+
+    #[test]
+    fn a_volume_dir_that_is_given_at_the_upgrade_strands_no_volume() {
+        let (scratch, host) = (tempfile::tempdir().unwrap(), "host".parse().unwrap());
+        let (task_dir, given) = (scratch.path().join("tasks"), scratch.path().join("disk"));
+        let tasks = Folder::locate(Some(&task_dir), &host, scratch.path()).unwrap();
+        let parent = || Place::open(Some(&given), &host, &tasks).unwrap().parent.unwrap();
+        fs::create_dir_all(tasks.former_volumes().join("db.0.1")).unwrap();
+        assert_eq!(parent(), tasks.former_volumes());
+        fs::create_dir_all(given.join("host/db.0.1")).unwrap();
+        assert_eq!(parent(), given.join("host"));
     }
 }

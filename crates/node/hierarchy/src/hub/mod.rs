@@ -192,6 +192,12 @@ impl Hub {
         self.shared.urgent.lock().tracker.hearing.expect(clock::now(), host);
     }
 
+    /// Whether this replica leads and hears no host, though another server hears some.
+    pub fn leads_deaf(&self) -> bool {
+        let tracker = &self.shared.urgent.lock().tracker;
+        tracker.is_leading() && tracker.hearing.is_deaf(clock::now())
+    }
+
     /// The hosts that this replica does not hear. It looks at every host.
     pub fn absences(&self) -> Absences {
         self.shared.urgent.lock().tracker.hearing.poll(clock::now())

@@ -7,6 +7,7 @@ use std::{mem::replace, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tailbound_hierarchy::Measured;
 use tailbound_ledger::Ledger;
+use tailbound_model::MAX_MEASUREMENT_AGE;
 use tailbound_planner::{Fleet, Survey, Withdrawals};
 use tailbound_transport::clock;
 use tokio::{
@@ -59,6 +60,18 @@ pub async fn follow(replica: Arc<Replica>, digests: mpsc::Receiver<Measured>) {
     tokio::select! {
         () = take_in(&replica, digests) => {}
         () = withdrawals::follow(replica.clone()) => {}
+        () = step_aside_when_deaf(&replica) => {}
+    }
+}
+
+/// A leader that no relay reaches can place and replace nothing.
+async fn step_aside_when_deaf(replica: &Replica) {
+    loop {
+        sleep(MAX_MEASUREMENT_AGE).await;
+        if replica.hub.leads_deaf() {
+            tracing::warn!("no relay reaches this server's feed port; asking another to lead");
+            replica.consensus.hand_over().await;
+        }
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_planner::Withdrawals;
 use tailbound_wire::{Absence, Absences};
 use tokio::time::{Instant, sleep};
 
@@ -25,16 +24,10 @@ pub async fn follow(replica: Arc<Replica>) {
             }
         }
         before.clone_from(&absences);
-        let latest = if absences.is_empty() {
-            Withdrawals::default()
-        } else {
-            let replica = replica.clone();
-            let decide = move || {
-                replica.measurements.survey(&replica.applied(), |it| it.withdrawals(&absences))
-            };
-            let Ok(decided) = tokio::task::spawn_blocking(decide).await else { return };
-            decided
-        };
+        let server = replica.clone();
+        let decide =
+            move || server.measurements.survey(&server.applied(), |it| it.withdrawals(&absences));
+        let Ok(latest) = tokio::task::spawn_blocking(decide).await else { return };
         if **replica.measurements.withdrawals.borrow() != latest {
             replica.measurements.withdrawals.send_replace(Arc::new(latest));
         }

@@ -9,7 +9,8 @@ use prometheus_client::{
 use tailbound_api::{Fleet, PromiseStatus};
 use tailbound_hierarchy::{ALL_BATCH, Attempts, Cell};
 use tailbound_ledger::Ledger;
-use tailbound_model::{JobId, Target};
+use tailbound_model::{Class, JobId, Target};
+use tailbound_planner::NO_REQUESTS;
 use tailbound_sketch::{Bucket, SCALE, Summary};
 
 use super::writer::{Labels, Writer, by};
@@ -35,6 +36,7 @@ pub fn write(
     totals: Vec<(JobId, Cell)>,
 ) -> fmt::Result {
     standings(out, &fleet.promises)?;
+    replicas(out, &fleet.promises, ledger)?;
     let mut totals: BTreeMap<_, _> = totals.into_iter().collect();
     batch(out, totals.remove(&ALL_BATCH).unwrap_or_default().attempts)?;
     let services = views::services(ledger).filter_map(|job| {
@@ -117,11 +119,25 @@ fn standings(out: &mut Writer, promises: &[PromiseStatus]) -> fmt::Result {
         each(|it| it.promised_rate as f64),
     )?;
     out.gauges(
-        "service_replicas_ready",
-        "Replicas that may get traffic.",
-        each(|it| it.ready.into()),
-    )?;
-    out.gauges("service_replicas_wanted", "Replicas wanted.", each(|it| it.wanted.into()))
+        "promise_idle",
+        "1 while no requests arrive.",
+        each(|it| (it.reason == NO_REQUESTS).into()),
+    )
+}
+
+/// Of guaranteed and reserved services.
+fn replicas(out: &mut Writer, promises: &[PromiseStatus], ledger: &Ledger) -> fmt::Result {
+    let promised = promises.iter().map(|it| (&it.job, it.ready, it.wanted));
+    let reserved =
+        views::services(ledger).filter(|job| job.class() == Class::Reserved).map(|job| {
+            let ready = ledger.tasks_of(job).filter(|(task, host)| task.is_ready(host)).count();
+            (job.name(), ready as u32, job.current.replicas)
+        });
+    let all = Vec::from_iter(promised.chain(reserved));
+    let ready = all.iter().map(|(job, ready, _)| (by("service", job), f64::from(*ready)));
+    out.gauges("service_replicas_ready", "Replicas that may get traffic.", ready)?;
+    let wanted = all.iter().map(|(job, _, wanted)| (by("service", job), f64::from(*wanted)));
+    out.gauges("service_replicas_wanted", "Replicas wanted.", wanted)
 }
 
 fn objectives(out: &mut Writer, services: &[Service]) -> fmt::Result {

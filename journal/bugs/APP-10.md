@@ -1,0 +1,13 @@
+# APP-10: one good `ready` check replaced every old replica
+
+**Found by** a model tester. c88506b has it too.
+
+**How it showed.** The new version answered once and hung. No replica was ready for 50 s.
+
+**Cause.** A replica is trusted after 2 s of readiness, and a default check takes up to 6 s to fail.
+
+**Fix.** While a ready task's probe is unanswered or failing, its host vouches for no later moment, as it already did for exits that it might have missed.
+
+**Test.** `a_ready_task_is_unconfirmed_from_its_first_unanswered_probe_until_one_passes`.
+
+**Cost and limits.** A faltering task delays the proof of any new replica on its host, for at most the time that its check takes to fail. A check whose `interval` is over 2 s is asked only once in that time.
