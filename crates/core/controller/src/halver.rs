@@ -36,8 +36,15 @@ const LUMP: f64 = 0.4;
 /// So a job that moves bytes first waits for this many seconds.
 const HANDOVER_WAIT: f64 = 2.0;
 
-/// The seconds between brief runs of a job with no baseline. It halves one that catches up on two.
+/// A job that overdraws by more than [`MAX_DEBT`] straight after so long a wait makes up for whatever
+/// it misses. Waiting does not halve it, so it is parked: it stays frozen until the floor is lifted.
+const LONG_WAIT: f64 = 3.0;
+/// What it uses for this many seconds after such a wait is put down to catching up.
+const AFTER_WAIT: f64 = 2.0;
+
+/// The seconds after a brief run in which a job used something that it has no baseline for.
 const UNMEASURED_WAIT: f64 = 4.0;
+const _: () = assert!(LONG_WAIT < UNMEASURED_WAIT);
 
 /// A job's unthrottled use is the least of its means over these numbers of ticks, so that it is
 /// halved by any reasonable account of how fast it was.
@@ -100,6 +107,11 @@ struct Hold {
     slice: Slice,
     /// Present while it uses something for which it has no baseline.
     trial: Option<Trial>,
+    /// The seconds since it last ran.
+    waited: f64,
+    /// In and just after a long wait: the seconds since that, and the allowance that it has spent.
+    comeback: Option<(f64, f64)>,
+    parked: bool,
 }
 
 /// What a job has used since its trial began.
@@ -157,6 +169,9 @@ impl Halver {
             metered: Default::default(),
             slice: Slice::CAUTIOUS,
             trial: known.is_none().then(Trial::default),
+            waited: 0.0,
+            comeback: None,
+            parked: false,
         });
     }
 
@@ -187,16 +202,24 @@ impl Halver {
     }
 
     /// Takes a tick like [`Halver::observe`], from a caller whose runs are too short for a trial. What
-    /// the job used with no baseline may have been its whole backlog, so it then waits.
+    /// the job used with no baseline may have been its whole backlog, so it then waits. If it moves
+    /// such bytes again straight after that, nothing tells how much of its rate it keeps, and it is parked.
     pub fn observe_briefly(&mut self, seconds: f64, ran: f64, used: Use) {
         let cpu = if used.is_notable(Resource::Cpu) { used.cpu } else { 0.0 };
         let counted = metered(Use { cpu, ..used });
         self.observe(seconds, ran, used);
-        if let Some(hold) = &mut self.hold
-            && METERED.iter().any(|&it| counted.of(it) > 0.0 && hold.baseline.used.of(it) == 0.0)
-        {
-            hold.time = Pacer::owing(UNMEASURED_WAIT);
+        let Some(hold) = &mut self.hold else { return };
+        for it in METERED {
+            if counted.of(it) > 0.0 && hold.baseline.used.of(it) == 0.0 {
+                hold.time = Pacer::owing(UNMEASURED_WAIT);
+                hold.parked |= it != Resource::Cpu && hold.comeback.is_some();
+            }
         }
+    }
+
+    /// Whether it stays frozen until the floor is lifted.
+    pub(crate) fn is_parked(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.parked)
     }
 
     /// The share of the next tick for which the job may run.
@@ -204,11 +227,17 @@ impl Halver {
         let Some(hold) = &self.hold else { return 1.0 };
         let owes = hold.metered.iter().chain([&hold.time]).any(|pacer| pacer.debt() > 0.0);
         match hold.trial {
+            _ if hold.parked => 0.0,
             Some(_) if (1..TRIAL_TICKS).contains(&self.unbroken) => 1.0,
             _ if owes => 0.0,
             Some(_) => 1.0,
             None => hold.slice.share(),
         }
+    }
+
+    /// The same for a job that is held only to its share of running time. It pays for the rest later.
+    pub(crate) fn share_of_time(&self) -> f64 {
+        if self.is_on() { SHARE } else { 1.0 }
     }
 
     /// While the floor is on, the cores that halve the job by themselves. Whatever a job is bound
@@ -240,16 +269,25 @@ impl Hold {
     fn charge(&mut self, seconds: f64, ran: f64, used: Use, tasks: usize) {
         let baseline = self.baseline.with(tasks);
         let mut cost = self.time.charge(ran, SHARE, seconds, MAX_DEBT);
+        let mut spent = 0f64;
         for (pacer, resource) in self.metered.iter_mut().zip(METERED) {
             let (rate, allowed) = (used.of(resource), baseline.of(resource) * SHARE);
             if allowed > 0.0 {
                 let lump = (rate - allowed * LUMP / seconds).max(0.0);
                 cost = cost.max(pacer.charge(rate + 2.0 * lump, allowed, seconds, MAX_DEBT));
+                spent = spent.max(rate / allowed * seconds);
             }
         }
         if ran > 0.0 {
             self.slice.adapt(cost);
         }
+        self.waited = if ran > 0.0 { 0.0 } else { self.waited + seconds };
+        self.comeback = match self.comeback {
+            _ if self.waited >= LONG_WAIT => Some((0.0, 0.0)),
+            Some((since, sum)) if since < AFTER_WAIT => Some((since + seconds, sum + spent)),
+            _ => None,
+        };
+        self.parked |= self.comeback.is_some_and(|(since, sum)| sum - since > MAX_DEBT);
     }
 
     /// Finds a baseline for whatever the job has begun to use under the floor.

@@ -120,6 +120,10 @@ impl Job {
         !self.tasks.is_empty()
     }
 
+    fn is_stopping(&self) -> bool {
+        self.tasks.values().any(|&stopping| stopping)
+    }
+
     pub fn observe(&mut self, now: Mono, elapsed: Duration, used: Use) {
         let seconds = elapsed.as_secs_f64();
         self.latest.blend(used, seconds / LATEST);
@@ -189,7 +193,14 @@ impl Job {
     pub fn set_caps(&mut self, caps: Use, hold: Hold) {
         // Whatever slows a job that shares a lock keeps the service waiting for longer.
         let free = (caps.map(|_| f64::INFINITY), Hold::None);
-        let (caps, hold) = if self.lock.is_some() { free } else { (caps, hold) };
+        let (caps, hold) = match self.lock {
+            Some(_) => free,
+            // A task must run to save its work, so only the floor holds its job back.
+            None if self.is_stopping() => {
+                (Use { disk: caps.disk.max(STOPPING_DISK_RATE), ..free.0 }, Hold::None)
+            }
+            None => (caps, hold),
+        };
         // A debt is in seconds of the cap, and bytes can get past their knobs in one long run.
         for ((pacer, _), resource) in self.pacers.iter_mut().zip(KNOBS) {
             let (old, new) = (self.caps.of(resource), caps.of(resource));
@@ -232,29 +243,29 @@ impl Job {
     /// Decides its limits until the next tick.
     pub fn limits(&mut self, floor_on: bool) -> Limits {
         self.halver.set(floor_on);
-        // A task that is stopping must run to shut down, so only the floor holds its job back.
-        let stopping = self.tasks.values().any(|&stopping| stopping);
+        let (stopping, floor) = (self.is_stopping(), self.halver.share());
         let barred = self.level() == 0.0 || self.pacers.iter().any(|it| it.0.debt() > BURST);
-        let own = match self.hold {
-            _ if stopping => 1.0,
-            // Pacing would stop it with the lock again and again. It is stopped once, without it.
-            _ if let Some(lock) = self.lock => f64::from(!floor_on || lock.held),
-            Hold::Nudged => NUDGE.min(self.slice.share()),
-            Hold::None if !barred => self.slice.share(),
+        self.running = match (self.lock, self.hold) {
+            // Saving may take far more than it used before, and cannot wait for a debt to be paid.
+            _ if stopping => self.halver.share_of_time(),
+            // Whatever it owes, it runs until it lets go of the lock. Then it is stopped for good,
+            // since pacing would catch it with the lock again and again.
+            (Some(lock), _) if lock.held => floor.max(NUDGE),
+            (Some(_), _) => f64::from(!floor_on),
+            (None, Hold::Nudged) => NUDGE.min(self.slice.share()).min(floor),
+            (None, Hold::None) if !barred => self.slice.share().min(floor),
             _ => 0.0,
         };
-        self.running = own.min(self.halver.share());
         let (frozen, cpu) = (self.running == 0.0, self.knob(Resource::Cache));
-        let least_disk = if stopping { STOPPING_DISK_RATE } else { 0.0 };
-        let backstop =
-            self.halver.backstop().filter(|&low| !stopping && cpu.is_none_or(|cpu| low < cpu));
+        let backstop = self.halver.backstop().filter(|_| !stopping && self.lock.is_none());
+        let backstop = backstop.filter(|&low| cpu.is_none_or(|cpu| low < cpu));
         Limits {
             backstop: backstop.map(Millicores::from_cores),
             frozen,
             run_for: (!frozen && self.running < 1.0).then(|| TICK.mul_f64(self.running)),
             cores: cpu.filter(|_| self.confined).map(|cores| cores.ceil() as usize),
             cpu_quota: cpu.map(Millicores::from_cores),
-            disk_rate: self.knob(Resource::Disk).map(|rate| rate.max(least_disk) as u64),
+            disk_rate: self.knob(Resource::Disk).map(|rate| rate as u64),
             network_rate: self.knob(Resource::Network).map(|rate| rate as u64),
         }
     }
@@ -263,7 +274,7 @@ impl Job {
     pub fn allowed(&self) -> f64 {
         let floor = if self.halver.is_on() { floor::SHARE } else { 1.0 };
         let is_stopped = self.hold != Hold::None || (self.lock.is_some() && self.halver.is_on());
-        if is_stopped { 0.0 } else { self.level().min(floor) }
+        if is_stopped || self.halver.is_parked() { 0.0 } else { self.level().min(floor) }
     }
 
     pub fn batch_use(&self, job: JobId) -> BatchUse {

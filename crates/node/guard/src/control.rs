@@ -78,11 +78,7 @@ impl Control {
         evict: tokio::sync::mpsc::Sender<Eviction>,
         published: Arc<Mutex<Published>>,
     ) -> io::Result<Self> {
-        let groups = isolation.clone();
-        let freezer = Freezer::start(move |job, frozen| match job {
-            Some(job) => groups.batch_job(job).set_frozen(frozen),
-            None => groups.set_batch_frozen(frozen),
-        })?;
+        let (freezer, _detached) = Freezer::of(isolation.clone())?;
         let handover = Handover::start(speeds.with_file_name("handover"), adopting)?;
         let now = clock::now();
         let mut controller = Controller::new(now, adopting);
@@ -123,10 +119,8 @@ impl Control {
                 }
                 continue;
             }
-            let spent = |knobs: &&mut Enforcer| knobs.freeze_at.is_some_and(|at| at <= now);
-            self.knobs.values_mut().filter(spent).for_each(Enforcer::freeze);
-            let wake =
-                self.knobs.values().filter_map(|knobs| knobs.freeze_at).fold(tick, Mono::min);
+            let wake = self.knobs.values_mut().filter_map(|knobs| knobs.brake.tend(now));
+            let wake = wake.fold(tick, Mono::min);
             match inbox.recv_timeout(wake.since(clock::now())) {
                 Ok(command) => self.handle(command),
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
@@ -233,7 +227,7 @@ impl Control {
             knobs.add(key.task);
             knobs.cap_disk(limits.disk_rate);
             if limits.frozen {
-                knobs.freeze();
+                knobs.brake.freeze();
             }
         }
     }
@@ -257,7 +251,9 @@ impl Control {
         let committed = self.committed.values().filter_map(|(watched, _)| watched.as_ref());
         self.dependencies.prepare(now, committed, &mut reading, &mut self.controller);
         reading.window_start = fleet.start_of(fleet.second(now));
-        reading.locks = self.locks.found(self.controller.throttle() != Throttle::None);
+        let mut locks = self.locks.found(self.controller.throttle() != Throttle::None);
+        reading.locks = locks.iter().map(|(&job, sharing)| (job, sharing.lock)).collect();
+        self.knobs.iter_mut().for_each(|(job, knobs)| knobs.brake.sharing = locks.remove(job));
         reading.unused = self.unused_cores(elapsed);
         let decision = self.controller.tick(now, reading);
         self.actuate(&decision.limits);
@@ -325,13 +321,13 @@ impl Control {
         self.knobs.retain(|job, _| limits.contains_key(job));
         // Freezing is quick and urgent, so it is done for all jobs first.
         let frozen = self.knobs.iter_mut().filter(|(job, _)| limits[job].frozen);
-        frozen.for_each(|(_, knobs)| knobs.freeze());
+        frozen.for_each(|(_, knobs)| knobs.brake.freeze());
         self.knobs.iter_mut().for_each(|(job, knobs)| knobs.apply(limits[job]));
     }
 
     /// The keeper freezes best-effort work as a whole, and may have been killed before thawing it.
     fn undo_keeper(&mut self) {
         self.freezer.set(None, false);
-        self.knobs.values_mut().for_each(Enforcer::take_over);
+        self.knobs.values_mut().for_each(|knobs| knobs.brake.take_over());
     }
 }

@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tailbound_controller::TICK;
-use tailbound_isolation::Result;
+use tailbound_isolation::{Isolation, Result};
 use tailbound_model::JobId;
 
 /// A write usually takes microseconds, and is awaited so that the limits change in order.
@@ -95,17 +95,27 @@ impl Shared {
 }
 
 impl Freezer {
-    pub fn start(write: impl Fn(Target, bool) -> Result<()> + Send + 'static) -> io::Result<Self> {
+    /// One for this host's groups, and its thread.
+    pub fn of(groups: Isolation) -> io::Result<(Self, thread::JoinHandle<()>)> {
+        Self::start(move |job, frozen| match job {
+            Some(job) => groups.batch_job(job).set_frozen(frozen),
+            None => groups.set_batch_frozen(frozen),
+        })
+    }
+
+    pub fn start(
+        write: impl Fn(Target, bool) -> Result<()> + Send + 'static,
+    ) -> io::Result<(Self, thread::JoinHandle<()>)> {
         let (shared, (wake, woken)) = (Arc::new(Shared::default()), mpsc::sync_channel(1));
         let own = shared.clone();
-        thread::Builder::new().name("freezer".into()).spawn(move || {
+        let thread = thread::Builder::new().name("freezer".into()).spawn(move || {
             crate::control::raise_priority();
             let mut rest = Duration::MAX;
             while woken.recv_timeout(rest) != Err(mpsc::RecvTimeoutError::Disconnected) {
                 rest = if own.write_all(&write) { TICK } else { Duration::MAX };
             }
         })?;
-        Ok(Self { shared, wake })
+        Ok((Self { shared, wake }, thread))
     }
 
     /// Freezes or thaws the target, and returns whether that is done. If the kernel refuses, or makes
@@ -140,14 +150,14 @@ impl Freezer {
 
 #[cfg(test)]
 mod tests {
-    use tailbound_isolation::{Config, Isolation};
+    use tailbound_isolation::Config;
 
     use super::*;
 
     #[test]
     fn a_stuck_write_holds_nobody_up_and_the_latest_orders_follow_it() {
         let ((began, writes), (release, lock)) = (mpsc::channel(), mpsc::channel::<()>());
-        let freezer = Freezer::start(move |job, frozen| {
+        let (freezer, _) = Freezer::start(move |job, frozen| {
             began.send((job, frozen)).unwrap();
             let _released = lock.recv();
             Ok(())
@@ -168,7 +178,7 @@ mod tests {
     #[test]
     fn a_thaw_that_fails_after_the_wait_for_it_has_ended_is_tried_again() {
         let ((began, writes), (answer, answers)) = (mpsc::channel(), mpsc::channel::<bool>());
-        let freezer = Freezer::start(move |job, frozen| {
+        let (freezer, _) = Freezer::start(move |job, frozen| {
             began.send((job, frozen)).unwrap();
             let nameless = Config { key: String::new(), cpus: None, link: None };
             if answers.recv() == Ok(true) { Ok(()) } else { Isolation::open(&nameless).map(drop) }

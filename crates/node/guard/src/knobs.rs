@@ -3,33 +3,33 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use tailbound_controller::Limits;
 use tailbound_isolation::{JobGroup, Result};
 use tailbound_model::{Millicores, Mono, TaskId};
 use tailbound_transport::clock;
 
-use crate::{chores::Chores, freezer::Freezer};
+use crate::{brake::Brake, chores::Chores, freezer::Freezer};
 
 /// Without a cpuset, a process that starts after the cap on cores was set has them all, and any
 /// process may take them back. So the cap is set again this often.
 const CONFINE_EVERY: Duration = Duration::from_secs(1);
 
 /// One setting, whose default is no limit.
-struct Knob<T> {
+pub(crate) struct Knob<T> {
     /// What the kernel is known to hold.
     held: Option<T>,
-    failing: bool,
+    pub failing: bool,
 }
 
 impl<T: Copy + Default + PartialEq> Knob<T> {
-    fn new(known_free: bool) -> Self {
+    pub fn new(known_free: bool) -> Self {
         Self { held: known_free.then(T::default), failing: false }
     }
 
     /// A write that fails may have been done in part, so the next call writes whatever it wants.
-    fn ensure(&mut self, wanted: T, write: impl FnOnce(T) -> Result<()>) {
+    pub fn ensure(&mut self, wanted: T, write: impl FnOnce(T) -> Result<()>) {
         if self.held == Some(wanted) {
             return;
         }
@@ -40,16 +40,13 @@ impl<T: Copy + Default + PartialEq> Knob<T> {
         (self.held, self.failing) = (error.is_none().then_some(wanted), error.is_some());
     }
 
-    fn mark_stale(&mut self) {
+    pub fn mark_stale(&mut self) {
         self.held.take_if(|held| *held != T::default());
     }
 }
 
 pub(crate) struct Enforcer {
-    group: JobGroup,
-    /// Listing them would wait for whoever is adding one.
-    tasks: BTreeSet<TaskId>,
-    freezer: Freezer,
+    pub brake: Brake,
     chores: Chores,
     /// The quota, and the backstop that takes its place.
     cpu: Knob<(Option<Millicores>, Option<Millicores>)>,
@@ -57,36 +54,25 @@ pub(crate) struct Enforcer {
     network_rate: Knob<Option<u64>>,
     cores: Knob<Option<usize>>,
     confined: Mono,
-    /// Whether the freezer's latest order is to thaw.
-    thawed: bool,
-    /// Whether signals stand in for a freeze that the kernel has not taken.
-    stopped: Knob<bool>,
-    /// When its slice of this tick ends.
-    pub freeze_at: Option<Mono>,
 }
 
 impl Enforcer {
     /// A group that `is_new` has no limits. Any other may have been left with some.
     pub fn new(group: JobGroup, (freezer, chores): (&Freezer, &Chores), is_new: bool) -> Self {
         Self {
-            group,
-            tasks: BTreeSet::new(),
-            freezer: freezer.clone(),
+            brake: Brake::new(group, freezer),
             chores: chores.clone(),
             cpu: Knob::new(is_new),
             disk_rate: Knob::new(is_new),
             network_rate: Knob::new(is_new),
             cores: Knob::new(is_new),
             confined: Mono(0),
-            thawed: false,
-            stopped: Knob::new(true),
-            freeze_at: None,
         }
     }
 
     /// Limits that are in force will be set again, since a new process or group may lack them.
     pub fn add(&mut self, task: TaskId) {
-        self.tasks.insert(task);
+        self.brake.tasks.insert(task);
         self.cpu.mark_stale();
         self.disk_rate.mark_stale();
         self.network_rate.mark_stale();
@@ -94,38 +80,19 @@ impl Enforcer {
     }
 
     pub fn remove(&mut self, task: TaskId) {
-        self.tasks.remove(&task);
-    }
-
-    /// An earlier agent may have left the job's processes stopped, and the keeper its group frozen.
-    pub fn take_over(&mut self) {
-        (self.stopped.held, self.thawed) = (None, false);
+        self.brake.tasks.remove(&task);
     }
 
     /// Caps a newcomer's disk use ahead of the next tick, by when it could have broken a window.
     pub fn cap_disk(&mut self, rate: Option<u64>) {
         if rate.is_some() {
-            self.disk_rate.ensure(rate, |rate| self.group.set_disk_rate(rate));
-        }
-    }
-
-    /// Freezes the job. Call it at each tick for as long as that is wanted: the keeper thaws jobs
-    /// too, as does a kill on cgroup v1.
-    pub fn freeze(&mut self) {
-        if self.thawed {
-            tracing::debug!(job = %self.group.job(), "frozen");
-        }
-        (self.freeze_at, self.thawed) = (None, false);
-        if !self.freezer.set(Some(self.group.job()), true) {
-            // The last signals may have missed a process that was being born.
-            self.stopped.mark_stale();
-            self.set_stopped(true);
+            self.disk_rate.ensure(rate, |rate| self.brake.group.set_disk_rate(rate));
         }
     }
 
     /// Sets the caps, and then thaws the job if it may run.
     pub fn apply(&mut self, wanted: Limits) {
-        let (group, now) = (&self.group, clock::now());
+        let (group, now) = (&self.brake.group, clock::now());
         if now.since(self.confined) >= CONFINE_EVERY {
             self.confined = now;
             self.cores.mark_stale();
@@ -140,33 +107,25 @@ impl Enforcer {
             self.chores.set_network_rate(group.job(), rate);
             Ok(())
         });
-        if wanted != Limits::default() || !self.thawed {
+        if wanted != Limits::default() || !self.brake.is_thawed() {
             tracing::debug!(job = %group.job(), ?wanted, "limits");
         }
         if !wanted.frozen {
-            if !std::mem::replace(&mut self.thawed, true) {
-                self.freezer.set(Some(group.job()), false);
-            }
-            self.set_stopped(false);
+            self.brake.thaw();
+            self.brake.freeze_at = wanted.run_for.map(|slice| clock::now() + slice);
         }
-        self.freeze_at = wanted.run_for.map(|slice| clock::now() + slice);
     }
 
     /// How many of its settings the kernel has refused. The freezer counts its own.
     pub fn unapplied(&self) -> usize {
-        let Self { cpu, disk_rate, network_rate, cores, stopped, .. } = self;
-        let all =
-            [cpu.failing, disk_rate.failing, network_rate.failing, cores.failing, stopped.failing];
+        let Self { cpu, disk_rate, network_rate, cores, brake, .. } = self;
+        let all = [
+            cpu.failing,
+            disk_rate.failing,
+            network_rate.failing,
+            cores.failing,
+            brake.is_failing(),
+        ];
         all.into_iter().map(usize::from).sum()
-    }
-
-    fn set_stopped(&mut self, stopped: bool) {
-        self.stopped.ensure(stopped, |it| self.group.set_stopped(self.tasks.iter().copied(), it));
-    }
-}
-
-impl Drop for Enforcer {
-    fn drop(&mut self) {
-        self.freezer.forget(self.group.job());
     }
 }

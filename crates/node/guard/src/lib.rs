@@ -15,6 +15,7 @@
 //! `tailbound-controller` decides what to throttle.
 
 mod borrowing;
+mod brake;
 mod calls;
 mod chores;
 mod control;
@@ -36,4 +37,4 @@ mod standby;
 mod timing;
 
 pub use handle::{Config, Eviction, Guard, Stats, Ticked, Watched};
-pub use standby::Standby;
+pub use standby::stand_by;

@@ -2,42 +2,90 @@
 //!
 //! Reading `/proc/locks` waits for the kernel, so it has a thread of its own.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
-    fs, io,
+    fs, io, iter,
     os::unix::fs::MetadataExt,
-    sync::{Arc, Weak},
+    path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use tailbound_controller::SharedLock;
-use tailbound_isolation::{Isolation, TaskKey};
+use tailbound_isolation::{Isolation, TaskGroup, TaskKey};
 use tailbound_model::{JobId, TaskId};
 
-/// How often the locks are listed: usually, and while a job that shares one is frozen.
+/// How often the locks are listed: usually, and while a job that shares one is held back.
 const EVERY: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(20)];
-/// How long it is believed that no service has a locked file open.
-const UNSHARED_FOR: Duration = Duration::from_secs(10);
+/// How long it is believed that a locked file is none of the tasks' business: usually, and while
+/// batch work is held back. One that somebody waits for is looked into at once.
+const UNSHARED_FOR: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
 
 /// A device's major and minor numbers, and an inode.
 type File = (u32, u32, u64);
 
+/// One line of `/proc/locks`, or of a descriptor's `fdinfo`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Lock {
+    /// An open file description's lock has none. That of `flock` is whoever took it, and may be gone.
+    pid: Option<u32>,
+    file: File,
+    is_exclusive: bool,
+    /// Whether it is only asked for.
+    waits: bool,
+}
+
+/// What is known of a job that takes a lock which a service needs.
+#[derive(Clone, Debug)]
+pub(crate) struct Sharing {
+    pub lock: SharedLock,
+    tasks: Vec<TaskGroup>,
+    /// The files that services use, and whether somebody else waits for this job's lock on each.
+    files: BTreeMap<File, bool>,
+}
+
+impl Sharing {
+    /// Whether it holds a lock, at this very moment, that is waited for. If `exclusive_too`, one that
+    /// would stop anybody who came counts as well.
+    pub fn is_in_the_way(&self, exclusive_too: bool) -> bool {
+        let matters = |lock: Lock| {
+            self.files.get(&lock.file).is_some_and(|&it| it || (exclusive_too && lock.is_exclusive))
+        };
+        (exclusive_too || self.files.values().any(|&awaited| awaited))
+            && self.tasks.iter().flat_map(TaskGroup::recent_pids).flat_map(held_by).any(matters)
+    }
+}
+
 #[derive(Default)]
 struct Shared {
     tasks: BTreeMap<TaskId, TaskKey>,
-    found: BTreeMap<JobId, SharedLock>,
+    found: BTreeMap<JobId, Sharing>,
     urgent: bool,
 }
 
+/// A [`Finder`] on a thread of its own.
 pub(crate) struct Locks(Arc<Mutex<Shared>>);
 
 impl Locks {
     pub fn start(isolation: Isolation) -> io::Result<Self> {
-        let shared = Arc::default();
-        let weak = Arc::downgrade(&shared);
-        thread::Builder::new().name("locks".into()).spawn(move || follow(&isolation, &weak))?;
+        let shared = Arc::<Mutex<Shared>>::default();
+        let (weak, mut finder) = (Arc::downgrade(&shared), Finder::new(isolation));
+        thread::Builder::new().name("locks".into()).spawn(move || {
+            while let Some(shared) = weak.upgrade() {
+                let tasks = Vec::from_iter(shared.lock().tasks.values().copied());
+                let urgent = shared.lock().urgent;
+                let (found, pause) = finder.look(&tasks, urgent);
+                shared.lock().found = found;
+                drop(shared);
+                thread::sleep(pause);
+            }
+        })?;
         Ok(Self(shared))
     }
 
@@ -50,88 +98,130 @@ impl Locks {
     }
 
     /// What has been found. It is brought up to date more often if that is `urgent`.
-    pub fn found(&self, urgent: bool) -> BTreeMap<JobId, SharedLock> {
+    pub fn found(&self, urgent: bool) -> BTreeMap<JobId, Sharing> {
         let mut shared = self.0.lock();
-        shared.urgent = urgent && !shared.found.is_empty();
+        shared.urgent = urgent;
         shared.found.clone()
     }
 }
 
-fn follow(isolation: &Isolation, shared: &Weak<Mutex<Shared>>) {
-    let (mut files, mut unshared) =
-        (BTreeMap::<File, JobId>::new(), BTreeMap::<File, Instant>::new());
-    while let Some(shared) = shared.upgrade() {
-        let tasks: Vec<TaskKey> = shared.lock().tasks.values().copied().collect();
+pub(crate) struct Finder {
+    isolation: Isolation,
+    /// The files that a job has locked and a service uses, with that service.
+    files: BTreeMap<File, JobId>,
+    /// Other locked files: when they were looked into, and whether somebody waited for them then.
+    unshared: BTreeMap<File, (Instant, bool)>,
+    /// The jobs that have taken such a lock, with the service.
+    victims: BTreeMap<JobId, JobId>,
+}
+
+impl Finder {
+    pub fn new(isolation: Isolation) -> Self {
+        let (files, unshared, victims) = Default::default();
+        Self { isolation, files, unshared, victims }
+    }
+
+    /// Returns the jobs among `tasks` that share a lock, and how soon to look again. It is `urgent`
+    /// while batch work is held back.
+    pub fn look(
+        &mut self,
+        tasks: &[TaskKey],
+        urgent: bool,
+    ) -> (BTreeMap<JobId, Sharing>, Duration) {
         let has = |committed| tasks.iter().any(|key| key.committed == committed);
         let text = (has(true) && has(false)).then(|| fs::read_to_string("/proc/locks").ok());
         let locks: Vec<_> = text.flatten().unwrap_or_default().lines().filter_map(parse).collect();
-        let listed = tasks.iter().filter(|_| !locks.is_empty());
         let pids = |key: &TaskKey| {
-            isolation.task(*key).recent_pids().into_iter().zip(std::iter::repeat(*key))
+            self.isolation.task(*key).recent_pids().into_iter().zip(iter::repeat(*key))
         };
-        let owners: BTreeMap<u32, TaskKey> = listed.flat_map(pids).collect();
-        let locks = || {
-            locks.iter().filter_map(|&(pid, file, waits)| Some((*owners.get(&pid)?, file, waits)))
-        };
+        let owners: BTreeMap<u32, TaskKey> =
+            tasks.iter().filter(|_| !locks.is_empty()).flat_map(pids).collect();
+        let owner = |lock: &Lock| owners.get(&lock.pid?).copied();
+        let awaited = |file| locks.iter().any(|it| it.waits && it.file == file);
+
         let is_present = |job: &JobId| tasks.iter().any(|key| key.job == *job);
-        files.retain(|_, service| is_present(service));
-        unshared.retain(|_, at| at.elapsed() < UNSHARED_FOR);
-        let mut held = BTreeMap::new();
-        for (key, file, waits) in locks().filter(|(key, ..)| !key.committed) {
+        self.files.retain(|_, service| is_present(service));
+        self.victims.retain(|job, service| is_present(job) && is_present(service));
+        self.unshared.retain(|&file, (at, was_awaited)| {
+            at.elapsed() < UNSHARED_FOR[usize::from(urgent)] && (*was_awaited || !awaited(file))
+        });
+        let open = Vec::from_iter(locks.iter().filter(|it| !self.unshared.contains_key(&it.file)));
+
+        let named = open.iter().filter_map(|&lock| Some((owner(lock)?, *lock)));
+        let mut taken = Vec::from_iter(named.filter(|(key, _)| !key.committed));
+        let is_alive = |pid| Path::new(&format!("/proc/{pid}")).exists();
+        let nameless = open.iter().filter(|lock| !lock.pid.is_some_and(is_alive));
+        let nameless = BTreeSet::from_iter(nameless.map(|lock| lock.file));
+        for (&pid, &key) in owners.iter().filter(|(_, key)| !key.committed && !nameless.is_empty())
+        {
+            taken.extend(held_by(pid).filter(|it| nameless.contains(&it.file)).map(|it| (key, it)));
+        }
+
+        let used = LazyCell::new(|| {
+            let services = owners.iter().filter(|(_, key)| key.committed);
+            let files = |(&pid, key): (_, &TaskKey)| open_files(pid).zip(iter::repeat(key.job));
+            BTreeMap::from_iter(services.flat_map(files))
+        });
+        for &(key, Lock { file, .. }) in &taken {
             // A service may open the file only to take the lock.
-            let mut user = locks().find(|it| it.0.committed && it.1 == file).map(|it| it.0.job);
-            if !files.contains_key(&file)
-                && unshared.insert(file, *unshared.get(&file).unwrap_or(&Instant::now())).is_none()
-            {
-                let mut services = owners.iter().filter(|(_, key)| key.committed);
-                user = user.or_else(|| {
-                    Some(services.find(|(pid, _)| open_files(**pid).contains(&file))?.1.job)
-                });
-            }
-            files.extend(user.map(|service| (file, service)));
-            if let Some(&victim) = files.get(&file) {
-                held.entry(key.job).or_insert(SharedLock { victim, held: false }).held |= !waits;
+            let mut users = locks.iter().filter(|it| it.file == file).filter_map(owner);
+            let user = users.find(|key| key.committed).map(|key| key.job);
+            let known = self.files.get(&file).copied();
+            if let Some(service) = user.or(known).or_else(|| used.get(&file).copied()) {
+                self.files.insert(file, service);
+                self.victims.insert(key.job, service);
             }
         }
-        let mut state = shared.lock();
-        state.found.retain(|job, lock| is_present(job) && is_present(&lock.victim));
-        state.found.values_mut().for_each(|lock| lock.held = false);
-        state.found.extend(held);
-        let pause = EVERY[usize::from(state.urgent)];
-        drop(state);
-        drop(shared);
-        thread::sleep(pause);
+        let seen = nameless.into_iter().chain(taken.iter().map(|(_, lock)| lock.file));
+        let unshared = seen.filter(|file| !self.files.contains_key(file));
+        self.unshared.extend(unshared.map(|file| (file, (Instant::now(), awaited(file)))));
+
+        let sharing = |(&job, &victim): (&JobId, &JobId)| {
+            let holds = |file| {
+                taken.iter().any(|(key, it)| (key.job, it.file, it.waits) == (job, file, false))
+            };
+            // A job's own processes may queue for it too.
+            let is_wanted = |file| {
+                let mut waiters = locks.iter().filter(|it| it.waits && it.file == file);
+                holds(file) && waiters.any(|it| owner(it).is_none_or(|key| key.committed))
+            };
+            let own = tasks.iter().filter(|key| key.job == job && !key.committed);
+            let sharing = Sharing {
+                lock: SharedLock { victim, held: self.files.keys().any(|&file| holds(file)) },
+                tasks: own.map(|&key| self.isolation.task(key)).collect(),
+                files: self.files.keys().map(|&file| (file, is_wanted(file))).collect(),
+            };
+            (job, sharing)
+        };
+        let pause = EVERY[usize::from(urgent && !self.victims.is_empty())];
+        (self.victims.iter().map(sharing).collect(), pause)
     }
 }
 
-/// A line's process and file, and whether the process only waits for the lock.
-fn parse(line: &str) -> Option<(u32, File, bool)> {
-    let mut words = line.split_whitespace().skip(1).filter(|word| *word != "->").skip(3);
-    let (pid, mut file) = (words.next()?.parse().ok()?, words.next()?.split(':'));
+fn parse(line: &str) -> Option<Lock> {
+    let mut words = line.split_whitespace().skip(1).filter(|word| *word != "->").skip(2);
+    let (is_exclusive, pid) = (words.next()? == "WRITE", words.next()?.parse().ok());
+    let mut file = words.next()?.split(':');
     let mut hex = || u32::from_str_radix(file.next()?, 16).ok();
     let (major, minor) = (hex()?, hex()?);
-    Some((pid, (major, minor, file.next()?.parse().ok()?), line.contains("->")))
+    let file = (major, minor, file.next()?.parse().ok()?);
+    Some(Lock { pid, file, is_exclusive, waits: line.contains("->") })
 }
 
-fn open_files(pid: u32) -> BTreeSet<File> {
-    let entries = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    let files = entries.filter_map(|entry| fs::metadata(entry.path()).ok());
-    files.map(|it| (rustix::fs::major(it.dev()), rustix::fs::minor(it.dev()), it.ino())).collect()
+fn entries(pid: u32, folder: &str) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(format!("/proc/{pid}/{folder}")).into_iter().flatten().flatten();
+    entries.map(|entry| entry.path())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// The locks on a process's descriptors, whoever took them. Unlike `/proc/locks`, this does not wait.
+fn held_by(pid: u32) -> impl Iterator<Item = Lock> {
+    entries(pid, "fdinfo").flat_map(|path| {
+        let text = fs::read_to_string(path).unwrap_or_default();
+        Vec::from_iter(text.lines().filter_map(|line| parse(line.strip_prefix("lock:")?)))
+    })
+}
 
-    #[test]
-    fn a_lock_that_this_process_holds_is_listed_and_its_file_is_open() {
-        let file = fs::File::open(std::env::current_exe().unwrap()).unwrap();
-        file.lock_shared().unwrap();
-        let (pid, text) = (std::process::id(), fs::read_to_string("/proc/locks").unwrap());
-        let (_, locked, waits) = text.lines().filter_map(parse).find(|it| it.0 == pid).unwrap();
-        assert!(!waits && locked.2 == file.metadata().unwrap().ino());
-        assert!(open_files(pid).iter().any(|open| open.2 == locked.2));
-        let waiter = "1: -> FLOCK  ADVISORY  READ 77 fe:0a:1234 0 EOF";
-        assert_eq!(parse(waiter), Some((77, (254, 10, 1234), true)));
-    }
+fn open_files(pid: u32) -> impl Iterator<Item = File> {
+    let files = entries(pid, "fd").filter_map(|path| fs::metadata(path).ok());
+    files.map(|it| (rustix::fs::major(it.dev()), rustix::fs::minor(it.dev()), it.ino()))
 }

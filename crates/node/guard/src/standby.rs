@@ -1,65 +1,125 @@
 //! The floor as the keeper holds it, while there is no guard.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{collections::BTreeMap, io, path::Path, time::Duration};
 
 use tailbound_controller::Halver;
-use tailbound_isolation::{Isolation, JobGroup, Result, TaskGroup};
-use tailbound_model::JobId;
+use tailbound_isolation::{Isolation, TaskGroup, TaskKey};
+use tailbound_model::{JobId, Mono};
+use tailbound_transport::clock;
 
-use crate::{meters::UseMeter, speeds};
+use crate::{brake::Brake, freezer::Freezer, locks::Finder, meters::UseMeter, speeds};
 
-/// Freezes and thaws the jobs in turn. One that makes up for lost time when it is thawed stays frozen
-/// until it has paid for that.
-pub struct Standby(BTreeMap<JobId, Job>);
+/// The most that a job runs. It has to halve even a sender whose socket buffers keep the link busy for
+/// 100 ms after it is frozen.
+const FROZEN: Duration = Duration::from_millis(440);
+const THAWED: Duration = Duration::from_millis(60);
+
+/// Freezes and thaws the jobs in turn, for as long as the floor `stands`. That waits for the given time
+/// before it says so. A job that makes up for lost time when it is thawed stays frozen until it has paid
+/// for that. `speeds` is the guard's [`crate::Config::speeds`].
+///
+/// It leaves no thread behind. A job that is frozen at the end is the guard's to thaw: a moment's thaw
+/// would be enough for it to catch up.
+pub fn stand_by(
+    isolation: &Isolation,
+    speeds: &Path,
+    stands: impl Fn(Duration) -> bool,
+) -> io::Result<()> {
+    let (freezer, thread) = Freezer::of(isolation.clone())?;
+    let mut standby = Standby::new(isolation, speeds, freezer);
+    while standby.rest(&stands) && standby.run(&stands) {}
+    drop(standby);
+    thread.join().map_err(|_| io::Error::other("the freezer's thread panicked"))
+}
+
+struct Standby {
+    jobs: BTreeMap<JobId, Job>,
+    tasks: Vec<TaskKey>,
+    finder: Finder,
+    /// When the jobs were last charged.
+    charged: Mono,
+}
 
 struct Job {
-    group: JobGroup,
+    brake: Brake,
     tasks: Vec<TaskGroup>,
     meter: UseMeter,
     halver: Halver,
+    /// For how long it has been let run since it was last charged.
+    ran: Duration,
 }
 
 impl Standby {
-    /// `speeds` is the guard's [`crate::Config::speeds`].
-    pub fn new(isolation: &Isolation, speeds: &Path) -> Self {
-        let (speeds, mut jobs) = (speeds::load(speeds), BTreeMap::new());
-        for task in isolation.tasks().into_iter().filter(|task| !task.committed) {
-            let job = jobs.entry(task.job).or_insert_with(|| {
-                let mut halver =
-                    speeds.get(&task.job).copied().map(Halver::knowing).unwrap_or_default();
-                halver.set(true);
-                let (group, meter) = (isolation.batch_job(task.job), UseMeter::default());
-                Job { group, tasks: Vec::new(), meter, halver }
+    fn new(isolation: &Isolation, speeds: &Path, freezer: Freezer) -> Self {
+        // This is in force while the speeds are read from a disk that may be busy.
+        let is_frozen = freezer.set(None, true);
+        let (tasks, mut jobs) = (isolation.tasks(), BTreeMap::new());
+        for &task in tasks.iter().filter(|task| !task.committed) {
+            let job = jobs.entry(task.job).or_insert_with(|| Job {
+                brake: Brake::new(isolation.batch_job(task.job), &freezer),
+                tasks: Vec::new(),
+                meter: UseMeter::default(),
+                halver: Halver::default(),
+                ran: Duration::ZERO,
             });
+            job.brake.tasks.insert(task.task);
             job.tasks.push(isolation.task(task));
         }
-        Self(jobs)
+        for job in jobs.values_mut() {
+            job.brake.take_over();
+            if !is_frozen {
+                job.brake.set_stopped(true);
+            }
+        }
+        let speeds = speeds::load(speeds);
+        for (id, job) in &mut jobs {
+            job.halver = speeds.get(id).copied().map(Halver::knowing).unwrap_or_default();
+            job.halver.set(true);
+            job.brake.freeze();
+        }
+        freezer.set(None, false);
+        Self { jobs, tasks, finder: Finder::new(isolation.clone()), charged: clock::now() }
     }
 
-    /// Freezes every job.
-    pub fn freeze(&self) -> Result<()> {
-        self.0.values().map(|job| job.group.set_frozen(true)).fold(Ok(()), Result::and)
+    /// Keeps every job frozen, but for one that must let go of a lock.
+    fn rest(&mut self, stands: impl Fn(Duration) -> bool) -> bool {
+        let end = clock::now() + FROZEN;
+        let mut look_at = Mono(0);
+        self.jobs.values_mut().for_each(|job| job.brake.freeze());
+        while clock::now() < end {
+            if clock::now() >= look_at {
+                let (mut found, pause) = self.finder.look(&self.tasks, true);
+                look_at = clock::now() + pause;
+                for (id, job) in &mut self.jobs {
+                    job.brake.sharing = found.remove(id);
+                    if job.brake.sharing.as_ref().is_some_and(|it| it.lock.held) {
+                        job.brake.freeze();
+                    }
+                }
+            }
+            let due = self.jobs.values_mut().filter_map(|job| job.brake.tend(clock::now()));
+            if !stands(due.fold(end.min(look_at), Mono::min).since(clock::now())) {
+                return false;
+            }
+        }
+        true
     }
 
-    /// Charges each job for the last `cycle`, of which it could run for a part, and thaws those that owe
-    /// nothing.
-    pub fn thaw(&mut self, cycle: Duration, part: Duration) -> Result<()> {
-        let thaw = |job: &mut Job| {
-            job.tasks.iter().for_each(|task| job.meter.disk.follow(&task.recent_pids()));
-            let sent = job.meter.sent(&job.group).unwrap_or(0);
-            let used = job.meter.take(job.group.cpu_time(), sent, cycle);
-            job.halver.observe_briefly(cycle.as_secs_f64(), part.div_duration_f64(cycle), used);
-            if job.halver.share() > 0.0 { job.group.set_frozen(false) } else { Ok(()) }
-        };
-        self.0.values_mut().map(thaw).fold(Ok(()), Result::and)
-    }
-
-    /// Freezes every job, in place of any signal by which the guard has stopped it.
-    pub fn take_over(&self) -> Result<()> {
-        let take_over = |job: &Job| {
-            let tasks = job.tasks.iter().map(|task| task.key().task);
-            job.group.set_stopped(tasks, false).and(job.group.set_frozen(true))
-        };
-        self.0.values().map(take_over).fold(Ok(()), Result::and)
+    /// Charges each job for the last cycle, and lets those run that owe nothing or hold a lock.
+    fn run(&mut self, stands: impl Fn(Duration) -> bool) -> bool {
+        let now = clock::now();
+        let cycle = now.since(std::mem::replace(&mut self.charged, now));
+        for Job { brake, tasks, meter, halver, ran } in self.jobs.values_mut() {
+            tasks.iter().for_each(|task| meter.disk.follow(&task.recent_pids()));
+            let sent = meter.sent(&brake.group).unwrap_or(0);
+            let used = meter.take(brake.group.cpu_time(), sent, cycle);
+            halver.observe_briefly(cycle.as_secs_f64(), ran.div_duration_f64(cycle), used);
+            let runs = brake.sharing.as_ref().map_or(halver.share() > 0.0, |it| it.lock.held);
+            *ran = if runs { THAWED } else { Duration::ZERO };
+            if runs {
+                brake.thaw();
+            }
+        }
+        stands(THAWED)
     }
 }

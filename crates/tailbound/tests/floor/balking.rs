@@ -103,6 +103,20 @@ async fn refused_limits_are_shown_and_are_set_once_the_kernel_takes_them() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_freeze_that_waits_does_not_delay_the_keeper() {
+    let Some((mut rig, job)) = start_with_own_mounts().await else { return };
+    let free = async || (thawed_share(job).await == 1.0).then_some(());
+    common::eventually("the job to be free", free).await;
+    let above_the_task = |file: &PathBuf| !file.to_str().unwrap().contains("/task-");
+    let files = FREEZERS.iter().flat_map(|name| setting_files(job, name)).filter(above_the_task);
+    let _covers = Vec::from_iter(BTreeSet::from_iter(files).into_iter().map(Cover::blocking));
+    rig.cluster.kill("host-1").unwrap();
+    sleep(DEADLINE - STRETCH).await;
+    let running = share_of_stretch(|| !is_stopped(job)).await;
+    assert!(running <= ABOUT_HALF, "it could run for {running} of the time");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_freeze_that_waits_does_not_delay_the_floor() {
     let Some((mut rig, job)) = start_with_own_mounts().await else { return };
     let covers = cover(job, FREEZERS, Cover::blocking);

@@ -65,6 +65,33 @@ fn a_job_that_catches_up_is_halved_in_breach_after_breach() {
 }
 
 #[test]
+fn one_that_makes_up_for_any_wait_in_one_call_stays_frozen_until_the_floor_lifts() {
+    for catches_up in [6.0, 15.0, 1e9] {
+        let mut job = Steady { catches_up, speed: 1e6, every: 1, backlog: 0.0, ticks: 0 };
+        let mut halver = Halver::default();
+        job.run(&mut halver, 60);
+        halver.set(true);
+        job.run(&mut halver, 150);
+        assert_eq!(job.run(&mut halver, 6000).iter().sum::<f64>(), 0.0, "{job:?}");
+        halver.set(false);
+        assert!(job.run(&mut halver, 1)[0] > 0.0);
+    }
+}
+
+#[test]
+fn one_that_computes_and_then_writes_it_all_at_once_goes_on() {
+    let (mut halver, mut computed) = (Halver::knowing(Use { cpu: 1.0, ..RATE }), 0.0);
+    halver.set(true);
+    for _ in 0..6000 {
+        let (ran, before) = (halver.share(), computed);
+        computed += 0.1 * ran;
+        let written = 8.0 * ((computed / 8.0).floor() - f64::floor(before / 8.0));
+        halver.observe(0.1, ran, Use { cpu: ran, disk: RATE.disk * written / 0.1, network: 0.0 });
+    }
+    assert!((100.0..300.0).contains(&computed), "{computed}");
+}
+
+#[test]
 fn so_it_is_by_the_next_agent_although_it_has_a_backlog() {
     for mut job in jobs() {
         let mut earlier = Halver::default();
@@ -118,16 +145,17 @@ fn a_newcomer_that_catches_up_is_halved_from_its_start() {
 
 #[test]
 fn so_is_one_that_the_keeper_finds_with_no_known_speed() {
-    for catches_up in [1.0, 2.0] {
+    for catches_up in [1.0, 2.0, 5.0, 1e9] {
         let (mut halver, mut backlog, mut work) = (Halver::default(), 0f64, 0.0);
         halver.set(true);
         for _ in 0..120 {
             backlog = (backlog + 0.5).min(catches_up);
-            let done = if halver.share() > 0.0 { std::mem::take(&mut backlog) } else { 0.0 };
-            halver.observe_briefly(0.5, 0.12, RATE.map(|rate| rate * done / 0.5));
+            let ran = if halver.share() > 0.0 { 0.12 } else { 0.0 };
+            let done = if ran > 0.0 { std::mem::take(&mut backlog) } else { 0.0 };
+            halver.observe_briefly(0.5, ran, RATE.map(|rate| rate * done / 0.5));
             work += done;
         }
-        assert!((3.0..=30.0).contains(&work), "it did {work} of 60 s");
+        assert!((1.0..=6.0).contains(&work), "it did {work} of 60 s");
     }
 }
 

@@ -61,7 +61,10 @@ impl Watch {
             if is_silent && now.since(self.nudged).as_secs_f64() > policy.patience / 3.0 {
                 self.nudged = now;
             }
-            if !(well || (alarm || is_silent) && now.since(*better).as_secs_f64() > patience) {
+            // A few requests, of which some were late, get the time to become a sample and no more.
+            let patience =
+                if alarm || is_silent { patience } else { patience + policy.longest_sample };
+            if !well && now.since(*better).as_secs_f64() <= patience {
                 return None;
             }
             host.tell(well, of, first);

@@ -136,6 +136,46 @@ fn a_stopping_task_is_let_run_and_drain_its_writes() {
 }
 
 #[test]
+fn a_stopping_task_loses_its_caps_and_keeps_nearly_half_of_its_time_under_the_floor() {
+    for appetite in [CPU, NETWORK] {
+        let mut world = World::new(1, 1000.0);
+        let job = world.add(appetite, 1000.0);
+        world.run(30.0);
+        assert!(world.run(5.0)[&job] < 0.05);
+        world.controller.stopping(TaskId(job.0));
+        let speed = world.run(10.0)[&job];
+        assert!((0.4..0.6).contains(&speed), "{appetite:?}: {speed}");
+    }
+}
+
+#[test]
+fn a_task_that_was_nearly_idle_gets_as_much_time_to_save_its_work() {
+    let mut world = World::new(1, 1000.0);
+    let job = world.add(Use { cpu: 0.01, ..CPU }, 0.0);
+    world.run(10.0);
+    world.delay = Duration::from_millis(50);
+    world.run(10.0);
+    world.controller.stopping(TaskId(job.0));
+    world.job(job).appetite = CPU;
+    let speed = world.run(10.0)[&job];
+    assert!((0.4..0.5).contains(&speed), "{speed}");
+}
+
+#[test]
+fn a_freeze_ends_whatever_few_requests_come_during_it() {
+    for (seed, ticks) in (0..20).flat_map(|seed| (1..8).map(move |ticks| (seed, ticks))) {
+        let mut world = World::new(seed, 10.0);
+        let job = world.add(CPU, 0.0);
+        world.run(5.0);
+        world.delay = Duration::from_millis(30);
+        world.run(0.1 * f64::from(ticks));
+        world.rate = 0.0;
+        world.run(25.0);
+        assert!(world.run(5.0)[&job] > 0.99, "seed {seed}, {ticks} ticks");
+    }
+}
+
+#[test]
 fn a_dependency_that_comes_and_goes_convicts_nobody_for_long() {
     let mut world = World::new(1, 1000.0);
     world.service_use.cpu = 0.05;
@@ -423,6 +463,22 @@ fn a_job_that_shares_a_lock_gets_no_quota_that_would_stop_it_with_the_lock() {
         world.run(0.1);
         assert_eq!((world.limits[&job].cpu_quota, world.limits[&job].run_for), (None, None));
     }
+}
+
+#[test]
+fn the_floor_never_leaves_a_job_stopped_with_a_lock_whatever_it_owes() {
+    let mut world = World::new(1, 1000.0);
+    let job = world.add(Use { cpu: 0.01, ..CPU }, 0.0);
+    world.run(10.0);
+    world.delay = Duration::from_millis(50);
+    world.run(10.0);
+    world.job(job).appetite = CPU;
+    world.locks.insert(job, SharedLock { victim: SERVICE.1, held: true });
+    for _ in 0..100 {
+        world.run(0.1);
+        assert!(!world.limits[&job].frozen && world.limits[&job].backstop.is_none());
+    }
+    assert!(world.run(10.0)[&job] < 0.5);
 }
 
 #[test]

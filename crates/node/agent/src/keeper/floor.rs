@@ -13,8 +13,8 @@ use std::{
     time::Duration,
 };
 
-use tailbound_guard::Standby;
-use tailbound_isolation::{Isolation, Result};
+use tailbound_guard::stand_by;
+use tailbound_isolation::Isolation;
 use tailbound_model::Mono;
 use tailbound_transport::clock;
 use tailbound_wire::Throttle;
@@ -28,11 +28,6 @@ pub const LEASE: Duration = Duration::from_secs(2);
 const LEAST_RENEWAL: Duration = Duration::from_millis(450);
 /// A guard that holds the floor may stop with a job thawed, so it may not miss even one tick.
 const LEASE_AT_THE_FLOOR: Duration = Duration::from_millis(200);
-
-/// The floor for a job whose speed is not known. It has to halve even a sender whose socket buffers keep the link
-/// busy for 100 ms after it is frozen.
-const FROZEN: Duration = Duration::from_millis(440);
-const THAWED: Duration = Duration::from_millis(60);
 
 /// The guard's end: what it calls after each tick. That never blocks.
 pub fn lease_renewal(folder: &Folder) -> io::Result<impl Fn(Throttle) + Send + use<>> {
@@ -78,35 +73,12 @@ impl Floor {
     pub fn start(isolation: Isolation, speeds: PathBuf) -> io::Result<Self> {
         let (lift, lifted) = mpsc::channel();
         let thread = thread::Builder::new().name("floor".into()).spawn(move || {
-            let warned = Cell::new(false);
-            let note = |result: Result<()>| {
-                if let Some(error) =
-                    result.err().filter(|it| !it.is_gone() && !warned.replace(true))
-                {
-                    tracing::warn!(%error, "cannot hold best-effort work to the floor");
-                }
-            };
             let stands = |time| lifted.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
-            note(isolation.set_batch_frozen(true));
-            if !stands(FROZEN) {
-                return note(isolation.set_batch_frozen(false));
-            }
-            // From here on each job is frozen by itself. One that still is when the floor is lifted is
-            // the guard's to thaw: a moment's thaw would be enough for it to catch up.
-            let mut jobs = Standby::new(&isolation, &speeds);
-            note(jobs.take_over());
-            note(isolation.set_batch_frozen(false));
-            let mut cycle = (FROZEN, Duration::ZERO);
-            loop {
-                note(jobs.thaw(cycle.0, cycle.1));
-                if !stands(THAWED) {
+            while let Err(error) = stand_by(&isolation, &speeds, stands) {
+                tracing::warn!(%error, "cannot hold best-effort work to the floor");
+                if !stands(LEASE_AT_THE_FLOOR) {
                     return;
                 }
-                note(jobs.freeze());
-                if !stands(FROZEN) {
-                    return;
-                }
-                cycle = (FROZEN + THAWED, THAWED);
             }
         })?;
         Ok(Self { lift, thread: Some(thread) })

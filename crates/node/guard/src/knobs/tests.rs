@@ -38,7 +38,7 @@ impl Host {
         let own = group.clone();
         let write = move |_, frozen| if works { own.set_frozen(frozen) } else { Ok(()) };
         let chores = Chores::start(self.isolation.clone(), "/dev/null".into()).unwrap();
-        let mut knobs = Enforcer::new(group, (&Freezer::start(write).unwrap(), &chores), is_new);
+        let mut knobs = Enforcer::new(group, (&Freezer::start(write).unwrap().0, &chores), is_new);
         knobs.add(TASK.task);
         knobs
     }
@@ -74,7 +74,7 @@ fn a_job_that_another_has_thawed_is_frozen_again() {
     let host = Host::start("overtaken");
     let mut knobs = host.knobs(true, true);
     for _ in 0..2 {
-        knobs.freeze();
+        knobs.brake.freeze();
         host.await_stopped(true);
         host.isolation.batch_job(TASK.job).set_frozen(false).unwrap();
     }
@@ -84,7 +84,7 @@ fn a_job_that_another_has_thawed_is_frozen_again() {
 fn a_group_that_outlived_its_last_task_is_rid_of_its_limits() {
     let host = Host::start("inherited");
     let mut earlier = host.knobs(true, true);
-    earlier.freeze();
+    earlier.brake.freeze();
     earlier.apply(Limits { frozen: true, cores: Some(1), ..Limits::default() });
     host.await_stopped(true);
     drop(earlier);
@@ -101,7 +101,7 @@ fn processes_that_an_earlier_agent_stopped_are_continued() {
     host.isolation.task(TASK).signal(Signal::STOP).unwrap();
     host.await_stopped(true);
     let mut knobs = host.knobs(false, false);
-    knobs.take_over();
+    knobs.brake.take_over();
     knobs.apply(Limits::default());
     host.await_stopped(false);
 }

@@ -1,0 +1,1 @@
+See [PRO-13](PRO-13.md).
