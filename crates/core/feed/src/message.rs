@@ -91,13 +91,15 @@ pub enum Up {
     },
     /// The latest beacons at a top relay, by which replicas learn of each other.
     Beacons(Vec<Beacon>),
+    /// A [`Down::Register`] that a relay has kept.
+    Register(Vec<u8>),
 }
 
 impl Up {
     /// The channel that it takes.
     pub fn channel(&self) -> Channel {
         match self {
-            Up::Host(..) | Up::Beacons(_) => Channel::Urgent,
+            Up::Host(..) | Up::Beacons(_) | Up::Register(_) => Channel::Urgent,
             Up::Bundle(_) | Up::Resent(..) | Up::Logs { .. } => Channel::Bulk,
         }
     }
@@ -111,7 +113,7 @@ impl Up {
                 report.tasks.len() / 16 + report.notices.len() / 2
             }
             Up::Host(_, _, FromHost::Digest { digest, .. }) => digest.residents.len() / 16,
-            Up::Host(..) | Up::Logs { .. } | Up::Beacons(_) => 0,
+            Up::Host(..) | Up::Logs { .. } | Up::Beacons(_) | Up::Register(_) => 0,
         }
     }
 
@@ -119,7 +121,7 @@ impl Up {
     pub fn addressee(&self) -> Option<Incarnation> {
         match self {
             Up::Resent(replica, _) | Up::Logs { replica, .. } => Some(*replica),
-            Up::Host(..) | Up::Bundle(_) | Up::Beacons(_) => None,
+            Up::Host(..) | Up::Bundle(_) | Up::Beacons(_) | Up::Register(_) => None,
         }
     }
 
@@ -142,7 +144,7 @@ impl Up {
                 matches!(&bundle.contributors[..], [only] if only.host == *name)
             }
             Up::Logs { host, .. } => host == name,
-            Up::Beacons(_) => false,
+            Up::Beacons(_) | Up::Register(_) => false,
         }
     }
 }
@@ -192,6 +194,8 @@ pub enum Down {
     Host(HostName, Incarnation, ToHost),
     /// When each revoked node was revoked. It is for the transport, and a host hears only of relays.
     Revoked(Vec<(String, Version)>),
+    /// A server's signed list of revocations. It is for the transport, and goes to no host.
+    Register(Vec<u8>),
 }
 
 /// What replicas tell a host.

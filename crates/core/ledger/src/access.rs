@@ -1,5 +1,7 @@
 //! Who may do what, and the secrets that jobs use.
 
+use std::collections::BTreeMap;
+
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Memory, Secret, Template, UnixMillis, Version};
@@ -7,7 +9,7 @@ use tailbound_model::{HostName, Memory, Secret, Template, UnixMillis, Version};
 use crate::Refusal;
 
 /// Far more than people and their tools need, so only a script in a loop gets here.
-const MAX_TOKENS: usize = 10_000;
+pub(crate) const MAX_TOKENS: usize = 10_000;
 const MAX_SECRETS: usize = 10_000;
 /// They travel to each host of the job, and into the environment of each of its tasks.
 const MAX_SECRETS_OF_JOB: Memory = Memory(256 << 10);
@@ -91,18 +93,43 @@ pub enum AccessChange {
         /// Names the node's key.
         key: String,
     },
+    /// Records the labels that a host's join token gave it, for as long as this key has its name.
+    Vouch {
+        /// The node's role and name.
+        node: String,
+        /// Names the node's key.
+        key: String,
+        /// The labels.
+        labels: BTreeMap<String, String>,
+    },
+    /// As [`Self::RevokeNode`], with a new key for rescue tokens, which that server's folder lacks.
+    RevokeServer(String, Secret),
+    /// Voids a node's certificates from before this version, as was done after a restored backup.
+    KeepNodeRevoked(String, Version),
+    /// Removes the token of this hash and name, as was done after a restored backup.
+    KeepTokenRevoked([u8; 32], String),
 }
 
 impl AccessChange {
     /// What it does, without anything secret.
-    pub(crate) fn told(&self) -> String {
+    pub fn told(&self) -> String {
         match self {
             Self::SetAuthority(_) => "the certificate authority was set".into(),
             Self::AddToken(_, token) => format!("the token {} was made", token.name),
             Self::RevokeToken(name) => format!("the token {name} was revoked"),
             Self::Enrol { node, .. } => format!("{node} enrolled"),
             Self::Rekey { node, .. } => format!("{node} enrolled anew, which voids its old key"),
-            Self::RevokeNode(node) => format!("{node} was revoked"),
+            Self::Vouch { node, labels, .. } => {
+                let labels = labels.iter().map(|(key, value)| format!(" {key}={value}"));
+                format!("the join token of {node} gave it the labels{}", String::from_iter(labels))
+            }
+            Self::RevokeNode(node) | Self::RevokeServer(node, _) => format!("{node} was revoked"),
+            Self::KeepNodeRevoked(node, _) => {
+                format!("a certificate of {node} was revoked after the backup, and stays so")
+            }
+            Self::KeepTokenRevoked(_, name) => {
+                format!("the token {name} was revoked after the backup, and stays so")
+            }
             Self::SetSecret(name, _) => format!("the secret {name} was set"),
             Self::RemoveSecret(name) => format!("the secret {name} was removed"),
         }
@@ -201,7 +228,22 @@ impl Access {
                     self.revoked.insert(node.clone(), Revocation { at, barred: false });
                 }
             }
-            AccessChange::RevokeNode(node) => self.revoke_node(node.clone(), at),
+            AccessChange::Vouch { node, key, .. } => {
+                if self.enrolled.get(node) != Some(key) {
+                    return invalid(format!("another key has taken the name of {node}"));
+                }
+            }
+            AccessChange::RevokeNode(node) | AccessChange::RevokeServer(node, _) => {
+                self.revoke_node(node.clone(), at);
+            }
+            AccessChange::KeepNodeRevoked(node, then) => {
+                // The name may have enrolled again since, so it is not barred.
+                let kept = Revocation { at: *then, barred: false };
+                if self.node_revocation(node).is_none_or(|known| known.at < *then) {
+                    self.revoked.insert(node.clone(), kept);
+                }
+            }
+            AccessChange::KeepTokenRevoked(hash, _) => drop(self.tokens.remove(hash)),
             AccessChange::SetSecret(name, value) => {
                 check_room(&self.secrets, name, MAX_SECRETS, "secrets")?;
                 self.secrets.insert(name.clone(), value.clone());

@@ -21,6 +21,8 @@ use crate::{Ledger, credentials::Credentials, events::Numbering, volumes::Notes}
 pub(crate) struct Added {
     pub volumes: Notes,
     pub credentials: Credentials,
+    pub users: crate::users::Users,
+    pub vouched: crate::labels::Vouched,
     pub event_numbers: Numbering,
     pub progress: crate::progress::Progress,
     /// Scheduled jobs whose run a new version cut short. It starts again once their tasks have gone.
@@ -31,6 +33,8 @@ impl Ledger {
     /// Carries the state over, just before the first entry of format 3.
     pub(crate) fn leave_format_2(mut self) -> Self {
         self.added.volumes.upgraded_at = Some(self.version.index);
+        self.hold_users_of_format_2();
+        self.vouch_for_labels_of_format_2();
         let draining = self.hosts.iter().filter(|host| host.draining).map(|host| host.id);
         draining.collect::<Vec<_>>().into_iter().for_each(|host| self.note_drain(host));
         self

@@ -46,7 +46,7 @@ impl Ledger {
         let volume = job.volume_of(task).map(|id| self.volume_use(id, task.host));
         Some(TaskAssignment {
             volume,
-            first_id: self.first_ids.get(job.name()).copied(),
+            user: self.unusual_user(job.name(), task.id),
             load_test,
             job: job.id,
             job_name: job.name().clone(),

@@ -2,10 +2,11 @@
 
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
-use tailbound_model::Version;
+use tailbound_model::{Secret, Version};
 
 use crate::{
     AccessChange, Ledger, Refusal, Steady, Token,
+    access::MAX_TOKENS,
     keys::{KEY_RETENTION, MAX_KEYS},
 };
 
@@ -16,6 +17,10 @@ pub(crate) struct Credentials {
     /// For each name whose latest revocation is a change of key, which voids no join token, the last
     /// that was ordered.
     ordered: OrdMap<String, Version>,
+    /// The hashes of the latest tokens to be revoked, oldest first, which a backup may still hold.
+    revoked_tokens: Vector<[u8; 32]>,
+    /// Set anew whenever a server is left behind.
+    rescue_key: Option<Secret>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,10 +37,6 @@ impl Credentials {
         {
             self.made.pop_front();
         }
-    }
-
-    pub fn note_revoked(&mut self, node: &str) {
-        self.ordered.remove(node);
     }
 }
 
@@ -58,19 +59,75 @@ impl Ledger {
         ordered.or(self.access.node_revocation(node).map(|it| it.at)).unwrap_or_default()
     }
 
-    /// Applies a change to anything but secrets.
-    pub(crate) fn change_credentials(&mut self, change: &AccessChange) -> Result<(), Refusal> {
-        if let AccessChange::Rekey { node, .. } = change {
+    /// What a rescue token needs beside the authority's key.
+    pub fn rescue_key(&self) -> &str {
+        self.added.credentials.rescue_key.as_ref().map_or("", Secret::expose)
+    }
+
+    /// Keeps the servers that a restore leaves behind from making rescue tokens.
+    pub fn replace_rescue_key(&mut self, key: Secret) {
+        self.added.credentials.rescue_key = Some(key);
+    }
+
+    /// The hashes of the tokens that were revoked last, oldest first.
+    pub fn revoked_tokens(&self) -> impl DoubleEndedIterator<Item = [u8; 32]> {
+        self.added.credentials.revoked_tokens.iter().copied()
+    }
+
+    /// The changes that would bring back those of these revocations that a restore has undone.
+    pub fn undone(&self, nodes: &[(String, Version)], tokens: &[[u8; 32]]) -> Vec<AccessChange> {
+        let is_news = |(node, at): &&(String, Version)| {
+            self.access.node_revocation(node).is_none_or(|known| known.at < *at)
+        };
+        let tokens = tokens.iter().filter_map(|hash| {
+            Some(AccessChange::KeepTokenRevoked(*hash, self.access.tokens.get(hash)?.name.clone()))
+        });
+        let nodes = nodes.iter().filter(is_news).cloned();
+        tokens.chain(nodes.map(|(node, at)| AccessChange::KeepNodeRevoked(node, at))).collect()
+    }
+
+    pub(crate) fn note_revoked(&mut self, node: &str) {
+        self.added.credentials.ordered.remove(node);
+        self.added.vouched.remove(node);
+    }
+
+    /// Applies a change to anything but secrets. Only a restore may call it outside the log.
+    pub fn change_credentials(&mut self, change: &AccessChange) -> Result<(), Refusal> {
+        if let AccessChange::Rekey { node, key } = change {
             let ordered = self.join_tokens_void_before(node);
             self.added.credentials.ordered.insert(node.clone(), ordered);
+            if self.access.enrolled.get(node) != Some(key) {
+                self.added.vouched.remove(node);
+            }
         }
+        let tokens = self.access.tokens.clone();
         self.access.apply(change, self.version)?;
+        let credentials = &mut self.added.credentials;
         match change {
             AccessChange::AddToken(_, token) => {
                 let (at, index) = (self.stamp.steady, self.version.index);
-                self.added.credentials.made.push_back(Made { at, index, token: token.clone() });
+                credentials.made.push_back(Made { at, index, token: token.clone() });
             }
-            AccessChange::RevokeNode(node) => self.added.credentials.note_revoked(node),
+            AccessChange::RevokeToken(_) | AccessChange::KeepTokenRevoked(..) => {
+                let gone = tokens.keys().filter(|hash| !self.access.tokens.contains_key(*hash));
+                credentials.revoked_tokens.extend(gone.copied());
+                if credentials.revoked_tokens.len() > MAX_TOKENS {
+                    credentials.revoked_tokens.pop_front();
+                }
+            }
+            AccessChange::Vouch { node, labels, .. } => {
+                self.added.vouched.insert(node.clone(), labels.clone());
+            }
+            AccessChange::RevokeNode(node) => self.note_revoked(node),
+            AccessChange::RevokeServer(node, rescue_key) => {
+                self.note_revoked(node);
+                self.replace_rescue_key(rescue_key.clone());
+            }
+            AccessChange::KeepNodeRevoked(node, at) => {
+                if let Some(last) = credentials.ordered.get_mut(node) {
+                    *last = *at.max(last);
+                }
+            }
             _ => {}
         }
         Ok(())

@@ -76,12 +76,4 @@ impl Host {
     pub fn is_open(&self) -> bool {
         self.standing == Standing::Present && !self.draining
     }
-
-    /// The first of the `required` labels that it lacks.
-    pub fn missing_label<'a>(
-        &self,
-        required: &'a BTreeMap<String, String>,
-    ) -> Option<(&'a String, &'a String)> {
-        required.iter().find(|&(key, value)| self.hello.labels.get(key) != Some(value))
-    }
 }

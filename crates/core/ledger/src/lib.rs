@@ -22,6 +22,7 @@ mod history;
 mod host;
 mod job;
 mod keys;
+mod labels;
 mod lessons;
 mod outcome;
 mod programs;
@@ -34,6 +35,7 @@ mod stored;
 mod task;
 mod ties;
 mod time;
+mod users;
 mod volumes;
 mod words;
 

@@ -90,6 +90,6 @@ fn the_released_state_is_carried_over_whole() {
 
         let task =
             now.hosts_after("").flat_map(|host| now.assignment(host).tasks).next().unwrap().1;
-        assert_eq!(task.first_id, Some(task.job), "its user id stays");
+        assert_eq!(task.user.map(|user| user.0), Some(task.job.0), "its user id stays");
     }
 }

@@ -280,7 +280,7 @@ fn resize_kept(survey: &Survey, transaction: &mut Transaction, job: &Job) -> Vec
     let declared = transaction.ledger().clone();
     let reason = format!("version {} reserves {}", job.current.version, job.current.cpu);
     let kept = declared.tasks_of(job).filter(|(task, host)| {
-        job.is_current(task) && host.missing_label(&job.spec().require).is_none()
+        job.is_current(task) && declared.missing_label(host, job.spec()).is_none()
     });
     let (present, lost): (Vec<_>, Vec<_>) =
         kept.partition(|(_, host)| host.standing == Standing::Present);

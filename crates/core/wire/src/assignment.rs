@@ -47,8 +47,8 @@ pub struct TaskAssignment {
     pub load_test: Option<Arc<crate::TestOrder>>,
     /// Where the template's volumes are.
     pub volume: Option<crate::VolumeUse>,
-    /// For a job that release 0.1.0 knew: its id then, from which its user id was made.
-    pub first_id: Option<JobId>,
+    /// Its user, unless that is the usual one of the job's name.
+    pub user: Option<crate::UserNumber>,
     /// Whether it should be running.
     pub desired: Desired,
     /// The harm that its program is expected to do to the services of this host.

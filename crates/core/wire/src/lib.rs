@@ -12,6 +12,7 @@ mod protection;
 mod report;
 pub mod shared_tasks;
 mod timing;
+mod user;
 mod volume;
 
 pub use absence::{Absence, Absences};
@@ -21,4 +22,5 @@ pub use load_test::{TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
 pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};
 pub use timing::{Calls, Caveat, Doubt, Remark};
+pub use user::UserNumber;
 pub use volume::{Holdings, Inventory, VolumeId, VolumeUse};

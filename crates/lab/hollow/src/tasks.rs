@@ -267,7 +267,7 @@ mod tests {
             batch: true,
             timeout: None,
             volume: None,
-            first_id: None,
+            user: None,
             load_test: None,
             cpu: Millicores(1000),
             template: Arc::new(Template::new(

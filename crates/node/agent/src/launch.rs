@@ -10,7 +10,7 @@ use tailbound_isolation::TaskKey;
 use tailbound_jobfile::{port_variable, volume_variable};
 use tailbound_lifecycle::{Exit, Ports};
 use tailbound_model::{HostName, Secret, TaskId};
-use tailbound_wire::TaskAssignment;
+use tailbound_wire::{TaskAssignment, UserNumber};
 
 use crate::{
     container,
@@ -22,7 +22,7 @@ pub const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:
 
 /// Jobs get their user ids from a block that systemd's allocation leaves unused, below 2^31.
 const FIRST_USER: u32 = 0x7000_0000;
-const USERS: u32 = 0x0800_0000;
+const USERS: u32 = UserNumber::COUNT;
 
 /// What all launches on a host have in common.
 pub struct Launcher {
@@ -75,9 +75,10 @@ fn is_own_program(path: &Path) -> bool {
 }
 
 impl Launcher {
-    /// It follows from the job's name, so it is the same on every host and after any absence.
+    /// It is the same on every host.
     pub fn user(&self, task: &TaskAssignment) -> Option<u32> {
-        let number = task.first_id.map_or_else(|| number_of(task.job_name.as_str()), |id| id.0);
+        let UserNumber(number) =
+            task.user.unwrap_or_else(|| UserNumber::usual(task.job_name.as_str()));
         self.separate_users.then_some(FIRST_USER + (number % u64::from(USERS)) as u32)
     }
 
@@ -148,12 +149,6 @@ impl Launcher {
     }
 }
 
-/// Files on disks carry the result, so this must never change.
-fn number_of(job: &str) -> u64 {
-    let digest = ring::digest::digest(&ring::digest::SHA256, job.as_bytes());
-    digest.as_ref()[..8].iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
-}
-
 fn port_variables(ports: &Ports) -> Vec<(String, String)> {
     let named = ports.named.iter().map(|(name, port)| (port_variable(name), port.to_string()));
     named.chain([("PORT".into(), ports.main.to_string())]).collect()
@@ -170,11 +165,6 @@ fn expand(text: &str, given: &[(String, String)]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_name_gives_the_same_user_in_every_release() {
-        assert_eq!(number_of("postgres"), 0xa942b37ccfaf5a81);
-    }
 
     #[test]
     fn only_port_variables_expand() {

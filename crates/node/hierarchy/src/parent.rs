@@ -94,6 +94,7 @@ impl Parents {
         loop {
             match receiver.recv().await? {
                 Down::Revoked(nodes) => drop(self.identity.revoke(nodes)),
+                Down::Register(signed) => crate::revoked::learn(&self.identity, signed)?,
                 down => return Ok(down),
             }
         }
@@ -111,7 +112,7 @@ impl Parents {
                 Down::Pulse(beacons) => attachment.lock().handle_pulse(clock::now(), beacons),
                 // It is from a server, and on a narrow link the pulses may be waiting behind its like.
                 Down::Host(..) => attachment.lock().handle_pulse(clock::now(), &[]),
-                Down::Members(_) | Down::Revoked(_) => {}
+                Down::Members(_) | Down::Revoked(_) | Down::Register(_) => {}
             }
             session.handle_down(down);
         }

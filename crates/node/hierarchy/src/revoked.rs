@@ -1,4 +1,4 @@
-//! Passing revocations down the hierarchy, so that relays need keep no state to enforce them.
+//! Passing revocations down the hierarchy, and their signed registers both ways.
 
 use std::{io, time::Duration};
 
@@ -31,11 +31,37 @@ pub fn announce<'a>(
             || outlet.push(Down::Revoked(list), weight)
     };
     let mut queued = tell(&known.borrow_and_update());
-    async move {
+    let registers = pass_registers(identity, |signed| outlet.push(Down::Register(signed), 1));
+    let lists = async move {
         while queued && known.changed().await.is_ok() {
             queued = tell(&known.borrow_and_update());
             tokio::time::sleep(PAUSE).await;
         }
         Err(io::Error::other("it could not be told of a revocation"))
+    };
+    async move {
+        tokio::select! {
+            broken = lists => broken,
+            broken = registers, if child != Role::Agent => broken,
+        }
     }
+}
+
+/// Hands `queue` each register that `identity` has or gets, until it has no room.
+pub fn pass_registers<Queue: Fn(Vec<u8>) -> bool>(
+    identity: &Identity,
+    queue: Queue,
+) -> impl Future<Output = Broken> + use<Queue> {
+    let mut feed = identity.register_feed();
+    async move {
+        while feed.next().await.into_iter().all(&queue) {
+            tokio::time::sleep(PAUSE).await;
+        }
+        Err(io::Error::other("it could not be told of a revocation"))
+    }
+}
+
+/// Takes a register from another node.
+pub fn learn(identity: &Identity, signed: Vec<u8>) -> io::Result<()> {
+    identity.learn_register(signed).map_err(io::Error::other)
 }

@@ -37,11 +37,11 @@ pub fn hash(bytes: impl AsRef<[u8]>) -> [u8; 32] {
 /// The name of `token`, if it has at least the role `needed`.
 pub fn authorize(ledger: &Ledger, token: &str, needed: Role, now: UnixMillis) -> ApiResult<String> {
     let tokens = &ledger.access().tokens;
-    if tokens.is_empty() {
+    let Some(authority) = &ledger.access().authority else {
         return Err(ApiError::no_quorum("this server has not loaded the cluster's state yet"));
-    }
+    };
     let rescue = || {
-        let expires = Some(rescue::expiry(ledger.access().authority.as_ref()?.expose(), token)?);
+        let expires = Some(rescue::expiry([authority.expose(), ledger.rescue_key()], token)?);
         let (name, role) = ("(rescue)".into(), ledger::Role::Admin);
         Some(Token { name, role, created: now, expires })
     };

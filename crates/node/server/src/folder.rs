@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use tailbound_consensus::{Consensus, OldServers, Restore, Source, StorageError};
-use tailbound_ledger::{AccessChange, Change, Command, Entry, Stamp, Token};
+use tailbound_ledger::{AccessChange, Change, Command, Entry, Ledger, Stamp, Token};
 use tailbound_model::{Secret, Version, counted};
 use tailbound_transport::{
     Authority, DataDir, Identity, NodeName, Peer, Role, clock, write_private,
@@ -20,6 +20,7 @@ use crate::{
     epochs,
     options::{Options, Ports},
     replica::Replicated,
+    rescue, revocations,
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -148,19 +149,32 @@ impl Folder {
             Options { stop_old_servers: true, .. } => OldServers::Stop,
             _ => OldServers::MustBeDown,
         };
-        let after_epoch = options.after_epoch.unwrap_or(0);
+        // The new epoch's certificates must be clear of every revocation that is brought back.
+        let registers = stored.as_ref().map_or_else(Vec::new, |it| it.load_registers(&self.dir));
+        let epochs = registers.iter().map(|register| register.version.epoch);
+        let after_epoch = epochs.chain(options.after_epoch).max().unwrap_or(0);
         let order = Restore { source: source.clone(), old_servers, after_epoch };
         let is_new = options.new_authority || options.rehearse;
         let authority = is_new.then(Authority::generate).transpose()?;
         // Whoever stole the authority may have any token, or have made one.
         let voids_tokens = options.new_authority && !options.rehearse;
         let admin = voids_tokens.then(|| credentials::token_text(rand::random()));
+        let mut kept = Vec::new();
         let amend = |state: &mut Replicated| {
+            let ledger = state.0.ledger_mut();
+            let theirs =
+                ledger.access().authority.as_ref().map(|it| Authority::from_pem(it.expose()));
+            if let (Some(Ok(theirs)), Some(stored)) = (theirs, &stored)
+                && theirs.certificate_pem().trim() == stored.authority_pem().trim()
+            {
+                kept = revocations::restore(ledger, &registers);
+            }
+            ledger.replace_rescue_key(rescue::new_key());
             if let Some(text) = &admin {
-                state.0.ledger_mut().replace_tokens(credentials::hash(text), first_admin());
+                ledger.replace_tokens(credentials::hash(text), first_admin());
             }
             if let Some(new) = authority {
-                state.0.ledger_mut().replace_authority(Secret::new(new.to_pem()));
+                ledger.replace_authority(Secret::new(new.to_pem()));
             }
         };
         let restored = tailbound_consensus::restore(&self.log_path(), &order, &me, amend)
@@ -173,6 +187,7 @@ impl Folder {
         let ledger = restored.state.0.ledger();
         let pem = ledger.access().authority.as_ref().context("the data holds no authority")?;
         self.authority.keep(pem.expose())?;
+        rescue::store_key(self.dir.path(), ledger.rescue_key())?;
         // The folder may have belonged to another cluster, whose authority is still held in memory.
         let authority = Authority::from_pem(pem.expose())?;
         let peer = Peer { role: Role::Server, name: name.clone() };
@@ -180,23 +195,29 @@ impl Folder {
             .identity_at(peer, restored.version, &ports.certificate_names())?
             .store(&self.dir)?;
         epochs::note_restore(&self.dir, restored.version.epoch)?;
-        let next = match options.rehearse {
-            true => {
-                "No node of the cluster can talk to it, and clients need the ca.pem in its folder"
-            }
-            false => {
-                "Start it, then join the other servers to it with their data folders moved aside. \
-                 When every host is back, run `tailbound volume resume`"
-            }
-        };
-        println!(
-            "{name} is now the only server of epoch {}, with {} and {}. {next}.",
-            restored.version.epoch,
-            counted(ledger.job_count(), "job"),
-            counted(ledger.hosts_after("").count(), "host"),
-        );
+        announce(&name, restored.version.epoch, ledger, options.rehearse);
+        if matches!(source, Source::Backup(_)) && !is_new {
+            kept.iter().for_each(|line| println!("Kept from this folder: {line}."));
+            println!("{}", revocations::describe_access(ledger));
+        }
         Ok(())
     }
+}
+
+fn announce(name: &NodeName, epoch: u64, ledger: &Ledger, is_rehearsal: bool) {
+    let next = match is_rehearsal {
+        true => "No node of the cluster can talk to it, and clients need the ca.pem in its folder",
+        false => {
+            "Start it, then join the other servers to it with their data folders moved aside. \
+                 When every host is back, run `tailbound volume resume`"
+        }
+    };
+    println!(
+        "{name} is now the only server of epoch {}, with {} and {}. {next}.",
+        epoch,
+        counted(ledger.job_count(), "job"),
+        counted(ledger.hosts_after("").count(), "host"),
+    );
 }
 
 /// An earlier version may have left them, with secrets that are deleted since.

@@ -27,6 +27,7 @@ mod options;
 mod publisher;
 mod replica;
 mod rescue;
+mod revocations;
 mod routes;
 mod seeds;
 mod startup;

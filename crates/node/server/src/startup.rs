@@ -19,7 +19,7 @@ use crate::{
     options::{Options, Port, Ports},
     publisher,
     replica::Replica,
-    rescue, routes,
+    rescue, revocations, routes,
     seeds::Finder,
 };
 
@@ -37,7 +37,8 @@ pub async fn run(options: Options, feed: &Handle) -> Result<Ending> {
     if options.rescue_token {
         let copy = AuthorityCopy::open(&options.node.data_dir)?;
         let authority = copy.get().ok().context("--data-dir is not the folder of a server")?;
-        println!("{}", rescue::issue(&authority.to_pem(), clock::wall()));
+        let key = rescue::stored_key(&options.node.data_dir).context("reading its rescue key")?;
+        println!("{}", rescue::issue([&authority.to_pem(), &key], clock::wall()));
         return Ok(Ending::Done);
     }
     let ports = options.ports()?;
@@ -133,6 +134,9 @@ async fn serve(
     parts.spawn_on(measurements::follow(replica.clone(), events.digests), feed);
     parts.spawn_on(publisher::run(replica.clone()), feed);
     parts.spawn_on(expected::follow(replica.clone()), feed);
+    parts.spawn(revocations::record(replica.clone()));
+    parts.spawn(revocations::bring_back(replica.clone()));
+    parts.spawn(replica.identity.keep_registers(&replica.folder.dir));
     parts.spawn(host_usage::follow(replica.clone()));
     parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
     lanes::spawn(&mut parts, replica, submissions, events.requests);

@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use crate::{
     DataDir, Labels, NodeName, Peer, Role,
     certificate::Facts,
+    register::Registers,
     revocation::Revocations,
     trust::{Trust, generate_key, provider},
     write_private,
@@ -68,6 +69,7 @@ pub(crate) struct Credentials {
     pub key: Key,
     pub current: ArcSwap<Issued>,
     pub revocations: watch::Sender<Revocations>,
+    pub registers: watch::Sender<Registers>,
 }
 
 pub(crate) struct Issued {
@@ -98,7 +100,8 @@ impl Identity {
         let issued = Issued::new(&key, certificate_pem)?;
         let peer = issued.facts.peer.clone();
         let (current, revocations) = (ArcSwap::from_pointee(issued), watch::Sender::default());
-        Ok(Self(Arc::new(Credentials { peer, trust, key, current, revocations })))
+        let registers = watch::Sender::default();
+        Ok(Self(Arc::new(Credentials { peer, trust, key, current, revocations, registers })))
     }
 
     /// The identity stored in `dir`, if its node has enrolled.

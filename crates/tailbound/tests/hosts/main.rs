@@ -12,6 +12,7 @@ mod hindrances;
 mod logs;
 mod programs;
 mod reports;
+mod separation;
 mod silence;
 mod spans;
 mod stalls;

@@ -19,6 +19,7 @@ mod rehearsal;
 mod repairs;
 mod requests;
 mod revocation;
+mod revoked_before_a_restore;
 mod secrets;
 mod stored;
 

@@ -11,7 +11,7 @@ use crate::{common, common::run_offline, hollow_cluster, http::Api, ranked_serve
 const JOB: &str = r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#;
 
 /// A copy of a running node's key and certificate.
-fn copy_identity(cluster: &Cluster, node: &str, role: Role) -> Identity {
+pub fn copy_identity(cluster: &Cluster, node: &str, role: Role) -> Identity {
     let copy = tempfile::tempdir().unwrap();
     let dir = DataDir::lock(copy.path(), role).unwrap();
     fs::create_dir_all(copy.path().join("tls")).unwrap();
@@ -27,7 +27,7 @@ async fn call(cluster: &Cluster, caller: &Identity, node: &str, flag: &str) -> i
     connect(address, caller, &[Role::Server, Role::Relay]).await.map(drop)
 }
 
-async fn until_refused(cluster: &Cluster, caller: &Identity, node: &str, flag: &str) {
+pub async fn until_refused(cluster: &Cluster, caller: &Identity, node: &str, flag: &str) {
     common::eventually(&format!("{node} to refuse {}", caller.peer()), async || {
         call(cluster, caller, node, flag)
             .await
@@ -61,7 +61,6 @@ async fn a_forgotten_hosts_certificate_stays_void_when_its_name_returns() {
     logged(&cluster, "host-1", "remove tls/ from its data folder").await;
 
     enrol_again(&mut cluster, &api, Role::Agent, "host-1").await;
-    // A relay keeps nothing, and must be told again.
     cluster.kill("relay-1").unwrap();
     cluster.restart("relay-1").unwrap();
     api.until(200, "PUT /v1/jobs/web", JOB).await;

@@ -227,7 +227,7 @@ impl HostFeed {
             {
                 return self.handle_message(now, message);
             }
-            Down::Host(..) | Down::Members(_) | Down::Revoked(_) => {}
+            Down::Host(..) | Down::Members(_) | Down::Revoked(_) | Down::Register(_) => {}
         }
         None
     }

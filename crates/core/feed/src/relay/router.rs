@@ -88,7 +88,7 @@ impl Router {
                 }
                 None
             }
-            Down::Members(_) | Down::Revoked(_) => None,
+            Down::Members(_) | Down::Revoked(_) | Down::Register(_) => None,
             Down::Host(ref host, _, ref message) => {
                 let &(id, _) = self.routes.get(host)?;
                 let link = self.links.get_mut(&id)?;

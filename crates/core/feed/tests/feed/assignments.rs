@@ -76,7 +76,7 @@ fn task(cpu: u32) -> TaskAssignment {
         batch: false,
         timeout: None,
         volume: None,
-        first_id: None,
+        user: None,
         load_test: None,
         cpu: Millicores(cpu),
         template: Arc::new(Template::new(Vec::new())),

@@ -275,6 +275,7 @@ impl Fleet {
                             self.send(Packet::ToRelay(relay, receipt));
                         }
                     }
+                    Up::Register(_) => {}
                     Up::Beacons(beacons) => replica.history.handle_beacons(&beacons),
                     Up::Logs { .. } => {}
                 }

@@ -154,7 +154,7 @@ impl Ledger {
             self.abandon(&task, "its host was forgotten");
         }
         self.access.revoke_host(&self.host(id).name().clone(), self.version);
-        self.added.credentials.note_revoked(&format!("agent/{}", self.host(id).name()));
+        self.note_revoked(&format!("agent/{}", self.host(id).name()));
         self.set_standing(id, Standing::Forgotten);
         self.host_mut(id).draining = false;
         self.note_drain(id);

@@ -125,6 +125,7 @@ impl Ledger {
 
     fn create(&mut self, current: Release) -> JobId {
         self.records.remove(&current.spec.name);
+        self.hold_user(&current.spec.name);
         self.last_job += 1;
         let id = JobId(self.last_job);
         self.job_ids.insert(current.spec.name.clone(), id);

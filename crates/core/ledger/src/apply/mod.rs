@@ -58,6 +58,7 @@ impl Ledger {
                 && let Some(job) = self.jobs.remove(&id)
             {
                 self.job_ids.remove(job.name());
+                self.release_user(job.name());
                 self.spec_bytes -= job.spec_bytes();
             }
         }

@@ -56,7 +56,7 @@ impl Ledger {
         }
         let filled = self.tasks_of(job).filter(|(task, host)| {
             job.is_current(task)
-                && (self.replays_format_2 || host.missing_label(&job.spec().require).is_none())
+                && (self.replays_format_2 || self.missing_label(host, job.spec()).is_none())
         });
         let mut filled: Vec<u32> = filled.map(|(task, _)| task.index).collect();
         filled.sort_unstable();
@@ -101,7 +101,7 @@ impl Ledger {
             let fits = self.known_host(host).is_ok_and(|host| {
                 host.is_open()
                     && spec.template.memory <= host.spare_memory()
-                    && host.missing_label(&spec.require).is_none()
+                    && self.missing_label(host, &spec).is_none()
             });
             if fits && let Some(next) = self.job_mut(id).queue.pop() {
                 self.counts.tally(TaskState::Queued, -1);

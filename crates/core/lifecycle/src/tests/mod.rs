@@ -56,7 +56,7 @@ fn task(class: Class, batch: bool) -> TaskAssignment {
         batch,
         timeout: None,
         volume: None,
-        first_id: None,
+        user: None,
         load_test: None,
         cpu: Millicores(1000),
         template: Arc::new(Template { class, ..Template::new(vec!["run".into()]) }),

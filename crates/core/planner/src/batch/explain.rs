@@ -20,7 +20,7 @@ impl<'a> Survey<'a> {
         let require = &job.spec().require;
         let hosts = eligible_hosts(self.ledger, require, &mut SmallRng::seed_from_u64(0));
         let (mut suitable, mut obstacle) = (Vec::new(), None);
-        for host in hosts.filter(|host| host.missing_label(require).is_none()) {
+        for host in hosts.filter(|host| self.ledger.missing_label(host, job.spec()).is_none()) {
             match self.suits(host, job).and_then(|()| self.port_room(host, job, None)) {
                 Ok(_) => suitable.push(host),
                 Err(miss) => obstacle = Some((host, miss)),
@@ -33,7 +33,14 @@ impl<'a> Survey<'a> {
             None if require.is_empty() => "the cluster has no hosts".into(),
             None => {
                 let labels: Vec<_> = require.iter().map(|(k, v)| format!("{k}={v}")).collect();
-                format!("no host has {}; change `require`, or label a host", labels.join(" and "))
+                let how = match job.spec().template.secrets.is_empty() {
+                    true => "",
+                    false => " with `join-token --label`, as a job with secrets needs",
+                };
+                format!(
+                    "no host has {}; change `require`, or label a host{how}",
+                    labels.join(" and ")
+                )
             }
         });
         let waited = self.since(job.queued_since).as_secs();

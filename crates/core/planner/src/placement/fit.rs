@@ -44,7 +44,8 @@ pub(crate) struct Fit {
 /// Why a host can take none, with the numbers.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Miss<'a> {
-    Label(&'a str, &'a str),
+    /// With whether the host claims to have it.
+    Label(&'a str, &'a str, bool),
     Leaving,
     Stale(Option<Duration>),
     Blocked,
@@ -108,7 +109,11 @@ impl Miss<'_> {
     pub(crate) fn describe(&self, survey: &Survey, need: Resources) -> String {
         let name = |job| survey.job_name(job);
         match *self {
-            Self::Label(key, value) => format!("no label {key}={value}"),
+            Self::Label(key, value, false) => format!("no label {key}={value}"),
+            Self::Label(key, value, true) => format!(
+                "it only claims {key}={value}, and a job with secrets needs a label from the host's \
+                 `join-token --label`"
+            ),
             Self::Leaving => "takes no new replica of this job".into(),
             Self::Stale(None) => "no measurement yet, and the limit is 3 s".into(),
             Self::Stale(Some(age)) => {
@@ -159,8 +164,8 @@ pub(crate) fn fixed_ports(
 impl<'a> Survey<'a> {
     /// Checks what any task of `job` needs of a host, whatever its class.
     pub(crate) fn suits(&self, host: &Host, job: &'a Job) -> Result<(), Miss<'a>> {
-        if let Some((key, value)) = host.missing_label(&job.spec().require) {
-            return Err(Miss::Label(key, value));
+        if let Some((key, value)) = self.ledger.missing_label(host, job.spec()) {
+            return Err(Miss::Label(key, value, host.hello.labels.get(key) == Some(value)));
         }
         match host.standing {
             Standing::Present if host.draining => Err(Miss::Leaving),

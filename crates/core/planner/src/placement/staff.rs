@@ -173,7 +173,7 @@ struct Places<'a> {
 impl<'a> Places<'a> {
     fn new(declared: &'a Ledger, job: &'a Job) -> Self {
         let (kept, others): (Vec<_>, Vec<_>) = declared.tasks_of(job).partition(|(task, host)| {
-            job.is_current(task) && host.missing_label(&job.spec().require).is_none()
+            job.is_current(task) && declared.missing_label(host, job.spec()).is_none()
         });
         let mut filled = vec![false; job.current.replicas as usize];
         kept.iter().for_each(|(task, _)| filled[task.index as usize] = true);

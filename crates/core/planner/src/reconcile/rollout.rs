@@ -145,7 +145,7 @@ fn failure<'r, 'a>(
 
 fn has_a_host(survey: &Survey, release: &Release) -> bool {
     let mut hosts = survey.ledger.hosts_after("");
-    hosts.any(|host| host.is_open() && host.missing_label(&release.spec.require).is_none())
+    hosts.any(|host| host.is_open() && survey.ledger.missing_label(host, &release.spec).is_none())
 }
 
 /// Whether there is a good version whose replicas the present one replaces.

@@ -66,7 +66,7 @@ impl Surplus {
             (task.revision != job.current.revision, Self::Outdated),
             (task.index >= job.current.replicas, Self::ScaledDown),
             (movable && host.draining, Self::Draining),
-            (movable && host.missing_label(&job.spec().require).is_some(), Self::Labels),
+            (movable && survey.ledger.missing_label(host, job.spec()).is_some(), Self::Labels),
             (task.leaving, Self::Moved),
             (movable && declined, Self::Declined),
         ];

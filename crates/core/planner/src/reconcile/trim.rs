@@ -118,7 +118,7 @@ impl Roster<'_> {
         let (job, spec) = (self.job, self.job.spec());
         survey.since(job.queued_since) >= QUEUE_PATIENCE
             && host.is_open()
-            && host.missing_label(&spec.require).is_none()
+            && survey.ledger.missing_label(host, spec).is_none()
             && spec.template.memory <= host.spare_memory() + task.size.memory
     }
 

@@ -33,7 +33,7 @@ pub struct Assignment {
     secrets: BTreeMap<String, Secret>,
     load_test: Option<TestOrder>,
     volume: Option<VolumeUse>,
-    first_id: Option<JobId>,
+    user: Option<u64>,
     desired: Desired,
     priors: Vec<Prior>,
     reliance: Option<Reliance>,

@@ -135,6 +135,7 @@ impl Shared {
                 Up::Logs { host, query, answer, .. } => {
                     self.log_queries.lock().handle_answer(&(host, query), answer);
                 }
+                Up::Register(signed) => crate::revoked::learn(&self.identity, signed)?,
                 Up::Beacons(beacons) => {
                     let (now, own) = read_clocks();
                     let echo =

@@ -50,6 +50,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
 async fn serve(args: Args) -> Result<()> {
     let node = args.node.enrol(Role::Relay).await?;
+    tokio::spawn(node.identity.keep_registers(&node.dir));
+    for register in node.identity.registers() {
+        node.identity.revoke(register.nodes.clone());
+    }
     let listener = Listener::bind(args.listen, &node.identity, Relay::CALLERS)
         .with_context(|| format!("cannot listen on {}", args.listen))?;
     tracing::info!("relay {} listens on {}", node.identity.name(), listener.local_addr());

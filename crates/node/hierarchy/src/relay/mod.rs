@@ -1,4 +1,4 @@
-//! The relay daemon. It keeps nothing but its certificate, so any relay can replace any other.
+//! The relay daemon. It keeps only its certificate and what was revoked, so any relay can replace any other.
 //!
 //! Tasks: one for each link from below, one for each parent (`upstream`), and a timer each for
 //! pulses and for merged bundles.
@@ -184,6 +184,7 @@ impl Relay {
                 let full = self.merger.lock().push(bundle);
                 full.into_iter().for_each(|bundle| self.send_up(Up::Bundle(bundle)));
             }
+            Up::Register(signed) => drop(crate::revoked::learn(&self.identity, signed)),
             other => self.send_up(other),
         }
     }

@@ -92,7 +92,7 @@ impl Session for (Arc<Relay>, Arc<Upstream>) {
             }
             Down::Members(members) => upstream.heard.lock().members.clone_from(members),
             Down::Host(..) => upstream.heard.lock().at = clock::now(),
-            Down::Revoked(_) => {}
+            Down::Revoked(_) | Down::Register(_) => {}
         }
         relay.handle_down(down);
     }
@@ -113,10 +113,12 @@ impl Session for (Arc<Relay>, Arc<Upstream>) {
                 broken = receipts => broken,
             }
         };
+        let register = |signed| upstream.urgent.push(Arc::new(Up::Register(signed)), 1);
         tokio::select! {
             biased;
             broken = upstream.urgent.drain(urgent, SHARED_LINGER) => broken,
             broken = bulk => broken,
+            broken = crate::revoked::pass_registers(&relay.identity, register) => broken,
         }
     }
 }

@@ -11,7 +11,6 @@ use axum::{
 };
 use tailbound_api::{Cluster, Committed, Health, Member};
 use tailbound_consensus::BackupError;
-use tailbound_ledger::AccessChange;
 use tailbound_planner::Request;
 use tailbound_transport::{NodeName, Peer, Role};
 use tokio::sync::Mutex;
@@ -22,7 +21,7 @@ use crate::{
     epochs, fleet,
     http::{self, ApiError, ApiResult, Cleared, Name, json_aside},
     replica::Replica,
-    views,
+    revocations, views,
 };
 
 const COPY_AWAITED: std::time::Duration = std::time::Duration::from_secs(2);
@@ -102,7 +101,7 @@ pub async fn remove_member(
     replica.consensus.remove(name.as_str()).await?;
     write.cleared.deadline = http::deadline(&Default::default());
     let node = Peer { role: Role::Server, name };
-    let revoked = write.simply(Request::Access(AccessChange::RevokeNode(node.path())), ()).await;
+    let revoked = write.simply(Request::Access(revocations::of(&node)), ()).await;
     revoked.map_err(|_| {
         ApiError::unknown(format!("{node} is removed; finish with `tailbound revoke {node}`"))
     })

@@ -25,6 +25,7 @@ use super::{access::expiry, write::Write};
 use crate::{
     http::{self, ApiError, ApiResult, Cleared, Input},
     replica::Replica,
+    revocations,
 };
 
 const DEFAULT_TTL_SECONDS: u64 = 3600;
@@ -94,7 +95,7 @@ pub async fn revoke(
             format!("{node} is in use; `tailbound {command} {}` revokes it too", node.name);
         Request::Refused(Refusal::InUse(message))
     } else {
-        Request::Access(AccessChange::RevokeNode(node.path()))
+        Request::Access(revocations::of(&node))
     };
     let named =
         |error: ApiError| if error.error.code == "in_use" { error.at("name") } else { error };
@@ -175,6 +176,15 @@ async fn enrol(
         writes.push(replica.submit(Request::Access(change), None, None, None, deadline));
     }
     try_join_all(writes).await?;
+    let lacks_labels = |node: &String| {
+        !claim.labels.is_empty() && replica.applied().vouched_labels(node) != Some(&claim.labels)
+    };
+    let vouch = |node| {
+        let (key, labels) = (claim.key_id.clone(), claim.labels.clone());
+        let request = Request::Access(AccessChange::Vouch { node, key, labels });
+        replica.submit(request, None, None, None, deadline)
+    };
+    try_join_all(nodes(claim).map(|node| node.path()).filter(lacks_labels).map(vouch)).await?;
     let ledger = replica.applied();
     check_revocations(&ledger, claim)?;
     match nodes(claim).find(|node| !is_its(&ledger, node)) {

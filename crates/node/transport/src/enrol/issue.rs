@@ -66,7 +66,8 @@ pub struct Claim {
     pub generation: Version,
     /// The SHA-256 of the node's key, in hex. The same key asking again is a retry, not a clash.
     pub key_id: String,
-    labels: Labels,
+    /// The labels that its token gave it.
+    pub labels: Labels,
     addresses: Vec<String>,
     key: PublicKey,
 }

@@ -1,0 +1,121 @@
+//! Makes revocations outlast a restore from an earlier backup.
+//!
+//! Each server signs a [`Register`] of them, which it and the relays keep on their disks. The leader of
+//! a later epoch commits whatever one of those has and its ledger lacks.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::future::try_join_all;
+use tailbound_ledger::{Access, AccessChange, Ledger};
+use tailbound_planner::Request;
+use tailbound_transport::{Peer, Register, Role};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use crate::{
+    http::{self, ApiResult},
+    replica::Replica,
+    rescue,
+};
+
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
+/// The changes that wait for the log together.
+const AT_ONCE: usize = 250;
+
+/// The change that revokes `node`.
+pub fn of(node: &Peer) -> AccessChange {
+    match node.role {
+        Role::Server => AccessChange::RevokeServer(node.path(), rescue::new_key()),
+        Role::Relay | Role::Agent => AccessChange::RevokeNode(node.path()),
+    }
+}
+
+/// Signs a register whenever the ledger's revocations change, and copies its rescue key to the folder.
+pub async fn record(replica: Arc<Replica>) {
+    let mut applied = replica.consensus.applied();
+    let (mut access, mut last_token, mut rescue_key) = (Access::default(), None, String::new());
+    loop {
+        let ledger = replica.applied();
+        let is_same = ledger.access().revoked_since(&access).is_empty()
+            && ledger.revoked_tokens().next_back() == last_token
+            && ledger.rescue_key() == rescue_key;
+        (access, last_token) = (ledger.access().clone(), ledger.revoked_tokens().next_back());
+        if !is_same {
+            rescue_key = ledger.rescue_key().into();
+            let replica = replica.clone();
+            if let Ok(Err(error)) = spawn_blocking(move || write_down(&replica, &ledger)).await {
+                tracing::warn!("cannot write down a revocation: {error:#}");
+                (access, rescue_key) = Default::default();
+                sleep(Duration::from_secs(5)).await;
+                continue;
+            }
+        }
+        if applied.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+fn write_down(replica: &Replica, ledger: &Ledger) -> anyhow::Result<()> {
+    replica.identity.sign_register(Register {
+        version: ledger.version(),
+        nodes: ledger.access().revoked_since(&Access::default()),
+        tokens: ledger.revoked_tokens().collect(),
+    })?;
+    Ok(rescue::store_key(replica.folder.dir.path(), ledger.rescue_key())?)
+}
+
+/// While this server leads, commits the revocations of earlier epochs that it hears of.
+pub async fn bring_back(replica: Arc<Replica>) {
+    let mut done = BTreeSet::new();
+    loop {
+        for register in replica.identity.registers() {
+            if replica.is_established()
+                && register.version.epoch < replica.applied().version().epoch
+                && !done.contains(&register.version)
+                && commit(&replica, &register).await.is_ok()
+            {
+                done.insert(register.version);
+            }
+        }
+        sleep(LOOK_AGAIN).await;
+    }
+}
+
+async fn commit(replica: &Replica, register: &Register) -> ApiResult<()> {
+    for changes in replica.applied().undone(&register.nodes, &register.tokens).chunks(AT_ONCE) {
+        let deadline = http::deadline(&Default::default());
+        let submit = |change: &AccessChange| {
+            replica.submit(Request::Access(change.clone()), None, None, None, deadline)
+        };
+        try_join_all(changes.iter().map(submit)).await?;
+    }
+    Ok(())
+}
+
+/// Brings back, in a ledger that is being restored, what `registers` have. Returns what to tell of each.
+pub fn restore(ledger: &mut Ledger, registers: &[Arc<Register>]) -> Vec<String> {
+    let mut told = Vec::new();
+    for register in registers {
+        for change in ledger.undone(&register.nodes, &register.tokens) {
+            told.extend(ledger.change_credentials(&change).map(|()| change.told()));
+        }
+    }
+    told
+}
+
+/// Tells whoever restored a backup which credentials it lets in.
+pub fn describe_access(ledger: &Ledger) -> String {
+    let access = ledger.access();
+    let list = |mut names: Vec<&str>| {
+        names.sort_unstable();
+        if names.is_empty() { "none".into() } else { names.join(", ") }
+    };
+    let tokens = list(access.tokens.values().map(|token| token.name.as_str()).collect());
+    let relays = access.enrolled.keys().filter_map(|node| node.strip_prefix("relay/"));
+    format!(
+        "The backup's API tokens: {tokens}. Its relays: {}. Any of these, or of its hosts, that was \
+         revoked since works again, unless it is named above or a relay remembers: see `tailbound \
+         events` once the relays are back, and revoke the rest.",
+        list(relays.collect())
+    )
+}

@@ -1,0 +1,162 @@
+//! A server's signed list of all that was revoked in its epoch.
+//!
+//! Servers and relays pass these to each other and keep them on disk, so that a cluster that is restored
+//! from a backup can learn what the backup lacks.
+
+use std::{collections::BTreeMap, fs, io, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tailbound_model::Version;
+use tokio::sync::watch;
+
+use crate::{DataDir, Identity, Signature, Verifier, write_private};
+
+/// Sets these signatures apart from all else that a node's key signs.
+const PURPOSE: &str = "tailbound: a register of revocations";
+/// Beside the certificate, so that it goes when the node enrols afresh.
+const FILE: &str = "tls/revoked";
+/// Each epoch's register takes over from those before it, so only a run of restores needs several.
+const EPOCHS: usize = 8;
+const RETRY: Duration = Duration::from_secs(5);
+
+/// What had been revoked at one version of the ledger.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Register {
+    /// That version.
+    pub version: Version,
+    /// When each node was last revoked.
+    pub nodes: Vec<(String, Version)>,
+    /// The hashes of API tokens.
+    pub tokens: Vec<[u8; 32]>,
+}
+
+/// The latest register of each epoch, and how it travels with its signature.
+pub(crate) type Registers = BTreeMap<u64, (Arc<Register>, Vec<u8>)>;
+
+/// Yields a node's signed registers: at first all, and then each new one.
+pub struct RegisterFeed {
+    known: watch::Receiver<Registers>,
+    told: Vec<Version>,
+}
+
+impl RegisterFeed {
+    /// Waits until there is news.
+    pub async fn next(&mut self) -> Vec<Vec<u8>> {
+        let is_news = |(it, _): &&(Arc<Register>, _)| !self.told.contains(&it.version);
+        let Ok(known) = self.known.wait_for(|all| all.values().any(|it| is_news(&it))).await else {
+            return std::future::pending().await;
+        };
+        let news = known.values().filter(is_news).map(|(_, signed)| signed.clone()).collect();
+        self.told = known.values().map(|(register, _)| register.version).collect();
+        news
+    }
+}
+
+impl Identity {
+    /// Has this server vouch for `register`.
+    pub fn sign_register(&self, register: Register) -> Result<()> {
+        let signature = self.sign(&(PURPOSE, &register))?;
+        let signed = postcard::to_stdvec(&(&register, signature))?;
+        self.add_register(register, signed);
+        Ok(())
+    }
+
+    /// Takes a register from another node. It is an error unless a server of this cluster signed it.
+    pub fn learn_register(&self, signed: Vec<u8>) -> Result<()> {
+        let (register, signature): (Register, Signature) = postcard::from_bytes(&signed)?;
+        Verifier::default().check(self, &(PURPOSE, &register), signature)?;
+        self.add_register(register, signed);
+        Ok(())
+    }
+
+    fn add_register(&self, new: Register, signed: Vec<u8>) {
+        self.0.registers.send_if_modified(|known| {
+            let is_news = known.get(&new.version.epoch).is_none_or(|(old, _)| {
+                old.version < new.version && (&old.nodes, &old.tokens) != (&new.nodes, &new.tokens)
+            });
+            if is_news {
+                known.insert(new.version.epoch, (Arc::new(new), signed));
+            }
+            if known.len() > EPOCHS {
+                known.pop_first();
+            }
+            is_news
+        });
+    }
+
+    /// The registers that this node has, oldest first.
+    pub fn registers(&self) -> Vec<Arc<Register>> {
+        self.0.registers.borrow().values().map(|(register, _)| register.clone()).collect()
+    }
+
+    /// Follows them, for another node.
+    pub fn register_feed(&self) -> RegisterFeed {
+        RegisterFeed { known: self.0.registers.subscribe(), told: Vec::new() }
+    }
+
+    /// Adds the registers in `dir` to this node's, and returns all of them.
+    pub fn load_registers(&self, dir: &DataDir) -> Vec<Arc<Register>> {
+        let load = || -> Result<()> {
+            let all: Vec<Vec<u8>> = match fs::read(dir.path().join(FILE)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+                bytes => postcard::from_bytes(&bytes?)?,
+            };
+            // Those of an authority that was replaced are of no use.
+            all.into_iter().for_each(|signed| drop(self.learn_register(signed)));
+            Ok(())
+        };
+        if let Err(error) = load() {
+            tracing::warn!("cannot read {}: {error:#}", dir.path().join(FILE).display());
+        }
+        self.registers()
+    }
+
+    /// Loads the registers in `dir`, and returns the future that stores each change there for ever.
+    pub fn keep_registers(&self, dir: &DataDir) -> impl Future<Output = ()> + use<> {
+        self.load_registers(dir);
+        let (own, path) = (self.clone(), dir.path().join(FILE));
+        let mut known = own.0.registers.subscribe();
+        known.mark_changed();
+        async move {
+            while known.changed().await.is_ok() {
+                let all = Vec::from_iter(own.0.registers.borrow().values().map(|it| it.1.clone()));
+                let path = path.clone();
+                let store = move || match all.is_empty() {
+                    true => anyhow::Ok(()),
+                    false => Ok(write_private(&path, &postcard::to_stdvec(&all)?)?),
+                };
+                if let Ok(Err(error)) = tokio::task::spawn_blocking(store).await {
+                    tracing::warn!("cannot store the list of revocations: {error:#}");
+                    known.mark_changed();
+                    tokio::time::sleep(RETRY).await;
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Role, testing::TestAuthority};
+
+    #[tokio::test]
+    async fn only_a_server_of_the_cluster_can_sign_one_and_none_is_replaced_by_an_earlier() {
+        let (ours, theirs) = (TestAuthority::default(), TestAuthority::default());
+        let signed = async |signer: Identity, index: u8| {
+            let version = Version { epoch: 1, index: index.into() };
+            let register = Register { version, nodes: Vec::new(), tokens: vec![[index; 32]] };
+            signer.sign_register(register).unwrap();
+            signer.register_feed().next().await.remove(0)
+        };
+        let relay = ours.identity(Role::Relay, "r");
+        for other in [ours.identity(Role::Relay, "q"), theirs.identity(Role::Server, "s")] {
+            relay.learn_register(signed(other, 9).await).unwrap_err();
+        }
+        for index in [4, 5, 3] {
+            relay.learn_register(signed(ours.identity(Role::Server, "s"), index).await).unwrap();
+        }
+        assert_eq!(relay.registers()[0].tokens, [[5; 32]]);
+    }
+}

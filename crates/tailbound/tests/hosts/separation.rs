@@ -1,0 +1,63 @@
+//! What keeps a job's secrets from other jobs, from hosts that it did not ask for, and from its log.
+
+use std::fs;
+
+use tailbound_client::api::{NewJoinToken, NodeRole};
+use tailbound_model::{Secret, TaskState};
+use tailbound_wire::UserNumber;
+
+use crate::{
+    common::{self, eventually, small_config},
+    support::*,
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_names_with_the_same_usual_user_get_different_ones_and_keep_them() {
+    if !is_root() {
+        return;
+    }
+    let mut seen = std::collections::HashMap::new();
+    let clash = |name: String| Some([seen.insert(UserNumber::usual(&name).0, name.clone())?, name]);
+    let names = (0..).map(|number| format!("job-{number}")).find_map(clash).unwrap();
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let mut users = Vec::new();
+    for version in 0..2 {
+        for name in &names {
+            let script = format!("id -u; echo version {version}; exec sleep 600");
+            scratch.submit(&cluster, name, &script, "class = 'reserved'\nvolumes = ['data']").await;
+            let logs = logs_with(&cluster, name, &format!("version {version}")).await;
+            let lines = Vec::from_iter(logs.lines());
+            let said = lines.windows(2).find(|pair| pair[1] == format!("version {version}"));
+            users.push(said.unwrap()[0].parse::<u64>().unwrap());
+        }
+    }
+    assert_eq!(users[0], 0x7000_0000 + UserNumber::usual(&names[0]).0);
+    assert_ne!(users[0], users[1]);
+    assert_eq!(users[..2], users[2..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_with_secrets_heeds_only_the_labels_of_a_join_token() {
+    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    cluster.client().set_secret("key", Secret::new("hunter22")).await.unwrap();
+    let require = "tasks = 1\nrequire = { tier = 'payments' }";
+    cluster.argv_mut("host-1").push("--label=tier=payments".into());
+    cluster.restart("host-1").unwrap();
+    scratch.submit(&cluster, "plain", "true", require).await;
+    task_in(&cluster, "plain", TaskState::Succeeded).await;
+
+    scratch
+        .submit(&cluster, "pay", "true", &format!("{require}\nsecrets = {{ KEY = 'key' }}"))
+        .await;
+    settle(&cluster, "host-1", "later").await;
+    assert_eq!(cluster.client().job("pay").await.unwrap().counts.queued, 1);
+
+    let labels = [("tier".into(), "payments".into())].into();
+    let name = Some("host-1".into());
+    let wanted = NewJoinToken { role: NodeRole::Agent, name, labels, ttl_seconds: None };
+    let issued = cluster.client().create_join_token(&wanted).await.unwrap();
+    cluster.wipe("host-1").unwrap();
+    fs::write(cluster.dir().join("join-tokens/host-1"), issued.token).unwrap();
+    cluster.restart("host-1").unwrap();
+    task_in(&cluster, "pay", TaskState::Succeeded).await;
+}

@@ -1,0 +1,106 @@
+//! Credentials that were revoked after a backup was taken, and the folders of servers that were left behind.
+
+use std::fs;
+
+use tailbound_devcluster::{Cluster, Config};
+use tailbound_transport::Role;
+
+use crate::{
+    common::{self, eventually, run_offline},
+    hollow_cluster,
+    http::Api,
+    revocation::{copy_identity, enrol_again, until_refused},
+};
+
+/// Makes an admin token, and gives a client that has it.
+async fn new_admin(api: &Api, name: &str) -> Api {
+    let wanted = format!(r#"{{"name": "{name}", "role": "admin"}}"#);
+    api.token(api.until(200, "POST /v1/tokens", &wanted).await["token"].as_str().unwrap())
+}
+
+fn rescuer(cluster: &Cluster, api: &Api, server: &str) -> Api {
+    let token = run_offline(cluster, server, &["--rescue-token"]).stdout;
+    api.token(String::from_utf8(token).unwrap().trim())
+}
+
+async fn back_up(cluster: &Cluster) {
+    fs::write(cluster.dir().join("backup"), cluster.client().snapshot().await.unwrap()).unwrap();
+}
+
+/// Returns what it printed.
+fn restore(cluster: &mut Cluster) -> String {
+    let backup = cluster.dir().join("backup").display().to_string();
+    let restored = run_offline(cluster, "server-1", &["--restore", &backup]);
+    assert!(restored.status.success(), "{restored:?}");
+    cluster.restart("server-1").unwrap();
+    String::from_utf8(restored.stdout).unwrap()
+}
+
+/// Waits until `node` has stored the revocation of `revoked`.
+async fn until_stored(cluster: &Cluster, node: &str, revoked: &str) {
+    let file = cluster.node(node).data_dir.join("tls/revoked");
+    let has_it = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).contains(revoked).then_some(());
+    eventually("the revocation to be stored", async || has_it(fs::read(&file).ok()?)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_relay_tells_a_restored_cluster_what_was_revoked() {
+    let mut cluster = common::start(Config { relays: 2, ..common::small_config(1) }).await;
+    let api = Api::of(&cluster, "server-1");
+    let (leaked, kept) = (new_admin(&api, "leaked").await, new_admin(&api, "kept").await);
+    let host = copy_identity(&cluster, "host-1", Role::Agent);
+    let relay = copy_identity(&cluster, "relay-2", Role::Relay);
+    back_up(&cluster).await;
+    api.expect(200, "DELETE /v1/tokens/leaked", "").await;
+    api.expect(200, "POST /v1/revocations", r#"{"role": "relay", "name": "relay-2"}"#).await;
+    api.expect(200, "POST /v1/hosts/host-1/forget", "").await;
+    until_stored(&cluster, "relay-1", "agent/host-1").await;
+
+    ["relay-1", "relay-2", "host-1"].iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.wipe("server-1").unwrap();
+    let said = restore(&mut cluster);
+    assert!(said.contains("kept, leaked") && said.contains("relay-1, relay-2"), "{said}");
+    cluster.restart("relay-1").unwrap();
+    leaked.until(401, "GET /v1/jobs", "").await;
+    kept.until(200, "GET /v1/jobs", "").await;
+    until_refused(&cluster, &relay, "server-1", "--feed").await;
+    until_refused(&cluster, &host, "server-1", "--feed").await;
+    until_refused(&cluster, &host, "relay-1", "--listen").await;
+
+    enrol_again(&mut cluster, &api, Role::Agent, "host-1").await;
+    let job = r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#;
+    api.until(200, "PUT /v1/jobs/web", job).await;
+    common::ready_tasks(&cluster, "web", 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_keeps_what_its_folder_knows_even_if_no_admin_token_is_left() {
+    let mut cluster = hollow_cluster(1, 1).await;
+    let api = Api::of(&cluster, "server-1");
+    back_up(&cluster).await;
+    let next = new_admin(&api, "next").await;
+    next.expect(200, "DELETE /v1/tokens/admin", "").await;
+    next.expect(200, "POST /v1/revocations", r#"{"role": "relay", "name": "last"}"#).await;
+    until_stored(&cluster, "server-1", "relay/last").await;
+
+    ["relay-1", "server-1"].iter().for_each(|node| cluster.kill(node).unwrap());
+    let said = restore(&mut cluster);
+    assert!(said.contains("the token admin was revoked after the backup"), "{said}");
+    let rescuer = rescuer(&cluster, &api, "server-1");
+    rescuer.until(200, "GET /v1/jobs", "").await;
+    api.expect(401, "GET /v1/jobs", "").await;
+    new_admin(&rescuer, "again").await.get("/v1/jobs").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_servers_folder_makes_no_rescue_token_and_a_members_does() {
+    let cluster = hollow_cluster(3, 1).await;
+    let api = Api::of(&cluster, "server-1");
+    api.until(200, "DELETE /v1/cluster/members/server-3", "").await;
+    let works = async || {
+        let answer = rescuer(&cluster, &api, "server-2").call("GET /v1/tokens", "").await;
+        (answer.status == 200).then_some(())
+    };
+    eventually("a member's token to work", works).await;
+    rescuer(&cluster, &api, "server-3").expect(401, "GET /v1/tokens", "").await;
+}

@@ -1,0 +1,19 @@
+# K37: two jobs could share a user
+
+**Found by** a model, reading the journal at c88506b. A script then found two names that collide, in a moment.
+
+**How it showed.** The second job read the first one's secret from `/proc`, and its volume.
+
+**Cause.** A job's user id was a 27-bit hash of its name, and nothing checked for a collision.
+
+**Fix.** The ledger holds each user for one name (`ledger/src/users.rs`), and gives a newcomer whose usual id is taken another. A name that
+leaves volumes keeps its user for good. Refusing the second name was simpler, but with a million generated names it would refuse one in 134.
+
+At the upgrade every job keeps its id. Of two that already share one, a job without volumes gets a new id for its next tasks.
+
+**Test.** `separation::two_names_with_the_same_usual_user_get_different_ones_and_keep_them`. It fails on the earlier program.
+
+**Cost.** One entry in the ledger for each job, and a SHA-256 when a job is made and when it expires.
+
+**Left.** Two jobs of c88506b that share a user and both have volumes go on sharing it, since their files must keep their owner.
+A user is free again ten minutes after its job ends, so a later job with that id owns what the first left outside its folders.

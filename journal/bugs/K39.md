@@ -1,0 +1,26 @@
+# K39: revocations did not last
+
+**Found by** a model, reading the manual at c88506b, and shown by a script. A model tester found [OPS-11](OPS-11.md).
+
+**How it showed.** After a restore, a revoked token and a revoked relay worked again. `--rescue-token` on a removed server's folder gave an admin token.
+
+**Cause.** Revocations were only in the ledger, and in the memory of relays. A rescue token was signed with the authority's key alone, which never changes.
+
+**Fix.**
+- Each server signs a register of its epoch's revocations. Servers and relays pass it on, and keep it on disk (`transport/src/register.rs`). A restore applies
+  its own folder's, and the leader commits any that a relay brings (`server/src/revocations.rs`). It is signed so that no relay can revoke another node.
+- A revocation that comes back voids certificates and bars no name, since the name may have enrolled again.
+- The restore prints the tokens and relays that it lets in.
+- A rescue token also needs a key that changes with each server's revocation, restore and recovery.
+
+**Tests.** The three in `server/revoked_before_a_restore.rs` fail on the earlier program.
+
+**Cost.** A relay now keeps a file. The whole register is signed, sent and stored again at each revocation. A restore can leave no admin token, if the
+backup's were all revoked since; a rescue token then makes one.
+
+**Left.**
+- A removed server's folder still holds the authority's key, with which a thief can make certificates and so get back in. Only replacing the authority
+  cures that, and doing so at each removal would be an outage.
+- After a restore into an empty folder, a revoked token works until the first relay connects.
+- A server with no quorum still vouches for a relay whose revocation it has not heard of. If it refused, every loss of quorum would have hosts drop
+  their relays after two minutes. This was reasoned, not tried.
