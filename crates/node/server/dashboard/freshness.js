@@ -35,17 +35,8 @@ export function rememberServers({ server, members }) {
 function otherServers() {
   /** @type {Cluster["members"]} */
   const others = JSON.parse(sessionStorage.getItem("servers") ?? "[]");
-  const links = others.flatMap(({ name, address }) => {
-    const page = `${address}/${location.hash || "#/"}`;
-    const link = html("a", { href: page }, name);
-    // The token is added only now, so that it is in no link that could be copied.
-    link.onclick = (event) => {
-      event.preventDefault();
-      const token = new URLSearchParams({ token: sessionStorage.getItem("token") ?? "" });
-      location.assign(`${page}${page.includes("?") ? "&" : "?"}${token}`);
-    };
-    return [" ", link];
-  });
+  // The token stays behind: a browser keeps every address in its history, and shows one that fails.
+  const links = others.flatMap(({ name, address }) => [" ", html("a", { href: `${address}/${location.hash || "#/"}` }, name)]);
   return links.length > 0 ? [" Try another server:", ...links] : [];
 }
 

@@ -156,10 +156,19 @@ async fn over_https_it_says_when_its_server_is_gone_and_offers_another() {
     browser.shows("does not answer. The figures below are from").await;
     assert_eq!(browser.value("scrollY > 0 && warning.getBoundingClientRect().y > 0"), true);
 
-    browser.follow("#warning", "server-2").await;
-    browser
-        .until(&format!("location.origin == '{}' && !location.href.includes('token')", urls[1]))
-        .await;
+    cluster.kill("server-3").unwrap();
+    browser.follow("#warning", "server-3").await;
+    browser.until("location.protocol == 'chrome-error:'").await;
+    let token = cluster.target().token.expose().to_owned();
+    let history = browser.call("Page.getNavigationHistory", json!({}))["entries"].take();
+    let address = history.as_array().unwrap().last().unwrap()["url"].as_str().unwrap();
+    assert_eq!(address, format!("{}/#/job/web?", urls[2]));
+
+    ["server-1", "server-3"].iter().for_each(|server| cluster.restart(server).unwrap());
+    browser.open(&format!("{}/#/job/web", urls[1]));
+    browser.shows("Sign in").await;
+    let field = "document.querySelector('input[type=password]')";
+    browser.value(&format!("{field}.value = '{token}', {field}.form.requestSubmit()"));
     browser.shows("target of 25 ms").await;
     browser.shows("Updated").await;
 }
