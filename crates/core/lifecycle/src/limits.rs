@@ -32,7 +32,11 @@ impl Reached {
         });
         let refused = (self.refused > 0).then(|| {
             let limit = grouped(template.max_processes.into());
-            format!("it reached its limit of {limit} processes and threads; raise `max_processes`")
+            let shared = match template.class.is_committed() {
+                true => "",
+                false => ", unless the host's best-effort work has used up its share",
+            };
+            format!("it reached its limit of {limit} processes and threads; raise `max_processes`{shared}")
         });
         killed.into_iter().chain(refused)
     }

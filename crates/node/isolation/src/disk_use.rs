@@ -3,11 +3,14 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     fs::File,
-    os::unix::fs::FileExt,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     time::Duration,
 };
 
-use rustix::time::{ClockId, clock_gettime};
+use rustix::{
+    process::{Resource, getrlimit},
+    time::{ClockId, clock_gettime},
+};
 
 use crate::{
     error::field,
@@ -26,10 +29,10 @@ pub struct DiskCounter {
     inherited: u64,
 }
 
-/// An open file makes a reading one system call, and cannot be mistaken for that of a reused pid.
 #[derive(Debug)]
 struct Process {
-    io: File,
+    /// An open file makes a reading one system call, and cannot be mistaken for that of a reused pid.
+    io: Option<File>,
     parent: u32,
     counted: u64,
 }
@@ -46,11 +49,14 @@ impl Default for DiskCounter {
 impl DiskCounter {
     /// Counts these processes too, each until it has been reaped.
     pub fn follow(&mut self, pids: &[u32]) {
+        // However many processes there are, three quarters of the descriptors stay for other uses.
+        let spare = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4;
         for &pid in pids {
             if let Entry::Vacant(place) = self.processes.entry(pid)
-                && let (Some(stat), Ok(io)) = (Stat::of(pid), File::open(format!("/proc/{pid}/io")))
+                && let (Some(stat), Ok(io)) = (Stat::of(pid), open(pid))
             {
                 let counted = if stat.started < self.since { total(&io).unwrap_or(0) } else { 0 };
+                let io = Some(io).filter(|io| (io.as_raw_fd() as u64) < spare);
                 place.insert(Process { io, parent: stat.parent, counted });
             }
         }
@@ -60,7 +66,7 @@ impl DiskCounter {
     pub fn take(&mut self) -> u64 {
         let (mut grown, mut reaped) = (0, Vec::new());
         for (&pid, process) in &mut self.processes {
-            match total(&process.io) {
+            match process.io.as_ref().map_or_else(|| total(&open(pid).ok()?), total) {
                 Some(now) => {
                     grown += now.saturating_sub(std::mem::replace(&mut process.counted, now))
                 }
@@ -75,6 +81,10 @@ impl DiskCounter {
         self.inherited = inherited.saturating_sub(grown);
         grown.saturating_sub(inherited)
     }
+}
+
+fn open(pid: u32) -> std::io::Result<File> {
+    File::open(format!("/proc/{pid}/io"))
 }
 
 fn total(io: &File) -> Option<u64> {

@@ -4,6 +4,7 @@ mod addresses;
 mod capacity;
 #[path = "../common/mod.rs"]
 mod common;
+mod crowds;
 mod dependencies;
 mod deploys;
 mod explanations;

@@ -2,6 +2,7 @@
 //! v1 otherwise, so pure and hybrid layouts take the same code.
 
 mod mounts;
+mod pids;
 mod setup;
 #[cfg(test)]
 mod tests;
@@ -308,6 +309,9 @@ impl Backend for Cgroups {
     }
 
     fn limit_processes(&self, task: TaskKey, limit: u32) -> Result<()> {
+        if !task.committed {
+            self.limit_batch_processes()?;
+        }
         let file = self.file(Controller::Pids, Node::Task(task), "pids.max", "pids.max");
         file.map_or(Ok(()), |file| write(file, limit))
     }
