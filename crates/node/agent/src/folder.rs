@@ -20,6 +20,7 @@
 //! private/tasks/TASK/overran   left by the keeper if the task outlived its `timeout`
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
+//! private/tasks/TASK/output.bookmark  how far that has been copied
 //! private/tasks/TASK/bundle/   its container's configuration
 //! private/logs/TASK/OFFSET     its output from that byte on
 //! ```

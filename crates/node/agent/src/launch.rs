@@ -25,6 +25,7 @@ const FIRST_USER: u32 = 0x7000_0000;
 const USERS: u32 = UserNumber::COUNT;
 
 /// What all launches on a host have in common.
+#[derive(Clone)]
 pub struct Launcher {
     pub host: HostName,
     pub address: String,

@@ -72,6 +72,14 @@ pub enum Command {
         /// The host's task folder
         folder: PathBuf,
     },
+    /// Be process 1 of a container; started by its keeper
+    #[command(hide = true)]
+    AgentInit {
+        /// The container's configuration
+        bundle: PathBuf,
+        /// Its name
+        name: String,
+    },
 }
 
 /// Runs one of this crate's subcommands.
@@ -81,6 +89,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::AgentTeardown { name, data_dir, task_dir, with_volumes } => {
             teardown::run(name, data_dir, task_dir.as_deref(), with_volumes)
         }
+        Command::AgentInit { bundle, name } => return container::init::run(&bundle, &name),
         Command::AgentKeeper { folder } => keeper::run(Folder::at(folder)),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     os::{
         fd::OwnedFd,
         linux::net::SocketAddrExt,
@@ -12,7 +12,10 @@ use std::{
 };
 
 use anyhow::Context;
-use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use rustix::{
+    io::Errno,
+    net::{AddressFamily, SocketFlags, SocketType},
+};
 
 /// The ports that a host gives out, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -135,14 +138,17 @@ fn aside(port: u16) -> io::Result<net::SocketAddr> {
     net::SocketAddr::from_abstract_name(format!("tailbound-aside-{port}"))
 }
 
-/// Binds without `SO_REUSEADDR`, as the strictest task would.
+/// Binds without `SO_REUSEADDR`, and in both families, as the strictest task would.
 fn is_free(port: u16) -> bool {
     [SocketType::STREAM, SocketType::DGRAM].into_iter().all(|kind| {
-        rustix::net::socket_with(AddressFamily::INET, kind, SocketFlags::CLOEXEC, None)
-            .and_then(|socket| {
-                rustix::net::bind(socket, &SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)))
-            })
-            .is_ok()
+        let bind = |family, address: SocketAddr| {
+            let socket = rustix::net::socket_with(family, kind, SocketFlags::CLOEXEC, None)?;
+            rustix::net::bind(socket, &address)
+        };
+        // The host may have no IPv6.
+        bind(AddressFamily::INET, (Ipv4Addr::UNSPECIFIED, port).into()).is_ok()
+            && bind(AddressFamily::INET6, (Ipv6Addr::UNSPECIFIED, port).into())
+                != Err(Errno::ADDRINUSE)
     })
 }
 
@@ -173,6 +179,15 @@ mod tests {
         drop(claim);
         assert!(Claim::first_of([port].into_iter()).is_none());
         Claim::exactly(port).unwrap();
+    }
+
+    #[test]
+    fn a_port_that_is_in_use_on_ipv6_alone_is_not_free() {
+        let claim = any();
+        let Ok(_listener) = std::net::TcpListener::bind((Ipv6Addr::LOCALHOST, claim.port)) else {
+            return;
+        };
+        assert!(!is_free(claim.port));
     }
 
     #[test]

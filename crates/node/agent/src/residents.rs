@@ -102,6 +102,7 @@ impl Residents {
                 discard(entry.path());
             }
         }
+        container::remove_strays(folder.clone());
         Self { folder, isolation, guard, launcher, residents, strays, retention, volumes }
     }
 
@@ -244,12 +245,17 @@ impl Residents {
         resident.group.create(Resources { cpu: assignment.cpu, memory: template.memory })?;
         resident.group.limit_processes(template.max_processes)?;
         (resident.weight, resident.aftermath) = (None, None);
-        let tracing = resident.watch(&self.guard, clock::now(), job_is_new);
-        let launch =
-            self.launcher.launch((task, attempt), &assignment, &ports, (&work, &volumes), tracing);
-        ensure!(template.image.is_some() || !launch.command.is_empty(), "the job has no command");
-        let mounts = volumes.into_iter().map(|(_, path)| path).collect();
-        Ok((launch, template.image.clone().map(|name| container::Image { name, mounts })))
+        let watched = resident.watch(&self.guard, clock::now(), job_is_new);
+        let (image, mounts) =
+            (template.image.clone(), volumes.iter().map(|it| it.1.clone()).collect());
+        let (launcher, guard) = (self.launcher.clone(), self.guard.clone());
+        let launch_over = Box::new(move |inherited: &_| {
+            let tracing = guard.variables(&watched, inherited);
+            launcher.launch((task, attempt), &assignment, &ports, (&work, &volumes), tracing)
+        });
+        let launch = launch_over(&BTreeMap::new());
+        ensure!(image.is_some() || !launch.command.is_empty(), "the job has no command");
+        Ok((launch, image.map(|name| container::Image { name, mounts, launch_over })))
     }
 
     /// Call it before any task is stopped for this assignment.
@@ -392,10 +398,10 @@ impl Tenant {
         Ok(ports)
     }
 
-    fn watch(&mut self, guard: &Guard, started: Mono, job_is_new: bool) -> Vec<(String, String)> {
+    fn watch(&mut self, guard: &Guard, started: Mono, job_is_new: bool) -> Watched {
         self.watched = true;
         let assignment = &self.record.memo.assignment;
-        guard.watch(Watched {
+        let watched = Watched {
             key: self.group.key(),
             job_name: assignment.job_name.clone(),
             template: assignment.template.clone(),
@@ -407,7 +413,9 @@ impl Tenant {
             started,
             job_is_new,
             priors: assignment.priors.to_vec(),
-        })
+        };
+        guard.watch(watched.clone());
+        watched
     }
 }
 

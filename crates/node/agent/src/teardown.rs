@@ -89,6 +89,6 @@ fn groups_of(folder: &Folder) -> anyhow::Result<Isolation> {
 pub fn clear(folder: &Folder, isolation: &Isolation) -> anyhow::Result<()> {
     keeper::kill_stored(folder);
     isolation.teardown()?;
-    container::remove_all(folder)?;
+    container::remove_all(folder, |_| true)?;
     folder.delete().with_context(|| format!("deleting {}", folder.root().display()))
 }

@@ -76,6 +76,15 @@ pub struct Watched {
     pub priors: Vec<tailbound_wire::Prior>,
 }
 
+impl Watched {
+    /// The variables that its job sets.
+    fn settings(&self) -> BTreeMap<String, String> {
+        let secrets =
+            self.secrets.iter().map(|(name, value)| (name.clone(), value.expose().into()));
+        self.template.env.clone().into_iter().chain(secrets).collect()
+    }
+}
+
 /// A best-effort task that should leave the host.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Eviction {
@@ -172,6 +181,19 @@ impl Guard {
     /// Starts measuring a task, and returns the variables that point its SDK here. Call it before
     /// each start of the task's process, and on adopting one.
     pub fn watch(&self, task: Watched) -> Vec<(String, String)> {
+        let settings = task.settings();
+        let env = self.variables(&task, &BTreeMap::new());
+        let spans = Spans::register(&self.receiver, &task, &settings, self.uplink.clone());
+        self.send(Command::Watch(task, Box::new(spans)));
+        env
+    }
+
+    /// The variables that point a task's SDK here, if it has `inherited` ones beneath its job's.
+    pub fn variables(
+        &self,
+        task: &Watched,
+        inherited: &BTreeMap<String, String>,
+    ) -> Vec<(String, String)> {
         let env = TaskEnv {
             endpoint: self.otlp_address(),
             token: &task.token,
@@ -180,13 +202,7 @@ impl Guard {
             host: &self.host,
             measured: task.template.promise.is_some(),
         };
-        let mut settings = task.template.env.clone();
-        settings
-            .extend(task.secrets.iter().map(|(name, value)| (name.clone(), value.expose().into())));
-        let env = task_env(&env, &settings);
-        let spans = Spans::register(&self.receiver, &task, &settings, self.uplink.clone());
-        self.send(Command::Watch(task, Box::new(spans)));
-        env
+        task_env(&env, &inherited.clone().into_iter().chain(task.settings()).collect())
     }
 
     /// Says whether a committed task is being load-tested. Meanwhile it is neither measured nor

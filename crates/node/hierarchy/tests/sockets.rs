@@ -329,7 +329,7 @@ fn large_jobs(jobs: u64) -> Assignment {
         batch: false,
         timeout: None,
         volume: None,
-        first_id: None,
+        user: None,
         load_test: None,
         cpu: Millicores(1),
         template: template.clone(),

@@ -3,11 +3,12 @@
 use std::fs;
 
 use tailbound_client::api::{NewJoinToken, NodeRole};
+use tailbound_devcluster::Config;
 use tailbound_model::{Secret, TaskState};
 use tailbound_wire::UserNumber;
 
 use crate::{
-    common::{self, eventually, small_config},
+    common::{self, small_config},
     support::*,
 };
 
@@ -38,11 +39,10 @@ async fn two_names_with_the_same_usual_user_get_different_ones_and_keep_them() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_job_with_secrets_heeds_only_the_labels_of_a_join_token() {
-    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let config = Config { agent_args: vec!["--label=tier=payments".into()], ..small_config(1) };
+    let (mut cluster, scratch) = (common::start(config).await, Scratch::new());
     cluster.client().set_secret("key", Secret::new("hunter22")).await.unwrap();
     let require = "tasks = 1\nrequire = { tier = 'payments' }";
-    cluster.argv_mut("host-1").push("--label=tier=payments".into());
-    cluster.restart("host-1").unwrap();
     scratch.submit(&cluster, "plain", "true", require).await;
     task_in(&cluster, "plain", TaskState::Succeeded).await;
 
@@ -50,7 +50,7 @@ async fn a_job_with_secrets_heeds_only_the_labels_of_a_join_token() {
         .submit(&cluster, "pay", "true", &format!("{require}\nsecrets = {{ KEY = 'key' }}"))
         .await;
     settle(&cluster, "host-1", "later").await;
-    assert_eq!(cluster.client().job("pay").await.unwrap().counts.queued, 1);
+    assert_eq!(cluster.client().job("pay").await.unwrap().summary.counts.queued, 1);
 
     let labels = [("tier".into(), "payments".into())].into();
     let name = Some("host-1".into());
@@ -60,4 +60,17 @@ async fn a_job_with_secrets_heeds_only_the_labels_of_a_join_token() {
     fs::write(cluster.dir().join("join-tokens/host-1"), issued.token).unwrap();
     cluster.restart("host-1").unwrap();
     task_in(&cluster, "pay", TaskState::Succeeded).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secret_that_straddles_a_change_of_keeper_is_masked() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    cluster.client().set_secret("key", Secret::new("hunter22")).await.unwrap();
+    let script =
+        "printf DB=hun; until [ -e $S/go ]; do sleep 0.1; done; echo ter22; exec sleep 600";
+    scratch.submit(&cluster, "app", script, "class = 'reserved'\nsecrets = { KEY = 'key' }").await;
+    logs_with(&cluster, "app", "DB=").await;
+    kill(keeper_of(&ready_task(&cluster, "app").await)).await;
+    scratch.touch("go");
+    assert_eq!(logs_with(&cluster, "app", "\n").await, "DB=[secret]\n");
 }

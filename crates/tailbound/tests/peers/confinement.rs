@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// An image of this machine's Perl, and of what `add` puts in its root.
-fn perl_image(add: impl FnOnce(&Path)) -> Image {
+pub fn perl_image(add: impl FnOnce(&Path)) -> Image {
     let scratch = Scratch::new();
     let root = scratch.path("root");
     install("/usr/bin/perl", &root, "bin/perl");

@@ -132,14 +132,14 @@ async fn a_container_is_grouped_measured_adopted_and_stopped_like_any_task() {
     );
     common::submit(&cluster, &job).await;
     let task = ready_task(&cluster, "web").await;
-    let runc = task.pid.unwrap();
-    let threads = fs::read_dir(format!("/proc/{runc}/task")).unwrap().flatten();
+    let init = task.pid.unwrap();
+    let threads = fs::read_dir(format!("/proc/{init}/task")).unwrap().flatten();
     let children =
         threads.map(|thread| fs::read_to_string(thread.path().join("children")).unwrap());
     let inner: u32 = children.collect::<String>().trim().parse().unwrap();
     let groups = |pid| fs::read_to_string(format!("/proc/{pid}/cgroup")).unwrap();
     assert!(groups(inner).contains(&format!("/task-{}\n", task.id)), "{}", groups(inner));
-    assert_eq!(groups(inner), groups(runc));
+    assert_eq!(groups(inner), groups(init));
     assert_eq!(status(inner, "CapEff").unwrap(), "0000000000000000");
     assert!(!status(inner, "Uid").unwrap().starts_with('0'));
 

@@ -6,6 +6,7 @@
 mod common;
 
 mod confinement;
+mod container_ends;
 mod containers;
 mod dashboard;
 mod databases;

@@ -52,7 +52,6 @@ pub fn spec(
     ensure!(!args.is_empty(), "the image names no command, so the job must give one");
 
     let mut environment = BTreeMap::from([("PATH", PATH)]);
-    environment.extend(image.env.iter().flatten().filter_map(|entry| entry.split_once('=')));
     environment.extend(launch.environment.iter().map(|(name, value)| (&**name, value.expose())));
     let env: Vec<String> =
         environment.iter().map(|(name, value)| format!("{name}={value}")).collect();
@@ -100,7 +99,7 @@ pub fn spec(
         },
         "mounts": mounts,
         "linux": {
-            // The keeper makes the namespace for process ids, so that runc is in it to reap orphans.
+            // The keeper makes the namespace for process ids, so that our own init is its first.
             "namespaces": [{"type": "mount"}, {"type": "ipc"}, {"type": "cgroup"}],
             "maskedPaths": confine::HIDDEN_PATHS,
             "readonlyPaths": confine::READ_ONLY_PATHS,

@@ -1,15 +1,17 @@
 //! Runs a task in an OCI image.
 //!
 //! podman pulls the image and mounts a writable copy. It runs outside the task's group, because it
-//! takes machine-wide locks that a frozen task must never hold. The keeper then starts runc inside
+//! takes machine-wide locks that a frozen task must never hold. The keeper then starts [`init`] inside
 //! the group like any other command, with the cgroup file systems read-only, so the container stays
 //! in that group and is measured, throttled and killed with no special case.
 
 mod bundle;
 mod confine;
+pub mod init;
 mod signal;
 
 use std::{
+    collections::BTreeMap,
     ffi::OsStr,
     fs,
     io::ErrorKind,
@@ -66,16 +68,22 @@ pub struct Image {
     pub name: String,
     /// The host's folders that it sees, at the same paths.
     pub mounts: Vec<PathBuf>,
+    /// Gives the task's launch again, with the `OTEL_*` variables weighed against these of the image too.
+    pub launch_over: Box<dyn Fn(&Variables) -> Launch>,
 }
 
-/// Readies a fresh copy of `image`, and turns `launch` into the runc command that runs in it.
+type Variables = BTreeMap<String, String>;
+
+/// Readies a fresh copy of `image`, and turns `launch` into the command that runs it there.
 pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::Result<Launch> {
-    let (image, mounts) = (image.name.as_str(), &image.mounts);
+    let Image { name: image, mounts, launch_over } = image;
     let user = launch.user.context("containers need an agent that runs as root")?;
     ensure!(
         !LOCAL_TRANSPORTS.iter().any(|prefix| image.starts_with(prefix)),
         "`image` must name an image in a registry or in the host's podman store, not a file"
     );
+    let has_runc = std::env::split_paths(PATH).any(|folder| folder.join("runc").exists());
+    ensure!(has_runc, "runc is not installed on this host");
     let task = launch.key.task;
     let name = name(folder, task);
     fs::write(folder.uses_podman(), "")?;
@@ -104,6 +112,15 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     let (id, layer) = facts.split_once(' ').unwrap_or((&facts, &root));
     let [Inspection { config }] = serde_json::from_str(&podman(&["image", "inspect", id]).await?)?;
 
+    // What the task's own variables override stays out, even if they then come out otherwise.
+    let inherited = config.env.iter().flatten().filter_map(|entry| entry.split_once('='));
+    let inherited = inherited.filter(|(name, _)| !launch.environment.contains_key(*name));
+    let inherited: Variables = inherited.map(|(name, value)| (name.into(), value.into())).collect();
+    let mut launch = launch_over(&inherited);
+    for (name, value) in inherited {
+        launch.environment.entry(name).or_insert(Secret::new(value));
+    }
+
     let bundle = folder.bundle(task);
     tree::remove(&bundle)?;
     fs::create_dir(&bundle)?;
@@ -112,21 +129,10 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     let spec = bundle::spec(&bundle, &root, config, &launch, user, (&folder.work(task), mounts))?;
     std::os::unix::fs::symlink(layer, bundle.join(LAYER))?;
     fs::write(bundle.join("config.json"), spec.to_string())?;
-    let bundle = bundle.display();
-    let command = [
-        "runc".into(),
-        format!("--root={bundle}/state"),
-        format!("--log={bundle}/runc.log"),
-        "--log-format=json".into(),
-        // Makes runc carry on when it may not create cgroups.
-        "--rootless=true".into(),
-        "run".into(),
-        format!("--bundle={bundle}"),
-        format!("--pid-file={bundle}/{}", signal::PID_FILE),
-        name,
-    ];
+    let command = init::COMMAND.map(String::from).into_iter();
+    let command = command.chain([bundle.display().to_string(), name]);
     Ok(Launch {
-        command: command.into(),
+        command: command.collect(),
         own_program: false,
         container: Some(root.into()),
         environment: [("PATH".into(), Secret::new(PATH))].into(),
@@ -158,20 +164,33 @@ pub fn remove(folder: &Folder, task: TaskId) {
     });
 }
 
-/// Deletes every copy that this host has made.
-pub fn remove_all(folder: &Folder) -> anyhow::Result<()> {
+/// Deletes the copies that this host has made for the tasks that `is_over`, half-deleted ones too.
+pub fn remove_all(folder: &Folder, is_over: impl Fn(TaskId) -> bool) -> anyhow::Result<()> {
     if !folder.uses_podman().exists() {
         return Ok(());
     }
-    let filter = format!("--filter=label={}", label(folder));
-    let listed = match command(&["ps", "--all", "--quiet", &filter]).output() {
+    let listed = match command(&["ps", "--all", "--external", "--format={{.Names}}"]).output() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         output => answer(output)?,
     };
-    for id in listed.lines() {
-        answer(command(&["rm", "--force", "--ignore", id]).output())?;
-    }
-    Ok(())
+    let task_of = |found: &str| {
+        let task = TaskId(found.rsplit_once('-')?.1.parse().ok()?);
+        (name(folder, task) == found).then_some(task)
+    };
+    let doomed = listed.lines().filter(|found| task_of(found).is_some_and(&is_over));
+    let removed = doomed.map(|name| answer(command(&["rm", "--force", "--ignore", name]).output()));
+    // One that fails does not keep the rest.
+    Vec::from_iter(removed).into_iter().try_for_each(|outcome| outcome.map(drop))
+}
+
+/// Deletes, in the background, the copies that an earlier agent did not live to delete.
+pub fn remove_strays(folder: Folder) {
+    tokio::task::spawn_blocking(move || {
+        // A task's record is stored before its container is made.
+        if let Err(error) = remove_all(&folder, |task| !folder.record(task).exists()) {
+            tracing::warn!("cannot remove the containers of ended tasks: {error:#}");
+        }
+    });
 }
 
 fn name(folder: &Folder, task: TaskId) -> String {

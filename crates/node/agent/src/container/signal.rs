@@ -17,7 +17,7 @@ pub fn remember(bundle: &Path, name: Option<&str>) -> anyhow::Result<()> {
 
 /// The stop signal, and which of the task's `processes` is the command.
 ///
-/// runc would pass most signals on, but keeps SIGWINCH, which stops Apache's httpd, for itself.
+/// Where an earlier release left runc as process 1, that keeps SIGWINCH, which stops Apache's httpd.
 pub fn target(bundle: &Path, processes: &[u32]) -> (i32, Option<u32>) {
     let read = |name| fs::read_to_string(bundle.join(name)).ok();
     let signal = read(SIGNAL_FILE).and_then(|text| text.parse().ok()).unwrap_or(libc::SIGTERM);

@@ -4,6 +4,7 @@
 //! logs. It decides only one thing: when the agent dies or its guard stops, it applies the floor. It
 //! leaves once it has neither an agent nor a task.
 
+mod bookmark;
 mod client;
 mod data_dir;
 mod floor;

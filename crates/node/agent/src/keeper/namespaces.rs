@@ -56,7 +56,7 @@ pub fn prepare_command(launch: &Launch, user: u32, work: &Path) -> io::Result<()
     Ok(())
 }
 
-/// Makes this process's next child, a container runtime, process 1 of its container, where it reaps
+/// Makes this process's next child, which starts a container runtime, process 1 of its container, where it reaps
 /// orphans. The cgroup file systems turn read-only, so that it cannot leave the task's group.
 ///
 /// The runtime then has no cgroup in which to filter devices, so the image at `root` gets a mount on

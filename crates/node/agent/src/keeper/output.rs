@@ -16,6 +16,7 @@ use tailbound_model::{Memory, Mono, Secret};
 use tailbound_transport::clock;
 use tokio::net::unix::pipe;
 
+use super::bookmark::Bookmark;
 use crate::logs::{Redactor, Writer};
 
 const READ_BYTES: usize = 32 << 10;
@@ -74,13 +75,25 @@ struct Sink {
     log: Writer,
     /// Bytes that the disk had no room for, and that the log does not mention yet.
     lost: u64,
+    bookmark: Bookmark,
 }
 
 impl Copier {
-    pub fn open(fifo: &Path, log: Writer, secrets: &[Secret]) -> io::Result<Self> {
+    /// `is_adopted` says that another keeper has copied from this launch.
+    pub fn open(
+        fifo: &Path,
+        log: Writer,
+        secrets: &[Secret],
+        is_adopted: bool,
+    ) -> io::Result<Self> {
         let source = pipe::OpenOptions::new().open_receiver(fifo)?;
-        let redactor = Redactor::new(secrets.iter().map(Secret::expose));
-        Ok(Self { source, sink: RefCell::new(Sink { redactor, log, lost: 0 }) })
+        let mut redactor = Redactor::new(secrets.iter().map(Secret::expose));
+        let (bookmark, lost, held) = Bookmark::open(&fifo.with_extension("bookmark"));
+        if is_adopted {
+            redactor.resume(held);
+        }
+        bookmark.set(lost, redactor.held());
+        Ok(Self { source, sink: RefCell::new(Sink { redactor, log, lost, bookmark }) })
     }
 
     /// Copies until every process of the task has closed the FIFO.
@@ -107,11 +120,21 @@ impl Copier {
 
     fn copy(&self) -> io::Result<usize> {
         let mut bytes = Vec::with_capacity(READ_BYTES);
-        let length = rustix::io::read(&self.source, rustix::buffer::spare_capacity(&mut bytes))?;
         let sink = &mut *self.sink.borrow_mut();
-        let shown = if length == 0 { sink.redactor.finish() } else { sink.redactor.feed(&bytes) };
-        sink.append(&shown);
-        Ok(length)
+        let (has_secrets, lost) = (sink.redactor.has_secrets(), sink.lost);
+        if has_secrets {
+            sink.bookmark.spoil();
+        }
+        let length = rustix::io::read(&self.source, rustix::buffer::spare_capacity(&mut bytes));
+        if let Ok(length) = length {
+            let shown =
+                if length == 0 { sink.redactor.finish() } else { sink.redactor.feed(&bytes) };
+            sink.append(&shown);
+        }
+        if has_secrets || sink.lost != lost {
+            sink.bookmark.set(sink.lost, sink.redactor.held());
+        }
+        Ok(length?)
     }
 }
 
@@ -134,6 +157,29 @@ impl Sink {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn the_next_keeper_and_the_next_launch_go_on_where_the_last_left_off() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (fifo, logs) = (scratch.path().join("output"), scratch.path().join("logs"));
+        let task = create(&fifo, None, false).unwrap();
+        let copy = |text: &str, logs: &Path, is_adopted| {
+            let (log, secrets) = (Writer::new(logs.into()), [Secret::new("hunter22")]);
+            let copier = Copier::open(&fifo, log, &secrets, is_adopted).unwrap();
+            rustix::io::write(&task, text.as_bytes()).unwrap();
+            copier.drain();
+        };
+        copy("a hun", &logs, false);
+        copy("ter22 b hun", &logs, true);
+        std::fs::remove_file(fifo.with_extension("bookmark")).unwrap();
+        copy("ter22 c", &logs, true);
+        copy("12345", &scratch.path().join("no/room"), false);
+        copy("d", &logs, false);
+        assert_eq!(
+            String::from_utf8(crate::logs::read(&logs, None, 999).unwrap().bytes).unwrap(),
+            "a [secret] b [secret] c\n[up to 5 B of output did not fit on the host's disk]\nd"
+        );
+    }
 
     #[test]
     fn thirty_floods_share_what_one_would_get() {

@@ -93,7 +93,9 @@ impl Runs {
                     let (pid, started) = (process.pid, stored.started);
                     stored.run.state = RunState::Running { pid, started };
                     spawn_local(this.clone().watch(task, stored.run.attempt, handle, None));
-                    if let Err(error) = this.copy_output(task, &stored.secrets, stored.committed) {
+                    if let Err(error) =
+                        this.copy_output(task, &stored.secrets, stored.committed, true)
+                    {
                         tracing::warn!(%task, %error, "cannot reopen a task's output");
                     }
                 }
@@ -173,7 +175,7 @@ impl Runs {
         let Shared { folder, isolation, mounts, held, .. } = &*self.0;
         let task = launch.key.task;
         let output = output::create(&folder.output(task), launch.user, launch.key.committed)?;
-        self.copy_output(task, &launch.secrets, launch.key.committed)?;
+        self.copy_output(task, &launch.secrets, launch.key.committed, false)?;
         let hold = |pid| {
             if launch.namespaces && !launch.key.committed {
                 held.borrow_mut().insert(task, (launch.key, launch.attempt, mounts.hold(pid)));
@@ -206,19 +208,23 @@ impl Runs {
         })
     }
 
-    fn copy_output(&self, task: TaskId, secrets: &[Secret], committed: bool) -> io::Result<()> {
+    fn copy_output(
+        &self,
+        task: TaskId,
+        secrets: &[Secret],
+        committed: bool,
+        is_adopted: bool,
+    ) -> io::Result<()> {
+        // The last launch's output comes first. A process that escaped may hold it open.
+        if let Some((earlier, copying)) = self.0.copiers.borrow_mut().remove(&task) {
+            earlier.upgrade().inspect(|earlier| earlier.drain());
+            copying.abort();
+        }
         let log = Writer::new(self.0.folder.logs(task));
-        let copier = Rc::new(Copier::open(&self.0.folder.output(task), log, secrets)?);
+        let copier = Rc::new(Copier::open(&self.0.folder.output(task), log, secrets, is_adopted)?);
         let (handle, shared) = (Rc::downgrade(&copier), self.0.clone());
-        let earlier = self.0.copiers.borrow_mut().remove(&task);
-        let copying = spawn_local(async move {
-            // The last launch's output comes first. A process that escaped may hold it open.
-            if let Some((earlier, copying)) = earlier {
-                earlier.upgrade().inspect(|earlier| earlier.drain());
-                copying.abort();
-            }
-            copier.run((!committed).then_some(&shared.pace)).await;
-        });
+        let copying =
+            spawn_local(async move { copier.run((!committed).then_some(&shared.pace)).await });
         self.0.copiers.borrow_mut().insert(task, (handle, copying));
         Ok(())
     }

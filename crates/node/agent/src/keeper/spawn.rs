@@ -161,6 +161,7 @@ fn become_task(
     rustix::process::umask(Mode::from_raw_mode(0o022));
     if launch.container.is_some() {
         namespaces::mount_own_processes().context("cannot mount /proc")?;
+        crate::container::init::mask_signals(libc::SIG_BLOCK);
     } else if let Some(user) = launch.user {
         leave_keyring().context("cannot leave the agent's keyring")?;
         drop_privileges(user).with_context(|| format!("cannot become user {user}"))?;

@@ -10,6 +10,10 @@ pub struct Redactor {
     finder: AhoCorasick,
     /// The end of the stream so far, which may turn out to begin a secret.
     held: Vec<u8>,
+    /// Whether the stream may begin with the rest of a secret, and has yet to show that.
+    torn: bool,
+    /// So many of the held bytes are such a rest.
+    hidden: usize,
 }
 
 impl Redactor {
@@ -22,12 +26,35 @@ impl Redactor {
             .kind(Some(AhoCorasickKind::ContiguousNFA))
             .match_kind(MatchKind::LeftmostLongest)
             .build(&secrets);
-        Self { secrets, finder: finder.expect("secrets are short"), held: Vec::new() }
+        let finder = finder.expect("secrets are short");
+        Self { secrets, finder, held: Vec::new(), torn: false, hidden: 0 }
+    }
+
+    /// Goes on from another's [`Self::held`]. Without that, the stream may begin anywhere.
+    pub fn resume(&mut self, held: Option<Vec<u8>>) {
+        (self.torn, self.held) = (held.is_none() && self.has_secrets(), held.unwrap_or_default());
+    }
+
+    pub fn has_secrets(&self) -> bool {
+        !self.secrets.is_empty()
+    }
+
+    /// What it has taken and not returned, if it knows all that came before.
+    pub fn held(&self) -> Option<&[u8]> {
+        (!self.torn && self.hidden == 0).then_some(&self.held)
+    }
+
+    fn rests(&self) -> impl Iterator<Item = &[u8]> {
+        self.secrets.iter().flat_map(|it| (1..it.len()).map(|start| &it.as_bytes()[start..]))
     }
 
     /// Takes more of the stream, and returns as much as is safe to show.
     pub fn feed(&mut self, bytes: &[u8]) -> Vec<u8> {
         self.held.extend_from_slice(bytes);
+        let may_go_on = |rest: &[u8]| rest.len() > self.held.len() && rest.starts_with(&self.held);
+        if self.torn && self.rests().any(may_go_on) {
+            return Vec::new();
+        }
         let longest = self.secrets.iter().map(String::len).max().unwrap_or(0);
         let begins_secret = |start: &usize| {
             let tail = &self.held[*start..];
@@ -45,13 +72,20 @@ impl Redactor {
 
     fn release(&mut self, until: usize) -> Vec<u8> {
         let (mut shown, mut done) = (Vec::with_capacity(until), 0);
+        if std::mem::take(&mut self.torn) {
+            let rests = self.rests().filter(|rest| self.held.starts_with(rest));
+            self.hidden = rests.map(<[u8]>::len).max().unwrap_or(0);
+            shown.extend_from_slice(if self.hidden > 0 { MASK } else { b"" });
+        }
+        let plain = |from: usize, to: usize| &self.held[from.max(self.hidden).min(to)..to];
         for found in self.finder.find_iter(&self.held).take_while(|found| found.start() < until) {
-            shown.extend_from_slice(&self.held[done..found.start()]);
+            shown.extend_from_slice(plain(done, found.start()));
             shown.extend_from_slice(MASK);
             done = found.end();
         }
         let until = until.max(done);
-        shown.extend_from_slice(&self.held[done..until]);
+        shown.extend_from_slice(plain(done, until));
+        self.hidden = self.hidden.saturating_sub(until);
         self.held.drain(..until);
         shown
     }
@@ -70,6 +104,23 @@ mod tests {
                 text.chunks(size).flat_map(|part| redactor.feed(part)).collect();
             shown.extend(redactor.finish());
             assert_eq!(shown, b"a [secret] b [secret] c [secret] d hunt", "{size}");
+        }
+    }
+
+    #[test]
+    fn no_part_of_a_secret_shows_wherever_another_takes_over() {
+        let (text, secrets) = (b"a HUNTER2 b 2XYZ c\n", ["HUNTER2", "2XYZ"]);
+        for (cut, size) in (0..text.len()).flat_map(|cut| [(cut, 1), (cut, 3), (cut, 99)]) {
+            let mut first = Redactor::new(secrets.into_iter());
+            let before = first.feed(&text[..cut]);
+            let [told, untold] = [first.held().map(Vec::from), None].map(|held| {
+                let mut next = Redactor::new(secrets.into_iter());
+                next.resume(held);
+                let after = text[cut..].chunks(size).flat_map(|part| next.feed(part));
+                String::from_utf8(before.iter().copied().chain(after).collect()).unwrap()
+            });
+            assert_eq!(told, "a [secret] b [secret] c\n", "{cut}");
+            assert_eq!(untold.replace("[secret]", ""), "a  b  c\n", "{cut} {size}");
         }
     }
 

@@ -1,0 +1,71 @@
+//! Process 1 of a container. It reaps orphans, and the container ends with it.
+//!
+//! runc could stay in the foreground for that. But it would copy the command's stdout and stderr through
+//! two pipes, which tears lines, and wait for every process that holds one.
+
+use std::{
+    fs, io,
+    mem::MaybeUninit,
+    os::unix::process::{CommandExt, ExitStatusExt},
+    path::Path,
+    process::{Command, ExitCode, ExitStatus},
+};
+
+use anyhow::Context;
+use rustix::process::WaitOptions;
+
+use super::signal::PID_FILE;
+
+/// The program and its hidden subcommand. The link still works after an upgrade has replaced the file.
+pub const COMMAND: [&str; 2] = ["/proc/self/exe", "agent-init"];
+
+/// Blocks or unblocks every signal, and returns that set. Process 1 misses any that it has not blocked.
+pub fn mask_signals(how: libc::c_int) -> libc::sigset_t {
+    let mut all = MaybeUninit::uninit();
+    // SAFETY: `sigfillset` initialises the set. Both calls are safe between `fork` and `exec`.
+    unsafe {
+        libc::sigfillset(all.as_mut_ptr());
+        libc::sigprocmask(how, all.as_ptr(), std::ptr::null_mut());
+        all.assume_init()
+    }
+}
+
+/// Starts the container in `bundle`, passes signals on to its command, and exits as that does.
+pub fn run(bundle: &Path, name: &str) -> anyhow::Result<ExitCode> {
+    let signals = mask_signals(libc::SIG_BLOCK);
+    let mut runc = Command::new("runc");
+    runc.arg("--root").arg(bundle.join("state")).arg("--log").arg(bundle.join("runc.log"));
+    // Being rootless makes it carry on when it may not create cgroups.
+    runc.args(["--log-format=json", "--rootless=true", "run", "--detach", "--bundle"]).arg(bundle);
+    runc.arg("--pid-file").arg(bundle.join(PID_FILE)).arg(name);
+    let unblock = || {
+        mask_signals(libc::SIG_UNBLOCK);
+        Ok(())
+    };
+    // SAFETY: `unblock` takes no lock.
+    let started = unsafe { runc.pre_exec(unblock) }.status().context("cannot run runc")?;
+    if !started.success() {
+        return Ok(code_of(started));
+    }
+    let command: libc::pid_t = fs::read_to_string(bundle.join(PID_FILE))?.trim().parse()?;
+    loop {
+        while let Some((pid, status)) = rustix::process::wait(WaitOptions::NOHANG)? {
+            if pid.as_raw_pid() == command {
+                return Ok(code_of(ExitStatus::from_raw(status.as_raw())));
+            }
+        }
+        // SAFETY: the set is initialised, and the other pointer may be null.
+        match unsafe { libc::sigwaitinfo(&signals, std::ptr::null_mut()) } {
+            -1 if io::Error::last_os_error().kind() == io::ErrorKind::Interrupted => {}
+            -1 => return Err(io::Error::last_os_error().into()),
+            libc::SIGCHLD => {}
+            // SAFETY: `kill` takes no pointers, and the command has not been reaped.
+            signal => drop(unsafe { libc::kill(command, signal) }),
+        }
+    }
+}
+
+/// As a shell gives it, since process 1 cannot end itself with a signal.
+fn code_of(status: ExitStatus) -> ExitCode {
+    ExitCode::from(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8)
+}
