@@ -35,7 +35,7 @@ impl Names<'_> {
     }
 }
 
-fn hash(start: u32, bytes: &[u8]) -> u32 {
+pub(crate) fn hash(start: u32, bytes: &[u8]) -> u32 {
     bytes.iter().fold(start, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
@@ -96,6 +96,10 @@ impl Patterns {
         let [include, exclude] =
             [&filter.include, &filter.exclude].map(|all| all.iter().map(pattern).collect());
         Self { include, exclude }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.include.is_empty() && self.exclude.is_empty()
     }
 
     /// Exclusion wins.

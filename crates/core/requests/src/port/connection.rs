@@ -5,21 +5,28 @@ use std::{net::SocketAddr, time::Duration};
 use tailbound_model::Mono;
 
 use super::{
-    Segment, Shared, Sight,
-    asks::{Asks, GIVE_UP, ROOM, Talk},
+    Segment, Shared,
+    ask::{End, Hold},
+    asks::{Asks, Talk},
+    endings::{Closer, GIVE_UP},
+    flow::{Flow, ROOM},
     stream::{Next, Stream},
 };
 use crate::protocol::Protocol;
 
-/// A connection that the service closes this soon, before any request, was turned away.
-const TURNED_AWAY: Duration = Duration::from_secs(1);
-
-/// A closed connection is remembered only to recognise its packets on a second interface, and a
-/// request that crossed the close.
+/// A closed connection is remembered only to recognise its packets on a second interface, a request
+/// that crossed the close, and the reset of a client that had left.
 const FORGET_CLOSED: Duration = Duration::from_secs(1);
 /// Every gap between two tries to connect is shorter than this, until the request has been given up.
 const FORGET_KNOCKING: Duration = GIVE_UP.saturating_add(Duration::from_secs(2));
 const FORGET_IDLE: Duration = Duration::from_secs(600);
+/// For one that could not be read as well again if it were forgotten.
+const FORGET_KNOWN: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// What one task's connections may hold in waiting requests, unfinished heads, tables of headers and
+/// packets that came early. Each pair is a total, and the most that a connection may grow to beyond it.
+/// So the greedy go first, and one plain request always has room.
+const BUDGET: [(usize, usize); 2] = [(32 << 20, 32 << 10), (48 << 20, 512)];
 
 #[derive(Debug, Default)]
 pub(super) struct Connection {
@@ -27,31 +34,39 @@ pub(super) struct Connection {
     streams: [Stream; 2],
     protocol: Protocol,
     asks: Asks,
-    /// When the client first tried to connect, and with which sequence number.
-    knocked: Option<(Mono, u32)>,
+    /// The sequence number with which the client first tried to connect.
+    knocked: Option<u32>,
     knocking: bool,
+    /// What the client first acknowledged, until any packet of the service's is seen.
+    unheard: Option<u32>,
     closed: bool,
     /// Whether this machine opened it, from a declared port that nothing listens on.
     outbound: bool,
-    /// Whether data that comes after the close is a request that failed.
+    /// Whether a request that comes after the close has failed.
     unwelcome: bool,
     seen: Mono,
     /// The service's end, if its client may be on the same machine.
     local_end: Option<SocketAddr>,
     /// Whether it is on its port's list of those with requests.
     pub listed: bool,
+    /// Its part of its task's budget.
+    pub weight: usize,
 }
 
 impl Connection {
-    pub fn new(segment: &Segment<'_>) -> Self {
+    pub fn new(segment: &Segment<'_>, port: &Shared) -> Self {
         let client = segment.client.ip();
         let is_local = client.is_loopback() || client == segment.service.ip();
-        let mut connection =
-            Self { local_end: is_local.then_some(segment.service), ..Self::default() };
-        connection.outbound = segment.opens && segment.acknowledges;
+        let mut connection = Self {
+            local_end: is_local.then_some(segment.service),
+            outbound: segment.opens && segment.acknowledges,
+            unheard: Some(segment.acknowledged),
+            protocol: Protocol::new(!segment.opens),
+            ..Self::default()
+        };
         connection.asks.is_check = segment.is_check;
-        let window = if segment.opens { usize::from(segment.window) / 2 } else { ROOM };
-        connection.asks.room = window.clamp(1, ROOM);
+        connection.asks.may_be_one_sided = port.has_one_sided;
+        connection.asks.flow = Flow::new(segment, port.scale);
         connection
     }
 
@@ -67,67 +82,146 @@ impl Connection {
         is_readable: bool,
         port: &mut Shared,
     ) {
-        let opens_another = self.knocked.is_none_or(|(_, first)| first != segment.sequence);
-        if segment.opens && !segment.outgoing && opens_another {
+        let side = usize::from(segment.outgoing);
+        let opens_another = segment.opens && self.knocked != Some(segment.sequence) && side == 0;
+        if opens_another || self.streams[side].has_missed(segment) {
             // A client that gives up on connecting says nothing, and may use the port again.
-            Talk { asks: &mut self.asks, port, at, clock: None }.close(false);
-            *self = Self { listed: self.listed, ..Self::new(segment) };
+            let mut talk = Talk { asks: &mut self.asks, port, at };
+            if opens_another {
+                talk.close(Closer::Client, false)
+            } else {
+                talk.lose_all()
+            }
+            talk.settle_unclaimed(false);
+            *self = Self { listed: self.listed, weight: self.weight, ..Self::new(segment, port) };
         }
-        self.seen = at;
+        let last_seen = std::mem::replace(&mut self.seen, at);
         if self.outbound {
             self.closed |= segment.finishes || segment.resets;
             return;
         }
-        let mut talk = Talk { asks: &mut self.asks, port, at, clock: segment.client_clock };
-        let side = usize::from(segment.outgoing);
-        if segment.opens {
-            self.streams[side].open(segment.sequence);
-            if segment.outgoing {
-                talk.port.has_listened = true;
-                if std::mem::take(&mut self.knocking) {
-                    talk.finish_prelude();
-                }
-            } else if opens_another {
-                // A full accept queue ignores the first tries.
-                (self.knocked, self.knocking) = (Some((at, segment.sequence)), true);
-                talk.open_prelude();
-            }
-        }
-        let (client_had_finished, mut ends) = (self.streams[0].ended, segment.resets);
-        if !segment.resets && (segment.data.length > 0 || segment.finishes) {
-            let first = segment.sequence.wrapping_add(segment.opens.into());
-            self.streams[side].take(first, segment.data, segment.finishes, |next| match next {
-                Next::Data(_) if self.closed => {
-                    if !segment.outgoing && std::mem::take(&mut self.unwelcome) {
-                        talk.open(Sight::Plain, None);
-                        talk.fail(0);
-                    }
-                }
-                Next::Data(data) if segment.outgoing => {
-                    talk.port.has_listened = true;
-                    talk.port.traffic.sent += data.length as u64;
-                    self.protocol.service_sent(data, &mut talk);
-                }
-                // It is older than the agent, and may have become a websocket or a subscription.
-                Next::Data(data)
-                    if is_readable && self.knocked.is_none() && self.protocol.is_strange(data) => {}
-                Next::Data(data) => self.protocol.client_sent(data, &mut talk),
-                Next::Hole => self.protocol.lose_track(&mut talk),
-                Next::End if segment.outgoing => ends = true,
-                Next::End => talk.client_finished(),
-            });
-        }
-        if ends && !std::mem::replace(&mut self.closed, true) {
+        self.asks.flow.follow(at, segment);
+        self.follow_handshake(segment, at.since(last_seen), port);
+        let client_had_finished = self.streams[0].ended;
+        let finishes = !segment.resets && self.follow_data(segment, is_readable, port);
+        let mut talk = Talk { asks: &mut self.asks, port, at };
+        follow_windows(segment, &mut talk);
+        if (finishes || segment.resets) && !std::mem::replace(&mut self.closed, true) {
             // Until a task first listens it is still starting, and has not been published.
             if self.knocking && !talk.port.has_listened {
                 talk.queue().clear();
             }
-            let by_service = segment.outgoing && !client_had_finished;
-            let fresh = self.knocked.is_some_and(|(knocked, _)| at.since(knocked) < TURNED_AWAY);
-            self.unwelcome = by_service && fresh && !talk.has_been_used() && talk.asks.is_empty();
-            talk.close(by_service);
-            self.protocol = Protocol::Mute;
+            // Where requests cannot be told apart, what follows may be the rest of one that was counted.
+            let is_between = self.protocol.is_read() || talk.queue().is_empty();
+            self.unwelcome = segment.outgoing && !client_had_finished && is_between;
+            let closer = match (segment.outgoing, finishes) {
+                (false, _) => Closer::Client,
+                (true, true) => Closer::Service,
+                (true, false) => Closer::ServiceReset,
+            };
+            talk.close(closer, client_had_finished);
+            if !self.unwelcome {
+                self.protocol = Protocol::Mute;
+            }
         }
+        if segment.resets && !segment.outgoing {
+            talk.settle_unclaimed(true);
+        }
+        self.keep_budget(at, port);
+    }
+
+    /// Takes what a packet says of the handshake, after so long a `silence`.
+    fn follow_handshake(&mut self, segment: &Segment<'_>, silence: Duration, port: &mut Shared) {
+        let mut talk = Talk { asks: &mut self.asks, port, at: self.seen };
+        if segment.opens {
+            self.streams[usize::from(segment.outgoing)].open(segment.sequence);
+        }
+        if segment.outgoing {
+            (self.unheard, talk.asks.may_be_one_sided) = (None, false);
+            if segment.opens {
+                talk.port.has_listened = true;
+                talk.port.scale = segment.scale.or(talk.port.scale);
+                if std::mem::take(&mut self.knocking) {
+                    talk.finish_prelude();
+                }
+            }
+        } else if segment.opens {
+            if self.knocked.replace(segment.sequence).is_none() {
+                self.knocking = true;
+                talk.open_prelude();
+            } else if silence >= FORGET_CLOSED / 2 {
+                // A full accept queue ignores the first tries.
+                talk.asks.may_be_one_sided = false;
+            }
+        } else if segment.acknowledges && self.unheard.is_some_and(|it| it != segment.acknowledged)
+        {
+            // The client has had what the tap has not seen, as when an address is translated.
+            (self.unheard, self.knocking, talk.port.has_one_sided) = (None, false, true);
+            talk.asks.may_be_one_sided = true;
+            talk.lose_all();
+            self.protocol = Protocol::one_sided();
+        }
+    }
+
+    /// Returns whether the service has sent its last byte.
+    fn follow_data(&mut self, segment: &Segment<'_>, is_readable: bool, port: &mut Shared) -> bool {
+        if segment.data.length == 0 && !segment.finishes {
+            return false;
+        }
+        let mut talk = Talk { asks: &mut self.asks, port, at: self.seen };
+        let (first, mut ends) = (segment.sequence.wrapping_add(segment.opens.into()), false);
+        let stream = &mut self.streams[usize::from(segment.outgoing)];
+        stream.take(first, segment.data, segment.finishes, |next| match next {
+            Next::Data(_) if self.closed && (segment.outgoing || !self.unwelcome) => {}
+            Next::Data(data) if segment.outgoing => {
+                talk.port.has_listened = true;
+                talk.port.traffic.sent += data.length as u64;
+                self.protocol.service_sent(data, &mut talk);
+            }
+            Next::Data(data) => {
+                self.protocol.client_sent(data, is_readable, &mut talk);
+                if self.closed {
+                    self.unwelcome = self.protocol.is_read() || talk.queue().is_empty();
+                    talk.close(Closer::ServiceReset, false);
+                }
+            }
+            Next::End if segment.outgoing => ends = true,
+            Next::End => talk.client_finished(),
+        });
+        ends
+    }
+
+    /// Gives up what it holds, if that has grown when its task has no room. Its requests are then unknown.
+    fn keep_budget(&mut self, at: Mono, port: &mut Shared) {
+        let before = self.weight;
+        self.weigh(port);
+        let is_over = |&(total, most): &(usize, usize)| port.weight > total && self.weight > most;
+        if self.weight > before && BUDGET.iter().any(is_over) {
+            let [had_more, _] = self.streams.each_mut().map(Stream::shed);
+            let unseen = usize::from(had_more && self.asks.is_empty());
+            let mut talk = Talk { asks: &mut self.asks, port, at };
+            talk.count_unknown(unseen);
+            self.protocol.lose_track(&mut talk);
+            self.asks.shrink();
+            self.weigh(port);
+        }
+    }
+
+    fn weigh(&mut self, port: &mut Shared) {
+        let held = self.streams[0].weight() + self.streams[1].weight();
+        let weight = held + self.asks.weight() + self.protocol.weight();
+        port.weight = port.weight + weight - std::mem::replace(&mut self.weight, weight);
+    }
+
+    /// Some packets may not have been seen. Returns whether it is worth keeping in case none was its own.
+    pub fn survives_loss(&mut self, port: &mut Shared) -> bool {
+        self.asks.queue.clear();
+        self.asks.unclaimed.clear();
+        self.asks.shrink();
+        self.streams.iter_mut().for_each(Stream::doubt);
+        self.listed = false;
+        self.weigh(port);
+        self.protocol.needs_its_start() && !self.closed
     }
 
     pub fn has_requests(&self) -> bool {
@@ -135,24 +229,45 @@ impl Connection {
     }
 
     pub fn review(&mut self, now: Mono, client: SocketAddr, port: &mut Shared) {
-        Talk { asks: &mut self.asks, port, at: now, clock: None }.review();
+        Talk { asks: &mut self.asks, port, at: now }.review();
         if self.asks.is_served() {
             port.traffic.served += 1;
             port.traffic.served_locally.extend(self.local_end.map(|service| (client, service)));
         }
+        self.asks.shrink();
+        self.weigh(port);
     }
 
     pub fn finish_replies(&mut self, now: Mono, port: &mut Shared) {
-        Talk { asks: &mut self.asks, port, at: now, clock: None }.finish_replies();
+        Talk { asks: &mut self.asks, port, at: now }.finish_replies();
     }
 
     /// Whether it can be forgotten. In a `crowded` table, an idle one soon makes way.
     pub fn is_over(&self, now: Mono, crowded: bool) -> bool {
         let patience = match self.has_requests() {
             false if self.closed || crowded => FORGET_CLOSED,
+            false if self.protocol.needs_its_start() => FORGET_KNOWN,
             _ if self.knocking => FORGET_KNOCKING,
             _ => FORGET_IDLE,
         };
         now.since(self.seen) > patience
+    }
+}
+
+/// Tells the requests of a window that a packet has shut or opened.
+fn follow_windows(segment: &Segment<'_>, talk: &mut Talk<'_>) {
+    let (at, limit, Asks { queue, flow, .. }) = (talk.at, talk.port.limit, &mut *talk.asks);
+    if segment.window == 0 && !segment.outgoing && !segment.resets {
+        queue
+            .iter_mut()
+            .take_while(|ask| ask.replied.is_some())
+            .for_each(|ask| ask.meet_shut_window());
+    }
+    if let Some(ask) = queue.back_mut() {
+        let may_go_on = !ask.complete || (ask.end == End::Silence && ask.replied.is_none());
+        ask.hold(at, Hold::Window, may_go_on && flow.is_shut());
+        // A window of unknown size may have held an upload up.
+        let is_long = flow.uploaded > ROOM && at.since(ask.record.opened) > limit;
+        ask.may_be_bad |= is_long && flow.scale.is_none() && segment.data.length > 0;
     }
 }

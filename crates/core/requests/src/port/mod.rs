@@ -2,27 +2,39 @@
 //!
 //! A request runs from its last byte in to its reply's last byte out, plus what the service took to
 //! accept its connection. `stream` puts packets in order, `crate::protocol` finds the requests in
-//! them, and `asks` keeps those that wait.
+//! them, and `asks` keeps those that wait. Each is counted with an outcome that was seen, or as unknown.
 
+mod ask;
 mod asks;
 mod connection;
+mod copying;
+mod endings;
+mod flow;
 mod segment;
 mod stream;
 
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
-pub(crate) use asks::{End, Talk};
+pub(crate) use ask::{Ask, End, Expects, Hold, LEAST_PAUSE};
+pub(crate) use asks::Talk;
 use connection::Connection;
+use copying::Copying;
+pub(crate) use copying::START;
 pub use segment::{CHECK_HOP_LIMIT, Segment};
 pub(crate) use stream::Data;
 use tailbound_model::{Mono, WINDOW};
 
-use crate::{Patterns, Verdict, protocol::Tickets};
+use crate::{
+    Patterns, Verdict,
+    protocol::{OneWay, Tickets},
+};
 
 /// Past this many at one task's ports, new connections are not followed.
 const MAX_CONNECTIONS: usize = 1 << 17;
 /// The most exchanges that wait to be taken, which is seconds of a busy task's.
 const MAX_EXCHANGES: usize = 1 << 19;
+/// The most that are told of as overdue at once.
+const MAX_OVERDUE: usize = 1 << 16;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// While a task answers nothing and gets nothing new, so many of its overdue requests are told of
 /// again, this often. Its clients may be waiting for their connections, and windows must still be bad.
@@ -116,7 +128,7 @@ pub struct Traffic {
 #[derive(Debug)]
 pub(crate) struct Shared {
     /// A request that takes longer than this has missed every target.
-    limit: Duration,
+    pub limit: Duration,
     patterns: Arc<Patterns>,
     traffic: Traffic,
     last_answer: Mono,
@@ -124,8 +136,14 @@ pub(crate) struct Shared {
     /// Overdue requests that could be told of again.
     reminders: Vec<Exchange>,
     has_listened: bool,
-    /// Whether the start of each packet has proved too little to follow its protocol by.
-    pub wants_whole_packets: bool,
+    /// Whether only the client's side of some connection has been seen.
+    has_one_sided: bool,
+    /// The unit of the service's windows in the latest handshake.
+    scale: Option<u8>,
+    /// The memory that its connections hold.
+    weight: usize,
+    pub copying: Copying,
+    pub one_way: OneWay,
     pub tickets: Tickets,
 }
 
@@ -134,13 +152,24 @@ impl Shared {
         if self.traffic.exchanges.len() < MAX_EXCHANGES {
             self.traffic.exchanges.push(exchange);
         } else {
-            self.traffic.whole_since = exchange.answered;
+            self.lose(&exchange);
         }
+    }
+
+    /// Counts a request as unknown, if it counts at all.
+    fn lose(&mut self, exchange: &Exchange) {
+        self.traffic.unknown +=
+            u64::from(exchange.verdict != Verdict::Excluded && !exchange.counted);
+    }
+
+    /// Whether the job's filter names any request.
+    pub fn has_filter(&self) -> bool {
+        !self.patterns.is_empty()
     }
 
     fn alert(&mut self, overdue: Exchange) {
         let (list, most) = match overdue.alerted {
-            false => (&mut self.traffic.overdue, MAX_EXCHANGES),
+            false => (&mut self.traffic.overdue, MAX_OVERDUE),
             true => (&mut self.reminders, REMINDERS),
         };
         if overdue.verdict != Verdict::Excluded && list.len() < most {
@@ -175,7 +204,11 @@ impl Ports {
             last_alert: Mono(0),
             reminders: Vec::new(),
             has_listened: false,
-            wants_whole_packets: false,
+            has_one_sided: false,
+            scale: None,
+            weight: 0,
+            copying: Copying::default(),
+            one_way: OneWay::default(),
             tickets: Tickets::default(),
         };
         Self {
@@ -195,9 +228,10 @@ impl Ports {
     /// Takes the next packet at any of the ports.
     pub fn follow(&mut self, at: Mono, segment: &Segment<'_>) {
         let key = (segment.client, segment.service.port());
+        self.shared.copying.count(segment.data.seen.len());
         let starts = !segment.outgoing && (segment.opens || segment.data.length > 0);
         let connection = if starts && self.connections.len() < MAX_CONNECTIONS {
-            self.connections.entry(key).or_insert_with(|| Connection::new(segment))
+            self.connections.entry(key).or_insert_with(|| Connection::new(segment, &self.shared))
         } else if let Some(connection) = self.connections.get_mut(&key) {
             connection
         } else {
@@ -219,14 +253,21 @@ impl Ports {
     /// Some packets up to `at` were not seen. A request whose reply was lost would seem to be waiting,
     /// so all are forgotten.
     pub fn lose_packets(&mut self, at: Mono) {
-        self.connections.clear();
+        self.connections.retain(|_, connection| connection.survives_loss(&mut self.shared));
+        self.shared.weight = self.connections.values().map(|connection| connection.weight).sum();
+        self.shared.copying.overflowed(at);
         self.busy.clear();
         self.shared.traffic.whole_since = at;
     }
 
     /// Whether its packets should be copied whole, and not just their starts.
     pub fn wants_whole_packets(&self) -> bool {
-        self.shared.wants_whole_packets
+        self.shared.copying.is_whole()
+    }
+
+    /// The bytes that it holds for requests that have not ended.
+    pub fn held_bytes(&self) -> usize {
+        self.shared.weight
     }
 
     /// Takes what has happened for the last time, with the replies that may be over.
@@ -239,6 +280,7 @@ impl Ports {
     pub fn take(&mut self, now: Mono) -> Traffic {
         let shared = &mut self.shared;
         shared.traffic.settled = now;
+        shared.copying.tick(now);
         let silent = now.since(shared.last_answer) >= STUCK.max(shared.limit);
         self.busy.retain(|key| {
             self.connections.get_mut(key).is_some_and(|connection| {
@@ -256,7 +298,9 @@ impl Ports {
         }
         if now.since(self.swept) >= SWEEP_EVERY {
             let crowded = self.connections.len() > MAX_CONNECTIONS / 4 * 3;
-            self.connections.retain(|_, connection| !connection.is_over(now, crowded));
+            let over =
+                self.connections.extract_if(|_, connection| connection.is_over(now, crowded));
+            shared.weight -= over.map(|(_, connection)| connection.weight).sum::<usize>();
             self.swept = now;
         }
         let next = Traffic { whole_since: shared.traffic.whole_since, ..Traffic::default() };

@@ -8,6 +8,10 @@ const FIN: u8 = 1;
 const SYN: u8 = 2;
 const RST: u8 = 4;
 const ACK: u8 = 0x10;
+const NO_OPTION: u8 = 1;
+const LARGEST_SEGMENT: u8 = 2;
+const WINDOW_SCALE: u8 = 3;
+const MAX_SCALE: u8 = 14;
 /// How TCP's options begin when timestamps come first, as RFC 7323 advises.
 const TIMESTAMPS: [u8; 4] = [1, 1, 8, 10];
 
@@ -24,7 +28,11 @@ pub struct Segment<'a> {
     /// Whether the service sent it.
     pub(super) outgoing: bool,
     pub(super) sequence: u32,
+    pub(super) acknowledged: u32,
     pub(super) window: u16,
+    /// In a handshake: the unit of its sender's windows as a power of 2, and the most data in a packet.
+    pub(super) scale: Option<u8>,
+    pub(super) largest: Option<u16>,
     /// The client's clock in milliseconds. The service echoes the last reading that it received.
     pub(super) client_clock: Option<u32>,
     pub(super) data: Data<'a>,
@@ -57,12 +65,16 @@ impl<'a> Segment<'a> {
         let start = tcp + usize::from(data_offset >> 4) * 4;
         let stamped = start >= tcp + 32 && field(bytes, tcp + 20) == Some(TIMESTAMPS);
         let clock = field(bytes, tcp + if outgoing { 28 } else { 24 }).filter(|_| stamped);
+        let options = bytes.get(tcp + 20..start).filter(|_| flags & SYN != 0).unwrap_or_default();
         Some(Self {
             service,
             client,
             outgoing,
             sequence: u32::from_be_bytes(field(bytes, tcp + 4)?),
+            acknowledged: u32::from_be_bytes(field(bytes, tcp + 8)?),
             window: word(tcp + 14)?,
+            scale: option(options, WINDOW_SCALE).map(|[scale]| scale.min(MAX_SCALE)),
+            largest: option(options, LARGEST_SEGMENT).map(u16::from_be_bytes),
             client_clock: clock.map(u32::from_be_bytes),
             data: Data {
                 seen: bytes.get(start..length.min(bytes.len()))?,
@@ -74,6 +86,18 @@ impl<'a> Segment<'a> {
             finishes: flags & FIN != 0,
             resets: flags & RST != 0,
         })
+    }
+}
+
+/// The value of one of TCP's `options`.
+fn option<const N: usize>(mut options: &[u8], wanted: u8) -> Option<[u8; N]> {
+    loop {
+        options = match *options {
+            [NO_OPTION, ref rest @ ..] => rest,
+            [kind, _, ref value @ ..] if kind == wanted => return field(value, 0),
+            [1..=255, length @ 2..=255, ..] => options.get(length.into()..)?,
+            _ => return None,
+        };
     }
 }
 

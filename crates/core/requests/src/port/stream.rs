@@ -1,6 +1,10 @@
 //! One direction of a connection: its bytes in order, each once.
 
-/// Past this many packets beyond a hole, the hole is given up on.
+use super::Segment;
+
+/// No packet is sent again from this far back.
+const MAX_BEHIND: i32 = 1 << 24;
+/// Past this many packets beyond a hole, the hole is taken as bytes that were not copied.
 const MAX_HELD: usize = 64;
 
 /// Bytes of a stream, of which only the first may have been copied.
@@ -25,7 +29,6 @@ impl Data<'_> {
 /// What comes next in a stream.
 pub(super) enum Next<'a> {
     Data(Data<'a>),
-    Hole,
     End,
 }
 
@@ -44,11 +47,42 @@ pub(super) struct Stream {
     /// Packets that came before their turn.
     held: Vec<Held>,
     pub ended: bool,
+    /// Whether the tap has lost packets since the last of these.
+    doubted: bool,
 }
 
 impl Stream {
     pub fn open(&mut self, sequence: u32) {
         self.next.get_or_insert(sequence.wrapping_add(1));
+    }
+
+    /// The memory that it takes.
+    pub fn weight(&self) -> usize {
+        let bytes: usize = self.held.iter().map(|held| held.seen.capacity()).sum();
+        bytes + self.held.capacity() * size_of::<Held>()
+    }
+
+    /// Passes over the packets that it holds, and the holes before them. Returns whether it held any.
+    pub fn shed(&mut self) -> bool {
+        let held = std::mem::take(&mut self.held);
+        let ends = held.iter().map(|held| held.sequence.wrapping_add(held.length as u32));
+        self.next = ends.max_by_key(|&end| self.ahead(end)).or(self.next);
+        !held.is_empty()
+    }
+
+    /// The tap has lost packets, which may have been these.
+    pub fn doubt(&mut self) {
+        self.doubted = true;
+    }
+
+    /// Whether its next packet shows that the tap has lost some of its bytes.
+    pub fn has_missed(&mut self, segment: &Segment<'_>) -> bool {
+        if !self.doubted || segment.data.length == 0 {
+            return false;
+        }
+        let ahead = self.ahead(segment.sequence);
+        self.doubted = ahead != 0;
+        !(-MAX_BEHIND..=0).contains(&ahead)
     }
 
     /// Shows `each` what this packet adds. A retransmission, or the same packet on a second
@@ -78,12 +112,14 @@ impl Stream {
                 if self.held.len() <= MAX_HELD {
                     return;
                 }
+                let length = self.ahead(self.held[first].sequence).unsigned_abs() as usize;
                 self.next = Some(self.held[first].sequence);
-                each(Next::Hole);
+                each(Next::Data(Data { seen: &[], length }));
             }
             let Held { sequence, seen, length, finishes } = self.held.swap_remove(first);
             self.deliver(sequence, Data { seen: &seen, length }, finishes, &mut each);
         }
+        self.held.shrink_to_fit();
     }
 
     fn ahead(&self, sequence: u32) -> i32 {

@@ -21,8 +21,8 @@ pub(super) enum Name {
     ContentType,
     GrpcStatus,
     Other,
-    /// It was defined before the connection was first seen.
-    Unknown,
+    /// It was defined before the connection was first seen. The number tells it from others that were.
+    Unknown(u32),
 }
 
 #[derive(Debug)]
@@ -36,9 +36,16 @@ struct Entry {
 pub(super) struct Decoder {
     entries: VecDeque<Entry>,
     bytes: usize,
+    /// How many entries it has ever had.
+    added: u32,
 }
 
 impl Decoder {
+    /// The memory that it takes, roughly.
+    pub fn weight(&self) -> usize {
+        self.bytes
+    }
+
     /// Shows `each` the headers of a whole `block`. `None` if it is malformed.
     pub fn decode(&mut self, mut block: &[u8], mut each: impl FnMut(Name, &[u8])) -> Option<()> {
         while let Some(&first) = block.first() {
@@ -79,12 +86,15 @@ impl Decoder {
             31 => (Name::ContentType, b""),
             ..=STATIC_ENTRIES => (Name::Other, b""),
             _ => (self.entries.get(index - STATIC_ENTRIES - 1))
-                .map_or((Name::Unknown, b""), |entry| (entry.name, &entry.value)),
+                .map_or((Name::Unknown((index as u32).wrapping_sub(self.added)), b""), |entry| {
+                    (entry.name, &entry.value)
+                }),
         }
     }
 
     fn add(&mut self, entry: Entry) {
         self.bytes += ENTRY_BYTES + entry.value.len();
+        self.added = self.added.wrapping_add(1);
         self.entries.push_front(entry);
         while let Some(old) = self.entries.pop_back_if(|_| self.bytes > TABLE_BYTES) {
             self.bytes -= ENTRY_BYTES + old.value.len();

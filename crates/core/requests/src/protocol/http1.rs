@@ -1,24 +1,28 @@
 //! HTTP/1.0 and 1.1.
 
-use std::{collections::VecDeque, mem::MaybeUninit};
+use std::mem::MaybeUninit;
 
 use httparse::{Header, ParserConfig, Status};
 
 use super::{
-    Framing, line, number,
+    Framing,
+    http2::Http2,
+    line, number,
     reader::{Lost, NONSENSE, Step},
 };
 use crate::{
     Names, is_http_failure,
-    port::{Data, End, Sight, Talk},
+    port::{Data, End, Hold, START, Sight, Talk},
 };
 
 /// Those that are enough to go by when the first line is cut.
 const METHODS: [&[u8]; 9] =
     [b"GET", b"POST", b"PUT", b"HEAD", b"DELETE", b"PATCH", b"OPTIONS", b"CONNECT", b"QUERY"];
-const MAX_HEADERS: usize = 128;
-/// No more requests than this are remembered as waiting for their replies' heads.
-const MAX_PIPELINED: usize = 16_384;
+const MAX_HEADERS: usize = 512;
+/// A request's `id`, if its method changes what follows its reply's head.
+const HEAD: u32 = 1;
+const CONNECT: u32 = 2;
+const REQUEST_TIMEOUT: u16 = 408;
 
 pub(super) fn recognises(bytes: &[u8]) -> bool {
     let (method, rest) =
@@ -30,6 +34,18 @@ pub(super) fn recognises(bytes: &[u8]) -> bool {
     })
 }
 
+/// Whether `data` is exactly one masked frame of a websocket.
+pub(super) fn is_websocket_message(data: Data<'_>) -> bool {
+    let &[0x81 | 0x82 | 0x88..=0x8a | 0xc1 | 0xc2, length @ 0x80..=0xff, a, b, ..] = data.seen
+    else {
+        return false;
+    };
+    match length & 0x7f {
+        126 => data.length == 8 + usize::from(u16::from_be_bytes([a, b])),
+        length => data.length == 6 + usize::from(length),
+    }
+}
+
 /// What one side sends next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Part {
@@ -39,7 +55,7 @@ enum Part {
     Trailer,
     /// Nothing: its message is whole.
     Done,
-    /// More of a message whose end cannot be seen.
+    /// More of a reply that ends with its connection.
     Rest,
 }
 
@@ -68,10 +84,6 @@ impl Part {
                 Step::Take(used as u64)
             }
             (Self::Rest, _) if data.length > 0 => Step::Take(data.length as u64),
-            _ if data.is_cut() => {
-                *self = Self::Rest;
-                Step::Take(data.length as u64)
-            }
             _ => Step::Need,
         }
     }
@@ -81,50 +93,47 @@ fn header<'a>(headers: &[Header<'a>], name: &str) -> Option<&'a [u8]> {
     headers.iter().find(|header| header.name.eq_ignore_ascii_case(name)).map(|it| it.value)
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Method {
-    Head,
-    Connect,
-    Other,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Http1 {
     request: Part,
+    /// The bytes of the request's body, or of its chunk, that are still to come.
+    body: u64,
     reply: Part,
-    methods: VecDeque<Method>,
+    /// Whether the client may be waiting for a `100 Continue`.
+    expects_word: bool,
+    upgraded: Option<Box<Http2>>,
 }
 
 impl Http1 {
     fn request_head(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
         let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADERS];
         let mut request = httparse::Request::new(&mut []);
-        let (next, used) = match request.parse_with_uninit_headers(data.seen, &mut headers) {
-            Ok(Status::Complete(used)) => {
-                let (next, body) = Part::after(request.headers).unwrap_or((Part::Done, 0));
-                (next, used as u64 + body)
-            }
-            Ok(Status::Partial) if data.is_cut() => (Part::Rest, data.length as u64),
+        let used = match request.parse_with_uninit_headers(data.seen, &mut headers) {
+            Ok(Status::Complete(used)) => used,
             Ok(Status::Partial) => return Step::Need,
             Err(_) => return NONSENSE,
         };
-        if self.methods.len() >= MAX_PIPELINED {
-            return NONSENSE;
-        }
-        if self.reply == Part::Rest && talk.queue().front().is_none_or(|ask| ask.may_be_over()) {
-            talk.finish(0);
-            self.reply = Part::Head;
-        }
+        talk.port.copying.is_needed |= used > START;
+        let (next, body) = Part::after(request.headers).unwrap_or((Part::Done, 0));
         let [method, path] = [request.method, request.path].map(|it| it.unwrap_or("").as_bytes());
-        self.methods.push_back(match method {
-            b"HEAD" => Method::Head,
-            b"CONNECT" => Method::Connect,
-            _ => Method::Other,
-        });
         let ask = talk.open(Sight::Plain, Some(Names { method, path, ..Names::default() }));
-        ask.complete = next == Part::Rest || header(request.headers, "expect").is_some();
-        self.request = next;
-        Step::Take(used)
+        ask.complete = false;
+        ask.id = match method {
+            b"HEAD" => HEAD,
+            b"CONNECT" => CONNECT,
+            _ => 0,
+        };
+        self.expects_word = header(request.headers, "expect").is_some();
+        talk.hold_last(Hold::Word, self.expects_word);
+        (self.request, self.body) = (next, body);
+        Step::Take(used as u64)
+    }
+
+    /// The client goes on with its request, whether or not it has been told to.
+    fn go_on(&mut self, talk: &mut Talk<'_>) {
+        if std::mem::take(&mut self.expects_word) {
+            talk.hold_last(Hold::Word, false);
+        }
     }
 
     fn reply_head(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
@@ -135,39 +144,52 @@ impl Http1 {
             data.seen,
             &mut headers,
         );
-        let (used, whole) = match parsed {
-            Ok(Status::Complete(used)) => (used as u64, true),
-            Ok(Status::Partial) if data.is_cut() => (data.length as u64, false),
-            Ok(Status::Partial) => return Step::Need,
-            Err(_) => return NONSENSE,
-        };
-        let status = reply.code.unwrap_or(200);
-        if status < 200 && status != 101 {
-            if let Some(ask) = talk.queue().front_mut() {
-                ask.replied = None;
-                ask.complete &= status != 100 || self.request == Part::Head;
-            }
-            return Step::Take(used);
-        }
-        let method = self.methods.pop_front();
-        if is_http_failure(status.into()) {
+        if reply.code.is_some_and(|status| is_http_failure(status.into())) {
             talk.mark_failed(0);
         }
-        if status == 101 || (method == Some(Method::Connect) && status < 300) {
+        let (used, status) = match (parsed, reply.code) {
+            (Ok(Status::Complete(used)), Some(status)) => (used, status),
+            (Ok(_), _) => return Step::Need,
+            (Err(_), _) => return NONSENSE,
+        };
+        talk.port.copying.is_needed |= used > START;
+        let Some(ask) = talk.queue().front_mut() else {
+            // Some servers say so before they close an idle connection.
+            return if status == REQUEST_TIMEOUT {
+                Step::Stop(Lost::Mute)
+            } else {
+                self.body_of(&reply, 0, used, talk)
+            };
+        };
+        let method = ask.id;
+        if status == 101 && header(reply.headers, "upgrade") == Some(b"h2c") {
+            self.upgraded = Some(Box::new(Http2::upgraded(ask)));
+        } else if status == 101 || (method == CONNECT && (200..300).contains(&status)) {
             talk.finish(0);
-            // HTTP/2 is recognised anew, by the client's preface.
-            let to_http2 = header(reply.headers, "upgrade") == Some(b"h2c");
-            return if to_http2 { NONSENSE } else { Step::Stop(Lost::Mute) };
+            return Step::Stop(Lost::Mute);
+        } else if status >= 200 {
+            return self.body_of(&reply, method, used, talk);
         }
-        if self.request == Part::Rest {
-            self.request = Part::Head;
+        (ask.replied, ask.record.bytes) = (None, 0);
+        if status == 100 && talk.queue().len() == 1 {
+            self.go_on(talk);
         }
+        Step::Take(used as u64)
+    }
+
+    /// Goes on past a final `reply`'s head, of `used` bytes.
+    fn body_of(
+        &mut self,
+        reply: &httparse::Response<'_, '_>,
+        method: u32,
+        used: usize,
+        talk: &mut Talk<'_>,
+    ) -> Step {
         if header(reply.headers, "content-type").is_some_and(is_event_stream) {
             talk.count(0, talk.at);
         }
         let (next, body, end) = match Part::after(reply.headers) {
-            _ if !whole => (Part::Rest, 0, End::Silence),
-            _ if method == Some(Method::Head) || matches!(status, 204 | 304) => {
+            _ if method == HEAD || matches!(reply.code, Some(..200 | 204 | 304)) => {
                 (Part::Done, 0, End::Marked)
             }
             Some((next, body)) => (next, body, End::Marked),
@@ -175,7 +197,7 @@ impl Http1 {
         };
         talk.queue().front_mut().into_iter().for_each(|ask| ask.end = end);
         self.reply = next;
-        Step::Take(used + body)
+        Step::Take(used as u64 + body)
     }
 }
 
@@ -186,42 +208,57 @@ pub(super) fn is_event_stream(content_type: &[u8]) -> bool {
 
 impl Framing for Http1 {
     fn request(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
-        match self.request {
-            Part::Head if data.length == 0 => Step::Need,
-            Part::Head => self.request_head(data, talk),
-            Part::Done => {
+        match (self.request, &mut self.upgraded) {
+            _ if self.body > 0 && data.length == 0 => Step::Need,
+            _ if self.body > 0 => {
+                self.go_on(talk);
+                talk.more_of_last(false);
+                let bytes = self.body.min(data.length as u64);
+                self.body -= bytes;
+                Step::Take(bytes)
+            }
+            (Part::Head, Some(http2)) => http2.request(data, talk),
+            (Part::Done, _) => {
+                self.go_on(talk);
                 talk.more_of_last(true);
                 self.request = Part::Head;
                 Step::Take(0)
             }
+            _ if data.length == 0 => Step::Need,
+            (Part::Head, None) => self.request_head(data, talk),
             _ => {
-                let step = self.request.follow_body(data);
-                if data.length > 0 {
-                    talk.more_of_last(self.request == Part::Rest);
+                self.go_on(talk);
+                talk.more_of_last(false);
+                match self.request.follow_body(data) {
+                    Step::Take(bytes) => {
+                        self.body = bytes;
+                        Step::Take(0)
+                    }
+                    step => step,
                 }
-                step
             }
         }
     }
 
     fn reply(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
-        match self.reply {
-            Part::Head if data.length == 0 => Step::Need,
-            Part::Head => self.reply_head(data, talk),
-            Part::Done => {
-                talk.finish(0);
+        match (self.reply, &mut self.upgraded) {
+            (_, Some(http2)) => http2.reply(data, talk),
+            (Part::Head, _) if data.length == 0 => Step::Need,
+            (Part::Head, _) => self.reply_head(data, talk),
+            (Part::Done, _) => {
+                talk.finish_next();
                 self.reply = Part::Head;
                 Step::Take(0)
             }
-            // Where a reply ends among pipelined ones cannot be found again.
-            Part::Rest if !self.methods.is_empty() => Step::Stop(Lost::Uncopied),
-            before => {
-                let step = self.reply.follow_body(data);
-                if self.reply == Part::Rest && before != Part::Rest {
-                    talk.queue().front_mut().into_iter().for_each(|ask| ask.end = End::Silence);
-                }
-                step
-            }
+            _ => self.reply.follow_body(data),
         }
+    }
+
+    fn is_ordered(&self) -> bool {
+        self.upgraded.is_none()
+    }
+
+    fn weight(&self) -> usize {
+        self.upgraded.as_ref().map_or(0, |http2| http2.weight())
     }
 }

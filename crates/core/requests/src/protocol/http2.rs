@@ -1,23 +1,36 @@
 //! HTTP/2 without TLS, and gRPC on it.
 
+use std::ops::Range;
+
 use super::{
     Framing,
+    call::{Call, MESSAGE_PREFIX},
     hpack::{Decoder, Name},
     http1::is_event_stream,
     number,
     reader::{NONSENSE, Step},
 };
 use crate::{
-    Names, is_grpc_failure, is_http_failure,
-    port::{Data, End, Sight, Talk},
+    Names,
+    filter::hash,
+    is_grpc_failure, is_http_failure,
+    port::{Ask, Data, End, Expects, Hold, Sight, Talk},
 };
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
 /// The most bytes of one request's or reply's headers.
 const MAX_BLOCK: usize = 64 << 10;
-/// The bytes before each gRPC message: whether it is compressed, and its length.
-const MESSAGE_PREFIX: usize = 5;
+/// What each side may send on a stream, and on all together, until it is told otherwise.
+const FIRST_WINDOW: i32 = 65_535;
+const INITIAL_WINDOW_SIZE: [u8; 2] = [0, 4];
+/// Trailers that cannot be read are those of success once so many calls in a row that gave a message
+/// have had the same.
+const USUAL: u8 = 4;
+
+/// The sides, by who sends.
+const CLIENT: usize = 0;
+const SERVICE: usize = 1;
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -52,6 +65,16 @@ impl Frame {
         self.flags & flag != 0
     }
 
+    /// Whether it could be a frame at all.
+    fn is_possible(self) -> bool {
+        match self.kind {
+            DATA | HEADERS | CONTINUATION | PUSH_PROMISE => self.stream != 0,
+            PING | SETTINGS | WINDOW_UPDATE | RST_STREAM => self.is_typical(),
+            // Kinds above these are not in use.
+            kind => kind < 0x20 && self.length <= 1 << 14,
+        }
+    }
+
     /// Whether it is surely a frame, and not bytes from the middle of one.
     fn is_typical(self) -> bool {
         match self.kind {
@@ -68,19 +91,26 @@ pub(super) fn recognises(bytes: &[u8]) -> bool {
     bytes.starts_with(PREFACE) || Frame::parse(bytes).is_some_and(Frame::is_typical)
 }
 
-/// One side's headers.
+/// What one side has sent.
 #[derive(Debug, Default)]
 struct Side {
     decoder: Decoder,
-    /// The frame that began a block, and the block so far.
+    /// The frame that began a block of headers, and the block so far.
     first: Option<Frame>,
     block: Vec<u8>,
+    /// The frame of data that is being passed over.
+    passing: Option<Frame>,
+    /// Whether its bytes are known to have been read from the start of a frame.
+    is_aligned: bool,
+    /// By how much it has been allowed to send more than [`FIRST_WINDOW`], on each stream and on all.
+    stream_window: i32,
+    window: i32,
 }
 
 impl Side {
     /// Adds a frame of headers. Gives the frame that began their block, once that is whole.
     fn add(&mut self, frame: Frame, data: Data<'_>) -> Result<Option<Frame>, Step> {
-        let body = data.seen.get(HEADER_BYTES..HEADER_BYTES + frame.length).ok_or(Step::Need)?;
+        let body = body(frame, data)?;
         let (mut start, mut padding) = (0, 0);
         if frame.kind != CONTINUATION {
             if frame.has(PADDED) {
@@ -99,17 +129,20 @@ impl Side {
     }
 
     fn decode(&mut self, each: impl FnMut(Name, &[u8])) -> Result<(), Step> {
-        self.decoder.decode(&self.block, each).ok_or(NONSENSE)
+        self.decoder.decode(&std::mem::take(&mut self.block), each).ok_or(NONSENSE)
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Http2 {
-    client: Side,
-    service: Side,
+    sides: [Side; 2],
     latest_stream: u32,
-    /// Whether any gRPC message has been seen.
+    /// Whether it has been seen from its start, so that its windows are known.
+    is_whole: bool,
+    /// Whether any call has looked like gRPC's, for those whose type cannot be read.
     grpc: bool,
+    /// The usual unreadable trailers after a message, and by how many calls they lead.
+    usual: (u32, u8),
     /// The latest request's method and path.
     names: [Vec<u8>; 2],
 }
@@ -118,155 +151,257 @@ fn place_of(stream: u32, talk: &mut Talk<'_>) -> usize {
     talk.queue().binary_search_by_key(&stream, |ask| ask.id).unwrap_or(usize::MAX)
 }
 
-/// Whether a frame of data starts with a gRPC message, and if so whether it holds all of it.
-fn message(frame: Frame, data: Data<'_>) -> Option<bool> {
-    let &[..=1, ref length @ ..] = data.after(HEADER_BYTES).seen.first_chunk::<MESSAGE_PREFIX>()?
-    else {
-        return None;
-    };
-    let length = MESSAGE_PREFIX + u32::from_be_bytes(*length) as usize;
-    (frame.length >= MESSAGE_PREFIX).then_some(length <= frame.length)
+/// A frame's body, once all of it has come.
+fn body(frame: Frame, data: Data<'_>) -> Result<&[u8], Step> {
+    data.seen.get(HEADER_BYTES..HEADER_BYTES + frame.length).ok_or(Step::Need)
 }
 
 impl Http2 {
-    fn request_frame(
-        &mut self,
-        frame: Frame,
-        data: Data<'_>,
-        talk: &mut Talk<'_>,
-    ) -> Result<(), Step> {
-        let place = place_of(frame.stream, talk);
-        match frame.kind {
-            HEADERS | CONTINUATION => {
-                let Some(first) = self.client.add(frame, data)? else { return Ok(()) };
-                let [method, path] = &mut self.names;
-                method.clear();
-                path.clear();
-                self.client.decode(|name, value| match name {
-                    Name::Method => method.extend(value),
-                    Name::Path => path.extend(value),
-                    _ => {}
-                })?;
-                if first.stream <= self.latest_stream {
-                    talk.more(place, true);
-                    return Ok(());
-                }
-                self.latest_stream = first.stream;
-                let names =
-                    (!path.is_empty()).then_some(Names { method, path, ..Names::default() });
-                let ask = talk.open(Sight::Plain, names);
-                (ask.id, ask.complete) = (first.stream, first.has(END_STREAM));
-            }
-            DATA => {
-                self.grpc |= message(frame, data).is_some();
-                if talk.queue().get(place).is_some_and(|ask| ask.replied.is_none()) {
-                    talk.more(place, frame.has(END_STREAM));
-                }
-            }
-            RST_STREAM => talk.abandon(place),
-            _ => {}
-        }
-        Ok(())
+    /// For a connection that began as HTTP/1 with `ask`, which becomes its first stream.
+    pub fn upgraded(ask: &mut Ask) -> Self {
+        ask.id = 1;
+        Self { latest_stream: 1, ..Self::default() }
     }
 
-    fn reply_frame(
-        &mut self,
-        frame: Frame,
-        data: Data<'_>,
-        talk: &mut Talk<'_>,
-    ) -> Result<(), Step> {
+    fn read(&mut self, side: usize, data: Data<'_>, talk: &mut Talk<'_>) -> Result<usize, Step> {
+        if let Some(frame) = self.sides[side].passing.take() {
+            self.end_data(side, frame, talk);
+        }
+        let frame = Frame::parse(data.seen).ok_or(Step::Need)?;
+        let is_known =
+            side == CLIENT || self.sides[side].is_aligned || frame.stream <= self.latest_stream;
+        if !frame.is_possible() || !is_known {
+            return Err(NONSENSE);
+        }
+        self.sides[side].is_aligned = true;
         let place = place_of(frame.stream, talk);
         match frame.kind {
-            HEADERS | CONTINUATION | PUSH_PROMISE => {
-                let Some(first) = self.service.add(frame, data)? else { return Ok(()) };
-                let (mut failed, mut stream, mut unknown, mut has_status) = Default::default();
-                let mut is_read = false;
-                self.service.decode(|name, value| match name {
-                    Name::Status => {
-                        (is_read, failed) = (true, number(value).is_some_and(is_http_failure));
-                    }
-                    Name::GrpcStatus => {
-                        (has_status, failed) =
-                            (true, failed || number(value).is_some_and(is_grpc_failure));
-                    }
-                    Name::ContentType => stream = is_event_stream(value),
-                    _ => unknown |= name == Name::Unknown,
-                })?;
-                let Some(ask) = talk.queue().get_mut(place).filter(|_| first.kind == HEADERS)
-                else {
-                    return Ok(());
-                };
-                // A gRPC call that ends without a message is an error, though which cannot be read.
-                let bare = self.grpc && first.has(END_STREAM) && ask.record.bytes == 0;
-                if unknown && !is_read && !self.grpc && ask.record.bytes == 0 {
-                    ask.record.sight = Sight::Opaque;
-                }
-                if failed || (bare && unknown && !has_status) {
-                    talk.mark_failed(place);
-                }
-                if first.has(END_STREAM) || stream {
-                    talk.reply(place, 0);
-                    talk.finish(place);
-                }
-            }
-            DATA => self.reply_data(frame, message(frame, data), place, talk),
-            RST_STREAM => match talk.queue().get(place) {
-                Some(ask) if ask.may_be_over() => talk.finish(place),
-                _ => talk.fail(place),
+            HEADERS | CONTINUATION | PUSH_PROMISE => match self.sides[side].add(frame, data)? {
+                Some(first) if side == CLIENT => self.request_headers(first, talk)?,
+                Some(first) => self.reply_headers(first, talk)?,
+                None => {}
             },
+            DATA => self.begin_data(side, frame, data, talk)?,
+            RST_STREAM if side == CLIENT => talk.abandon(place),
+            RST_STREAM if talk.queue().get(place).is_some_and(Ask::may_be_over) => {
+                talk.finish(place)
+            }
+            RST_STREAM => talk.fail(place),
+            SETTINGS | WINDOW_UPDATE => self.widen(1 - side, frame, body(frame, data)?, talk),
             _ => {}
         }
+        Ok(HEADER_BYTES + frame.length)
+    }
+
+    fn request_headers(&mut self, first: Frame, talk: &mut Talk<'_>) -> Result<(), Step> {
+        let ([method, path], mut grpc) = (&mut self.names, None);
+        method.clear();
+        path.clear();
+        let mut is_read = true;
+        self.sides[CLIENT].decode(|name, value| match name {
+            Name::Method => method.extend(value),
+            Name::Path => path.extend(value),
+            Name::ContentType => grpc = Some(value.starts_with(b"application/grpc")),
+            name => is_read &= !matches!(name, Name::Unknown(_)),
+        })?;
+        if first.stream <= self.latest_stream {
+            let place = place_of(first.stream, talk);
+            self.more_of_request(place, true, talk);
+            return Ok(());
+        }
+        self.latest_stream = first.stream;
+        let names = (!path.is_empty()).then_some(Names { method, path, ..Names::default() });
+        let may_be_excluded =
+            !is_read && (path.is_empty() || method.is_empty()) && talk.port.has_filter();
+        let ask = talk.open(Sight::Plain, names);
+        (ask.id, ask.complete) = (first.stream, first.has(END_STREAM));
+        (ask.call, ask.may_be_excluded) = (Call::new(grpc), may_be_excluded);
         Ok(())
     }
 
-    fn reply_data(&self, frame: Frame, message: Option<bool>, place: usize, talk: &mut Talk<'_>) {
-        let Some(ask) = talk.queue().get_mut(place) else { return };
-        // A second message makes it a stream, which was answered by the first.
-        if ask.may_be_over() {
-            return talk.finish(place);
+    /// More has come of the request at `place`, and `ends` it or not.
+    fn more_of_request(&self, place: usize, ends: bool, talk: &mut Talk<'_>) {
+        let at = talk.at;
+        if let Some(ask) = talk.queue().get_mut(place).filter(|ask| ask.replied.is_none()) {
+            // A stream's client may wait for the answer to a message, or may have more to send first.
+            let may_wait = !ends && ask.call.is_grpc(self.grpc) && ask.call.has_message(CLIENT);
+            ask.more(at, ends || may_wait);
+            ask.expects = if may_wait { Expects::IfItGivesUp } else { Expects::Yes };
         }
-        if self.grpc && message == Some(true) && ask.record.bytes == 0 {
-            ask.end = End::Silence;
+    }
+
+    fn reply_headers(&mut self, first: Frame, talk: &mut Talk<'_>) -> Result<(), Step> {
+        let (mut failed, mut stream, mut has_status, mut has_grpc_status) = Default::default();
+        let mut unread = None::<u32>;
+        self.sides[SERVICE].decode(|name, value| match name {
+            Name::Status => {
+                (has_status, failed) = (true, number(value).is_some_and(is_http_failure))
+            }
+            Name::GrpcStatus => {
+                (has_grpc_status, failed) =
+                    (true, failed || number(value).is_some_and(is_grpc_failure));
+            }
+            Name::ContentType => stream = is_event_stream(value),
+            Name::Unknown(entry) => unread = Some(hash(unread.unwrap_or(0) ^ entry, value)),
+            _ => {}
+        })?;
+        let place = place_of(first.stream, talk);
+        let Some(ask) = talk.queue().get_mut(place).filter(|_| first.kind == HEADERS) else {
+            return Ok(());
+        };
+        match unread {
+            Some(trailers) if ask.call.is_grpc(self.grpc) => {
+                ask.may_be_bad |= first.has(END_STREAM)
+                    && !has_grpc_status
+                    && !(ask.call.has_message(SERVICE) && self.are_usual(trailers));
+            }
+            Some(_) if !has_status && ask.record.bytes == 0 => ask.record.sight = Sight::Opaque,
+            _ => {}
         }
-        talk.reply(place, frame.length);
-        if frame.has(END_STREAM) {
+        if failed {
+            talk.mark_failed(place);
+        }
+        if first.has(END_STREAM) || stream {
+            talk.reply(place, 0);
             talk.finish(place);
         }
+        Ok(())
     }
-}
 
-/// The next frame, once its header and the start of any message have come.
-fn next_frame(data: Data<'_>) -> Result<Frame, Step> {
-    let frame = Frame::parse(data.seen).ok_or(Step::Need)?;
-    // Kinds that are this high are not in use, so these bytes are no frame.
-    if frame.kind >= 0x20 {
-        return Err(NONSENSE);
+    fn are_usual(&mut self, trailers: u32) -> bool {
+        self.usual = match self.usual {
+            (usual, lead) if usual == trailers => (usual, lead.saturating_add(1)),
+            (usual, lead @ 1..) => (usual, lead - 1),
+            _ => (trailers, 1),
+        };
+        self.usual.0 == trailers && self.usual.1 >= USUAL
     }
-    let whole = data.seen.len() >= HEADER_BYTES + frame.length.min(MESSAGE_PREFIX);
-    if whole { Ok(frame) } else { Err(Step::Need) }
-}
 
-fn past(frame: Frame) -> Step {
-    Step::Take((HEADER_BYTES + frame.length) as u64)
+    fn begin_data(
+        &mut self,
+        side: usize,
+        frame: Frame,
+        data: Data<'_>,
+        talk: &mut Talk<'_>,
+    ) -> Result<(), Step> {
+        let padded = usize::from(frame.has(PADDED));
+        let start = HEADER_BYTES..HEADER_BYTES + frame.length.min(padded + MESSAGE_PREFIX);
+        let (padding, start) =
+            data.seen.get(start).ok_or(Step::Need)?.split_at_checked(padded).ok_or(NONSENSE)?;
+        let padding = padding.first().map_or(0, |&bytes| 1 + usize::from(bytes));
+        let length = frame.length.checked_sub(padding).ok_or(NONSENSE)?;
+        self.sides[side].passing = Some(frame);
+        let place = place_of(frame.stream, talk);
+        let Some(ask) = talk.queue().get_mut(place) else { return Ok(()) };
+        // A second message makes it a stream, which was answered by the first.
+        if side == SERVICE && ask.may_be_over() && length > 0 {
+            talk.finish(place);
+        } else {
+            ask.call.add(side, &start[..length.min(start.len())], length);
+            self.grpc |= side == CLIENT && ask.call.looks_like_grpc();
+        }
+        Ok(())
+    }
+
+    fn end_data(&mut self, side: usize, frame: Frame, talk: &mut Talk<'_>) {
+        let place = place_of(frame.stream, talk);
+        if side == CLIENT {
+            self.more_of_request(place, frame.has(END_STREAM), talk);
+        } else {
+            talk.reply(place, frame.length);
+            if frame.has(END_STREAM) {
+                talk.finish(place);
+            } else if let Some(ask) = talk.queue().get_mut(place)
+                && ask.call.is_grpc(self.grpc)
+                && ask.call.has_message(SERVICE)
+            {
+                ask.end = End::Silence;
+            }
+        }
+        self.add_room(side, Some(frame.stream), true, -(frame.length as i32), talk);
+    }
+
+    /// Takes a frame that may give `side` more room to send in.
+    fn widen(&mut self, side: usize, frame: Frame, body: &[u8], talk: &mut Talk<'_>) {
+        let value =
+            |bytes: &[u8]| bytes.last_chunk().map_or(0, |&it| i32::from_be_bytes(it) & i32::MAX);
+        if frame.kind == WINDOW_UPDATE {
+            let stream = (frame.stream != 0).then_some(frame.stream);
+            return self.add_room(side, stream, stream.is_none(), value(body), talk);
+        }
+        if let Some(setting) = body.chunks(6).rfind(|it| it.starts_with(&INITIAL_WINDOW_SIZE)) {
+            self.sides[side].stream_window = value(setting) - FIRST_WINDOW;
+            self.note_room(side, 0..talk.queue().len(), talk);
+        }
+    }
+
+    /// Gives `side` room for more `bytes` on a `stream`, on `all` together, or on both.
+    fn add_room(
+        &mut self,
+        side: usize,
+        stream: Option<u32>,
+        all: bool,
+        bytes: i32,
+        talk: &mut Talk<'_>,
+    ) {
+        let place = stream.map_or(usize::MAX, |stream| place_of(stream, talk));
+        if let Some(ask) = talk.queue().get_mut(place) {
+            ask.call.room[side] = ask.call.room[side].saturating_add(bytes);
+        }
+        let (window, was_shut) = (self.sides[side].window, self.is_shut(side));
+        self.sides[side].window = window.saturating_add(if all { bytes } else { 0 });
+        let waiting = talk.queue().len();
+        let own = place.min(waiting)..place.saturating_add(1).min(waiting);
+        self.note_room(side, if self.is_shut(side) == was_shut { own } else { 0..waiting }, talk);
+    }
+
+    fn is_shut(&self, side: usize) -> bool {
+        self.is_whole && self.sides[side].window <= -FIRST_WINDOW
+    }
+
+    /// Tells the requests at `places` whether `side` has room to send.
+    fn note_room(&self, side: usize, places: Range<usize>, talk: &mut Talk<'_>) {
+        let at = talk.at;
+        for ask in talk.queue().range_mut(places) {
+            let room = ask.call.room[side].saturating_add(self.sides[side].stream_window);
+            let is_shut = self.is_shut(side) || (self.is_whole && room <= -FIRST_WINDOW);
+            if side == CLIENT {
+                ask.hold(at, Hold::Credit, is_shut && !ask.complete);
+            } else if self.is_whole {
+                ask.starve(at, is_shut);
+            } else {
+                // Its window is not known, and may be as small as any is at first.
+                ask.may_starve = room <= -FIRST_WINDOW;
+            }
+        }
+    }
 }
 
 impl Framing for Http2 {
     fn request(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
         // One packet holds the frames of many requests.
-        talk.port.wants_whole_packets = true;
+        talk.port.copying.is_needed = true;
+        if !self.sides[CLIENT].is_aligned && PREFACE.starts_with(data.seen) && data.seen != PREFACE
+        {
+            return Step::Need;
+        }
         if data.seen.starts_with(PREFACE) {
+            self.is_whole = true;
             return Step::Take(PREFACE.len() as u64);
         }
-        let read = |frame| self.request_frame(frame, data, talk).map(|()| past(frame));
-        next_frame(data).and_then(read).unwrap_or_else(|step| step)
+        self.read(CLIENT, data, talk).map_or_else(|step| step, |bytes| Step::Take(bytes as u64))
     }
 
     fn reply(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
-        let read = |frame| self.reply_frame(frame, data, talk).map(|()| past(frame));
-        next_frame(data).and_then(read).unwrap_or_else(|step| step)
+        self.read(SERVICE, data, talk).map_or_else(|step| step, |bytes| Step::Take(bytes as u64))
     }
 
     fn is_ordered(&self) -> bool {
         false
+    }
+
+    fn weight(&self) -> usize {
+        let sides = self.sides.iter().map(|side| side.decoder.weight() + side.block.capacity());
+        sides.chain(self.names.iter().map(Vec::capacity)).sum()
     }
 }

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     Names,
-    port::{Data, Sight, Talk},
+    port::{Data, START, Sight, Talk},
 };
 
 /// For a command, which of its words gives the length of the value that follows, if any.
@@ -23,8 +23,15 @@ fn value_at(command: &[u8]) -> Option<Option<usize>> {
     }
 }
 
+/// The command that `bytes` start with, if it takes any number of keys.
+fn getter(bytes: &[u8]) -> Option<&'static [u8]> {
+    let is_first = |name: &&[u8]| bytes.strip_prefix(*name).is_some_and(|it| it.starts_with(b" "));
+    [&b"get"[..], b"gets", b"gat", b"gats"].into_iter().find(is_first)
+}
+
 pub(super) fn recognises(bytes: &[u8]) -> bool {
-    line(bytes).and_then(|(line, _)| value_at(words(line).next()?)).is_some()
+    getter(bytes).is_some()
+        || line(bytes).and_then(|(line, _)| value_at(words(line).next()?)).is_some()
 }
 
 #[derive(Debug, Default)]
@@ -32,6 +39,8 @@ pub(super) struct Memcached {
     /// Whether the latest request, and the latest reply, end with the bytes being passed over.
     request_ends: bool,
     reply_ends: bool,
+    /// Whether the rest of a long line of keys is to come.
+    in_keys: bool,
 }
 
 impl Framing for Memcached {
@@ -39,7 +48,19 @@ impl Framing for Memcached {
         if std::mem::take(&mut self.request_ends) {
             talk.more_of_last(true);
         }
-        let Some((line, used)) = line(data.seen) else { return Step::Need };
+        if self.in_keys && !data.seen.is_empty() {
+            let end = line(data.seen).map(|(_, used)| used);
+            (self.in_keys, self.request_ends) = (end.is_none(), end.is_some());
+            talk.more_of_last(false);
+            return Step::Take(end.unwrap_or(data.seen.len()) as u64);
+        }
+        let Some((line, used)) = line(data.seen) else {
+            let Some(name) = getter(data.seen) else { return Step::Need };
+            talk.open(Sight::Plain, Some(Names { name, ..Names::default() })).complete = false;
+            self.in_keys = true;
+            return Step::Take(0);
+        };
+        talk.port.copying.is_needed |= used > START;
         let name = words(line).next().unwrap_or_default();
         let value = match value_at(name).map(|at| at.map(|at| words(line).nth(at).and_then(number)))
         {
@@ -52,7 +73,7 @@ impl Framing for Memcached {
         }
         // A quiet meta command may or may not be answered.
         if name.len() == 2 && words(line).skip(2).any(|flag| flag == b"q") {
-            return Step::Stop(Lost::Nonsense);
+            return Step::Stop(Lost::Unmatched);
         }
         if name.starts_with(b"g") || words(line).next_back() != Some(b"noreply") {
             talk.open(Sight::Plain, Some(Names { name, ..Names::default() })).complete = false;
@@ -63,7 +84,7 @@ impl Framing for Memcached {
 
     fn reply(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
         if std::mem::take(&mut self.reply_ends) {
-            talk.finish(0);
+            talk.finish_next();
         }
         let Some((line, used)) = line(data.seen) else { return Step::Need };
         let value = |at| words(line).nth(at).and_then(number).map(|length| length + 2);

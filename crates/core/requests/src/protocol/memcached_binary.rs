@@ -71,7 +71,7 @@ impl Framing for MemcachedBinary {
 
     fn reply(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step {
         if std::mem::take(&mut self.reply_ends) {
-            talk.finish(0);
+            talk.finish_next();
         }
         let read = |header: Header| {
             if header.is_failure() {

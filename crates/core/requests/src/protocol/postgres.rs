@@ -4,7 +4,7 @@ use super::{
     Framing,
     reader::{Lost, NONSENSE, Step},
 };
-use crate::port::{Data, Sight, Talk};
+use crate::port::{Data, Hold, Sight, Talk};
 
 /// The first half of the code of a connection's first message: version 3, or a special request.
 const STARTUP: [u8; 2] = [0, 3];
@@ -36,7 +36,7 @@ fn message(bytes: &[u8]) -> Result<(u8, usize), Step> {
 
 pub(super) fn recognises(data: Data<'_>) -> bool {
     let sync = data.seen.ends_with(b"S\0\0\0\x04");
-    opening(data.seen).is_some_and(|(length, ..)| length == data.length)
+    opening(data.seen).is_some_and(|(length, ..)| length <= data.length)
         || matches!(message(data.seen), Ok((b'Q', length)) if length == data.length)
         || matches!(message(data.seen), Ok((b'P' | b'B', _)) if sync)
 }
@@ -47,6 +47,10 @@ pub(super) struct Postgres {
     negotiating: bool,
     /// Whether messages have come since the last Sync.
     in_batch: bool,
+    /// How many of those the service has yet to answer.
+    unanswered: u32,
+    /// Whether an error has made the service pass over the rest of them.
+    aborted: bool,
     copying: bool,
     /// Whether the latest request ends with the bytes being passed over.
     request_ends: bool,
@@ -77,6 +81,7 @@ impl Framing for Postgres {
         {
             let ask = talk.open(Sight::Plain, None);
             (ask.complete, ask.prelude) = (false, true);
+            (self.unanswered, self.aborted) = (0, false);
         }
         if matches!(kind, b'Q' | b'F' | b'E') {
             talk.queue().back_mut().into_iter().for_each(|ask| ask.prelude = false);
@@ -86,6 +91,15 @@ impl Framing for Postgres {
             // The end of a COPY's data.
             b'c' | b'f' => self.request_ends = true,
             b'p' => talk.open_prelude(),
+            b'd' if self.copying => talk.more_of_last(false),
+            b'P' | b'B' | b'D' | b'E' | b'C' => {
+                self.unanswered = self.unanswered.saturating_add(1);
+                talk.more_of_last(false);
+            }
+            // A Flush asks for the answers so far.
+            b'H' if self.in_batch && self.unanswered > 0 && !self.aborted && !self.copying => {
+                talk.hold_last(Hold::Word, true);
+            }
             _ => {}
         }
         Step::Take(length as u64)
@@ -107,9 +121,17 @@ impl Framing for Postgres {
         else {
             return Step::Need;
         };
+        if self.in_batch && talk.queue().len() == 1 {
+            let answers = matches!(kind, b'1' | b'2' | b'3' | b'T' | b'n' | b'C' | b'I' | b's');
+            self.unanswered = self.unanswered.saturating_sub(answers.into());
+            self.aborted |= kind == b'E';
+            if self.unanswered == 0 || self.aborted {
+                talk.hold_last(Hold::Word, false);
+            }
+        }
         match kind {
             b'Z' => {
-                talk.finish(0);
+                talk.finish_next();
                 self.copying = false;
             }
             // It asks for a password, unless it says that the login is done or nearly so.
@@ -128,10 +150,19 @@ impl Framing for Postgres {
             }
             // A COPY waits for the client's data, and replication never ends.
             b'G' => {
-                talk.more(0, false);
+                // The wait for this word was the service's.
+                let at = talk.at;
+                if let Some(ask) = talk.queue().front_mut() {
+                    ask.hold(at, Hold::Word, true);
+                    ask.more(at, false);
+                    ask.hold(at, Hold::Word, false);
+                }
                 self.copying = true;
             }
-            b'W' => return Step::Stop(Lost::Mute),
+            b'W' => {
+                talk.finish(0);
+                return Step::Stop(Lost::Mute);
+            }
             _ => {}
         }
         Step::Take(length as u64)

@@ -3,7 +3,7 @@
 use crate::port::Data;
 
 /// The most bytes that are kept of a message's head while the rest of it comes.
-const MAX_CARRIED: usize = 32 << 10;
+const MAX_CARRIED: usize = 96 << 10;
 
 /// What a parser makes of the unread bytes, which may be none.
 pub(super) enum Step {
@@ -20,6 +20,8 @@ pub(super) enum Lost {
     /// It needs bytes that were not copied.
     Uncopied,
     Nonsense,
+    /// What follows is sound, but its replies cannot be matched to its requests.
+    Unmatched,
     /// No more requests will come.
     Mute,
     /// TLS follows, and PostgreSQL's login inside it.
@@ -36,11 +38,22 @@ pub(super) struct Reader {
 }
 
 impl Reader {
+    /// The memory that it takes.
+    pub fn weight(&self) -> usize {
+        self.carried.capacity()
+    }
+
+    /// Whether the parser has dealt with all that has come.
+    pub fn is_clear(&self) -> bool {
+        self.carried.is_empty()
+    }
+
+    /// If the parser can go no further, gives the reason and how many bytes it left unread.
     pub fn read(
         &mut self,
         data: Data<'_>,
         mut parse: impl FnMut(Data<'_>) -> Step,
-    ) -> Result<(), Lost> {
+    ) -> Result<(), (Lost, usize)> {
         let mut joined = std::mem::take(&mut self.carried);
         let mut rest = data;
         if !joined.is_empty() {
@@ -56,9 +69,15 @@ impl Reader {
             }
             match parse(rest) {
                 Step::Take(bytes) => self.skip = bytes,
-                Step::Stop(lost) => return Err(lost),
-                Step::Need if rest.is_cut() => return Err(Lost::Uncopied),
-                Step::Need if rest.length > MAX_CARRIED => return Err(Lost::Nonsense),
+                Step::Stop(lost) => return Err((lost, rest.length)),
+                Step::Need if rest.is_cut() => return Err((Lost::Uncopied, rest.length)),
+                Step::Need if rest.length > MAX_CARRIED => {
+                    return Err((Lost::Nonsense, rest.length));
+                }
+                Step::Need if rest.length == joined.len() => {
+                    self.carried = joined;
+                    return Ok(());
+                }
                 Step::Need => {
                     self.carried = rest.seen.into();
                     return Ok(());

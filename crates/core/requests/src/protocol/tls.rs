@@ -158,7 +158,7 @@ impl Tls {
         if bytes > 0 && self.login.is_some() {
             talk.open_prelude();
         } else if bytes > 0 {
-            self.turns.client_wrote(bytes, talk);
+            self.turns.client_wrote(bytes, &[], talk);
             if let Some(ask) = talk.queue().back_mut() {
                 ask.may_be_goodbye |= last == PADDED_ALERT && bytes < last;
             }

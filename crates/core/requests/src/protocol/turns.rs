@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use crate::port::{End, Sight, Talk};
+use tailbound_model::Mono;
+
+use super::one_way::Shape;
+use crate::port::{End, Expects, Sight, Talk};
 
 /// A write of this many bytes is probably part of an upload, and more of it may follow.
 const LARGE: usize = 1000;
@@ -23,15 +26,44 @@ pub(crate) struct Turns {
     writes: u8,
     uploading: bool,
     suspicion: u8,
+    /// Whether either side has spoken.
+    pub(super) has_begun: bool,
+    /// Whether its start was not seen, nor any answer since, so that it may carry no requests.
+    is_unproven: bool,
+    /// The client's latest write since the service's, and when it came.
+    latest: Option<(Shape, Mono)>,
+    /// The write before that, if the client went on without an answer to it.
+    passed_over: Option<Shape>,
 }
 
 impl Turns {
-    pub(super) fn client_wrote(&mut self, bytes: usize, talk: &mut Talk<'_>) {
+    pub(super) fn new(is_old: bool) -> Self {
+        Self { is_unproven: is_old, ..Self::default() }
+    }
+
+    /// Takes a write of so many `bytes`, with its `start` if that is not encrypted.
+    pub(super) fn client_wrote(&mut self, bytes: usize, start: &[u8], talk: &mut Talk<'_>) {
+        self.has_begun = true;
         while talk.queue().front().is_some_and(|ask| ask.may_be_over()) {
             talk.finish(0);
         }
         let uploading = std::mem::replace(&mut self.uploading, bytes >= LARGE);
-        let now = talk.at;
+        let (now, shape) = (talk.at, Shape::of(bytes, start));
+        let before = self.latest.replace((shape, now)).filter(|_| !uploading && !self.shared);
+        self.passed_over = before
+            .filter(|&(shape, at)| {
+                now.since(at) > if shape.is_small() { TOGETHER } else { talk.port.limit }
+            })
+            .map(|(shape, _)| shape);
+        let expects = match talk.port.one_way.expects(shape) {
+            expects if self.is_unproven => expects.min(Expects::Maybe),
+            expects => expects,
+        };
+        let is_apart = before.is_some_and(|(_, at)| now.since(at) > TOGETHER);
+        if is_apart && talk.queue().back().is_some_and(|ask| ask.expects != Expects::Yes) {
+            let last = talk.queue().len() - 1;
+            talk.pass_over(last);
+        }
         if let Some(last) = talk.queue().back_mut().filter(|ask| !ask.prelude) {
             if !uploading && !self.shared {
                 self.writes = self.writes.saturating_add(1);
@@ -41,17 +73,28 @@ impl Turns {
                 self.shared = self.suspicion > (OUT_OF_TURN - 1) * WEIGHT;
             }
             if uploading || !self.shared {
-                last.may_be_goodbye = false;
+                (last.may_be_goodbye, last.expects) = (false, last.expects.max(expects));
                 return talk.more_of_last(true);
             }
         } else {
             (self.writes, self.suspicion) = (1, self.suspicion.saturating_sub(1));
         }
         let ask = talk.open(if self.shared { Sight::Shared } else { Sight::Opaque }, None);
-        (ask.end, ask.may_be_goodbye) = (End::Silence, bytes <= GOODBYE);
+        (ask.end, ask.expects, ask.may_be_goodbye) = (End::Silence, expects, bytes <= GOODBYE);
     }
 
     pub(super) fn service_wrote(&mut self, bytes: usize, talk: &mut Talk<'_>) {
+        self.has_begun = true;
+        if let Some((shape, at)) = self.latest.take() {
+            self.is_unproven = false;
+            talk.port.one_way.note_answered(shape);
+            // A service that was only slow would not have answered the next so soon.
+            if let Some(shape) =
+                self.passed_over.take().filter(|_| talk.at.since(at) <= talk.port.limit)
+            {
+                talk.port.one_way.note_passed_over(shape);
+            }
+        }
         // Which of several it answers cannot be told, so all have taken at least this long.
         while talk.queue().len() > usize::from(!self.shared) {
             if self.shared {
@@ -60,7 +103,7 @@ impl Turns {
             talk.finish(0);
         }
         if let Some(ask) = talk.queue().front_mut() {
-            ask.may_be_goodbye = false;
+            (ask.may_be_goodbye, ask.expects) = (false, Expects::Yes);
         }
         talk.reply(0, bytes);
     }

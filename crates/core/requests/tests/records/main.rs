@@ -1,7 +1,11 @@
 //! What becomes of a task's packets and spans.
 
+mod clocks;
 mod connections;
+mod cuts;
+mod http2;
 mod join;
 mod protocols;
 mod tls;
+mod unknown;
 mod wire;

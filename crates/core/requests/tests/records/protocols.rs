@@ -65,9 +65,9 @@ fn http1() -> Script {
 
 #[test]
 fn http1_is_timed_from_the_last_byte_in_to_the_last_byte_out() {
-    check(&http1(), "1! 2 3 1");
+    check(&http1(), "1! 2 4 1");
     let mut wire = Wire::excluding(&["GET /a"]);
-    assert_eq!(play(&mut wire, &http1()), "2 3 1");
+    assert_eq!(play(&mut wire, &http1()), "2 4 1");
     let until_close = "HTTP/1.0 503 No\r\n\r\n";
     assert_eq!(Wire::old().ask(0, GET).reply(1, until_close).flag(9, true, FIN).requests(20), "9!");
 }
@@ -88,35 +88,35 @@ fn event_streams_and_slow_readers_are_not_the_hosts_delay() {
 }
 
 #[test]
-fn heads_that_are_longer_than_what_is_copied_still_show_their_status() {
+fn heads_that_are_longer_than_what_is_copied_ask_for_whole_packets() {
     let cookie = format!("Cookie: {}\r\n\r\n", "x".repeat(3000));
-    let mut wire = Wire::open();
-    wire.ask(0, format!("GET / HTTP/1.1\r\n{cookie}"))
-        .reply(4, format!("HTTP/1.1 500 No\r\n{cookie}"));
-    assert_eq!(wire.ask(20, GET).reply(22, OK).requests(99), "4! 2");
-    assert!(!wire.ports.wants_whole_packets());
+    let request = format!("GET / HTTP/1.1\r\n{cookie}");
+    let failure = format!("HTTP/1.1 500 No\r\nContent-Length: 0\r\n{cookie}");
+    let mut wire = Wire::busy();
+    assert_eq!(wire.ask(0, GET).reply(4, &failure).ask(20, GET).reply(22, OK).requests(99), "4! 2");
+    let mut wire = Wire::busy();
+    assert_eq!(wire.ask(0, &request).reply(4, OK).requests(9), "~");
+    assert_eq!(wire.ask(20, &request).reply(24, &failure).requests(99), "4!");
 }
 
 #[test]
-fn a_proxys_header_is_passed_over_and_an_upgrade_to_http2_is_followed() {
+fn a_proxys_header_is_passed_over() {
     let failure = "HTTP/1.1 500 No\r\nContent-Length: 0\r\n\r\n";
     for header in [&b"PROXY UNKNOWN\r\n"[..], b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\x02ab"] {
         assert_eq!(Wire::open().ask(0, header).ask(1, GET).reply(3, failure).requests(9), "2!");
     }
-    let mut wire = Wire::open();
-    wire.ask(0, GET).reply(0, "HTTP/1.1 101 Switching\r\nUpgrade: h2c\r\n\r\n");
-    assert_eq!(play(&mut wire, &grpc()), "0 2! 4 4! 5 1!");
 }
 
 #[test]
 fn a_websocket_that_is_older_than_the_agent_carries_no_requests() {
     let mut wire = Wire::open();
     wire.ask(0, GET).reply(1, OK).ports.lose_packets(crate::wire::START);
-    assert_eq!(wire.ask(5, b"\x81\x83 no answer is due").requests(20_000), "1");
+    assert_eq!(wire.ask(5, b"\x81\x90maskno answer is due").requests(20_000), "1");
 }
 
-fn frame(kind: u8, flags: u8, stream: u8, body: &[u8]) -> Vec<u8> {
-    [&[0, 0, body.len() as u8, kind, flags, 0, 0, 0, stream], body].concat()
+pub fn frame(kind: u8, flags: u8, stream: u8, body: &[u8]) -> Vec<u8> {
+    let [high, low] = (body.len() as u16).to_be_bytes();
+    [&[0, high, low, kind, flags, 0, 0, 0, stream], body].concat()
 }
 
 fn grpc() -> Script {
@@ -168,10 +168,10 @@ fn redis_commands_are_matched_in_order_and_those_that_block_are_left_out() {
 
 #[test]
 fn a_pipeline_that_outgrows_what_is_copied_asks_for_whole_packets() {
-    let mut wire = Wire::open();
+    let mut wire = Wire::busy();
     wire.ask(0, "*1\r\n$4\r\nPING\r\n".repeat(200)).reply(1, "+PONG\r\n".repeat(200));
     assert!(wire.ports.wants_whole_packets() && wire.take(900).overdue.is_empty());
-    wire.copied = usize::MAX;
+
     wire.ask(1000, "*1\r\n$4\r\nPING\r\n".repeat(200)).reply(1001, "+PONG\r\n".repeat(200));
     assert_eq!(wire.take(1100).exchanges.len(), 200);
 }

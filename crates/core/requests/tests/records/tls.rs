@@ -93,6 +93,9 @@ fn a_postgres_login_is_no_request_unless_it_is_refused() {
 fn an_upload_is_one_request_and_a_pipeline_is_known_to_be_rough() {
     let mut wire = Wire::old();
     (0..20).for_each(|n| _ = wire.ask(10 * n, data(5000)));
+    assert_eq!(wire.reply(193, data(90)).requests(999), "~", "its window may have held it up");
+    let mut wire = Wire::open();
+    (0..20).for_each(|n| _ = wire.ask(10 * n, data(5000)));
     assert_eq!(wire.reply(193, data(90)).requests(999), "3");
     (0..20).for_each(|n| _ = wire.ask(1000 + 10 * n, data(60)));
     let exchanges = wire.reply(1200, data(900)).take(1300).exchanges;

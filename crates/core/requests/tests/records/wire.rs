@@ -21,10 +21,16 @@ pub struct Wire {
     pub packet: usize,
     pub copied: usize,
     pub hop_limit: u8,
+    pub client_port: u16,
     /// The next sequence numbers of the client and of the service.
     pub sequences: [u32; 2],
     /// The client's clock, as its latest packet or acknowledgement gave it.
     pub clock: u32,
+    pub has_timestamps: bool,
+    /// The windows of the client and of the service.
+    pub windows: [u16; 2],
+    /// Whether no more than the start of a packet is copied unless its task asks for that.
+    pub obeys: bool,
 }
 
 impl Wire {
@@ -33,7 +39,18 @@ impl Wire {
         let exclude = exclude.iter().map(|&pattern| pattern.into()).collect();
         let patterns = Arc::new(Patterns::new(&SpanFilter { exclude, ..SpanFilter::default() }));
         let (ports, sequences) = (Ports::new(LIMIT, patterns), [u32::MAX - 20, 7]);
-        Self { ports, packet: 60_000, copied: 2000, hop_limit: 64, sequences, clock: 0 }
+        Self {
+            ports,
+            packet: 60_000,
+            copied: 2000,
+            hop_limit: 64,
+            client_port: 1000,
+            sequences,
+            clock: 0,
+            has_timestamps: true,
+            windows: [u16::MAX; 2],
+            obeys: false,
+        }
     }
 
     pub fn old() -> Self {
@@ -44,6 +61,28 @@ impl Wire {
         let mut wire = Self::old();
         wire.flag(0, false, SYN).flag(0, true, SYN);
         wire
+    }
+
+    /// One whose task has had so much traffic that only the starts of its packets are copied.
+    pub fn busy() -> Self {
+        let mut wire = Self::open();
+        (0..5000).for_each(|_| wire.send(0, true, ACK, &[]));
+        assert!(!wire.ports.wants_whole_packets());
+        wire.obeys = true;
+        wire
+    }
+
+    /// Goes on with a new connection to the same task.
+    pub fn reopen(&mut self, at: u32) -> &mut Self {
+        self.client_port += 1;
+        self.flag(at, false, SYN).flag(at, true, SYN)
+    }
+
+    /// A bare acknowledgement, with this `window`.
+    pub fn acknowledge(&mut self, at: u32, outgoing: bool, window: u16) -> &mut Self {
+        self.windows[usize::from(outgoing)] = window;
+        self.clock = if outgoing { self.clock } else { at };
+        self.flag(at, outgoing, ACK)
     }
 
     pub fn ask(&mut self, at: u32, bytes: impl AsRef<[u8]>) -> &mut Self {
@@ -58,7 +97,7 @@ impl Wire {
     fn write(&mut self, at: u32, outgoing: bool, bytes: &[u8]) -> &mut Self {
         for data in bytes.chunks(self.packet) {
             // As on a bond, each is seen twice.
-            (0..2).for_each(|_| self.send(at, outgoing, 0, data));
+            (0..2).for_each(|_| self.send(at, outgoing, ACK, data));
             let sequence = &mut self.sequences[usize::from(outgoing)];
             *sequence = sequence.wrapping_add(data.len() as u32);
         }
@@ -66,29 +105,36 @@ impl Wire {
     }
 
     pub fn flag(&mut self, at: u32, outgoing: bool, flags: u8) -> &mut Self {
-        self.sequences[usize::from(outgoing)] -= u32::from(flags == SYN);
+        let (side, opens) = (usize::from(outgoing), u32::from(flags == SYN));
+        self.sequences[side] = self.sequences[side].wrapping_sub(opens);
         (0..2).for_each(|_| self.send(at, outgoing, flags, &[]));
-        self.sequences[usize::from(outgoing)] += u32::from(flags == SYN);
+        self.sequences[side] = self.sequences[side].wrapping_add(opens);
         self
     }
 
     pub fn send(&mut self, at: u32, outgoing: bool, flags: u8, data: &[u8]) {
-        let (mut ends, mut ports) = ([[10, 0, 0, 1], [10, 0, 0, 2]], [[156, 64], [0, 80]]);
+        let (mut ends, mut ports) =
+            ([[10, 0, 0, 1], [10, 0, 0, 2]], [self.client_port.to_be_bytes(), [0, 80]]);
         if outgoing {
             ends.reverse();
             ports.reverse();
         }
         let [high, low] = (52 + data.len() as u16).to_be_bytes();
         let (sequence, clock) = (self.sequences[usize::from(outgoing)], self.clock.to_be_bytes());
+        let [window_high, window_low] = self.windows[usize::from(outgoing)].to_be_bytes();
+        let options = if self.has_timestamps { [1, 1, 8, 10] } else { [0; 4] };
+        let is_whole = self.obeys && self.ports.wants_whole_packets();
         let packet = [
             &[0x45, 0, high, low, 0, 0, 0, 0, self.hop_limit, 6, 0, 0][..],
             ends.as_flattened(),
             ports.as_flattened(),
             &sequence.to_be_bytes(),
-            &[0, 0, 0, 0, 0x80, flags, 255, 255, 0, 0, 0, 0, 1, 1, 8, 10],
+            &self.sequences[usize::from(!outgoing)].to_be_bytes(),
+            &[0x80, flags, window_high, window_low, 0, 0, 0, 0],
+            &options,
             &clock,
             &clock,
-            &data[..data.len().min(self.copied)],
+            if is_whole { data } else { &data[..data.len().min(self.copied)] },
         ];
         let packet = packet.concat();
         let segment = Segment::parse(&packet, 52 + data.len(), outgoing).unwrap();
@@ -100,7 +146,7 @@ impl Wire {
     }
 
     /// The requests up to `at`, such as `3 5! 80?`: each one's milliseconds, and whether it failed
-    /// or went unanswered.
+    /// or went unanswered. Then comes a `~` for each that is unknown.
     pub fn requests(&mut self, at: u32) -> String {
         let describe = |exchange: &Exchange| {
             let mark = match exchange.outcome {
@@ -110,8 +156,8 @@ impl Wire {
             };
             format!("{}{mark}", exchange.took.as_millis())
         };
-        let exchanges = self.take(at).exchanges;
+        let Traffic { exchanges, unknown, .. } = self.take(at);
         let counted = exchanges.iter().filter(|it| it.verdict == Verdict::Counts && !it.counted);
-        counted.map(describe).collect::<Vec<_>>().join(" ")
+        counted.map(describe).chain((0..unknown).map(|_| "~".into())).collect::<Vec<_>>().join(" ")
     }
 }

@@ -1,7 +1,8 @@
 //! The classic BPF program that picks a tap's packets. It sees each from its IP header on.
 //!
 //! For each port P, it is what `tcpdump` would call
-//! `tcp and (inbound and dst port P or outbound and src port P)`, less bare acknowledgements.
+//! `tcp and (inbound and dst port P or outbound and src port P)`, less most of the clients'
+//! bare acknowledgements.
 
 use libc::{
     BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JMP, BPF_JSET,
@@ -19,6 +20,7 @@ const DEVICE: u32 = (libc::SKF_AD_OFF + libc::SKF_AD_IFINDEX) as u32;
 const TCP: u32 = libc::IPPROTO_TCP as u32;
 const FRAGMENT_OFFSET: u32 = 0x1fff;
 const FIN_SYN_RST: u32 = 0b111;
+const WITHOUT_OPTIONS: u32 = 20;
 
 /// Scratch words: the length of the TCP header and its data, and of the header alone, and how much of
 /// the packet to copy.
@@ -79,15 +81,21 @@ fn local_port(stacked: &Stacked) -> Vec<sock_filter> {
     [&direction[..], &outgoing, &between, &incoming].concat()
 }
 
-/// Passes as many bytes as A says, unless the packet is a bare acknowledgement.
-const PASS: [sock_filter; 13] = [
+/// Passes as many bytes as A says, unless the packet is a client's bare acknowledgement with an open
+/// window and with options. The service's next packet echoes the timestamp of such a one.
+const PASS: [sock_filter; 18] = [
     step(BPF_ST, COPIED),
     step(BPF_LD | BPF_B | BPF_IND, 12),
     step(BPF_ALU | BPF_AND, 0xf0),
     step(BPF_ALU | BPF_RSH, 2),
     step(BPF_ST, TCP_HEADER),
+    branch(BPF_JEQ, WITHOUT_OPTIONS, 10, 0),
     step(BPF_LD | BPF_B | BPF_IND, 13),
-    branch(BPF_JSET, FIN_SYN_RST, 4, 0),
+    branch(BPF_JSET, FIN_SYN_RST, 8, 0),
+    step(BPF_LD | BPF_H | BPF_IND, 14),
+    branch(BPF_JEQ, 0, 6, 0),
+    step(BPF_LD | BPF_ABS, DIRECTION),
+    branch(BPF_JEQ, libc::PACKET_OUTGOING as u32, 4, 0),
     step(BPF_LDX | BPF_MEM, TCP_HEADER),
     step(BPF_LD | BPF_MEM, TCP_LENGTH),
     branch(BPF_JEQ | BPF_X, 0, 0, 1),

@@ -39,7 +39,7 @@ const FIRST_PACKET: usize = 16;
 const LENGTH: usize = 20;
 const CACHE_LINE: usize = 64;
 
-/// One packet that carries data, or opens or closes a connection.
+/// One packet that carries data, opens or closes a connection, or may show who holds its bytes up.
 #[derive(Clone, Copy, Debug)]
 pub struct Packet<'a> {
     /// On the clock that [`Tap::now`] reads.
@@ -263,8 +263,10 @@ fn checked(result: i32) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use std::{
+        collections::BTreeSet,
         io::{Read, Write},
         net::{TcpListener, TcpStream},
+        time::Instant,
     };
 
     use rustix::thread::{CapabilitySet, capabilities};
@@ -283,14 +285,27 @@ mod tests {
         (client, server)
     }
 
-    /// The direction of each packet, and how much of it was left out.
+    /// The window in a packet that is a bare acknowledgement.
+    fn bare_window(packet: Packet<'_>) -> Option<u16> {
+        let tcp = &packet.bytes[if packet.bytes[0] >> 4 == 4 { 20 } else { 40 }..];
+        let is_bare = tcp[13] == 0x10 && tcp.len() == usize::from(tcp[12] >> 4) * 4;
+        is_bare.then(|| u16::from_be_bytes([tcp[14], tcp[15]]))
+    }
+
+    /// The direction of each packet but the service's bare acknowledgements, and how much of it was left out.
     fn read_all(tap: &mut Tap) -> Vec<(bool, usize)> {
+        read_with(tap, |packet| {
+            let left_out = packet.length - packet.bytes.len();
+            (!packet.outgoing || bare_window(packet).is_none())
+                .then_some((packet.outgoing, left_out))
+        })
+    }
+
+    fn read_with<T>(tap: &mut Tap, pick: impl Fn(Packet<'_>) -> Option<T>) -> Vec<T> {
         let mut seen = Vec::new();
         while !tap.is_empty() {
             tap.bell().wait(Tap::DELAY);
-            tap.read_block(|packet| {
-                seen.push((packet.outgoing, packet.length - packet.bytes.len()))
-            });
+            tap.read_block(|packet| seen.extend(pick(packet)));
         }
         seen
     }
@@ -312,6 +327,25 @@ mod tests {
             seen.dedup();
             assert_eq!(seen, [(false, 0), (true, 0), (false, 2000 + header_bytes), (true, 0)]);
         }
+    }
+
+    #[test]
+    fn shows_the_services_windows_and_a_clients_once_it_is_shut() {
+        let Ok(mut tap) = Tap::open(Tap::SMALL) else { return };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        tap.watch(&[(listener.local_addr().unwrap().port(), 100)]).unwrap();
+        let (client, server) = converse(&listener, 1);
+        for mut end in [&client, &server] {
+            end.set_nonblocking(true).unwrap();
+            while end.write(&[7; 1 << 16]).is_ok() {}
+        }
+        let (mut shut, started) = (BTreeSet::new(), Instant::now());
+        while shut.len() < 3 {
+            tap.bell().wait(Tap::DELAY);
+            shut.extend(read_with(&mut tap, |it| Some((it.outgoing, bare_window(it)? == 0))));
+            assert!(started.elapsed() < Duration::from_secs(60), "{shut:?}");
+        }
+        assert_eq!(shut, [(false, true), (true, false), (true, true)].into());
     }
 
     #[test]

@@ -1,0 +1,56 @@
+//! One stream of HTTP/2: its room to send in, and where its first gRPC messages end.
+
+/// The bytes before each gRPC message: whether it is compressed, and its length.
+pub(super) const MESSAGE_PREFIX: usize = 5;
+
+/// One side's first message.
+#[derive(Clone, Copy, Debug, Default)]
+struct First {
+    /// How many bytes that side has sent.
+    sent: u32,
+    prefix: [u8; MESSAGE_PREFIX],
+}
+
+impl First {
+    fn is_whole(self) -> bool {
+        let [compressed, length @ ..] = self.prefix;
+        let body = self.sent.checked_sub(MESSAGE_PREFIX as u32);
+        compressed <= 1 && body.is_some_and(|body| body >= u32::from_be_bytes(length))
+    }
+}
+
+/// Each pair is of the client and of the service.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Call {
+    /// The room that each has been given, less what it has used.
+    pub(super) room: [i32; 2],
+    first: [First; 2],
+    /// Whether it is gRPC, if its type could be read.
+    grpc: Option<bool>,
+}
+
+impl Call {
+    pub(super) fn new(grpc: Option<bool>) -> Self {
+        Self { grpc, ..Self::default() }
+    }
+
+    /// Takes data of this `length` from `side`, with as much of its `start` as a prefix has.
+    pub(super) fn add(&mut self, side: usize, start: &[u8], length: usize) {
+        let First { sent, prefix } = &mut self.first[side];
+        prefix.iter_mut().skip(*sent as usize).zip(start).for_each(|(to, from)| *to = *from);
+        *sent = sent.saturating_add(length as u32);
+    }
+
+    pub(super) fn has_message(&self, side: usize) -> bool {
+        self.first[side].is_whole()
+    }
+
+    pub(super) fn looks_like_grpc(&self) -> bool {
+        self.grpc.unwrap_or_else(|| self.has_message(0))
+    }
+
+    /// One whose type could not be read is like the `others` on its connection.
+    pub(super) fn is_grpc(&self, others: bool) -> bool {
+        self.grpc.unwrap_or(others)
+    }
+}

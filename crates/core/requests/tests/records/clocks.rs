@@ -1,0 +1,134 @@
+//! Whose time a wait is: the service's, or the client's.
+
+use crate::{
+    connections::{GET, OK},
+    wire::{ACK, FIN, RST, Wire},
+};
+
+const FAILURE: &str = "HTTP/1.1 500 No\r\nContent-Length: 0\r\n\r\n";
+
+/// An upload of which half has come, and has left the service's window at `window`.
+fn uploading(window: u16) -> Wire {
+    let mut wire = Wire::open();
+    wire.ask(0, "POST / HTTP/1.1\r\nContent-Length: 100000\r\n\r\n").acknowledge(0, true, u16::MAX);
+    wire.ask(1, [0; 50_000]).acknowledge(1, true, window);
+    wire
+}
+
+#[test]
+fn an_upload_counts_the_time_for_which_the_service_left_it_no_room() {
+    let took = |window| {
+        let mut wire = uploading(window);
+        let is_overdue = !wire.take(200).overdue.is_empty();
+        wire.acknowledge(301, true, u16::MAX).ask(500, [0; 50_000]).reply(502, OK);
+        (is_overdue, wire.requests(600))
+    };
+    assert_eq!(took(0), (true, "302".into()));
+    assert_eq!(took(700), (true, "302".into()));
+    assert_eq!(took(u16::MAX), (false, "2".into()));
+}
+
+#[test]
+fn an_upload_that_the_service_never_takes_fails() {
+    assert_eq!(uploading(0).requests(10_001), "10000?");
+    assert_eq!(uploading(0).flag(2001, false, RST).requests(3000), "2000?");
+    assert_eq!(uploading(0).flag(2001, true, RST).requests(3000), "2000!");
+    assert_eq!(uploading(u16::MAX).flag(2001, false, RST).requests(3000), "");
+    // It may have crashed, or have tired of a slow client.
+    assert_eq!(uploading(u16::MAX).flag(2001, true, RST).requests(3000), "~");
+}
+
+#[test]
+fn a_slow_upload_with_a_long_head_is_not_overdue() {
+    let mut wire = Wire::open();
+    wire.obeys = true;
+    let cookie = "c".repeat(3000);
+    wire.ask(0, format!("POST / HTTP/1.1\r\nCookie: {cookie}\r\nContent-Length: 2\r\n\r\n"));
+    assert!(wire.take(300).overdue.is_empty());
+    assert_eq!(wire.ask(400, "hi").reply(401, OK).requests(500), "1");
+}
+
+#[test]
+fn the_wait_for_a_100_continue_counts() {
+    let asking = || {
+        let mut wire = Wire::open();
+        wire.ask(0, "PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+        wire
+    };
+    let word = "HTTP/1.1 100 Continue\r\n\r\n";
+    assert_eq!(asking().reply(300, word).ask(700, "hi").reply(702, OK).requests(999), "302");
+    // The client tires of waiting, and sends its body anyway.
+    assert_eq!(asking().ask(500, "hi").reply(600, word).reply(602, OK).requests(999), "602");
+}
+
+#[test]
+fn the_wait_for_what_postgres_is_asked_to_flush_counts() {
+    let flushed = || {
+        let mut wire = Wire::open();
+        wire.ask(0, b"\0\0\0\x09\0\x03\0\0\0").reply(0, b"Z\0\0\0\x05I");
+        wire.ask(1000, b"B\0\0\0\x04E\0\0\0\x04H\0\0\0\x04").reply(1001, b"2\0\0\0\x04");
+        wire
+    };
+    assert_eq!(flushed().take(1100).overdue.len(), 1);
+    let mut wire = flushed();
+    wire.reply(1300, b"C\0\0\0\x04").ask(1900, b"S\0\0\0\x04").reply(1902, b"Z\0\0\0\x05I");
+    assert_eq!(wire.requests(2000), "302");
+}
+
+/// A reply of which more than half has left.
+fn downloading(has_timestamps: bool) -> Wire {
+    let mut wire = Wire::open();
+    wire.has_timestamps = has_timestamps;
+    wire.ask(0, GET).reply(2, "HTTP/1.1 200 OK\r\nContent-Length: 90000\r\n\r\n");
+    wire.reply(3, [0; 50_000]);
+    wire
+}
+
+#[test]
+fn a_large_reply_that_hangs_fails_unless_its_client_stopped_reading() {
+    assert_eq!(downloading(true).flag(400, false, FIN | ACK).requests(999), "400?");
+    assert_eq!(downloading(true).flag(3000, false, RST).requests(3999), "3000?");
+    assert_eq!(downloading(true).requests(10_003), "10003?");
+    assert_eq!(downloading(true).take(2500).overdue.len(), 1);
+    // A reset is also what a client sends that has not read all.
+    assert_eq!(downloading(true).flag(400, false, RST).requests(999), "~");
+    assert_eq!(downloading(true).acknowledge(4, false, 0).flag(400, false, RST).requests(999), "3");
+    assert_eq!(downloading(true).acknowledge(4, false, 0).requests(20_000), "3");
+}
+
+#[test]
+fn the_wait_before_the_last_of_a_window_is_filled_is_the_readers() {
+    let mut wire = downloading(true);
+    assert_eq!(wire.reply(210, [0; 500]).acknowledge(210, false, 0).requests(20_000), "3");
+}
+
+#[test]
+fn a_services_long_pause_counts_even_after_its_client_has_been_slow() {
+    let mut wire = downloading(true);
+    wire.clock = 30;
+    assert_eq!(wire.reply(30, [0; 20_000]).reply(430, [0; 20_000]).requests(999), "403");
+}
+
+#[test]
+fn without_timestamps_a_pause_is_the_clients_only_if_its_acknowledgement_ends_it() {
+    let took =
+        |at| downloading(false).acknowledge(at, false, 999).reply(400, [0; 40_000]).requests(999);
+    assert_eq!([took(4), took(400)], ["400", "3"]);
+}
+
+#[test]
+fn a_reply_to_a_client_that_closed_in_time_counts_only_if_it_is_taken() {
+    let closed = || {
+        let mut wire = Wire::open();
+        wire.ask(0, GET).flag(10, false, FIN);
+        wire
+    };
+    let mut wire = closed();
+    assert_eq!(wire.reply(11, FAILURE).flag(11, true, FIN).requests(20), "");
+    assert_eq!(wire.flag(90, false, RST).requests(999), "");
+    assert_eq!(closed().reply(11, FAILURE).flag(11, true, FIN).requests(999), "11!");
+    let mut wire = closed();
+    assert!(wire.take(200).overdue.is_empty());
+    assert_eq!(wire.reply(300, OK).flag(300, false, RST).requests(999), "");
+    assert_eq!(closed().requests(20_000), "~");
+}

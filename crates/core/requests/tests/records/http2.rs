@@ -1,0 +1,112 @@
+//! HTTP/2's upgrades, streams, windows and tables.
+
+use crate::{
+    connections::GET,
+    protocols::frame,
+    wire::{MS, START, Wire},
+};
+
+pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+/// `POST /a/b` of gRPC's type, and the same by the entries that this makes.
+pub const CALL: &[u8] = b"\x83\x44\x04/a/b\x5f\x10application/grpc";
+const CALL_AGAIN: &[u8] = b"\x83\xbf\xbe";
+
+pub fn message(length: usize) -> Vec<u8> {
+    [&[0][..], &(length as u32).to_be_bytes(), &vec![7; length]].concat()
+}
+
+fn call(stream: u8, headers: &[u8], flags: u8) -> Vec<u8> {
+    [frame(1, 4, stream, headers), frame(0, flags, stream, &message(3))].concat()
+}
+
+fn called(flags: u8) -> Wire {
+    let mut wire = Wire::open();
+    wire.obeys = true;
+    wire.ask(0, [PREFACE, &call(1, CALL, flags)].concat());
+    wire
+}
+
+#[test]
+fn a_request_that_upgrades_is_answered_on_the_first_stream() {
+    let mut wire = Wire::open();
+    let switch = b"HTTP/1.1 101 Switching\r\nUpgrade: h2c\r\n\r\n";
+    wire.ask(0, GET).reply(1, [&switch[..], &frame(4, 0, 0, b"")].concat()).ask(2, PREFACE);
+    wire.reply(300, frame(1, 5, 1, b"\x8e")).ask(400, frame(1, 5, 3, b"\x82\x84"));
+    assert_eq!(wire.reply(402, frame(1, 5, 3, b"\x88")).requests(999), "300! 2");
+}
+
+#[test]
+fn a_streams_first_message_answers_it_however_many_frames_it_takes() {
+    for split in [2, 16_384] {
+        let (mut wire, first) = (called(1), message(20_000));
+        wire.reply(1, [frame(1, 4, 1, b"\x88"), frame(0, 0, 1, &first[..split])].concat());
+        wire.reply(3, frame(0, 0, 1, &first[split..])).reply(1000, frame(0, 0, 1, &message(1)));
+        assert_eq!(wire.requests(2000), "3");
+    }
+}
+
+#[test]
+fn a_call_that_is_left_open_fails_if_its_client_gives_up_on_it() {
+    let cancel = frame(3, 0, 1, &[0, 0, 0, 8]);
+    assert_eq!(called(0).ask(1000, &cancel).requests(2000), "1000?");
+    assert_eq!(called(0).ask(20, &cancel).requests(2000), "");
+    // Its client may only be slow to send the rest.
+    let mut wire = called(0);
+    assert!(wire.take(500).overdue.is_empty());
+    wire.ask(1000, frame(0, 1, 1, &message(3))).reply(1002, frame(1, 5, 1, b"\x88"));
+    assert_eq!(wire.requests(2000), "2");
+}
+
+#[test]
+fn a_wait_for_room_is_the_time_of_the_side_that_gives_it() {
+    let room = [frame(8, 0, 0, &[0, 1, 0, 0]), frame(8, 0, 1, &[0, 1, 0, 0])].concat();
+    let window = frame(0, 0, 1, &[9; 13_107]).repeat(5);
+    let asked = |flags| {
+        let mut wire = Wire::open();
+        wire.obeys = true;
+        wire.ask(0, [PREFACE, &frame(1, flags, 1, b"\x83\x84")].concat());
+        wire
+    };
+    let mut wire = asked(4);
+    wire.ask(1, &window).reply(301, &room).ask(500, frame(0, 1, 1, b"x"));
+    assert_eq!(wire.reply(502, frame(1, 5, 1, b"\x88")).requests(999), "302");
+    let mut wire = asked(5);
+    assert!(wire.reply(2, frame(1, 4, 1, b"\x88")).reply(2, &window).take(400).overdue.is_empty());
+    assert_eq!(wire.ask(450, &room).reply(470, frame(0, 1, 1, b"x")).requests(999), "2");
+}
+
+#[test]
+fn a_status_or_a_path_that_was_indexed_before_the_watch_is_not_guessed() {
+    let answered = |wire: &mut Wire, stream, at, trailers: &[u8]| {
+        wire.ask(at, call(stream, CALL_AGAIN, 1)).reply(at + 1, frame(1, 4, stream, b"\x88"));
+        let reply = [frame(0, 0, stream, &message(1)), frame(1, 5, stream, trailers)];
+        wire.reply(at + 1, reply.concat()).requests(at + 2)
+    };
+    let mut wire = Wire::old();
+    wire.ask(0, call(1, CALL_AGAIN, 1)).reply(1, frame(1, 5, 1, b"\x88\xbf"));
+    assert_eq!(wire.requests(2), "~");
+    let usual = [3, 5, 7, 9, 11].map(|stream| answered(&mut wire, stream, stream.into(), b"\xbe"));
+    assert_eq!(usual, ["~", "~", "~", "1", "1"]);
+    assert_eq!(answered(&mut wire, 13, 20, b"\xbf"), "~");
+
+    let mut wire = Wire::excluding(&["a/b"]);
+    assert!(wire.ask(0, call(1, CALL_AGAIN, 1)).take(400).overdue.is_empty());
+    assert_eq!(wire.reply(500, frame(1, 5, 1, b"\x88")).requests(999), "~");
+}
+
+#[test]
+fn tables_outlast_idleness_and_a_loss_of_other_connections_packets() {
+    let mut wire = called(1);
+    assert_eq!(wire.reply(1, frame(1, 5, 1, b"\x88\x40\x0bgrpc-status\x0214")).requests(9), "1!");
+    let again = |wire: &mut Wire, stream, at| {
+        wire.take(at);
+        wire.ask(at, call(stream, CALL_AGAIN, 1)).reply(at + 1, frame(1, 5, stream, b"\x88\xbe"));
+        wire.requests(at + 2)
+    };
+    assert_eq!(again(&mut wire, 3, 3_600_000), "1!");
+    wire.ports.lose_packets(START + MS * 3_600_010);
+    assert_eq!(again(&mut wire, 5, 3_600_020), "1!");
+    wire.ports.lose_packets(START + MS * 3_600_030);
+    wire.sequences[0] += 100;
+    assert_eq!(again(&mut wire, 7, 3_600_040), "~");
+}
