@@ -100,16 +100,12 @@ impl Batch {
 
     /// Leaves one span of each request.
     pub fn drop_nested(&mut self, awaited: &mut Awaited) {
-        let nested = std::mem::take(&mut self.family).nested(awaited);
-        if nested.is_empty() {
-            return;
-        }
-        let count = nested.len() as u64;
-        self.unsampled *= (self.counted - count) as f64 / self.counted as f64;
-        (self.counted, self.ignored) = (self.counted - count, self.ignored + count);
-        let (mut places, mut nested) = (0.., nested.into_iter().peekable());
-        self.requests
-            .retain(|_| places.next().and_then(|place| nested.next_if_eq(&place)).is_none());
+        let before = self.requests.len() as u64;
+        std::mem::take(&mut self.family).drop_nested(&mut self.requests, awaited);
+        let counted = self.counted + self.requests.len() as u64 - before;
+        self.unsampled *= counted as f64 / self.counted.max(1) as f64;
+        self.ignored += self.counted.saturating_sub(counted);
+        self.counted = counted;
     }
 }
 
@@ -192,6 +188,32 @@ mod tests {
         // A service that calls itself serves two requests.
         assert_eq!(outermost(&[&[(2, 3, 2, 0), (3, 2, 1, 0), (2, 1, 0, 0)]]), [3, 1]);
         assert_eq!(outermost(&[&[(2, 2, 1, 0x300), (2, 1, 0, 0x100)]]), [2, 1]);
+    }
+
+    #[test]
+    fn the_outer_span_decides_though_it_comes_in_a_later_export() {
+        let (local, remote) = (0x100, 0x300);
+        let whole = [(2, 2, 1, local), (2, 1, 9, remote)];
+        assert_eq!(outermost(&[&whole, &[(2, 4, 3, local)], &[(2, 3, 9, remote)]]), [1, 3]);
+        let (inner, between) = ([(2, 5, 4, local)], [(1, 4, 3, local)]);
+        assert_eq!(outermost(&[&whole, &inner, &between, &[(2, 3, 9, remote)]]), [1, 3]);
+        // Before any nesting has been seen, an inner span stands for an outer one that is like it,
+        assert_eq!(outermost(&[&inner, &between, &[(2, 3, 9, remote)]]), [5]);
+        // but not for one that is far slower.
+        let slow = 400_000_000;
+        assert_eq!(outermost(&[&[(2, 5, slow, local)], &[(2, slow, 9, remote)]]), [5, slow]);
+    }
+
+    #[test]
+    fn a_span_whose_parent_is_no_request_counts_in_the_end() {
+        let (whole, inner) = ([(2, 2, 1, 0x100), (2, 1, 9, 0x300)], [(2, 5, 4, 0x100)]);
+        assert_eq!(outermost(&[&whole, &inner, &[(1, 4, 0, 0x100)]]), [1, 5]);
+        assert_eq!(
+            outermost(&[&whole, &inner, &[(2, 6, 4, 0x100), (2, 7, 4, 0x100)]]),
+            [1, 6, 7, 5]
+        );
+        let later = 11_000_000_000;
+        assert_eq!(outermost(&[&whole, &inner, &[(2, later, 0, 0x100)]]), [1, later, 5]);
     }
 
     #[test]
