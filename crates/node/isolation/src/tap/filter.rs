@@ -4,9 +4,12 @@
 //! `tcp and (inbound and dst port P or outbound and src port P)`, less most of the clients'
 //! bare acknowledgements.
 
+use std::{cmp::Reverse, collections::BTreeSet};
+
 use libc::{
-    BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JMP, BPF_JSET,
-    BPF_LD, BPF_LDX, BPF_MEM, BPF_MSH, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_X, sock_filter,
+    BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_IND, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JGT,
+    BPF_JMP, BPF_JSET, BPF_LD, BPF_LDX, BPF_MEM, BPF_MSH, BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_X,
+    sock_filter,
 };
 
 use super::Stacked;
@@ -104,21 +107,54 @@ const PASS: [sock_filter; 18] = [
     step(BPF_RET | BPF_A, 0),
 ];
 
+/// The kernel limits a program's steps, and on older kernels its memory more tightly still.
+const MAX_RANGES: usize = 500;
+/// A branch reaches only 255 steps, so this many ranges share one copy of [`PASS`].
+const GROUP: usize = 125;
+
+/// Ports of whose packets so many bytes are copied.
+struct Range {
+    first: u16,
+    last: u16,
+    copied: u32,
+}
+
+/// If there would be too many, the nearest are joined, with the ports between them.
+fn ranges(ports: &[(u16, u32)]) -> Vec<Range> {
+    let mut ports = ports.to_vec();
+    ports.sort_unstable();
+    let mut gaps = Vec::from_iter(1..ports.len());
+    gaps.sort_by_key(|&at| Reverse(ports[at].0 - ports[at - 1].0));
+    let cuts = BTreeSet::from_iter(gaps.into_iter().take(MAX_RANGES - 1));
+    let mut ranges = Vec::<Range>::new();
+    for (at, (port, copied)) in ports.into_iter().enumerate() {
+        match ranges.last_mut().filter(|_| !cuts.contains(&at)) {
+            Some(range) => (range.last, range.copied) = (port, range.copied.max(copied)),
+            None => ranges.push(Range { first: port, last: port, copied }),
+        }
+    }
+    ranges
+}
+
 pub(super) fn program(ports: &[(u16, u32)], stacked: &Stacked) -> Vec<sock_filter> {
     let family = [
         step(BPF_LD | BPF_ABS, ETHER_TYPE),
         branch(BPF_JEQ, libc::ETH_P_IP as u32, 0, IPV4.len() as u8),
     ];
     let mut program = [&family[..], &IPV4, &IPV6, &local_port(stacked)].concat();
-    for (later, &(port, copied)) in (0..ports.len() as u32).rev().zip(ports) {
-        // A branch reaches only 255 steps, so a jump does the rest.
-        program.extend([
-            branch(BPF_JEQ, port.into(), 0, 2),
-            step(BPF_LD | BPF_IMM, copied),
-            step(BPF_JMP | BPF_JA, 3 * later + 1),
-        ]);
+    let mut ranges = ranges(ports);
+    ranges.sort_by_key(|range| range.copied);
+    for group in ranges.chunk_by(|a, b| a.copied == b.copied).flat_map(|it| it.chunks(GROUP)) {
+        for (later, range) in (0..group.len() as u8).rev().zip(group) {
+            program.extend([
+                branch(BPF_JGT, range.last.into(), 1, 0),
+                branch(BPF_JGE, range.first.into(), 2 * later + 1, 0),
+            ]);
+        }
+        program.push(step(BPF_JMP | BPF_JA, PASS.len() as u32 + 1));
+        program.push(step(BPF_LD | BPF_IMM, group[0].copied));
+        program.extend(PASS);
     }
     program.push(DROP);
-    program.extend(PASS);
     program
 }

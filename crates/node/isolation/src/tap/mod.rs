@@ -2,7 +2,7 @@
 //!
 //! A packet socket copies the start of each into a ring that is shared with this process, so reading
 //! takes no system call. It sees a packet as it enters the machine, and as it leaves the link's queue.
-//! Nothing at all of other ports' traffic is copied.
+//! Nothing of other ports' traffic is copied, unless so many are watched that they must be ranges.
 
 mod filter;
 mod stacked;
@@ -346,6 +346,21 @@ mod tests {
             assert!(started.elapsed() < Duration::from_secs(60), "{shut:?}");
         }
         assert_eq!(shut, [(false, true), (true, false), (true, true)].into());
+    }
+
+    #[test]
+    fn watches_any_number_of_ports() {
+        let Ok(mut tap) = Tap::open(Tap::SMALL) else { return };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = listener.local_addr().unwrap().port();
+        for others in [300, 3000] {
+            // No test listens on these, and the one that is watched is the last to be tried.
+            let others = (2..2 + others).map(|other| (other, Tap::START));
+            tap.watch(&Vec::from_iter(others.chain([(port, Tap::WHOLE)]))).unwrap();
+            let _open = converse(&listener, 1);
+            tap.watch(&[]).unwrap();
+            assert!(read_all(&mut tap).len() >= 4);
+        }
     }
 
     #[test]
