@@ -15,7 +15,8 @@ bodies! {
         pub late: u64,
         /// Those that got an error, or were refused, reset or never answered.
         pub failed: u64,
-        /// Those that count as good although their answers could not be read, and may have been errors.
+        /// Requests that may have missed unseen: they count as good although their answers could not
+        /// be read, or do not count since nothing showed how they ended.
         #[serde(default)]
         pub unread: u64,
         /// What timed them.

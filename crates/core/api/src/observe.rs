@@ -121,7 +121,8 @@ bodies! {
         pub count: u64,
         /// The failed ones.
         pub errors: u64,
-        /// Those that count as good although their answers could not be read, and may have been errors.
+        /// Requests that may have missed unseen: they count as good although their answers could not
+        /// be read, or do not count since nothing showed how they ended.
         #[serde(default)]
         pub unread: u64,
         /// What timed them; absent if there were none.

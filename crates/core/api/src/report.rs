@@ -44,7 +44,8 @@ bodies! {
         pub requests: u64,
         /// The failed ones.
         pub failed: u64,
-        /// Those that count as good although their answers could not be read, and may have been errors.
+        /// Requests that may have missed unseen: they count as good although their answers could not
+        /// be read, or do not count since nothing showed how they ended.
         #[serde(default)]
         pub unread: u64,
         /// The share that was neither late nor failed, by the target with the least error budget.

@@ -17,6 +17,8 @@ use crate::{
 
 /// A task that turns out to be timed at its ports was so for this many seconds before that showed.
 const HINDSIGHT: u64 = 30;
+/// A task's first span vouches for this many seconds of silence before it, and counts are kept as long.
+const FIRST_SPAN: u64 = 120;
 /// Records that are dated further ahead of a close are from before a step back of fleet time.
 const MAX_AHEAD: u64 = 70;
 
@@ -30,6 +32,8 @@ pub enum Basis {
     },
     /// Its exporter's having sent every span.
     Spans,
+    /// The same, but its ports may have requests that nobody sees, so only once it has sent a span.
+    SpansIfAny,
     /// Nothing.
     Neither,
 }
@@ -61,6 +65,18 @@ struct Task {
     watched: Vec<(u64, JobId)>,
     /// The latest seconds that rested on its spans, and that its exporter has not vouched for.
     unproven: Vec<(u64, JobId)>,
+    /// For each recent second, the requests that were counted and those that are unknown.
+    counts: BTreeMap<u64, (u64, u64)>,
+}
+
+impl Task {
+    /// The share of a second's requests that are not unknown.
+    fn known(&self, second: u64) -> f32 {
+        match self.counts.get(&second) {
+            Some(&(counted, unknown @ 1..)) => counted as f32 / (counted + unknown) as f32,
+            _ => 1.0,
+        }
+    }
 }
 
 /// Holds records until their window closes, so that each is sent exactly once.
@@ -87,8 +103,16 @@ impl Deltas {
         for piece in &records.at_port {
             self.window(piece.second, job).series.add_requests(&piece.spans, Source::Port);
         }
-        for &(second, count) in &records.unread {
+        for &(second, count) in records.unread.iter().chain(&records.unknown) {
             self.window(second, job).series.add_unread(count);
+        }
+        let counted = records.at_port.iter().chain(&records.by_span);
+        let counted = counted.map(|piece| (piece.second, piece.spans.count(), 0));
+        for (second, counted, unknown) in
+            counted.chain(records.unknown.iter().map(|&(second, count)| (second, 0, count)))
+        {
+            let counts = self.tasks.entry(task).or_default().counts.entry(second).or_default();
+            *counts = (counts.0 + counted, counts.1 + unknown);
         }
     }
 
@@ -129,6 +153,8 @@ impl Deltas {
             self.window(second, sender.job).tasks += 1;
             let mut task = before.remove(&sender.task).unwrap_or_default();
             task.unproven.retain(|&(earlier, _)| earlier < second && second <= earlier + HINDSIGHT);
+            task.counts.retain(|at, _| at.abs_diff(second) <= FIRST_SPAN);
+            task.exported.retain(|one| one.second.abs_diff(second) <= FIRST_SPAN);
             match sender.basis {
                 Basis::Spans => task.unproven.push((second, sender.job)),
                 Basis::Port { .. } if task.exporter.give_way() => {
@@ -151,7 +177,7 @@ impl Deltas {
             self.tasks.insert(sender.task, task);
         }
         for mut ended in before.into_values() {
-            ended.exported.extend(std::mem::take(&mut ended.exporter).end());
+            ended.exported.extend(ended.exporter.end());
             self.vouch(&mut ended, u64::MAX);
         }
         let later = self.unsent.split_off(&(second + 1, JobId(0)));
@@ -159,13 +185,16 @@ impl Deltas {
     }
 
     fn vouch(&mut self, task: &mut Task, settled: u64) {
-        for (second, job) in task.watched.extract_if(.., |(second, _)| *second < settled) {
-            self.window(second, job).measured += 1.0;
+        let watched = task.watched.extract_if(.., |(second, _)| *second < settled);
+        for (second, job) in Vec::from_iter(watched) {
+            self.window(second, job).measured += task.known(second);
         }
-        let exported = task.exported.extract_if(.., |one| one.second < settled);
-        for Pending { second, job, share, by_spans, .. } in exported.filter(|one| one.share > 0.0) {
+        let is_mute = task.exporter.is_mute();
+        let is_due = |one: &mut Pending| one.second < settled && !(one.needs_span && is_mute);
+        let exported = task.exported.extract_if(.., is_due).filter(|one| one.share > 0.0);
+        for Pending { second, job, share, by_spans, .. } in Vec::from_iter(exported) {
             let window = self.window(second, job);
-            window.measured += if by_spans { share } else { 0.0 };
+            window.measured += if by_spans { share * task.known(second) } else { 0.0 };
             window.spans_measured += share;
         }
     }
@@ -336,6 +365,37 @@ mod tests {
         }
         covered.sort_by_key(|(second, _)| *second);
         assert!(covered.iter().copied().eq((10..30).map(|second| (second, 1.0))), "{covered:?}");
+    }
+
+    #[test]
+    fn unknown_requests_lower_the_coverage_of_their_second_and_may_have_missed() {
+        let (mut deltas, mut recorder) = (Deltas::default(), Recorder::default());
+        recorder.record(Duration::from_millis(1), false);
+        let at_port = vec![Piece { second: 10, at: Mono(0), spans: recorder.summary() }];
+        let records = Records { at_port, unknown: vec![(10, 3), (11, 2)], ..Records::default() };
+        deltas.add(Mono(0), TaskId(1), JobId(1), &records);
+        let found = [10, 11, 12].map(|second| {
+            let sender = Sender { basis: Basis::Port { since: 0 }, ..SENDER };
+            let window = deltas.close(second, [sender]).pop().unwrap();
+            (window.measured, window.series.unread())
+        });
+        assert_eq!(found, [(0.25, 3), (0.0, 2), (1.0, 0)]);
+    }
+
+    #[test]
+    fn silence_at_ports_that_nobody_watches_is_covered_only_once_a_span_has_come() {
+        let (mut deltas, mut recorder, mut covered) = (Deltas::default(), Recorder::default(), 0.0);
+        recorder.record(Duration::from_millis(1), false);
+        for second in 10..40 {
+            if second == 30 {
+                assert_eq!(covered, 0.0);
+                let piece = Piece { second, at: Mono(0), spans: recorder.summary() };
+                deltas.add(Mono(0), TaskId(1), JobId(1), &of_span(piece));
+            }
+            let windows = deltas.close(second, [Sender { basis: Basis::SpansIfAny, ..SENDER }]);
+            covered += windows.iter().map(|it| it.measured).sum::<f32>();
+        }
+        assert_eq!(covered, 30.0);
     }
 
     #[test]

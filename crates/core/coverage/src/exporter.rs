@@ -36,6 +36,8 @@ pub(crate) struct Pending {
     pub share: f32,
     /// Whether its requests rest on its spans.
     pub by_spans: bool,
+    /// Whether silence shows nothing until it has sent one.
+    pub needs_span: bool,
     flow: Flow,
 }
 
@@ -75,7 +77,9 @@ impl Exporter {
         let mut pending = std::mem::take(&mut self.pending);
         // Later seconds are from before a step back of fleet time.
         pending.retain(|one| one.second < second && second <= one.second + MEMORY);
-        pending.push(Pending { second, job, share, flow, by_spans: sender.basis == Basis::Spans });
+        let needs_span = sender.basis == Basis::SpansIfAny;
+        let by_spans = needs_span || sender.basis == Basis::Spans;
+        pending.push(Pending { second, job, share, flow, by_spans, needs_span });
         for one in &mut pending {
             (one.share, one.flow) = (one.share.min(share), one.flow.max(flow));
         }
@@ -97,18 +101,23 @@ impl Exporter {
         whole
     }
 
+    /// Whether it has never sent a span.
+    pub fn is_mute(&self) -> bool {
+        self.newest.is_none()
+    }
+
     /// If it has never sent a span, leaves it to the ports to vouch for the requests, and says so.
     pub fn give_way(&mut self) -> bool {
-        let is_mute = self.newest.is_none();
+        let is_mute = self.is_mute();
         self.pending.iter_mut().for_each(|one| one.by_spans &= !is_mute);
         is_mute
     }
 
     /// The seconds that can be vouched for when the task has ended, and so has sent all that it
     /// will.
-    pub fn end(mut self) -> Vec<Pending> {
+    pub fn end(&mut self) -> Vec<Pending> {
         self.lose_backlog();
-        self.pending
+        std::mem::take(&mut self.pending)
     }
 
     /// Its process has ended. One that was behind may have been killed with its last spans.

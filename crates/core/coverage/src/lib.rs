@@ -5,6 +5,7 @@
 //! `exporter` infer it from how the task's exports have gone.
 
 mod arrivals;
+mod breaches;
 mod deltas;
 mod exporter;
 mod reporter;

@@ -1,7 +1,7 @@
 //! Closing a host's windows, and deciding which of them it can vouch for.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -9,7 +9,7 @@ use tailbound_feed::JobWindow;
 use tailbound_model::{JobId, Mono, TaskId, Version, WINDOW};
 use tailbound_requests::Records;
 
-use crate::{Basis, Flow, Sender, arrivals::Arrivals, deltas::Deltas};
+use crate::{Basis, Flow, Sender, arrivals::Arrivals, breaches::Breaches, deltas::Deltas};
 
 /// A longer gap between ticks means that the agent was paused, and that spans may still be waiting.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -24,6 +24,7 @@ const JITTER: u64 = 2;
 #[derive(Debug)]
 pub struct Reporter {
     deltas: Deltas,
+    breaches: Breaches,
     tasks: BTreeMap<TaskId, Arrivals>,
     /// The first fleet second that has not been closed.
     open: u64,
@@ -47,6 +48,7 @@ impl Reporter {
     pub fn new(now: Mono, open: u64) -> Self {
         Self {
             deltas: Deltas::default(),
+            breaches: Breaches::default(),
             tasks: BTreeMap::new(),
             open,
             opened: now,
@@ -84,6 +86,7 @@ impl Reporter {
     /// Takes a task's records of this tick. It is `busy` if it seems to be serving someone.
     pub fn add(&mut self, (task, job): (TaskId, JobId), records: &Records, busy: bool) {
         self.deltas.add(self.last_tick, task, job, records);
+        self.breaches.add(task, job, records);
         if let Some(arrivals) = self.tasks.get_mut(&task) {
             arrivals.busy = busy;
             let spans = records.by_span.iter().chain(&records.other_spans);
@@ -113,6 +116,7 @@ impl Reporter {
         if self.open > open + JITTER || open > self.open + lived + 1 + JITTER {
             (self.open, self.opened, self.whole_from) = (open, self.last_tick, open + 2);
             self.deltas.forget_seconds();
+            self.breaches = Breaches::default();
         }
         if self.open >= open || self.finished {
             return Vec::new();
@@ -137,6 +141,11 @@ impl Reporter {
             (second, self.deltas.close(second, senders.iter().map(missed)))
         };
         seconds.map(close).collect()
+    }
+
+    /// The jobs with a task that has had two bad windows in a row, each pair once.
+    pub fn take_breaches(&mut self) -> BTreeSet<JobId> {
+        self.breaches.take(self.open)
     }
 
     /// The sender with its true flow, and whether it has spans.

@@ -54,6 +54,10 @@ fn outcomes(replica: &Replica) -> Outcomes {
     replica.measured.map(|(_, usage)| usage.breach.outcomes).unwrap_or_default()
 }
 
+fn may_relapse(replica: &Replica) -> bool {
+    replica.measured.is_some_and(|(_, usage)| usage.breach.bouts.may_return())
+}
+
 fn is_blind(resident: &Resident) -> bool {
     resident.tail == Tail::Unmeasured || resident.doubt.is_some_and(Doubt::is_blind)
 }
@@ -250,14 +254,20 @@ impl<'a> Survey<'a> {
     fn judge_slack(&self, job: &'a Job, replicas: &[Replica]) -> (PromiseState, String) {
         let tails = replicas.iter().filter_map(|replica| Some((replica, replica.tail()?)));
         let Some((worst, tail)) = tails.max_by(|a, b| a.1.total_cmp(&b.1)) else {
-            return (PromiseState::Unmeasured, NO_REQUESTS.into());
+            let is_doubted = replicas.iter().any(|it| it.doubt().is_some());
+            let reason = if is_doubted { "no request has been timed" } else { NO_REQUESTS };
+            return (PromiseState::Unmeasured, reason.into());
         };
-        let is_suspect = |it: &Replica| it.doubt().is_some_and(|doubt| doubt != Doubt::Unread);
+        let is_suspect = |it: &Replica| it.doubt().is_some_and(|doubt| !doubt.is_unexplained());
         let shaky = replicas.iter().find(|it| it.budget() != BudgetState::Within || is_suspect(it));
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
         match (shaky, (ready < wanted).then(|| self.hindrance(job)).flatten()) {
             (Some(replica), _) => (PromiseState::AtRisk, describe(replica)),
             _ if tail > RISKY_TAIL => (PromiseState::AtRisk, describe(worst)),
+            _ if let Some(replica) = replicas.iter().find(|it| may_relapse(it)) => {
+                let reason = format!("{}, but has lately been in breach", describe(replica));
+                (PromiseState::AtRisk, reason)
+            }
             (_, Some(cause)) => {
                 (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
             }

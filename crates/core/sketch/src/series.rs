@@ -61,7 +61,7 @@ impl Series {
         }
     }
 
-    /// Says of so many requests that they were on time, and that whether they failed is not known.
+    /// Says of so many requests that they may have missed unseen, whether or not they are counted.
     pub fn add_unread(&mut self, count: u64) {
         self.unread = self.unread.saturating_add(count);
     }
@@ -98,9 +98,9 @@ impl Series {
         self.at_port.min(self.requests.count())
     }
 
-    /// How many of the requests count as good although their answers could not be read.
+    /// How many requests count as good or not at all, and may have missed unseen.
     pub fn unread(&self) -> u64 {
-        self.unread.min(self.requests.count())
+        self.unread
     }
 
     /// Each counted span once.
@@ -110,7 +110,7 @@ impl Series {
 
     /// Whether there were neither requests nor spans.
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty() && self.spans().is_empty()
+        self.requests.is_empty() && self.spans().is_empty() && self.unread == 0
     }
 }
 

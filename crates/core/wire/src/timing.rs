@@ -31,6 +31,8 @@ pub enum Doubt {
     RepliesChanged,
     /// Its replies cannot be read and it sends no spans, so its times are known and its errors are not.
     Unread,
+    /// It could not be seen what became of more of its requests than its promise allows to miss.
+    Unknown,
 }
 
 const UNREAD: &str = "its replies are encrypted or of an unknown protocol, so Tailbound cannot tell \
@@ -46,7 +48,13 @@ impl Doubt {
 
     /// Whether requests that count as good may have been errors.
     pub fn hides_errors(self) -> bool {
-        matches!(self, Self::Shared | Self::Untraced | Self::RepliesChanged | Self::Unread)
+        self.is_unexplained()
+            || matches!(self, Self::Shared | Self::Untraced | Self::RepliesChanged)
+    }
+
+    /// Whether something cannot be seen, and nothing suggests that it is bad.
+    pub fn is_unexplained(self) -> bool {
+        matches!(self, Self::Unread | Self::Unknown)
     }
 
     /// What was seen, as a clause about the task.
@@ -78,6 +86,10 @@ impl Doubt {
                 "many of its encrypted replies now have one new, small size, as error pages do"
             }
             Self::Unread => UNREAD,
+            Self::Unknown => {
+                "Tailbound could not see what became of more of its requests than the promise \
+                 allows to miss"
+            }
         }
     }
 
@@ -88,6 +100,9 @@ impl Doubt {
             Self::Saturated => "give it more workers or replicas",
             Self::Overdue | Self::TooClose => "run the agent as root or with CAP_NET_RAW",
             Self::Shared | Self::RepliesChanged | Self::Unread => READ_THEM,
+            Self::Unknown => {
+                "have it send OpenTelemetry spans, or have its clients connect anew and directly"
+            }
             Self::LostPackets => "give the agent more CPU, or spread the traffic over more hosts",
             Self::NoPackets => {
                 "run the agent as root or with CAP_NET_RAW, or have it send OpenTelemetry spans"
@@ -129,6 +144,8 @@ pub enum Caveat {
     Undeclared(u16),
     /// Some of its telemetry has lately not reached its agent's collector.
     Unforwarded,
+    /// Its agent may not read packets, and it listens on a port and has sent no span.
+    Uncounted,
 }
 
 impl Caveat {
@@ -143,6 +160,9 @@ impl Caveat {
             Self::NoPackets => {
                 "its agent may not read packets, so requests are timed by their spans, and \
                  Tailbound cannot see refusals or every wait before the handler"
+            }
+            Self::Uncounted => {
+                "its agent may not read packets and it has sent no span, so any requests go uncounted"
             }
             Self::Nagle => {
                 "its late replies start on time, and the rest waits for the client's \
@@ -175,6 +195,7 @@ impl Caveat {
             Self::Encrypted => READ_THEM,
             Self::SharedConnections => "end TLS in front of it",
             Self::NoPackets => "run the agent as root or with CAP_NET_RAW",
+            Self::Uncounted => Doubt::NoPackets.cure(),
             Self::Nagle => "set TCP_NODELAY on its sockets, or send headers and body in one write",
             Self::LongPolls => {
                 "name them in `spans.exclude`, or give them spans if they should count"

@@ -327,7 +327,7 @@ impl Residents {
         let out_of_memory = resident.group.oom_kills() > 0;
         let cpu = resident.group.cpu_time().ok().map(|cpu| cpu.max(resident.cpu_seen));
         if std::mem::take(&mut resident.watched) {
-            self.guard.forget(task);
+            self.guard.exited(task);
         }
         // This fails for a moment while the kernel lets go of a process, and is then tried again.
         resident.group.remove().ok()?;

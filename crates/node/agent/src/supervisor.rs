@@ -299,14 +299,20 @@ impl Supervisor {
 
     /// Returns whether the lifecycle was told something new.
     fn perform(&mut self, task: TaskId, action: Action) -> anyhow::Result<bool> {
-        let Parts { lifecycle, residents, uplink, metrics, prober, .. } = &mut self.parts;
+        let Parts { lifecycle, residents, uplink, metrics, prober, guard, folder, .. } =
+            &mut self.parts;
         match action {
             Action::Remember(memo) => residents.remember(task, memo)?,
             Action::Launch { attempt } => match residents.prepare(task) {
-                Ok((launch, Some(image))) => {
-                    let folder = self.parts.folder.clone();
+                Ok((launch, image)) if image.is_some() || launch.key.committed => {
+                    let (folder, guard) = (folder.clone(), guard.clone());
                     let pull: LocalBoxFuture<Pulled> = Box::pin(async move {
-                        (task, attempt, container::prepare(&folder, &image, launch).await)
+                        guard.until_tapped(task).await;
+                        let launch = match image {
+                            Some(image) => container::prepare(&folder, &image, launch).await,
+                            None => Ok(launch),
+                        };
+                        (task, attempt, launch)
                     });
                     let (pull, handle) = abortable(pull);
                     self.pulls.push(pull);
@@ -354,10 +360,14 @@ impl Supervisor {
             Action::Report(status) => {
                 tracing::debug!(%task, phase = ?status.phase);
                 metrics.count(&status);
+                if matches!(status.phase, tailbound_wire::Phase::Ended(_)) {
+                    guard.forget(task);
+                }
                 uplink.status(status);
             }
             Action::Forget => {
                 self.keeper.send(Request::Forget(task));
+                guard.forget(task);
                 residents.forget(task);
                 metrics.forget(task);
                 return Ok(true);

@@ -142,6 +142,9 @@ impl Control {
         let now = clocks.now;
         match command {
             Command::Watch(task, spans) => {
+                if self.sensors.timing.is_ending(task.key.task) {
+                    self.forget(clocks, task.key.task);
+                }
                 let on_trial = self.committed.get(&task.key.task).is_some_and(|(_, on)| *on);
                 if !on_trial {
                     self.watch(now, &task);
@@ -159,14 +162,13 @@ impl Control {
             Command::AdoptedAll => (self.adopting, self.earlier_speeds) = (false, Speeds::new()),
             Command::TakeOver => self.undo_keeper(),
             Command::Stopping(task) => self.controller.stopping(task),
-            Command::Forget(task) => {
-                self.controller.remove(now, task);
+            Command::WhenTapped(task, done) => self.sensors.timing.when_tapped(task, done),
+            Command::Exited(task) if self.committed.contains_key(&task) => {
                 self.locks.forget(task);
-                self.sensors.remove(clocks, task);
-                self.reporter.windows.forget(task);
-                self.committed.remove(&task);
-                self.knobs.values_mut().for_each(|knobs| knobs.remove(task));
+                self.sensors.exited(task);
             }
+            Command::Forget(task) if self.sensors.timing.end(task, now) => {}
+            Command::Exited(task) | Command::Forget(task) => self.forget(clocks, task),
             Command::SendLastSpans(done) => {
                 // The kernel holds the last packets back for a moment.
                 std::thread::sleep(2 * Tap::DELAY);
@@ -179,6 +181,15 @@ impl Control {
             }
             Command::Applied(version) => self.reporter.windows.applied(now, version),
         }
+    }
+
+    fn forget(&mut self, clocks: Clocks, task: TaskId) {
+        self.controller.remove(clocks.now, task);
+        self.locks.forget(task);
+        self.sensors.remove(clocks, task);
+        self.reporter.windows.forget(task);
+        self.committed.remove(&task);
+        self.knobs.values_mut().for_each(|knobs| knobs.remove(task));
     }
 
     fn set_on_trial(&mut self, clocks: Clocks, task: TaskId, on: bool) {
@@ -244,6 +255,7 @@ impl Control {
         }
         let fleet = self.uplink.clock();
         self.reporter.windows.tick(now);
+        self.sensors.timing.ended().into_iter().for_each(|task| self.forget(clocks(fleet), task));
         let mut reading = self.sensors.read(fleet, (now, elapsed), |task, records, busy| {
             self.reporter.add(task, records, busy)
         });

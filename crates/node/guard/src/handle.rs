@@ -28,6 +28,8 @@ const MAX_EVICTIONS: usize = 1024;
 /// How long an agent that is stopping waits for a server to confirm its last spans. It allows for
 /// one resend.
 const HAND_OVER: Duration = Duration::from_secs(3);
+/// A guard that is stuck holds up a launch for no longer than this.
+const TAPPING: Duration = Duration::from_secs(2);
 
 /// What a guard needs.
 pub struct Config {
@@ -125,6 +127,8 @@ pub(crate) enum Command {
     AdoptedAll,
     TakeOver,
     Stopping(TaskId),
+    WhenTapped(TaskId, tokio::sync::oneshot::Sender<()>),
+    Exited(TaskId),
     Forget(TaskId),
     Applied(Version),
     SendLastSpans(tokio::sync::oneshot::Sender<()>),
@@ -227,7 +231,21 @@ impl Guard {
         self.send(Command::Stopping(task));
     }
 
-    /// Stops measuring a task. Spans that it has already sent still count.
+    /// Returns once the ports of a task that is watched are being read, or will not be. Its process
+    /// may then start.
+    pub async fn until_tapped(&self, task: TaskId) {
+        let (done, tapped) = tokio::sync::oneshot::channel();
+        self.send(Command::WhenTapped(task, done));
+        let _stuck = tokio::time::timeout(TAPPING, tapped).await;
+    }
+
+    /// Says that the task's processes are gone. A committed task is still measured, since its clients
+    /// are being refused.
+    pub fn exited(&self, task: TaskId) {
+        self.send(Command::Exited(task));
+    }
+
+    /// Stops measuring a task that has ended. Its spans and packets so far still count.
     pub fn forget(&self, task: TaskId) {
         self.send(Command::Forget(task));
     }

@@ -14,6 +14,7 @@
 //! `tailbound-requests` makes the records, `tailbound-coverage` vouches for them, and
 //! `tailbound-controller` decides what to throttle.
 
+mod addresses;
 mod borrowing;
 mod brake;
 mod calls;

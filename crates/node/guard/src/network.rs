@@ -58,6 +58,12 @@ impl Network {
         self.links.clear();
     }
 
+    /// Those of `ports` on which something listens, or all if that cannot be found out.
+    pub fn listening(&mut self, ports: Vec<u16>) -> Vec<u16> {
+        let listeners = self.sockets.as_mut().and_then(|it| it.listeners(&ports).ok());
+        listeners.map_or(ports, |all| all.iter().map(|it| it.port).collect())
+    }
+
     /// The user who has opened a connection on this machine.
     pub fn owner(&mut self, near: SocketAddr, far: SocketAddr) -> Option<u32> {
         self.sockets.as_mut()?.owner(near, far).ok()?

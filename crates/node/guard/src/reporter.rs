@@ -119,6 +119,11 @@ impl Reporter {
                 self.findings.insert(standing.task, Finding::of(&standing));
                 if standing.is_untimed && standing.exports.has_spans {
                     self.remarks.insert(Remark { job: standing.job, caveat: Caveat::NoPackets });
+                } else if standing.is_unwatched
+                    && standing.may_send_spans
+                    && !standing.exports.has_spans
+                {
+                    self.remarks.insert(Remark { job: standing.job, caveat: Caveat::Uncounted });
                 }
                 sender(&standing, fleet)
             };
@@ -127,6 +132,7 @@ impl Reporter {
         for (second, deltas) in self.windows.close(fleet.second(now - GRACE), senders) {
             self.uplink.sketches(Some(second), deltas);
         }
+        self.windows.take_breaches().into_iter().for_each(|job| controller.order_floor(now, job));
     }
 
     /// Sends the records of the windows that are still open, and leaves those windows uncovered.
@@ -145,6 +151,8 @@ impl Reporter {
         let [committed_cpu, best_effort_cpu, idle] = self.cpu_use(now);
         let all = Millicores::from_cores(self.isolation.cpus().count() as f64);
         let mut residents = controller.residents();
+        // What a port refuses says nothing of what the program can serve.
+        residents.retain(|resident| !sensors.has_exited(resident.task));
         residents.iter_mut().for_each(|resident| self.add_doubt(resident));
         self.totals.strained = residents.iter().any(|resident| {
             let is_near =
@@ -225,6 +233,7 @@ fn sender(standing: &Standing, fleet: FleetTime) -> Sender {
         _ if matches!(standing.doubt, Some(Doubt::Shared | Doubt::NoPackets)) => Basis::Neither,
         Some(Mono(0)) => Basis::Port { since: 0 },
         Some(since) => Basis::Port { since: fleet.second(since) + 1 },
+        None if standing.may_send_spans && standing.is_unwatched => Basis::SpansIfAny,
         None if standing.may_send_spans => Basis::Spans,
         None => Basis::Neither,
     };

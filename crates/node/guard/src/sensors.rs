@@ -10,7 +10,7 @@ use tailbound_controller::Reading;
 use tailbound_hierarchy::FleetTime;
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, WorkerCounter};
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
-use tailbound_requests::{Clocks, Records, Watch};
+use tailbound_requests::{Clocks, Records, Traffic, Watch};
 use tailbound_wire::{Caveat, Doubt, Remark};
 
 use crate::{
@@ -49,6 +49,7 @@ const UNMATCHED_AFTER: u32 = 10;
 struct Task {
     group: TaskGroup,
     started: Mono,
+    has_exited: bool,
     spans: Spans,
     pids: Vec<u32>,
     user: Option<u32>,
@@ -140,7 +141,17 @@ impl Sensors {
         let workers = (WorkerCounter::default(), started);
         self.tasks.insert(
             key.task,
-            Task { group, started, spans, pids, user: None, service: None, served, workers },
+            Task {
+                group,
+                started,
+                has_exited: false,
+                spans,
+                pids,
+                user: None,
+                service: None,
+                served,
+                workers,
+            },
         );
         if key.committed && !on_trial {
             self.measure(clocks.now, watched, earlier);
@@ -167,17 +178,21 @@ impl Sensors {
         }
         let Some(task) = self.tasks.get_mut(&watched.key.task) else { return };
         let service = task.service.insert(Service::new(now, watched, earlier));
-        service.is_watched = service.wants_watching(now);
-        if service.is_watched {
-            let (is_new, patterns) = (now.since(task.started) < YOUNG, task.spans.patterns());
-            self.timing.watch(
-                watched.key.task,
-                &service.ports(),
-                service.limit(),
-                patterns,
-                is_new,
-            );
+        let ports = service.ports();
+        if !ports.is_empty() {
+            let (id, is_new) = (watched.key.task, now.since(task.started) < YOUNG);
+            self.timing.watch(id, &ports, service.limit(), task.spans.patterns(), is_new);
+            self.timing.listens(id, &self.network.listening(ports));
         }
+    }
+
+    /// Notes that a task has no process, until it is added again.
+    pub fn exited(&mut self, task: TaskId) {
+        self.tasks.entry(task).and_modify(|task| task.has_exited = true);
+    }
+
+    pub fn has_exited(&self, task: TaskId) -> bool {
+        self.tasks.get(&task).is_some_and(|task| task.has_exited)
     }
 
     /// Stops measuring a committed task. If it is the only one, its ports stay tapped, so that a load
@@ -185,17 +200,20 @@ impl Sensors {
     pub fn ignore(&mut self, clocks: Clocks, id: TaskId) {
         let is_alone =
             self.tasks.iter().all(|(other, task)| *other == id || task.service.is_none());
-        let Some(task) = self.tasks.get_mut(&id) else { return };
-        let Some(mut service) = task.service.take() else { return };
         let traffic =
             if is_alone { self.timing.take().remove(&id) } else { self.timing.forget(id) };
+        self.retire(clocks, id, traffic);
+    }
+
+    fn retire(&mut self, clocks: Clocks, id: TaskId, traffic: Option<Traffic>) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        let Some(mut service) = task.service.take() else { return };
         let records = service.flush(clocks, traffic, &task.spans);
         self.retired.push(((id, task.group.key().job), records));
     }
 
     pub fn remove(&mut self, clocks: Clocks, task: TaskId) {
-        self.ignore(clocks, task);
-        self.timing.forget(task);
+        self.retire(clocks, task, self.timing.forget(task));
         let Some(task) = self.tasks.remove(&task) else { return };
         let job = task.group.key().job;
         if !self.tasks.values().any(|other| other.group.key().job == job) {
@@ -370,36 +388,29 @@ impl Sensors {
         };
         let mut listing = self.listing.poll(now, urgent || link_wait >= NOTABLE_LINK_WAIT, wanted);
         if let Some(listing) = &mut listing {
-            self.watch_listeners(now, listing);
+            self.watch_listeners(listing);
             listing.calls.drain(..).for_each(|(caller, to)| self.callees.connected(caller, to));
         }
         (listing, link_wait)
     }
 
-    /// Watches the ports of the tasks that listen or are starting, and no others.
-    fn watch_listeners(&mut self, now: Mono, listing: &Poller) {
+    /// Notes where each task listens, and watches those ports if it listens on none that it declares.
+    fn watch_listeners(&mut self, listing: &Poller) {
         for (&id, task) in &mut self.tasks {
             let Some(service) = &mut task.service else { continue };
             let ports = service.ports();
-            service.has_listened |= listing.listeners.iter().any(|it| ports.contains(&it.port));
+            let open = listing.listeners.iter().map(|it| it.port).filter(|it| ports.contains(it));
+            let mut open = Vec::from_iter(open);
+            service.has_listened |= !open.is_empty();
             let is_shared = |port| listing.listening.iter().any(|it| it.0 != id && it.1 == port);
             let own = listing.listening.iter().filter(|it| it.0 == id && !is_shared(it.1));
             let own = BTreeSet::from_iter(own.map(|(_, port)| *port));
-            service.is_watched &= !service.listens_on(own.into_iter().collect());
-            let wanted = service.wants_watching(now);
-            match (std::mem::replace(&mut service.is_watched, wanted), wanted) {
-                (true, false) => drop(self.timing.forget(id)),
-                (false, true) => {
-                    self.timing.watch(
-                        id,
-                        &service.ports(),
-                        service.limit(),
-                        task.spans.patterns(),
-                        false,
-                    );
-                }
-                _ => {}
+            open.extend(&own);
+            if service.listens_on(own.into_iter().collect()) {
+                let patterns = task.spans.patterns();
+                self.timing.watch(id, &service.ports(), service.limit(), patterns, false);
             }
+            self.timing.listens(id, &open);
         }
     }
 

@@ -16,8 +16,6 @@ use crate::{
     spans::Spans,
 };
 
-/// A task's ports are watched from its start, but after this long only once it listens on one.
-const STARTING: Duration = Duration::from_secs(10);
 /// A task that uses this many cores, or sends this many bytes a second, is serving someone.
 const BUSY: (f64, f64) = (0.05, 2e4);
 /// A task that has answered nothing for this long, with requests overdue, is stuck.
@@ -36,16 +34,14 @@ pub(crate) struct Service {
     declared: Vec<u16>,
     /// The ports that a task with a promise listens on in place of those.
     undeclared: Vec<u16>,
-    /// Whether it has ever been seen to listen on one, and whether they are being watched.
+    /// Whether it has ever been seen to listen on one.
     pub has_listened: bool,
-    pub is_watched: bool,
     /// Whether its queues must be sampled, since its ports do not time most of its requests.
     pub is_sampled: bool,
     pub queues: Port,
     pub meter: UseMeter,
     pub run_queue: RunQueueCounter,
     pub join: Join,
-    added: Mono,
     /// Its use of CPU and of the link, over about a second.
     used: (f64, f64),
     /// As its latest traffic and records gave them. `whole_since` is `None` without a tap.
@@ -68,19 +64,17 @@ impl Service {
         let serves = template.spans.kinds.contains(&SpanKind::Server);
         let declared = if serves { watched.ports.clone() } else { Vec::new() };
         match earlier.filter(|earlier| earlier.targets == targets) {
-            Some(earlier) => Self { declared, added: now, meter: UseMeter::default(), ..earlier },
+            Some(earlier) => Self { declared, meter: UseMeter::default(), ..earlier },
             None => Self {
                 join: Join::new(now, watched.started, &targets),
                 targets,
                 declared,
                 undeclared: Vec::new(),
                 has_listened: false,
-                is_watched: false,
                 is_sampled: true,
                 queues: Port::default(),
                 meter: UseMeter::default(),
                 run_queue: RunQueueCounter::default(),
-                added: now,
                 used: (0.0, 0.0),
                 whole_since: None,
                 settled: now,
@@ -115,10 +109,6 @@ impl Service {
         std::mem::replace(&mut self.undeclared, ports) != self.undeclared
     }
 
-    pub fn wants_watching(&self, now: Mono) -> bool {
-        !self.declared.is_empty() && (self.has_listened || now.since(self.added) < STARTING)
-    }
-
     pub fn is_busy(&self) -> bool {
         self.used.0 >= BUSY.0 || self.used.1 >= BUSY.1
     }
@@ -141,6 +131,7 @@ impl Service {
             let first = self.stuck.filter(|(_, last)| clocks.now.since(*last) < STUCK);
             self.stuck = Some((first.map_or(clocks.now, |(first, _)| first), clocks.now));
         }
+        self.join.is_sampled = spans.is_sampled();
         let records = spans.take(|spans| self.join.settle(clocks, traffic, spans));
         self.settled = records.settled;
         records
@@ -187,7 +178,8 @@ impl Service {
         self.blind_reviews =
             if is_blind { self.blind_reviews.saturating_add(self.is_active.into()) } else { 0 };
         let doubt = (self.blind_reviews >= BLIND_REVIEWS).then_some(Doubt::NoPackets).or(doubt);
-        let lost = self.lost_packets.is_some_and(|at| clocks.now.since(at) <= DISTRUST);
+        let lost = self.has_listened
+            && self.lost_packets.is_some_and(|at| clocks.now.since(at) <= DISTRUST);
         let stuck = self.stuck.is_some_and(|(first, last)| {
             last.since(first) >= STUCK && clocks.now.since(last) < STUCK
         });

@@ -42,6 +42,8 @@ pub(crate) struct Spans {
     /// The last review that found an export which had not reached the collector.
     unforwarded: Option<Mono>,
     queue: u64,
+    /// Whether its job names a sampler, or its spans have shown one.
+    is_sampled: bool,
 }
 
 /// How a task's exports have gone since the last review.
@@ -89,7 +91,15 @@ impl Spans {
         });
         registration.expect_sampling(env);
         let queue = tailbound_ingest::queue_size(env);
-        Self { registration, inbox, reviewed: Stats::default(), unforwarded: None, queue }
+        let is_sampled = tailbound_ingest::names_sampler(env);
+        Self {
+            registration,
+            inbox,
+            reviewed: Stats::default(),
+            unforwarded: None,
+            queue,
+            is_sampled,
+        }
     }
 
     /// Has `join` make records of the spans since the last call.
@@ -101,6 +111,10 @@ impl Spans {
         records.verdicts.extend_from_slice(&flood);
         records.by_span.extend(flood);
         records
+    }
+
+    pub fn is_sampled(&self) -> bool {
+        self.is_sampled
     }
 
     pub fn take_callees(&self) -> Vec<(String, u16)> {
@@ -117,6 +131,7 @@ impl Spans {
         let before = std::mem::replace(&mut self.reviewed, now.clone());
         let (seen, hidden) =
             (now.spans - before.spans, now.unsampled_spans - before.unsampled_spans);
+        self.is_sampled |= hidden > 0;
         totals.duplicate_exports += now.duplicate_exports - before.duplicate_exports;
         totals.rejected_exports += now.rejected_exports - before.rejected_exports;
         totals.forwarded_exports += now.forwarded_exports - before.forwarded_exports;

@@ -4,20 +4,16 @@
 //! Its ring grows with the traffic. Opening and closing one wait for every CPU, which is why the
 //! control thread does neither.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    io,
-    net::{IpAddr, UdpSocket},
-    sync::Arc,
-    thread,
-    time::Duration,
-};
+use std::{collections::BTreeMap, io, sync::Arc, thread, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tailbound_isolation::{Stacked, Tap};
 use tailbound_model::{Mono, TaskId};
 use tailbound_requests::{Patterns, Ports, Segment, Traffic};
 use tailbound_transport::clock;
+use tokio::sync::oneshot;
+
+use crate::addresses::Addresses;
 
 /// A ring is to hold the packets of this long, in case the thread waits for a CPU.
 const SLACK: Duration = Duration::from_millis(300);
@@ -37,14 +33,34 @@ const DISORDER: Duration = Duration::from_millis(2);
 const BELIEVABLE: Duration = Duration::from_millis(500);
 /// The blocks that the control thread reads itself, so that its figures are fresh.
 const BLOCKS_IN_A_TICK: usize = 16;
-/// So many of this machine's addresses, and of others, are remembered.
-const MAX_ADDRESSES: usize = 1024;
+/// How long after a tap was refused another is tried.
+const RETRY: Duration = Duration::from_secs(2);
+/// The end of a task that has not ended.
+const NEVER: Mono = Mono(u64::MAX);
 
 struct Watch {
     ports: Vec<u16>,
+    /// Those on which something has been seen to listen.
+    listening: Vec<u16>,
+    /// When the task ended. Later packets are not its own.
+    until: Mono,
     connections: Ports,
     /// Whether the filter passes its packets whole.
     whole: bool,
+}
+
+impl Watch {
+    /// The kernel may lend a port on which nothing listens to any program's outgoing connection.
+    fn follow(&mut self, at: Mono, segment: &Segment<'_>) {
+        let port = segment.service.port();
+        let is_listening = self.listening.contains(&port);
+        if !is_listening && segment.is_acceptance() {
+            self.listening.push(port);
+        }
+        if is_listening || segment.opens || segment.resets {
+            self.connections.follow(at, segment);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -53,10 +69,11 @@ struct State {
     refused: bool,
     stopped: bool,
     tasks: BTreeMap<TaskId, Watch>,
-    /// In order of their ports.
-    owners: Vec<(u16, TaskId)>,
-    /// Whether each address is this machine's. A router also sees packets for other machines' ports.
-    addresses: HashMap<IpAddr, bool>,
+    /// In order of their ports, and then of their ends.
+    owners: Vec<(u16, Mono, TaskId)>,
+    addresses: Addresses,
+    /// Launches that wait for a tap, and go ahead when these are dropped.
+    launches: Vec<oneshot::Sender<()>>,
     /// Every packet before this has been followed.
     seen: Mono,
     /// When the ring was last found to have overflowed, until it has been read up to then.
@@ -81,7 +98,7 @@ impl State {
         let owners = self
             .tasks
             .iter()
-            .flat_map(|(&id, watch)| watch.ports.iter().map(move |&port| (port, id)));
+            .flat_map(|(&id, watch)| watch.ports.iter().map(move |&port| (port, watch.until, id)));
         self.owners = owners.collect();
         self.owners.sort_unstable();
         let ports = self.filter();
@@ -91,8 +108,10 @@ impl State {
     }
 
     fn refuse(&mut self, error: &tailbound_isolation::Error) {
-        tracing::warn!(%error, "requests are timed by their spans, and not at their ports");
-        self.refused = true;
+        if !std::mem::replace(&mut self.refused, true) {
+            tracing::warn!(%error, "requests are timed by their spans, and not at their ports");
+        }
+        self.launches.clear();
     }
 
     /// Follows the packets of one block, and says whether there was one.
@@ -107,14 +126,13 @@ impl State {
                 return;
             };
             let (address, port) = (segment.service.ip(), segment.service.port());
-            if known == Some(address) || is_local(&mut self.addresses, address) {
+            let place = self.owners.partition_point(|it| (it.0, it.1) < (port, at));
+            if let Some((.., task)) = self.owners.get(place).filter(|it| it.0 == port)
+                && (known == Some(address) || self.addresses.is_local(address, at))
+                && let Some(watch) = self.tasks.get_mut(task)
+            {
                 known = Some(address);
-                let owner = self.owners.binary_search_by_key(&port, |&(port, _)| port);
-                if let Some(watch) =
-                    owner.ok().and_then(|at| self.tasks.get_mut(&self.owners[at].1))
-                {
-                    watch.connections.follow(at, &segment);
-                }
+                watch.follow(at, &segment);
             }
         });
         let lost = bytes.map_or(0, |_| tap.take_lost());
@@ -140,14 +158,6 @@ impl State {
             self.gap = (self.seen < gap && !is_empty).then_some(gap);
         }
     }
-}
-
-fn is_local(known: &mut HashMap<IpAddr, bool>, address: IpAddr) -> bool {
-    if known.len() >= MAX_ADDRESSES {
-        known.clear();
-    }
-    let is_foreign = |error: io::Error| error.kind() == io::ErrorKind::AddrNotAvailable;
-    *known.entry(address).or_insert_with(|| !UdpSocket::bind((address, 0)).is_err_and(is_foreign))
 }
 
 #[derive(Default)]
@@ -185,7 +195,8 @@ impl Timing {
                 // The tap may have yet to be opened.
                 connections.lose_packets(clock::now() + STRETCH);
             }
-            Watch { ports: Vec::new(), connections, whole: false }
+            let (ports, listening) = Default::default();
+            Watch { ports, listening, until: NEVER, connections, whole: false }
         });
         watch.connections.renew(limit, patterns.clone());
         watch.ports = ports.into();
@@ -193,12 +204,50 @@ impl Timing {
         self.0.wanted.notify_one();
     }
 
+    /// Notes that something listens on these of a task's ports.
+    pub fn listens(&self, task: TaskId, ports: &[u16]) {
+        if let Some(Watch { listening, .. }) = self.0.state.lock().tasks.get_mut(&task) {
+            listening.retain(|port| !ports.contains(port));
+            listening.extend(ports);
+        }
+    }
+
+    /// Drops `done` once the task's packets are being copied, or will not be.
+    pub fn when_tapped(&self, task: TaskId, done: oneshot::Sender<()>) {
+        let mut state = self.0.state.lock();
+        if state.tap.is_none() && !state.refused && state.tasks.contains_key(&task) {
+            state.launches.push(done);
+        }
+    }
+
+    /// Notes that a task has ended. Says whether it is watched, and so will be among those
+    /// [`Self::ended`] once its last packets have been read.
+    pub fn end(&self, task: TaskId, now: Mono) -> bool {
+        let mut state = self.0.state.lock();
+        let Some(watch) = state.tasks.get_mut(&task) else { return false };
+        watch.until = watch.until.min(now);
+        state.set_filter();
+        true
+    }
+
+    pub fn is_ending(&self, task: TaskId) -> bool {
+        self.0.state.lock().tasks.get(&task).is_some_and(|watch| watch.until < NEVER)
+    }
+
+    /// The tasks that have ended, and have no packets left in the ring.
+    pub fn ended(&self) -> Vec<TaskId> {
+        let state = self.0.state.lock();
+        let seen = if state.tap.is_some() { state.seen } else { clock::now() };
+        state.tasks.iter().filter(|(_, watch)| watch.until < seen).map(|(&task, _)| task).collect()
+    }
+
     /// Stops following a task's ports, and gives what is left of their traffic.
     pub fn forget(&self, task: TaskId) -> Option<Traffic> {
         let mut state = self.0.state.lock();
         let (mut watch, seen) = (state.tasks.remove(&task)?, state.seen);
         state.set_filter();
-        Some(watch.connections.take_last(seen))
+        let traffic = watch.connections.take_last(seen.min(watch.until));
+        Some(Traffic { unknown: traffic.unknown + traffic.served as u64, ..traffic })
     }
 
     /// What has happened at each watched task's ports. There is nothing if packets may not be read.
@@ -225,7 +274,7 @@ impl Timing {
         state
             .tasks
             .iter_mut()
-            .map(|(&task, watch)| (task, take(&mut watch.connections, seen)))
+            .map(|(&task, watch)| (task, take(&mut watch.connections, seen.min(watch.until))))
             .collect()
     }
 
@@ -255,10 +304,14 @@ fn run(Shared { state, wanted }: &Shared) {
         else {
             if let Some(unwanted) = state.tap.take() {
                 MutexGuard::unlocked(&mut state, || drop(unwanted));
-            } else if state.tasks.is_empty() || state.refused {
+            } else if state.tasks.is_empty() {
+                state.launches.clear();
                 wanted.wait(&mut state);
             } else {
                 open(&mut state, Tap::SMALL);
+                if state.refused {
+                    wanted.wait_for(&mut state, RETRY);
+                }
             }
             continue;
         };
@@ -314,6 +367,11 @@ fn open(state: &mut MutexGuard<'_, State>, ring_bytes: usize) {
     }
     let earlier = state.tap.replace(tap);
     state.seen = state.seen.max(since);
+    if std::mem::take(&mut state.refused) {
+        tracing::info!("requests are timed at their ports again");
+        state.tasks.values_mut().for_each(|watch| watch.connections.lose_packets(clock::now()));
+    }
     state.set_filter();
+    state.launches.clear();
     thread::spawn(move || drop(earlier));
 }

@@ -76,6 +76,12 @@ pub fn queue_size(job_env: &BTreeMap<String, String>) -> u64 {
     env.get(QUEUE_SIZE.0).unwrap_or(QUEUE_SIZE.1).parse().unwrap_or(0)
 }
 
+/// Whether a job's variables name a sampler that may leave a request without a span.
+pub fn names_sampler(job_env: &BTreeMap<String, String>) -> bool {
+    let env = Overlay { job_env, added: Vec::new() };
+    env.get("OTEL_TRACES_SAMPLER").is_some_and(|it| !it.eq_ignore_ascii_case("always_on"))
+}
+
 /// The share of requests that a job's own sampler records, if its variables name one.
 pub(crate) fn sampled_share(job_env: &BTreeMap<String, String>) -> Option<f64> {
     let env = Overlay { job_env, added: Vec::new() };

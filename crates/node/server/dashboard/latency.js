@@ -72,7 +72,7 @@ function missChart({ windows, from, to }) {
     busy.reduce((sum, window) => sum + of(window), 0);
   const [count, failed, all] = [total((window) => window.count), total((window) => window.errors), total(missed)];
   const unread = total((window) => window.unread);
-  const doubt = `The answers to ${number(unread)} of these ${number(count)} could not be read, and may have been errors.`;
+  const doubt = `The answers to ${number(unread)} could not be read, and may have been errors.`;
   if (all === 0)
     return [note(unread > 0 ? `None was late. ${doubt}` : `None of these ${number(count)} was late or failed.`)];
   const most = Math.max(...busy.map((window) => missed(window) / window.count));

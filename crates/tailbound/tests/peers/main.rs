@@ -19,3 +19,4 @@ mod ports;
 mod python;
 mod queueing;
 mod tap;
+mod watching;

@@ -18,14 +18,14 @@ use crate::{
 };
 
 /// Whether any answer came.
-fn ask(address: &str, request: &str) -> bool {
+pub fn ask(address: &str, request: &str) -> bool {
     let Ok(mut stream) = TcpStream::connect(address) else { return false };
     stream.write_all(request.as_bytes()).is_ok()
         && stream.read_to_end(&mut Vec::new()).is_ok_and(|n| n > 0)
 }
 
 /// A job's requests so far, and the failed ones, once there are `least`.
-async fn counted(cluster: &Cluster, job: &str, least: u64) -> (u64, u64) {
+pub async fn counted(cluster: &Cluster, job: &str, least: u64) -> (u64, u64) {
     eventually(&format!("{least} requests of {job}"), async || {
         let query = LatencyQuery {
             from: Some(tailbound_transport::clock::wall().seconds() - 300.0),

@@ -122,6 +122,8 @@ fn a_pool_that_broke_at_a_new_height_limits_the_rate_and_a_slow_spell_does_not()
         world.programs.insert("web", Program { requests: 150, cores: 0.06, ..pool });
         world.run(15);
         assert_eq!(world.survey().capacity(world.job("web")).unwrap().limit, limit);
+        assert_eq!(state(&world), PromiseState::AtRisk);
+        world.run(5);
         assert_eq!(state(&world), PromiseState::Holding);
         let outcome = world.request(submit(&promising(495, "")));
         assert_eq!(matches!(outcome, Outcome::Accepted(_)), limit.is_none());

@@ -122,3 +122,20 @@ fn a_lost_replica_that_may_still_be_published_keeps_a_promise_from_holding_until
     assert!(states.contains(&(2, false)) && states.ends_with(&[(3, true)]), "{states:?}");
     assert!(!states.contains(&(2, true)), "{states:?}");
 }
+
+#[test]
+fn between_breaches_that_keep_coming_it_is_at_risk_until_the_calm_has_outlasted_them() {
+    let state = |spells: &[&[(Program, u32)]]| after(&spells.concat()).state.unwrap();
+    let (settled, breach) = ([(HEALTHY, 10)], [(SLOW, 4)]);
+    assert_eq!(state(&[&settled, &breach, &[(HEALTHY, 16)]]), PromiseState::AtRisk);
+    assert_eq!(state(&[&settled, &breach, &[(HEALTHY, 25)]]), PromiseState::Holding);
+    let twice = [&settled[..], &breach, &[(HEALTHY, 100)], &breach].concat();
+    assert_eq!(state(&[&twice, &[(HEALTHY, 110)]]), PromiseState::AtRisk);
+    assert_eq!(state(&[&twice, &[(HEALTHY, 160)]]), PromiseState::Holding);
+}
+
+#[test]
+fn too_many_unknown_requests_leave_it_unmeasured() {
+    let unknown = Program { doubt: Some(Doubt::Unknown), ..HEALTHY };
+    assert_eq!(after(&[(unknown, 10)]).state, Some(PromiseState::Unmeasured));
+}

@@ -6,16 +6,19 @@
 //! however late the spans come, whatever their clock says, and whether or not they are sampled.
 
 mod credit;
+mod debts;
 mod gaps;
 mod pairing;
 mod polls;
 mod regulars;
 mod signs;
 mod sizes;
+mod unknown;
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use credit::Credit;
+use debts::Debts;
 pub use gaps::Watch;
 use gaps::{Gaps, quiet_end};
 use pairing::{Held, Pairing, Timed};
@@ -24,6 +27,7 @@ use regulars::Regulars;
 use signs::Signs;
 use tailbound_model::{Mono, Target};
 use tailbound_wire::{Caveat, Doubt};
+use unknown::Unknown;
 
 use crate::{Clocks, Exchange, Intake, Outcome, Piece, Sight, Traffic, Verdict};
 
@@ -33,9 +37,6 @@ const EXCHANGE_PATIENCE: Duration = Duration::from_millis(600);
 const SPAN_PATIENCE: Duration = Duration::from_secs(1);
 /// A span that ends this long after an opaque reply seemed to was still sending it.
 const STILL_SENDING: Duration = Duration::from_millis(250);
-/// What a span has shown too late to correct its own exchange is charged to one of the next so many.
-const MAX_DEBTS: usize = 4096;
-const DEBT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What a span is to the promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,6 +102,8 @@ struct Found {
     /// Those that were on time, and whose answers could not be read.
     unread: Vec<Record>,
     unknown: u64,
+    /// How many that were recorded as good earlier have turned out not to be.
+    unpaid: u64,
     /// Those that get no verdict now: they were told of as overdue, or are set aside.
     alerted: Vec<Record>,
     /// Those that are told of as overdue.
@@ -114,6 +117,8 @@ struct Found {
 /// One task's exchanges and spans that are not records yet.
 #[derive(Debug)]
 pub struct Join {
+    /// Whether a sampler may keep a request's span back, so that a missing one shows nothing.
+    pub is_sampled: bool,
     /// The tightest and the loosest of its targets.
     tightest: Duration,
     loosest: Duration,
@@ -122,7 +127,8 @@ pub struct Join {
     /// Spans whose exchanges may not have ended yet.
     spans: Vec<Timed>,
     credit: Credit,
-    debts: VecDeque<Record>,
+    debts: Debts,
+    unknown: Unknown,
     polls: Polls,
     /// Present if it has no promise.
     regulars: Option<Regulars>,
@@ -145,7 +151,9 @@ impl Join {
             pairing: Pairing::default(),
             spans: Vec::new(),
             credit: Credit::default(),
-            debts: VecDeque::new(),
+            debts: Debts::default(),
+            unknown: Unknown::default(),
+            is_sampled: false,
             polls: Polls::default(),
             regulars: targets.is_empty().then(Regulars::default),
             signs: Signs::new(now, targets),
@@ -171,11 +179,11 @@ impl Join {
         }
         self.signs.count_unpaired(self.pairing.expire(now - EXCHANGE_PATIENCE), self.loosest);
         self.credit.expire(now);
-        while self.debts.pop_front_if(|debt| now.since(debt.0) > DEBT_PATIENCE).is_some() {}
+        self.found.unpaid += self.debts.expire(now);
 
         let held = self.spans.iter().map(|span| span.end).chain(self.pairing.oldest_unreleased());
         let settled = held.fold(traffic.settled.min(now), Mono::min);
-        self.records(clocks, settled)
+        self.records(clocks, settled, self.signs.has_spans(now))
     }
 
     /// Takes what the last agent counted at the ports. The exporter may still hold those requests' spans.
@@ -217,7 +225,8 @@ impl Join {
         while let Some(held) = self.pairing.next_due(Mono(u64::MAX), false) {
             self.release_alone(clocks.now, held);
         }
-        self.records(clocks, clocks.now)
+        self.found.unpaid += self.debts.expire(Mono(u64::MAX));
+        self.records(clocks, clocks.now, false)
     }
 
     /// Notes connections that samples have found waiting past the target, where ports are not watched.
@@ -368,7 +377,7 @@ impl Join {
         if !held.released || exchange.verdict == Verdict::Unlisted {
             self.record(&exchange, false);
         } else if self.is_bad(&exchange) && !was_bad {
-            self.owe(now, exchange.took, span.failed);
+            self.debts.add(now, exchange.took, span.failed);
         }
     }
 
@@ -382,7 +391,7 @@ impl Join {
             }
             self.credit.add(now, false);
         }
-        let pairs = self.signs.spans_pair_surely(now);
+        let pairs = !self.is_sampled && self.signs.spans_pair_surely(now);
         let counts = exchange.verdict != Verdict::Excluded
             && self.polls.is_request(now, &exchange, self.loosest, pairs)
             && !exchange.counted
@@ -394,10 +403,8 @@ impl Join {
             }
             return false;
         }
-        let unsure = exchange.sight != Sight::Plain || exchange.cut_short;
-        if let Some((_, took, failed)) = self.debts.pop_front_if(|_| unsure && !bad) {
-            exchange.took = exchange.took.max(took);
-            exchange.outcome = if failed { Outcome::Failed } else { exchange.outcome };
+        if !bad {
+            self.debts.charge(&mut exchange);
         }
         self.signs.count_alone(&exchange);
         let unread = exchange.sight != Sight::Plain && self.signs.lacks_spans(now);
@@ -413,16 +420,10 @@ impl Join {
             None => self.found.by_span.push(span),
             Some(was_bad) => {
                 if bad && !was_bad {
-                    self.owe(now, span.duration, span.failed);
+                    self.debts.add(now, span.duration, span.failed);
                 }
                 self.found.other_spans.push(span);
             }
-        }
-    }
-
-    fn owe(&mut self, now: Mono, took: Duration, failed: bool) {
-        if self.debts.len() < MAX_DEBTS {
-            self.debts.push_back((now, took, failed));
         }
     }
 
@@ -442,7 +443,21 @@ impl Join {
         self.regulars.as_ref().is_some_and(|regulars| regulars.set_aside(exchange))
     }
 
-    fn records(&mut self, clocks: Clocks, settled: Mono) -> Records {
+    /// The requests that stay unknown, by second. It `waits` for their spans.
+    fn take_unknown(&mut self, Clocks { now, fleet, .. }: Clocks, waits: bool) -> Vec<(u64, u64)> {
+        let Found { unknown, by_span, in_gaps, .. } = &mut self.found;
+        let served = by_span.iter().filter(|span| span.role == Role::Served).count();
+        self.unknown.add(now, std::mem::take(unknown), (served - *in_gaps) as u64);
+        let dated = |(at, count)| {
+            self.signs.count_unknown(count);
+            (fleet.saturating_sub(now.since(at)).as_secs(), count)
+        };
+        self.unknown.take(now, waits).into_iter().map(dated).collect()
+    }
+
+    fn records(&mut self, clocks: Clocks, settled: Mono, waits: bool) -> Records {
+        let unknown = self.take_unknown(clocks, waits);
+        let settled = self.unknown.oldest().map_or(settled, |oldest| oldest.min(settled));
         let Self { intake, found, .. } = self;
         let late = found.by_span.iter().filter(|span| span.duration > self.tightest).count();
         let in_gaps = std::mem::take(&mut found.in_gaps);
@@ -456,7 +471,10 @@ impl Join {
                 intake.record(clocks, records.drain(..).map(on_wall));
                 intake.take()
             });
-        let counts = unread.iter().map(|piece| (piece.second, piece.spans.count())).collect();
+        let unpaid = std::mem::take(&mut found.unpaid);
+        let counts = unread.iter().map(|piece| (piece.second, piece.spans.count()));
+        let counts =
+            counts.chain((unpaid > 0).then_some((clocks.fleet.as_secs(), unpaid))).collect();
         at_port.extend(unread);
         let [by_span, other_spans] = [&mut found.by_span, &mut found.other_spans].map(|spans| {
             intake.record(clocks, std::mem::take(spans).iter().map(Span::record));
@@ -464,8 +482,6 @@ impl Join {
         });
         let verdicts = [&at_port[..], &by_span, &overdue].concat();
         at_port.extend(alerted);
-        let unknown = std::mem::take(&mut found.unknown);
-        let unknown = Vec::from_iter((unknown > 0).then_some((clocks.fleet.as_secs(), unknown)));
         Records { at_port, unread: counts, unknown, by_span, other_spans, verdicts, settled }
     }
 }

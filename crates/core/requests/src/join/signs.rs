@@ -10,6 +10,8 @@ use crate::{Clocks, Exchange, Outcome, Sight, Traffic, Verdict, workers::Workers
 
 /// Counts fade over about this long.
 const FADE: Duration = Duration::from_secs(4);
+/// Those of unknown requests last longer, since a few in a thousand matter.
+const SLOW_FADE: Duration = Duration::from_secs(15);
 /// A task has stopped sending spans once requests have come for this long without any.
 const SPAN_SILENCE: Duration = Duration::from_secs(10);
 /// How long it is remembered that requests were known only by their spans, which may come late.
@@ -50,6 +52,9 @@ pub(super) struct Signs {
     opaque: f64,
     shared: f64,
     pub sampled_overdue: f64,
+    /// The requests that stayed unknown, and the others.
+    unknown: f64,
+    known: f64,
 
     /// The exchanges that could not be read and had no span, and all, as means over many reviews.
     lasting: (f64, f64),
@@ -76,8 +81,9 @@ impl Signs {
     }
 
     pub fn begin(&mut self, Clocks { now, .. }: Clocks, traffic: &Traffic, spans: &[Span]) {
-        let left =
-            (-now.since(std::mem::replace(&mut self.faded, now)).div_duration_f64(FADE)).exp();
+        let elapsed = now.since(std::mem::replace(&mut self.faded, now));
+        let [left, slowly] = [FADE, SLOW_FADE].map(|fade| (-elapsed.div_duration_f64(fade)).exp());
+        (self.unknown, self.known) = (self.unknown * slowly, self.known * slowly);
         let Self { at_port, by_span, late, late_spans, nagle, paired, unpaired, .. } = self;
         let records = [at_port, by_span, late, late_spans, nagle, paired, unpaired];
         let Self { spans: served, orphans, exchanges, opaque, shared, sampled_overdue, .. } = self;
@@ -133,7 +139,7 @@ impl Signs {
     /// Whether they do so well that an exchange with no span has evidently never had one.
     pub fn spans_pair_surely(&self, now: Mono) -> bool {
         self.last_paired.is_some_and(|at| now.since(at) < FADE / 2)
-            && self.paired >= self.unpaired
+            && self.unpaired <= self.paired.min(HEALTH_CHECKS + MANY * self.paired)
             && self.orphans <= MANY * self.spans
     }
 
@@ -158,6 +164,10 @@ impl Signs {
             exchanges.filter(|it| is_plain(it) && !(traced && it.took > limit)).count() as f64;
     }
 
+    pub fn count_unknown(&mut self, count: u64) {
+        self.unknown += count as f64;
+    }
+
     pub fn count_orphan(&mut self) {
         self.orphans += 1.0;
     }
@@ -169,7 +179,7 @@ impl Signs {
     }
 
     pub fn count_record(&mut self, exchange: &Exchange, is_late: bool) {
-        self.at_port += 1.0;
+        (self.at_port, self.known) = (self.at_port + 1.0, self.known + 1.0);
         self.late += f64::from(is_late);
         self.nagle += f64::from(is_late && exchange.nagle);
     }
@@ -177,6 +187,7 @@ impl Signs {
     /// A backlog from `in_gaps` says nothing of whether the ports see its requests now.
     pub fn count_by_span(&mut self, now: Mono, (count, in_gaps): (usize, usize), late: usize) {
         self.by_span += count as f64;
+        self.known += (count + in_gaps) as f64;
         self.late_spans += late as f64;
         // A stray span now and then is not worth waiting for an exporter.
         if in_gaps > 0 || (count > 0 && self.by_span > MANY * MANY * self.at_port) {
@@ -234,7 +245,11 @@ impl Signs {
         let stands = |&(at, doubt): &(Mono, Doubt)| now.since(at) <= LINGER && !doubt.is_blind();
         self.lingering = doubt.map(|doubt| (now, doubt)).or(self.lingering.filter(stands));
         let unread = self.allowance.is_some() && self.is_unread(now);
-        self.lingering.map(|(_, doubt)| doubt).or(unread.then_some(Doubt::Unread))
+        let all = self.unknown + self.known;
+        let unknown = self.allowance.is_some_and(|it| self.unknown > (it * all).max(1.0));
+        (self.lingering.map(|(_, doubt)| doubt))
+            .or(unread.then_some(Doubt::Unread))
+            .or(unknown.then_some(Doubt::Unknown))
     }
 
     pub fn caveats(&self, now: Mono, doubt: Option<Doubt>) -> Vec<Caveat> {

@@ -24,9 +24,10 @@ pub const CHECK_HOP_LIMIT: u8 = 177;
 pub struct Segment<'a> {
     /// The service's end.
     pub service: SocketAddr,
-    pub(super) client: SocketAddr,
+    /// The client's end.
+    pub client: SocketAddr,
     /// Whether the service sent it.
-    pub(super) outgoing: bool,
+    pub outgoing: bool,
     pub(super) sequence: u32,
     pub(super) acknowledged: u32,
     pub(super) window: u16,
@@ -37,14 +38,21 @@ pub struct Segment<'a> {
     pub(super) client_clock: Option<u32>,
     pub(super) data: Data<'a>,
     pub(super) is_check: bool,
-    pub(super) opens: bool,
+    /// Whether it is a SYN.
+    pub opens: bool,
     pub(super) acknowledges: bool,
     /// Its sender will send no more.
     pub(super) finishes: bool,
-    pub(super) resets: bool,
+    /// Whether it is a reset.
+    pub resets: bool,
 }
 
 impl<'a> Segment<'a> {
+    /// Whether the service accepts a connection with it.
+    pub fn is_acceptance(&self) -> bool {
+        self.outgoing && self.opens && self.acknowledges
+    }
+
     /// Reads the first `bytes`, from the IP header on, of a packet of this `length`.
     pub fn parse(bytes: &'a [u8], length: usize, outgoing: bool) -> Option<Self> {
         let word = |at| field(bytes, at).map(u16::from_be_bytes);

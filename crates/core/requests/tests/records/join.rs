@@ -31,6 +31,9 @@ struct Kind {
     lag: Duration,
     drift: Duration,
     from_second: u32,
+    /// Whether the port sees only that they came, and whether their job names a sampler.
+    unknown: bool,
+    sampler: bool,
 }
 
 fn plain(rate: u32) -> Kind {
@@ -46,6 +49,8 @@ fn plain(rate: u32) -> Kind {
         lag,
         drift,
         from_second: 0,
+        unknown: false,
+        sampler: false,
     }
 }
 
@@ -67,6 +72,7 @@ struct Outcomes {
     spans: Summary,
     verdicts: Summary,
     unread: u64,
+    unknown: u64,
     doubt: Option<Doubt>,
     caveats: Vec<Caveat>,
 }
@@ -95,11 +101,13 @@ impl Outcomes {
 fn run(kinds: &[Kind]) -> Outcomes {
     let (mut random, mut exchanges, mut spans) =
         (SmallRng::seed_from_u64(1), Vec::new(), Vec::new());
+    let mut unknown = Vec::new();
     for kind in kinds {
         for _ in 0..kind.rate * (SECONDS - kind.from_second) {
             let second = random.random_range(f64::from(kind.from_second)..SECONDS.into());
             let (opened, took) = (START + Duration::from_secs_f64(second), kind.wait + 2 * MS);
             let (answered, alerted) = (opened + took, took > 4 * LIMIT);
+            unknown.extend(kind.unknown.then_some(answered));
             exchanges.extend(kind.exchange.map(|it| Exchange {
                 opened,
                 answered,
@@ -124,6 +132,7 @@ fn run(kinds: &[Kind]) -> Outcomes {
     exchanges.sort_by_key(|exchange| exchange.answered);
     spans.sort_by_key(|&(comes, _)| comes);
     let (mut join, mut found) = (Join::new(START, START, &[TARGET]), Outcomes::default());
+    join.is_sampled = kinds.iter().any(|kind| kind.sampler);
     let (mut exchanges, mut spans) = (&exchanges[..], &spans[..]);
     for tick in 1..20 * SECONDS + 50 {
         let now: Mono = START + 100 * MS * tick;
@@ -132,7 +141,9 @@ fn run(kinds: &[Kind]) -> Outcomes {
             exchanges.split_off(..exchanges.partition_point(|it| it.answered <= settled)).unwrap();
         let came = spans.split_off(..spans.partition_point(|it| it.0 <= now)).unwrap();
         let overdue = ended.iter().filter(|it| it.alerted).copied().collect();
-        let traffic = Traffic { exchanges: ended.into(), overdue, settled, ..Traffic::default() };
+        let unknown = unknown.extract_if(.., |at| *at <= settled).count() as u64;
+        let traffic =
+            Traffic { exchanges: ended.into(), unknown, overdue, settled, ..Traffic::default() };
         let clocks = Clocks { now, wall, fleet: wall };
         let records =
             join.settle(clocks, Some(traffic), &Vec::from_iter(came.iter().map(|it| it.1)));
@@ -143,6 +154,7 @@ fn run(kinds: &[Kind]) -> Outcomes {
         add(&mut found.spans, &[&records.other_spans, &records.by_span]);
         add(&mut found.verdicts, &[&records.verdicts]);
         found.unread += records.unread.iter().map(|(_, count)| count).sum::<u64>();
+        found.unknown += records.unknown.iter().map(|(_, count)| count).sum::<u64>();
         if tick % 10 == 0 && tick <= 10 * SECONDS {
             (found.doubt, found.caveats) = join.review(clocks);
         }
@@ -185,6 +197,41 @@ fn a_failure_counts_once_whichever_of_the_two_shows_it() {
         let late = [good, bad].map(|kind| Kind { lag: 2000 * MS, ..kind });
         run(&late).expect([rate + rate / 4, 0, rate / 4], 0.15);
     }
+}
+
+#[test]
+fn an_error_that_only_a_late_span_shows_fails_a_request_or_is_unread() {
+    for rate in RATES {
+        let good = Kind { lag: 5000 * MS, ..plain(rate) };
+        let found = run(&[good, Kind { rate: rate / 4, span_fails: true, ..good }]);
+        let failed = u64::from(SECONDS * rate / 4);
+        assert_eq!(found.requests.count(), 5 * failed);
+        assert_eq!(found.requests.errors() + found.unread, failed);
+        assert!(found.unread < failed / 3, "{rate}: {}", found.unread);
+    }
+}
+
+#[test]
+fn under_a_sampler_a_slow_request_with_no_span_is_no_long_poll() {
+    let slow = Kind { wait: 700 * MS, traced: 0.0, from_second: 2, ..plain(10) };
+    let slow = slow.seen(|it| it.kind = 2);
+    run(&[Kind { sampler: true, ..plain(100) }, slow]).expect([109, 9, 0], 0.0);
+    // One that is chosen in code shows in the quick requests that have no span.
+    run(&[Kind { traced: 0.6, ..plain(100) }, slow]).expect([109, 9, 0], 0.0);
+}
+
+#[test]
+fn unknown_requests_are_doubted_beyond_the_error_budget_unless_spans_show_them() {
+    let unknown = |rate| Kind { exchange: None, unknown: true, traced: 0.0, ..plain(rate) };
+    for (rate, doubt) in [(2, None), (30, Some(Doubt::Unknown))] {
+        let found = run(&[Kind { traced: 0.0, ..plain(1000) }, unknown(rate)]);
+        found.expect([1000, 0, 0], 0.0);
+        assert_eq!(found.verdicts, found.requests);
+        assert_eq!((found.unknown, found.doubt), (u64::from(SECONDS * rate), doubt));
+    }
+    let shown = run(&[Kind { traced: 1.0, ..unknown(100) }]);
+    shown.expect([100, 0, 0], 0.0);
+    assert!(shown.unknown < 20 && shown.doubt.is_none(), "{}", shown.unknown);
 }
 
 #[test]

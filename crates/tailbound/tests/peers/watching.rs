@@ -1,0 +1,96 @@
+//! A task's ports are watched from its launch to its end, and only for its own requests. Needs root
+//! and Python.
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpListener, TcpStream},
+    time::Duration,
+};
+
+use rustix::net::{self, AddressFamily, SocketType};
+use tailbound_devcluster::Cluster;
+use tokio::time::sleep;
+
+use crate::{
+    common::{self, eventually},
+    ports::{ask, counted},
+    python::PYTHON,
+};
+
+const GET: &str = "GET / HTTP/1.0\r\n\r\n";
+
+/// Holds the requests for `/wait`. With ten it exits, and does so again at each start.
+const SERVER: &str = "
+import os, socket, time
+if os.path.exists('spent'): os._exit(1)
+time.sleep(float(os.environ.get('DELAY', 0)))
+server, held = socket.create_server(('127.0.0.1', int(os.environ['PORT']))), []
+answer = lambda link: (link.send(b'HTTP/1.0 200 OK' + bytes([13, 10] * 2)), link.close())
+while len(held) < 10:
+    link = server.accept()[0]
+    request = link.recv(99)
+    held.append(link) if b'/wait' in request else answer(link) if request else link.close()
+os.mkdir('spent')
+for link in held[:4]: answer(link)
+os._exit(1)";
+
+async fn serve(cluster: &Cluster, program: &str, fields: &str) -> String {
+    let command = format!("command = ['{PYTHON}', '-c', \"\"\"{program}\"\"\"]");
+    let promise = "promise = 'p99 under 30 s at 10 rps'";
+    common::submit(cluster, &format!("name = 'web'\ncpu = 0.1\n{promise}\n{command}\n{fields}"))
+        .await;
+    common::ready_tasks(cluster, "web", 1).await.remove(0).address.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn last_answers_resets_and_refusals_count_through_a_crash_and_its_back_off() {
+    let cluster = common::start(common::small_config(1)).await;
+    let address = serve(&cluster, SERVER, "ready = { tcp = true }").await;
+    let held = [(); 10].map(|()| {
+        let mut stream = TcpStream::connect(&address).unwrap();
+        stream.write_all(b"GET /wait HTTP/1.0\r\n\r\n").unwrap();
+        stream
+    });
+    let answered = held.into_iter().filter(|mut it| it.read(&mut [0; 99]).is_ok_and(|n| n > 0));
+    assert_eq!(answered.count(), 4);
+    common::ready_tasks(&cluster, "web", 0).await;
+    for _ in 0..30 {
+        assert!(!ask(&address, GET));
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(counted(&cluster, "web", 40).await, (40, 36));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_starters_first_requests_count() {
+    let cluster = common::start(common::small_config(1)).await;
+    let address = serve(&cluster, SERVER, "env = { DELAY = '12' }").await;
+    eventually("it to listen", async || ask(&address, GET).then_some(())).await;
+    assert!((1..20).all(|_| ask(&address, GET)));
+    assert_eq!(counted(&cluster, "web", 20).await, (20, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_programs_call_from_a_tasks_unused_port_is_no_request() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let address = serve(&cluster, "import time; time.sleep(600)", "").await;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let socket = net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    net::bind(&socket, &address.parse::<SocketAddr>().unwrap()).unwrap();
+    net::connect(&socket, &listener.local_addr().unwrap()).unwrap();
+    let (mut near, mut far) = (TcpStream::from(socket), listener.accept().unwrap().0);
+    cluster.kill("host-1").unwrap();
+    cluster.restart("host-1").unwrap();
+    let since = tailbound_transport::clock::wall().seconds() + 4.0;
+    eventually("some whole windows", async || {
+        near.write_all(b"a question").unwrap();
+        far.read_exact(&mut [0; 10]).unwrap();
+        far.write_all(b"the answer").unwrap();
+        near.read_exact(&mut [0; 10]).unwrap();
+        let query = tailbound_client::api::LatencyQuery { from: Some(since), ..Default::default() };
+        let windows = cluster.client().latency("web", query).await.ok()?;
+        windows.iter().any(|window| window.coverage == 1.0).then_some(())
+    })
+    .await;
+    assert_eq!(counted(&cluster, "web", 0).await, (0, 0));
+}
