@@ -49,7 +49,7 @@ bodies! {
         pub index: u64,
         /// The index of the last entry in its log.
         pub last_index: u64,
-        /// That entry's term, leader and index. The log whose `log_end` sorts last is the most complete.
+        /// That entry's epoch, term, leader and index. The log whose `log_end` sorts last is the most complete.
         #[serde(default)]
         pub log_end: String,
         /// Why it stands aside, and what an operator can do.

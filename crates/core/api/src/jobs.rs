@@ -191,6 +191,9 @@ bodies! {
         /// The indexes of this run that failed with no retry left, as in `1,4-7`.
         #[serde(default)]
         pub failed_indexes: String,
+        /// Up to 16 earlier runs of this version, oldest first. Runs that overlapped count as one.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub earlier_runs: Vec<EarlierRun>,
         /// The hosts on which tasks of this run or version have ended.
         #[serde(default)]
         pub hosts: Vec<HostName>,
@@ -199,6 +202,18 @@ bodies! {
         /// Pass this as `page` for the rest.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub next: Option<String>,
+    }
+
+    /// A run that another has followed.
+    pub struct EarlierRun {
+        /// It answers each write whose `index` is at least this, and under `until`.
+        pub from: u64,
+        /// The position in the log at which the next run began.
+        pub until: u64,
+        /// Its tasks that succeeded.
+        pub succeeded: u64,
+        /// Those that failed with no retry left.
+        pub failed: u64,
     }
 
     /// The progress of one version.

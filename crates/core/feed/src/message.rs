@@ -13,8 +13,8 @@ use crate::{AssignmentDiff, Bundle};
 /// How often replicas send beacons and relays pass them on. It adds to every measurement's age.
 pub const BEACON_INTERVAL: Duration = Duration::from_millis(50);
 
-/// One connection from below, numbered by the node that accepted it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// One connection from below, numbered by the node that accepted it; or a lower relay, by a random number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LinkId(pub u64);
 
 /// Above the hosts each channel has its own connection, so urgent messages never wait for bulk ones.
@@ -91,6 +91,8 @@ pub enum Up {
     },
     /// The latest beacons at a top relay, by which replicas learn of each other.
     Beacons(Vec<Beacon>),
+    /// A lower relay's sign of life, so that its death is not blamed on its hosts.
+    Alive(LinkId),
     /// A [`Down::Register`] that a relay has kept.
     Register(Vec<u8>),
 }
@@ -99,7 +101,7 @@ impl Up {
     /// The channel that it takes.
     pub fn channel(&self) -> Channel {
         match self {
-            Up::Host(..) | Up::Beacons(_) | Up::Register(_) => Channel::Urgent,
+            Up::Host(..) | Up::Beacons(_) | Up::Alive(_) | Up::Register(_) => Channel::Urgent,
             Up::Bundle(_) | Up::Resent(..) | Up::Logs { .. } => Channel::Bulk,
         }
     }
@@ -113,7 +115,7 @@ impl Up {
                 report.tasks.len() / 16 + report.notices.len() / 2
             }
             Up::Host(_, _, FromHost::Digest { digest, .. }) => digest.residents.len() / 16,
-            Up::Host(..) | Up::Logs { .. } | Up::Beacons(_) | Up::Register(_) => 0,
+            Up::Host(..) | Up::Logs { .. } | Up::Beacons(_) | Up::Alive(_) | Up::Register(_) => 0,
         }
     }
 
@@ -121,7 +123,7 @@ impl Up {
     pub fn addressee(&self) -> Option<Incarnation> {
         match self {
             Up::Resent(replica, _) | Up::Logs { replica, .. } => Some(*replica),
-            Up::Host(..) | Up::Bundle(_) | Up::Beacons(_) | Up::Register(_) => None,
+            Up::Host(..) | Up::Bundle(_) | Up::Beacons(_) | Up::Alive(_) | Up::Register(_) => None,
         }
     }
 
@@ -144,7 +146,7 @@ impl Up {
                 matches!(&bundle.contributors[..], [only] if only.host == *name)
             }
             Up::Logs { host, .. } => host == name,
-            Up::Beacons(_) | Up::Register(_) => false,
+            Up::Beacons(_) | Up::Alive(_) | Up::Register(_) => false,
         }
     }
 }
@@ -174,6 +176,8 @@ pub enum FromHost {
         interrupted: bool,
         /// Whether it has another relay to turn to.
         can_move: bool,
+        /// Its relay, which fills this in if it is a lower one.
+        via: Option<LinkId>,
     },
     /// Sent, with the host's own clock, while beacons are either late or say that time has stepped back.
     AskTime(Mono),

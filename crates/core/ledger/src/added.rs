@@ -25,6 +25,7 @@ pub(crate) struct Added {
     pub vouched: crate::labels::Vouched,
     pub event_numbers: Numbering,
     pub progress: crate::progress::Progress,
+    pub runs: crate::runs::Runs,
     /// Scheduled jobs whose run a new version cut short. It starts again once their tasks have gone.
     pub cut_runs: imbl::OrdSet<tailbound_model::JobId>,
 }

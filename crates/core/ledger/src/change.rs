@@ -117,6 +117,8 @@ pub enum Change {
     Forgo { job: JobId, index: u32 },
     /// Frees the room that the job's replicas keep for a rollback, before its rollout ends.
     FreeKeptRoom(JobId),
+    /// Comes with the stop of an old best-effort replica, and keeps its room for the one that is queued.
+    MakeWay { job: JobId, host: HostId },
 }
 
 impl Change {
@@ -131,6 +133,7 @@ impl Change {
             | Self::SetBar { job, .. }
             | Self::KeepCeiling { job, .. }
             | Self::Forgo { job, .. }
+            | Self::MakeWay { job, .. }
             | Self::FreeKeptRoom(job)
             | Self::Learn { job, .. }
             | Self::Publish { job, .. }

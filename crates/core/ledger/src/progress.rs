@@ -13,11 +13,15 @@ use crate::{Conflict, Host, HostId, Job, Ledger, Stamp, Steady, Task, TaskRef};
 const OUTAGE: Duration = Duration::from_secs(5);
 /// A replica that has not been ready for this long is down, and no longer starting.
 const STARTING: Duration = Duration::from_secs(60);
+/// For this long after its rollout a new program can still fail.
+const WATCH: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Progress {
     tracks: OrdMap<TaskId, Track>,
     courses: OrdMap<JobId, Course>,
+    /// For a best-effort service, the host on which an old replica has gone to make way for a queued one.
+    ways: OrdMap<JobId, HostId>,
     /// Each place that a drain took from a host, until a proven replica fills it elsewhere.
     owed: OrdSet<(JobId, u32, HostId)>,
     /// When the last outage ended, and how long it was.
@@ -39,6 +43,8 @@ pub struct Track {
     pub proven: bool,
     /// Whether the planner placed it, and no client's request.
     pub unasked: bool,
+    /// Whether it was placed to move another off its host.
+    pub is_move: bool,
     /// The registration of the agent that last started it.
     agent: u64,
 }
@@ -54,6 +60,8 @@ pub struct Course {
     pub completed: Option<Steady>,
     /// The `max_replicas` that its file gave, if a `scale` has made it equal to `replicas`.
     pub ceiling: Option<u32>,
+    /// The same for its last good version.
+    pub(crate) stable_ceiling: Option<u32>,
 }
 
 /// How the replicas that a version replaces did under traffic.
@@ -74,6 +82,28 @@ impl Ledger {
     /// What is remembered of a service's rollout.
     pub fn course(&self, job: &Job) -> Course {
         self.added.progress.courses.get(&job.id).copied().unwrap_or_default()
+    }
+
+    /// The open hosts on which room has been made for a job's next replica, with that job.
+    pub fn ways(&self) -> impl Iterator<Item = (&Job, &Host)> {
+        let ways = self.added.progress.ways.iter();
+        let ways = ways.filter_map(|(job, host)| Some((self.job(*job)?, self.host(*host))));
+        ways.filter(|(job, host)| job.queued() > 0 && host.is_open())
+    }
+
+    /// Keeps the room that is coming free on `host` for the job's next replica, or with `None` ceases to.
+    pub(crate) fn set_way(&mut self, job: JobId, host: Option<HostId>) {
+        let ways = &mut self.added.progress.ways;
+        if ways.get(&job).copied() != host {
+            *ways = ways.alter(|_| host, job);
+        }
+    }
+
+    /// Whether the job's program has only just replaced another, and fails if it keeps exiting.
+    pub fn is_watched(&self, job: &Job) -> bool {
+        let is_recent = |at| self.stamp.steady.since(at) < WATCH;
+        job.stable.as_ref().is_some_and(|stable| stable.revision != job.current.revision)
+            && self.course(job).completed.is_some_and(is_recent)
     }
 
     /// The job's places that a drain still waits for, each with the host that it was taken from.
@@ -164,9 +194,13 @@ impl Ledger {
     /// Notes the places that the host's drain has to fill elsewhere, or drops them if it has ended.
     pub(crate) fn note_drain(&mut self, id: HostId) {
         let host = self.hosts[id.0 as usize].clone();
-        let (owed, now) = (&mut self.added.progress.owed, self.stamp.steady);
+        let (Progress { owed, tracks, .. }, now) = (&mut self.added.progress, self.stamp.steady);
         if host.draining {
-            let is_starting = |task: &Task| task.restarts == 0 && now.since(task.since) < STARTING;
+            let has_served =
+                |task: &Task| tracks.get(&task.id).is_some_and(|it| it.last_ready.is_some());
+            let is_starting = |task: &Task| {
+                task.restarts == 0 && !has_served(task) && now.since(task.since) < STARTING
+            };
             let served = host.tasks.values().filter(|task| !task.batch && !task.is_stopping());
             let served = served.filter(|task| task.was_ready() || is_starting(task));
             owed.extend(served.map(|task| (task.job, task.index, id)));
@@ -178,6 +212,7 @@ impl Ledger {
     /// Drops what is remembered of a job that no longer is a service.
     pub(crate) fn end_course(&mut self, job: JobId) {
         self.added.progress.courses.remove(&job);
+        self.set_way(job, None);
         self.forgive((job, 0, HostId(0))..=(job, u32::MAX, HostId(u32::MAX)));
     }
 

@@ -117,7 +117,11 @@ impl Planner {
             Ok(host.ok_or_else(|| Refusal::UnknownHost(name.clone()))?.id)
         };
         let change = match request {
-            Request::Submit { spec } => return self.submit(survey, spec.clone(), active),
+            Request::Submit { spec } => {
+                // Only `run` repeats a batch job, even one that was stopped.
+                let runs_once = spec.shape.is_batch() && !has_schedule(spec);
+                return self.submit(survey, spec.clone(), if runs_once { job } else { active });
+            }
             Request::Run { spec }
                 if !spec.shape.is_batch() || has_schedule(spec) && active.is_none() =>
             {

@@ -21,6 +21,11 @@ pub fn services(ledger: &Ledger) -> impl Iterator<Item = &Job> {
     ledger.tended_from(JobId(0)).filter(|job| !job.spec().shape.is_batch())
 }
 
+pub fn earlier_run(run: &tailbound_ledger::PastRun) -> api::EarlierRun {
+    let tailbound_ledger::PastRun { from, until, succeeded, failed } = *run;
+    api::EarlierRun { from, until, succeeded, failed }
+}
+
 pub fn event(event: Event) -> api::Event {
     api::Event {
         sequence: event.sequence,

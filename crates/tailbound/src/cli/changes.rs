@@ -32,7 +32,8 @@ pub async fn report(
     if applied.changed && !applied.placements.is_empty() && !session.json {
         say(format!("  {}", placements(&applied.placements)));
     }
-    waiting.then(wait::for_version(session, job, Some(version))).await
+    let run = applied.changed.then_some(applied.index);
+    waiting.then(wait::for_version(session, job, Some(version), run)).await
 }
 
 pub async fn report_run(
@@ -44,7 +45,8 @@ pub async fn report_run(
     let version = applied.version;
     session
         .confirm(&applied, Text::styled(BOLD, format!("Queued a run of {job} version {version}")));
-    waiting.then(wait::for_version(session, job, Some(version))).await
+    let run = Some(applied.index);
+    waiting.then(wait::for_version(session, job, Some(version), run)).await
 }
 
 pub async fn stop(session: &Session, job: &JobName, waiting: Waiting) -> Outcome {

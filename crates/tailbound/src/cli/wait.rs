@@ -56,8 +56,9 @@ impl Wait {
     pub async fn run(self) -> Outcome {
         let session = self.reading.connect()?;
         let name = self.job.as_str();
-        session.client.job_head(name, 1).await?;
-        let outcome = within(self.timeout, for_version(&session, &self.job, None)).await;
+        let first = session.client.job_head(name, 1).await?;
+        let run = Some(first.earlier_runs.last().map_or(0, |last| last.until));
+        let outcome = within(self.timeout, for_version(&session, &self.job, None, run)).await;
         if let (true, Ok(job)) = (session.json, session.client.job_head(name, 1).await) {
             session.show(job.summary, drop);
         }
@@ -79,6 +80,7 @@ pub enum Step {
     Going(String),
     Done(String),
     Failed(String),
+    Unknown(String),
 }
 
 /// Repeats `look` until the work ends. An error here says nothing about the work itself.
@@ -92,6 +94,7 @@ pub async fn poll(session: &Session, look: impl AsyncFn() -> Result<Step, Error>
                 return Ok(());
             }
             Ok(Step::Failed(cause)) => return Err(Failure::new(Exit::Failed, "failed", cause)),
+            Ok(Step::Unknown(cause)) => return Err(Failure::new(Exit::Unknown, "unknown", cause)),
             Ok(Step::Going(progress)) => progress,
             Err(Error::Unavailable(_)) if answered.elapsed() < OUTAGE_PATIENCE => {
                 "the cluster does not answer; still trying".to_owned()
@@ -112,12 +115,33 @@ pub async fn poll(session: &Session, look: impl AsyncFn() -> Result<Step, Error>
     }
 }
 
-/// Without a `version`, waits for whichever is the latest.
-pub async fn for_version(session: &Session, job: &JobName, version: Option<u64>) -> Outcome {
+/// Without a `version`, waits for whichever is the latest. `run` is a position in the log: the run
+/// that was going on just after it is awaited, even if another follows at once.
+pub async fn for_version(
+    session: &Session,
+    job: &JobName,
+    version: Option<u64>,
+    run: Option<u64>,
+) -> Outcome {
     poll(session, async || {
-        Ok(judge(&session.client.job_head(job.as_str(), TASKS_READ).await?, version))
+        let job = session.client.job_head(job.as_str(), TASKS_READ).await?;
+        let run = run.filter(|_| version.is_none_or(|it| it == job.summary.version));
+        Ok(run.and_then(|run| judge_earlier(&job, run)).unwrap_or_else(|| judge(&job, version)))
     })
     .await
+}
+
+/// The outcome of `run`, if a later one has begun.
+fn judge_earlier(job: &Job, run: u64) -> Option<Step> {
+    let (name, ours) = (&job.summary.name, job.earlier_runs.iter().find(|it| run < it.until)?);
+    if run < ours.from {
+        return Some(Step::Unknown(format!(
+            "{name} has run too often since for that run's outcome to be kept"
+        )));
+    }
+    let (good, all) = (grouped(ours.succeeded), grouped(ours.succeeded + ours.failed));
+    let text = format!("{name} has finished: {good} of {all} succeeded, and a later run has begun");
+    Some(if ours.failed == 0 { Step::Done(text) } else { Step::Failed(text) })
 }
 
 pub async fn for_stop(session: &Session, job: &JobName) -> Outcome {

@@ -1,7 +1,14 @@
 //! What programs expect of whatever runs them, and what their limits do to their outcome.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    process::Stdio,
+};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tailbound_client::api::EventQuery;
 use tailbound_devcluster::Cluster;
 use tailbound_model::{Secret, TaskState};
@@ -161,4 +168,34 @@ async fn a_closed_parent_of_the_task_folder_is_reported() {
     let missing = eventually("the host", async || cluster.client().host("host-1").await.ok()).await;
     let named = format!("{} is closed", closed.display());
     assert_eq!(missing.missing_controls.iter().any(|gap| gap.contains(&named)), is_root());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn run_reports_its_own_run_though_another_has_followed() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let (file, folder) = (scratch.path("job.toml"), scratch.path(""));
+    let script =
+        format!("cd {}; until [ -e go ]; do sleep 0.1; done; test -e mended", folder.display());
+    fs::write(
+        &file,
+        format!("name = 'twice'\ntasks = 1\nretries = 0\ncommand = ['sh', '-c', '{script}']"),
+    )
+    .unwrap();
+    let run = || {
+        let mut command = cluster.command();
+        command.arg("run").arg(&file).arg("--wait");
+        command
+    };
+    let mut first = run().stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    // Its first word of progress shows that its write was answered.
+    let mut progress = BufReader::new(first.stderr.take().unwrap()).lines();
+    progress.find(|line| line.as_ref().unwrap().contains("0s  ")).unwrap().unwrap();
+    let signal = |signal| kill_process(Pid::from_child(&first), signal).unwrap();
+    signal(Signal::STOP);
+    scratch.touch("go");
+    task_in(&cluster, "twice", TaskState::Failed).await;
+    scratch.touch("mended");
+    let second = run().output().unwrap();
+    signal(Signal::CONT);
+    assert_eq!((first.wait().unwrap().code(), second.status.code()), (Some(4), Some(0)));
 }

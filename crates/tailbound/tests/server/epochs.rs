@@ -98,3 +98,21 @@ async fn a_restarted_agent_keeps_its_tasks_from_a_server_on_an_old_disk() {
     common::ready_tasks(&cluster, "later", 1).await;
     assert_eq!(common::ready_tasks(&cluster, "kept", 1).await[0].pid, before.pid);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_restored_log_sorts_after_that_of_the_log_before_it() {
+    let mut cluster = backed_up().await;
+    let api = Api::of(&cluster, SERVER);
+    let mut ends = Vec::new();
+    for restarts in [3, 0] {
+        restore_afresh(&mut cluster, &[]);
+        start_and_run(&mut cluster, "job").await;
+        for _ in 0..restarts {
+            cluster.kill(SERVER).unwrap();
+            cluster.restart(SERVER).unwrap();
+            api.until(200, "GET /v1/jobs", "").await;
+        }
+        ends.push(api.get("/v1/health").await["log_end"].as_str().unwrap().to_owned());
+    }
+    assert!(ends[0] < ends[1], "{ends:?}");
+}

@@ -309,6 +309,7 @@ impl HostFeed {
                 version: held.version,
                 interrupted: self.interrupted,
                 can_move: self.can_move,
+                via: None,
             });
             self.holding_at = now + HOLDING_INTERVAL;
         }

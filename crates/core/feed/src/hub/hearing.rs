@@ -40,13 +40,23 @@ struct Host {
     hearsay: Option<Mono>,
     asked: Mono,
     can_move: bool,
+    /// Its own relay, if that is a lower one.
+    via: Option<LinkId>,
     /// Its absence, and when that was last found to go on.
     absence: Option<(Absence, Mono)>,
 }
 
 impl Host {
     fn new(heard: Mono, link: Option<LinkId>) -> Self {
-        Self { heard, link, hearsay: None, asked: Mono(0), can_move: false, absence: None }
+        Self {
+            heard,
+            link,
+            hearsay: None,
+            asked: Mono(0),
+            can_move: false,
+            via: None,
+            absence: None,
+        }
     }
 
     /// When any replica is known to have heard it last, or else since when it is expected.
@@ -107,6 +117,7 @@ impl Hearing {
         if host.link.is_some() && sent < host.heard {
             return;
         }
+        let id = host.via.unwrap_or(id);
         let before = host.link.replace(id).filter(|before| *before != id);
         if let Some(link) = before.and_then(|before| self.links.get_mut(&before)) {
             link.left = now;
@@ -117,9 +128,19 @@ impl Hearing {
         }
     }
 
-    /// Notes whether the host would turn to another relay if its own failed.
-    pub fn handle_can_move(&mut self, name: &HostName, can_move: bool) {
-        self.hosts.get_mut(name).into_iter().for_each(|host| host.can_move = can_move);
+    /// Notes whether the host would turn to another relay if its own failed, and which lower relay it has.
+    pub fn handle_route(
+        &mut self,
+        now: Mono,
+        name: &HostName,
+        can_move: bool,
+        via: Option<LinkId>,
+    ) {
+        self.expect(now, name);
+        self.hosts
+            .get_mut(name)
+            .into_iter()
+            .for_each(|host| (host.can_move, host.via) = (can_move, via));
     }
 
     /// The hosts to ask the peers about, since this replica may be the only one that misses them.
@@ -278,7 +299,7 @@ mod tests {
     fn verdicts_on_a_lone_host(can_move: bool, peer_hears_it: bool) -> Vec<Absence> {
         let (mut rig, name) = (Rig::new(), "h0".parse().unwrap());
         rig.run(30, 0..6, |host| Some(host.min(5)));
-        rig.0.handle_can_move(&name, can_move);
+        rig.0.handle_route(Mono(0), &name, can_move, None);
         let mut verdicts = Vec::new();
         for _ in 0..30 {
             let now = Mono(rig.1 * 100_000_000);
@@ -307,12 +328,22 @@ mod tests {
     #[test]
     fn a_neighbour_that_died_earlier_does_not_hide_a_dead_host() {
         let (mut rig, name) = (Rig::new(), "h0".parse().unwrap());
-        rig.0.handle_can_move(&name, true);
+        rig.0.handle_route(Mono(0), &name, true, None);
         rig.run(100, 0..6, |host| (host != 1).then_some(host / 2));
         let dead = |host| (host > 1).then_some(host / 2);
         rig.run(20, 1..6, dead);
         rig.0.handle_consulted(Mono(rig.1 * 100_000_000), &[name]);
         assert!(own(rig.run(10, 1..6, dead)).contains(&0));
+    }
+
+    #[test]
+    fn a_host_is_not_blamed_for_its_lower_relay_though_the_top_one_lives() {
+        for (relays, verdict) in [(0..7, Absence::Own), (0..6, Absence::Unclear)] {
+            let mut rig = Rig::new();
+            rig.0.handle_route(Mono(0), &"h0".parse().unwrap(), false, Some(LinkId(6)));
+            rig.run(60, 0..7, |host| Some(host / 2));
+            assert_eq!(rig.run(100, relays, |host| (host > 0).then_some(host / 2)), [(0, verdict)]);
+        }
     }
 
     #[test]

@@ -93,10 +93,10 @@ impl Tracker {
         (name, incarnation): (HostName, Incarnation),
         message: FromHost,
     ) -> Option<TrackerEvent> {
-        self.hearing.handle_host(now, link, &name);
-        if let FromHost::Holding { can_move, .. } = message {
-            self.hearing.handle_can_move(&name, can_move);
+        if let FromHost::Holding { can_move, via, .. } = message {
+            self.hearing.handle_route(now, &name, can_move, via);
         }
+        self.hearing.handle_host(now, link, &name);
         let leading = self.is_leading();
         let settled = self.leading_since.is_some_and(|since| now.since(since) >= PUBLISHING);
         let host = self.hosts.entry(name.clone()).or_default();

@@ -275,7 +275,7 @@ impl Fleet {
                             self.send(Packet::ToRelay(relay, receipt));
                         }
                     }
-                    Up::Register(_) => {}
+                    Up::Register(_) | Up::Alive(_) => {}
                     Up::Beacons(beacons) => replica.history.handle_beacons(&beacons),
                     Up::Logs { .. } => {}
                 }

@@ -112,6 +112,7 @@ impl Ledger {
         if job.live.is_empty() {
             // An emptied map keeps its root node, and an ended job is kept for a long while.
             job.live.clear();
+            self.note_emptied(task.job);
         }
         if task.class.is_committed() {
             self.record(

@@ -89,6 +89,7 @@ impl Ledger {
         self.host_mut(grant.host).rearranged = self.stamp.steady;
         if let Some(leaver) = grant.replaces {
             self.edit_task(leaver, |task| task.leaving = true);
+            self.track_mut(id).is_move = true;
             self.job_mut(grant.job).moved = Some(self.stamp.steady);
         }
         self.displace(grant.host, displaced);

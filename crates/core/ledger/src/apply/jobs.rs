@@ -181,13 +181,19 @@ impl Ledger {
         let mut in_use: Vec<u32> = self.tasks_of(&job).map(|(task, _)| task.revision).collect();
         job.live.values().for_each(|host| self.reassign(*host));
         let good = self.is_one_to_return_to(&job, &release, cause);
+        self.added.runs.forget(id);
         if to_batch {
             self.end_course(id);
         } else {
             let course = self.course_mut(id);
             course.completed = None;
             course.bar.take_if(|_| cause == Cause::Rollback);
-            course.ceiling.take_if(|_| job.spec().shape != release.spec.shape);
+            if good {
+                course.stable_ceiling = course.ceiling;
+            }
+            if job.spec().shape != release.spec.shape {
+                course.ceiling = course.stable_ceiling.filter(|_| cause == Cause::Rollback);
+            }
         }
 
         let job = self.job_mut(id);
@@ -219,7 +225,11 @@ impl Ledger {
             Some(stable) => !job.current.runs_otherwise_than(stable),
             None => next.runs_otherwise_than(&job.current),
         };
-        cause != Cause::Rollback && (job.rollout == Rollout::Complete || is_up && displaces_nothing)
+        // A version that may still fail keeps its way back through a change that leaves its program.
+        let is_watched = self.is_watched(job) && next.revision == job.current.revision;
+        cause != Cause::Rollback
+            && !is_watched
+            && (job.rollout == Rollout::Complete || is_up && displaces_nothing)
     }
 
     fn stop_tasks(&mut self, id: JobId, chosen: impl Fn(&Task, &Host) -> bool) {
@@ -279,6 +289,7 @@ impl Ledger {
             let course = self.course_mut(id);
             (course.bar, course.completed) = (None, Some(now));
             self.release_kept_room(id);
+            self.set_way(id, None);
         }
         Ok(())
     }

@@ -13,11 +13,11 @@ mod volume_search;
 mod volumes;
 mod volumes_format_2;
 
-use tailbound_model::{JobName, Resources};
+use tailbound_model::{JobId, JobName, Resources};
 
 use crate::{
-    AccessChange, Change, Command, Conflict, Entry, Event, EventKind, FINISHED_RETENTION, Ledger,
-    Outcome, Placement, Receipt, Refusal, Stamp, outcome::Rejection,
+    AccessChange, Change, Command, Conflict, Entry, Event, EventKind, FINISHED_RETENTION, HostId,
+    Ledger, Outcome, Placement, Receipt, Refusal, Stamp, outcome::Rejection,
 };
 
 impl Ledger {
@@ -58,6 +58,7 @@ impl Ledger {
                 && let Some(job) = self.jobs.remove(&id)
             {
                 self.job_ids.remove(job.name());
+                self.added.runs.forget(id);
                 self.release_user(job.name());
                 self.spec_bytes -= job.spec_bytes();
             }
@@ -122,6 +123,20 @@ impl Ledger {
         Ok(receipt)
     }
 
+    fn confirm(&self, id: JobId, receipt: &mut Receipt) -> Result<(), Conflict> {
+        let job = self.job(id).filter(|job| !job.stopped || !self.replays_format_2);
+        receipt.index = job.ok_or(Conflict::Job)?.declared_index;
+        (receipt.job, receipt.unchanged) = (Some(id), true);
+        Ok(())
+    }
+
+    fn make_way(&mut self, job: JobId, host: HostId) -> Result<(), Conflict> {
+        self.active_job(job)?;
+        self.known_host(host)?;
+        self.set_way(job, Some(host));
+        Ok(())
+    }
+
     pub(crate) fn apply_change(
         &mut self,
         change: &Change,
@@ -129,11 +144,7 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         match change {
             Change::Declare(declaration) => receipt.job = Some(self.declare(declaration)?),
-            Change::Confirm(job) => {
-                receipt.index = self.active_job(*job)?.declared_index;
-                receipt.job = Some(*job);
-                receipt.unchanged = true;
-            }
+            Change::Confirm(job) => self.confirm(*job, receipt)?,
             Change::Refuse { job, refusal } => {
                 return Err(self.refuse(job.as_ref(), refusal.clone()));
             }
@@ -170,6 +181,7 @@ impl Ledger {
                 self.course_mut(*job).ceiling = Some(*max_replicas);
             }
             Change::Forgo { job, index } => self.forgive_place(*job, *index),
+            Change::MakeWay { job, host } => self.make_way(*job, *host)?,
             Change::FreeKeptRoom(job) => {
                 self.active_job(*job)?;
                 self.release_kept_room(*job);

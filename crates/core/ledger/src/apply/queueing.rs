@@ -84,11 +84,11 @@ impl Ledger {
 
     pub(super) fn start_run(&mut self, id: JobId, cause: &str) {
         self.added.cut_runs.remove(&id);
-        let job = self.job_mut(id);
-        let count = job.current.replicas;
-        if job.is_idle() {
-            (job.succeeded, job.failed, job.run) = Default::default();
+        if self.jobs[&id].is_idle() {
+            self.close_run(id);
         }
+        let job = &self.jobs[&id];
+        let count = job.current.replicas;
         let event = Event::new(EventKind::RunStarted).job(job.name()).because(cause);
         self.record(event);
         self.enqueue(id, Queued::at(0), count);
@@ -107,6 +107,7 @@ impl Ledger {
                 self.counts.tally(TaskState::Queued, -1);
                 let task = self.new_task(next.id, id, next.index, host);
                 self.add_task(Task { failures: next.failures, moves: next.moves, ..task });
+                self.set_way(id, None);
             }
         }
         self.index_job(id);

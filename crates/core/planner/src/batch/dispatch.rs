@@ -1,9 +1,9 @@
 //! Places queued best-effort tasks in idle room. A task stays queued until there is some.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
-use tailbound_ledger::{Change, HostId, Job};
+use tailbound_ledger::{Change, Host, HostId, Job, Task};
 use tailbound_model::JobId;
 
 use super::{
@@ -58,6 +58,9 @@ impl Dispatcher {
         openings.focus(ledger.counts().queued, most, congested);
         for job in mover.moving().filter_map(|id| ledger.job(id)) {
             place_moved(&mut round, job);
+        }
+        for (job, host) in ledger.ways() {
+            place_in_way(&mut round, job, host);
         }
         let mut passed = None;
         while let Some(place) = line.after(passed)
@@ -114,6 +117,19 @@ fn most_placements(survey: &Survey, congested: bool) -> usize {
         job.class().is_committed() && survey.since(job.declared) < ADMISSIONS_EXPECTED
     });
     if admitting { MAX_PLACEMENTS_AMONG_ADMISSIONS } else { MAX_PLACEMENTS }
+}
+
+/// A replica gets the room that its predecessor gave up. Until it fits, nothing else goes there.
+fn place_in_way<'a>(round: &mut Round<'a>, job: &'a Job, host: &'a Host) {
+    let is_leaving = |task: &Arc<Task>| task.job == job.id && task.is_stopping();
+    if round.left(job) == 0 || host.tasks.values().any(is_leaving) || !round.suits(host, job) {
+        return;
+    }
+    let need = Need::of(job);
+    let fits = round.survey.fresh(host).is_some() && need.memory <= round.room(host.id).memory;
+    if !fits || !round.give(host.id, job, &need) {
+        round.close(host.id);
+    }
 }
 
 /// A task that is being moved goes where it was found to be better off.

@@ -40,6 +40,8 @@ pub(super) struct Round<'a> {
     rooms: HashMap<HostId, Room<'a>>,
     /// Hosts that were given a task with a fixed port, which the ledger does not show yet.
     ports_given: BTreeSet<HostId>,
+    /// Hosts whose room is being gathered for a replica.
+    closed: BTreeSet<HostId>,
     spreads: BTreeMap<JobId, Spread<'a>>,
     /// For each job, some hosts that had room and that it did not want.
     passed: BTreeMap<JobId, Vec<HostId>>,
@@ -62,6 +64,7 @@ impl<'a> Round<'a> {
             placed: 0,
             rooms: HashMap::new(),
             ports_given: BTreeSet::new(),
+            closed: BTreeSet::new(),
             spreads: BTreeMap::new(),
             passed: BTreeMap::new(),
             hosts: BTreeMap::new(),
@@ -75,6 +78,10 @@ impl<'a> Round<'a> {
     pub(super) fn room(&mut self, host: HostId) -> &mut Room<'a> {
         let survey = self.survey;
         self.rooms.entry(host).or_insert_with(|| Room::measure(&survey, survey.ledger.host(host)))
+    }
+
+    pub(super) fn close(&mut self, host: HostId) {
+        self.closed.insert(host);
     }
 
     pub(super) fn pass_over(&mut self, job: &Job, host: HostId) {
@@ -117,7 +124,8 @@ impl<'a> Round<'a> {
     /// the host's memory is being gathered for another job.
     pub(super) fn give(&mut self, host: HostId, job: &Job, need: &Need) -> bool {
         let fixed = fixed_ports(&job.spec().template.ports).next().is_some();
-        if self.claims.iter().any(|claim| claim.bars(host, job))
+        if self.closed.contains(&host)
+            || self.claims.iter().any(|claim| claim.bars(host, job))
             || fixed && !self.ports_given.insert(host)
         {
             return false;

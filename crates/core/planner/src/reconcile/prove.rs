@@ -26,7 +26,9 @@ impl Planner {
         roster: &Roster,
     ) -> bool {
         let (job, version) = (roster.job, roster.job.current.version);
-        if !job.current.untested || job.rollout == Rollout::Failed {
+        // A first version that has failed is tested all the same, if it comes up after all.
+        let is_first = job.stable.is_none() && !roster.has_outdated();
+        if !job.current.untested || job.rollout == Rollout::Failed && !is_first {
             return false;
         }
         let present = || roster.filled().filter(|it| it.host.standing == Standing::Present);
@@ -40,7 +42,7 @@ impl Planner {
             }
             Some((replica, Trial::Driven(at))) => {
                 let cause = replica.task.trouble().unwrap_or("it gave no result");
-                (replica.task.restarts > 1
+                (replica.task.restarts > 1 && replica.task.since > *at
                     || survey.since(*at) > DEADLINE + job.spec().template.warmup)
                     .then(|| {
                         format!(
@@ -59,7 +61,7 @@ impl Planner {
         };
         if failure.is_some() {
             step(transaction, Change::Settle { job: job.id, version, failure });
-            if job.stable.is_none() && !roster.has_outdated() {
+            if is_first {
                 // It has nothing to go back to, and must not keep room for a promise that was not made.
                 step(transaction, Change::StopJob(job.id));
             }

@@ -110,7 +110,7 @@ impl Planner {
         let mut untried = successors.filter(|it| {
             it.task.intent == Intent::Run
                 && roster.predecessor(it).is_some()
-                && job.moved.is_none_or(|moved| moved < it.task.assigned)
+                && !survey.ledger.track(it.task).is_move
         });
         if let Some(failed) = untried.find_map(|it| failure(survey, roster, it)) {
             self.try_elsewhere(survey, transaction, job, failed);
@@ -163,9 +163,7 @@ pub(super) fn is_to_be_undone(survey: &Survey, job: &Job) -> bool {
 /// The evidence that most replicas of a new program keep exiting, though it has just rolled out.
 fn late_failure(survey: &Survey, roster: &Roster) -> Option<String> {
     let job = roster.job;
-    let is_recent =
-        || survey.ledger.course(job).completed.is_some_and(|at| survey.since(at) < DEADLINE);
-    if job.stable.is_none() || !is_new_program(job) || !is_recent() {
+    if !survey.ledger.is_watched(job) {
         return None;
     }
     let exiting = roster.filled().filter(|it| roster.cannot_stay_up(survey, it)).count();

@@ -97,8 +97,7 @@ impl Roster<'_> {
     /// Whether the room that was last freed for this version has been taken. If so, the places
     /// that are still empty were not emptied by it, and waiting will not fill them.
     fn has_refilled(&self, survey: &Survey) -> bool {
-        let vacated = survey.ledger.course(self.job).vacated;
-        vacated <= self.job.declared || self.filled().any(|it| it.task.assigned >= vacated)
+        survey.ledger.ways().all(|(job, _)| job.id != self.job.id)
     }
 
     /// Lets drains end without the best-effort replicas that no host takes, since those hold no room.
@@ -119,6 +118,7 @@ impl Roster<'_> {
         survey.since(job.queued_since) >= QUEUE_PATIENCE
             && host.is_open()
             && survey.ledger.missing_label(host, spec).is_none()
+            && survey.port_room(host, job, Some(task.id)).is_ok()
             && spec.template.memory <= host.spare_memory() + task.size.memory
     }
 
@@ -168,6 +168,9 @@ impl Roster<'_> {
                         && self.is_in_the_way(survey, replica)
                         && (take_turn() || is_heard(survey, replica) && self.has_refilled(survey));
                     make_way &= !goes;
+                    if goes {
+                        step(transaction, Change::MakeWay { job: job.id, host: task.host });
+                    }
                     goes
                 }
                 (Surplus::Labels | Surplus::Draining, Some(None)) if !task.class.is_committed() => {

@@ -312,3 +312,29 @@ fn a_proven_worker_that_is_restarted_does_not_fail_a_long_rollout() {
     let job = world.job("web");
     assert_eq!((job.current.version, job.rollout), (2, Rollout::Complete));
 }
+
+#[test]
+fn a_scale_just_after_a_rollout_keeps_the_way_back() {
+    let mut world = serving(2, "replicas = 2");
+    world.accept("web v2; replicas = 2");
+    world.run(8);
+    scale(&mut world, 3);
+    world.run(8);
+    assert_eq!(world.job("web").rollout, Rollout::Complete);
+    world.programs.insert("v2", Program { starts: false, ..IDLE });
+    world.run(40);
+    assert_eq!(programs(&world), ["v1"; 2]);
+}
+
+#[test]
+fn a_rollback_of_a_scale_keeps_the_files_max_replicas() {
+    let mut world = serving(8, "promise; replicas = 2; max_replicas = 4");
+    for step in [Some(6), Some(3), None, Some(2)] {
+        match step {
+            Some(replicas) => scale(&mut world, replicas),
+            None => drop(roll_back(&mut world)),
+        }
+        world.run(10);
+    }
+    assert_eq!(world.job("web").spec().shape, Shape::Service { replicas: 2, max_replicas: 4 });
+}

@@ -156,3 +156,16 @@ fn tested_services_leave_room_for_requests_that_cost_more_on_a_full_host() {
         });
     assert_eq!(admitted.count(), 6);
 }
+
+#[test]
+fn a_first_version_that_stumbles_at_its_start_is_tested_once_it_is_up() {
+    let mut world = World::new(1, 4.0);
+    world.crashing.insert("h1".into());
+    world.accept(&job("web", 100, ""));
+    world.run(10);
+    assert_eq!(world.job("web").rollout, Rollout::Failed);
+    world.crashing.clear();
+    world.programs.insert("web", TESTED);
+    world.run(10);
+    assert_eq!((world.job("web").rollout, world.ready("web").len()), (Rollout::Complete, 1));
+}

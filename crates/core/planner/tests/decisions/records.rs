@@ -49,13 +49,13 @@ fn a_file_that_keeps_being_applied_never_runs_again() {
 }
 
 #[test]
-fn a_run_a_change_or_a_stop_and_an_apply_start_it_again() {
+fn a_run_a_change_or_a_stop_and_a_run_start_it_again() {
     let Request::Submit { spec } = submit(MIGRATION) else { unreachable!() };
     let stop = Request::Stop { job: spec.name.clone() };
     for (requests, version) in [
-        (vec![Request::Run { spec }], 1),
+        (vec![Request::Run { spec: spec.clone() }], 1),
         (vec![submit(&format!("{MIGRATION}; retries = 0; env = {{ A = 1 }}"))], 2),
-        (vec![stop, submit(MIGRATION)], 2),
+        (vec![stop, Request::Run { spec }], 2),
     ] {
         let mut world = after_a_run();
         world.programs.insert("work", Program { exit: Some(true), ..IDLE });
@@ -69,4 +69,25 @@ fn a_run_a_change_or_a_stop_and_an_apply_start_it_again() {
         assert_eq!((job.state(), job.current.version), (JobState::Succeeded, version));
         assert_eq!(job.run.failed_ranges(), "");
     }
+}
+
+#[test]
+fn a_batch_job_that_was_stopped_is_run_again_by_run_and_not_by_apply() {
+    let mut world = after_a_run();
+    world.request(Request::Stop { job: "migrate".parse().unwrap() });
+    assert!(world.accept(MIGRATION).unchanged);
+    assert_eq!(world.job("migrate").queued(), 0);
+    world.request(Request::Run { spec: world.job("migrate").current.spec.clone() });
+    assert_eq!(world.job("migrate").queued(), 100);
+}
+
+#[test]
+fn a_job_is_starved_only_since_its_last_task_left_a_host() {
+    let mut world = World::new(1, 4.0);
+    world.accept("long work; tasks = 100");
+    world.run(30);
+    world.request(Request::Drain { host: "h1".parse().unwrap() });
+    world.run(3);
+    let since = world.ledger.starved_since(world.job("long")).unwrap();
+    assert!(world.ledger.stamp().steady.since(since).as_secs() <= 3);
 }

@@ -375,3 +375,69 @@ fn replicas_spread_again_after_a_reboot_too_short_for_a_host_to_be_lost() {
     world.run(70);
     assert_eq!(world.ready("web"), ["h1", "h2"]);
 }
+
+#[test]
+fn the_room_that_an_old_replica_gives_up_does_not_go_to_a_batch_backlog() {
+    let mut world = World::new(1, 4.0);
+    let part = |parts: u64| world.host("h1").free().memory.0 / parts;
+    let (large, small) = (part(2), part(8));
+    world.accept(&format!("web v1; memory = {large}"));
+    world.run(5);
+    world.accept(&format!("crunch work; tasks = 50; priority = 1; cpu = 0.01; memory = {small}"));
+    world.run(10);
+    world.accept(&format!("web v2; memory = {large}"));
+    world.run(25);
+    assert_eq!((programs(&world), world.ready("web").len()), (vec!["v2".into()], 1));
+}
+
+#[test]
+fn a_best_effort_rollout_goes_on_when_a_host_is_drained_just_after_it_began() {
+    let fields = "replicas = 3; ports = { admin = 9000 }";
+    let mut world = serving(3, fields);
+    let host = world.ledger.host(world.tasks("web")[2].host).name().to_string();
+    world.accept(&format!("web v2; {fields}"));
+    world.run(2);
+    drain(&mut world, &host);
+    world.run(90);
+    assert_eq!(programs(&world), ["v2"; 2]);
+}
+
+#[test]
+fn no_replica_makes_way_for_one_whose_port_is_taken() {
+    let mut world = serving(1, "replicas = 1");
+    world.accept("other v1; ports = { admin = 9000 }");
+    world.run(3);
+    world.accept("web v2; replicas = 1; ports = { admin = 9000 }");
+    keep(&mut world, 1, 80);
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_replica_that_had_ceased_to_be_ready() {
+    let mut world = serving(2, "class = 'reserved'");
+    let task = world.tasks("web").remove(0);
+    world.programs.insert("v1", TOLD);
+    tell(&mut world, &task, false, 0);
+    world.run(35);
+    let host = world.ledger.host(task.host).name().to_string();
+    drain(&mut world, &host);
+    assert_eq!(world.ledger.owed_to(world.host(&host)).count(), 0);
+}
+
+#[test]
+fn a_drain_tries_another_host_for_each_replacement_that_crashes() {
+    let mut world = World::new(4, 4.0);
+    world.programs.insert("v1", HEALTHY);
+    let undrain = |world: &mut World, host: &str| {
+        drop(world.request(Request::Undrain { host: host.parse().unwrap() }))
+    };
+    ["h2", "h3", "h4"].into_iter().for_each(|host| drain(&mut world, host));
+    world.accept("web v1; promise; replicas = 2");
+    world.run(10);
+    world.crashing.insert("h2".into());
+    undrain(&mut world, "h2");
+    drain(&mut world, "h1");
+    world.run(1);
+    ["h3", "h4"].into_iter().for_each(|host| undrain(&mut world, host));
+    keep(&mut world, 2, 40);
+    assert!(is_drained(&world, "h1"));
+}

@@ -131,7 +131,7 @@ impl Server {
                     io.send(Node::Server(self.index), Node::Relay(relay), Packet::Down(receipt));
                 }
             }
-            Up::Register(_) => {}
+            Up::Register(_) | Up::Alive(_) => {}
             Up::Beacons(beacons) => {
                 self.time.handle_relayed(now, self.view.clock.own_time(io.now), self.id, &beacons);
                 self.peer_beacons = beacons;

@@ -136,6 +136,9 @@ impl Shared {
                     self.log_queries.lock().handle_answer(&(host, query), answer);
                 }
                 Up::Register(signed) => crate::revoked::learn(&self.identity, signed)?,
+                Up::Alive(relay) => {
+                    self.urgent.lock().tracker.hearing.handle_relay(clock::now(), relay, None)
+                }
                 Up::Beacons(beacons) => {
                     let (now, own) = read_clocks();
                     let echo =

@@ -7,7 +7,13 @@ mod command;
 mod metrics;
 mod upstream;
 
-use std::{collections::HashMap, future::Future, io, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    future::Future,
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 pub use command::Args;
 pub(crate) use command::run;
@@ -48,6 +54,8 @@ struct Below {
 pub struct Relay {
     identity: Identity,
     max_hosts: usize,
+    /// Set if it is below other relays.
+    lower_id: OnceLock<LinkId>,
     below: Mutex<Below>,
     merger: Mutex<Merger>,
     upstreams: RwLock<Vec<Arc<Upstream>>>,
@@ -63,6 +71,7 @@ impl Relay {
         Arc::new(Self {
             identity,
             max_hosts,
+            lower_id: OnceLock::new(),
             below: Mutex::default(),
             merger: Mutex::default(),
             upstreams: RwLock::default(),
@@ -78,6 +87,12 @@ impl Relay {
                 let beacons = relay.below.lock().router.beacons(clock::now());
                 relay.send_up(Up::Beacons(beacons));
             }));
+        } else {
+            let id = *self.lower_id.get_or_init(|| LinkId(rand::random()));
+            tasks.spawn(
+                self.clone()
+                    .repeat(PEER_BEACON_INTERVAL, move |relay| relay.send_up(Up::Alive(id))),
+            );
         }
         tasks.spawn(upstream::maintain(self.clone(), above));
         tasks.spawn(self.clone().repeat(BEACON_INTERVAL, Self::send_pulses));
@@ -92,7 +107,7 @@ impl Relay {
         }
     }
 
-    fn repeat(self: Arc<Self>, period: Duration, step: fn(&Self)) -> impl Future<Output = ()> {
+    fn repeat(self: Arc<Self>, period: Duration, step: impl Fn(&Self)) -> impl Future<Output = ()> {
         let mut timer = every(period);
         async move {
             loop {
@@ -164,6 +179,9 @@ impl Relay {
                 && !labels.is_empty()
             {
                 hello.labels.clone_from(labels);
+            }
+            if let (Up::Host(.., FromHost::Holding { via, .. }), Some(_)) = (&mut up, &pace) {
+                *via = self.lower_id.get().copied();
             }
             if !self.below.lock().router.handle_up(now, id, &up) {
                 self.metrics.impersonations.inc();

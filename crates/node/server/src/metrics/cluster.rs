@@ -143,8 +143,8 @@ fn work(out: &mut Writer, fleet: &Fleet, ledger: &Ledger) -> fmt::Result {
         .waiting()
         .iter()
         .filter_map(|job| ledger.job(*job))
-        .filter(|job| job.live.is_empty());
-    let longest = starved.map(|job| ledger.stamp().steady.since(job.queued_since)).max();
+        .filter_map(|job| ledger.starved_since(job));
+    let longest = starved.map(|since| ledger.stamp().steady.since(since)).max();
     let help = "The longest wait of a job that has queued tasks and none placed.";
     out.gauge("batch_starved_seconds", help, longest.unwrap_or_default().as_secs_f64())
 }

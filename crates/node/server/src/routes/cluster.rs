@@ -49,6 +49,7 @@ pub async fn read(
 
 pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
     let status = replica.consensus.status();
+    let epoch = replica.applied().version().epoch;
     let forks = replica.folder.forks.iter().filter(|path| path.exists());
     Json(Health {
         server: replica.me.name.clone(),
@@ -57,7 +58,9 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
         leader: replica.leader_name(),
         index: status.applied_index,
         last_index: status.last.map_or(0, |last| last.index),
-        log_end: status.last.map_or_else(String::new, |last| last.sortable()),
+        log_end: status
+            .last
+            .map_or_else(String::new, |last| format!("{epoch:020}-{}", last.sortable())),
         behind: (status.behind.map(|behind| behind.to_string()))
             .or_else(|| replica.hub.is_copying_history().then(|| format!("it {COPYING}"))),
         forks: forks.map(|path| path.display().to_string()).collect(),

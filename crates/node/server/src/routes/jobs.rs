@@ -75,6 +75,7 @@ pub async fn read(
             spec: tailbound_jobfile::to_json(job.spec()),
             rollout: (!job.spec().shape.is_batch()).then(|| views::rollout(job)),
             ended: job.run.ended.map(|at| at.seconds()),
+            earlier_runs: ledger.past_runs(job).iter().map(views::earlier_run).collect(),
             failed_indexes: job.run.failed_ranges(),
             hosts: job.run.hosts.iter().map(|host| ledger.host(*host).name().clone()).collect(),
             tasks,

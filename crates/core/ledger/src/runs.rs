@@ -1,0 +1,68 @@
+//! What is remembered of a best-effort job once its counters or its tasks have gone.
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use tailbound_model::JobId;
+
+use crate::{Job, Ledger, Steady};
+
+/// Enough for a client that looks every few seconds, or has been away for a while.
+const KEPT: usize = 16;
+
+/// A spell in which a batch job had work. Runs that overlap are one spell.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PastRun {
+    /// The log index at which the spell before it was closed, or 0.
+    pub from: u64,
+    /// The log index at which the next began.
+    pub until: u64,
+    /// Its tasks that succeeded.
+    pub succeeded: u64,
+    /// Those that failed with no retry left.
+    pub failed: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Runs {
+    past: OrdMap<JobId, Vec<PastRun>>,
+    /// When a job that had more queued was last left with no task on a host.
+    emptied: OrdMap<JobId, Steady>,
+}
+
+impl Runs {
+    pub(crate) fn forget(&mut self, job: JobId) {
+        self.past.remove(&job);
+        self.emptied.remove(&job);
+    }
+}
+
+impl Ledger {
+    /// The latest spells of the job's present version before the one that its counters are of, oldest first.
+    pub fn past_runs(&self, job: &Job) -> &[PastRun] {
+        self.added.runs.past.get(&job.id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Since when the job has had tasks queued and none on a host, if that is so.
+    pub fn starved_since(&self, job: &Job) -> Option<Steady> {
+        let emptied = self.added.runs.emptied.get(&job.id).copied().unwrap_or_default();
+        (job.queued() > 0 && job.live.is_empty()).then_some(job.queued_since.max(emptied))
+    }
+
+    /// The job's last task has left its host.
+    pub(crate) fn note_emptied(&mut self, id: JobId) {
+        if self.jobs[&id].queued() > 0 {
+            self.added.runs.emptied.insert(id, self.stamp.steady);
+        }
+    }
+
+    /// Keeps the outcome of an idle job, and clears its counters for the next run.
+    pub(crate) fn close_run(&mut self, id: JobId) {
+        let (job, until) = (&self.jobs[&id], self.version.index);
+        let past = self.added.runs.past.entry(id).or_default();
+        let from = past.last().map_or(0, |last| last.until);
+        past.push(PastRun { from, until, succeeded: job.succeeded, failed: job.failed });
+        past.drain(..past.len().saturating_sub(KEPT));
+        let job = self.job_mut(id);
+        (job.succeeded, job.failed, job.run) = Default::default();
+    }
+}
