@@ -251,6 +251,13 @@ async fn check_cluster(
     let all = counted(hosts.len(), "host");
     let finding = format!("fresh measurements from {} of {all}", grouped(fresh as u64));
     report.judge("hosts", fresh > 0 && fresh == hosts.len(), finding, "see `tailbound hosts`");
+    for host in hosts.iter().filter(|host| host.shrunk_to.is_some()) {
+        let finding = format!(
+            "{} has less than is committed on it; add a host, or stop committed work",
+            host.name
+        );
+        report.add(Verdict::Warning, "hosts", finding);
+    }
     let missing: BTreeSet<&String> = hosts.iter().flat_map(|host| &host.missing_controls).collect();
     for control in missing {
         let lacking = hosts.iter().filter(|host| host.missing_controls.contains(control)).count();

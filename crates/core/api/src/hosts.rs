@@ -30,6 +30,9 @@ bodies! {
         pub labels: BTreeMap<String, String>,
         /// The most that may be committed.
         pub budget: Amount,
+        /// What it has, if it came back with less than is committed. Its replicas then move until they fit.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub shrunk_to: Option<Amount>,
         /// What guaranteed and reserved tasks hold.
         pub committed: Amount,
         /// The tasks that it holds.

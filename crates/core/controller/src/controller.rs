@@ -12,6 +12,7 @@ use crate::{
     job::{Job, LIGHT},
     notices::{Notices, Topic},
     service::Service,
+    spikes::{Spike, Spikes},
     windows::Grid,
 };
 
@@ -20,9 +21,6 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 /// A digest lists this many free best-effort jobs, besides the throttled ones.
 const DIGEST_JOBS: usize = 16;
-
-/// A breach that has lasted longer than this many windows was known to the planner.
-const UNREPORTED_WINDOWS: u32 = 6;
 
 /// What to do until the next tick.
 #[derive(Debug, Default)]
@@ -44,6 +42,8 @@ pub struct Controller {
     services: BTreeMap<TaskId, Service>,
     /// Guaranteed tasks that have ended, and when, until their last windows have been judged.
     departed: BTreeMap<TaskId, (Mono, Service)>,
+    /// The spikes of an earlier agent's tasks that are still to be adopted or launched again.
+    spikes: BTreeMap<TaskId, Spikes>,
     jobs: BTreeMap<JobId, Job>,
     grid: Grid,
     floor: Floor,
@@ -74,6 +74,7 @@ impl Controller {
         Self {
             services: BTreeMap::new(),
             departed: BTreeMap::new(),
+            spikes: BTreeMap::new(),
             jobs: BTreeMap::new(),
             grid: Grid::default(),
             floor,
@@ -98,6 +99,23 @@ impl Controller {
     pub fn add_guaranteed(&mut self, task: TaskId, spec: Guaranteed) {
         let service = self.services.entry(task).or_insert_with(|| Service::new(spec.clone()));
         service.spec = spec;
+        if let Some(spikes) = self.spikes.remove(&task) {
+            service.spikes = spikes;
+        }
+    }
+
+    /// The tails over target that admission still holds against the host, for the next agent.
+    pub fn spikes(&self) -> Vec<Spike> {
+        let running = self.services.iter().map(|(task, service)| (task, &service.spikes));
+        running.chain(&self.spikes).flat_map(|(task, it)| it.over_target(*task)).collect()
+    }
+
+    /// Takes an earlier agent's [`Controller::spikes`]. Call it before adding any task.
+    pub fn recall_spikes(&mut self, spikes: Vec<Spike>) {
+        // Times count from a boot, so one that is still to come is of an earlier boot.
+        for (task, at, tail) in spikes.into_iter().filter(|(_, at, _)| *at <= self.last_tick) {
+            self.spikes.entry(task).or_default().add(at, tail);
+        }
     }
 
     /// Takes what other hosts have shown of a best-effort job. Call it before adding the job's task.
@@ -183,6 +201,7 @@ impl Controller {
         }
         let unused = reading.unused.filter(|_| !paused);
         self.grid.align(reading.window_start);
+        self.spikes.retain(|_, spikes| spikes.has_any(now));
         self.departed.retain(|_, (at, _)| now.since(*at) <= 2 * WINDOW);
         let departed = self.departed.iter_mut().map(|(task, (_, service))| (task, service));
         for (task, service) in self.services.iter_mut().chain(departed) {
@@ -288,32 +307,32 @@ impl Controller {
 
     /// The grounds for letting guaranteed work start, as of the last tick.
     pub fn health(&self) -> Health {
-        let mut warm =
+        let warm =
             self.services.values().filter(|it| it.spec.promised && !it.is_warming(self.last_tick));
-        let breach = warm.find_map(|service| {
+        let breaches = warm.filter_map(|service| {
             let (name, windows) = (&service.spec.name, service.windows.bad().trailing_ones());
-            let unreported = (2..=UNREPORTED_WINDOWS).contains(&windows);
-            unreported.then(|| format!("{name} has been over its target for {windows} windows"))
+            let text = || format!("{name} has been over its target for {windows} windows");
+            (windows >= 2).then(|| (service.spec.job, text()))
         });
-        Health { measured: self.measured, breach }
+        Health { measured: self.measured, breaches: breaches.collect() }
     }
 }
 
 /// Whether guaranteed work may start on a host. A grant may have been long on its way, so the host
-/// refuses on stale measurements, and on a breach that is too new for the planner to have seen.
+/// refuses on stale measurements, and on a breach, however old: the grant may be older.
 #[derive(Clone, Debug, Default)]
 pub struct Health {
     measured: Option<Mono>,
-    breach: Option<String>,
+    breaches: Vec<(JobId, String)>,
 }
 
 impl Health {
-    /// The verdict at `now`, with the reason for a refusal.
-    pub fn at(&self, now: Mono) -> Result<(), String> {
+    /// The verdict at `now`, with the reason for a refusal. Only the breaches of jobs that it `minds` count.
+    pub fn at(&self, now: Mono, minds: &dyn Fn(JobId) -> bool) -> Result<(), String> {
         let age = now.since(self.measured.ok_or("the host has not measured a whole window yet")?);
         if age > MAX_MEASUREMENT_AGE {
             return Err(format!("the host's measurements are {:.1} s old", age.as_secs_f64()));
         }
-        self.breach.clone().map_or(Ok(()), Err)
+        self.breaches.iter().find(|(job, _)| minds(*job)).map_or(Ok(()), |it| Err(it.1.clone()))
     }
 }

@@ -35,6 +35,7 @@ pub use controller::{Controller, Decision, Health};
 pub use halver::Halver;
 pub use harm::Policy;
 pub use reading::{Guaranteed, Limits, Reading, ServiceReading, SharedLock, Unused, Use, Waits};
+pub use spikes::Spike;
 pub use tailbound_requests::{CLOSE_WAIT, Clocks, Intake, Piece};
 
 /// How often the controller is told the counters and decides.

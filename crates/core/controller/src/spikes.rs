@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tailbound_model::Mono;
+use tailbound_model::{Mono, TaskId};
 
 /// Longer than the ten minutes between the rare spikes that break a p99.9 promise.
 const MEMORY: Duration = Duration::from_secs(15 * 60);
@@ -11,6 +11,9 @@ const MEMORY: Duration = Duration::from_secs(15 * 60);
 const BEFORE_VERDICT: Duration = Duration::from_secs(20);
 /// Tails are pooled over a few windows, so that harm shows for this long after it has ended.
 const AFTER_VERDICT: Duration = Duration::from_secs(7);
+
+/// A task, a moment, and its tail then as a share of its target.
+pub type Spike = (TaskId, Mono, f64);
 
 #[derive(Debug, Default)]
 pub(crate) struct Spikes {
@@ -31,6 +34,15 @@ impl Spikes {
         let harm = verdict - BEFORE_VERDICT..=verdict + AFTER_VERDICT;
         self.tails.retain(|(at, _)| !harm.contains(at));
         self.ignored_until = self.ignored_until.max(*harm.end());
+    }
+
+    pub fn over_target(&self, task: TaskId) -> impl Iterator<Item = Spike> {
+        self.tails.iter().filter(|(_, tail)| *tail > 1.0).map(move |&(at, tail)| (task, at, tail))
+    }
+
+    /// Whether a tail over target is still to be remembered.
+    pub fn has_any(&self, now: Mono) -> bool {
+        self.tails.iter().any(|(at, tail)| *tail > 1.0 && now.since(*at) <= MEMORY)
     }
 
     pub fn worst(&self) -> f64 {

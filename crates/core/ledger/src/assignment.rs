@@ -1,8 +1,11 @@
 //! What each host is told.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use tailbound_model::Version;
+use tailbound_model::{Class, JobId, Version};
 use tailbound_wire::{Assignment, Desired, TaskAssignment, TestOrder};
 
 use crate::{Host, HostId, Intent, Ledger, Task, Trial};
@@ -16,7 +19,9 @@ impl Ledger {
 
     /// The host's whole desired state.
     pub fn assignment(&self, host: &Host) -> Assignment {
-        let tasks = host.tasks.values().filter_map(|task| Some((task.id, self.assign(task)?)));
+        let calls = self.calls_from(host);
+        let tasks =
+            host.tasks.values().filter_map(|task| Some((task.id, self.assign(task, &calls)?)));
         let removals = self.volumes.on(host.id).flat_map(|it| self.deletions_of(it));
         Assignment {
             removals: removals.collect(),
@@ -26,7 +31,20 @@ impl Ledger {
         }
     }
 
-    fn assign(&self, task: &Task) -> Option<TaskAssignment> {
+    /// Each guaranteed job that a promise on the host waits for, with the jobs that do.
+    fn calls_from(&self, host: &Host) -> BTreeMap<JobId, Vec<JobId>> {
+        let promised = host.tasks.values().filter(|task| task.class == Class::Guaranteed);
+        let mut calls = BTreeMap::<_, Vec<_>>::new();
+        for caller in BTreeSet::from_iter(promised.map(|task| task.job)) {
+            let called = self.dependencies(&self.jobs[&caller]).into_iter();
+            for job in called.filter(|job| job.class() == Class::Guaranteed) {
+                calls.entry(job.id).or_default().push(caller);
+            }
+        }
+        calls
+    }
+
+    fn assign(&self, task: &Task, calls: &BTreeMap<JobId, Vec<JobId>>) -> Option<TaskAssignment> {
         let desired = match task.intent {
             Intent::Wait(_) => return None,
             Intent::Run => Desired::Run,
@@ -58,6 +76,7 @@ impl Ledger {
             secrets: secrets.collect(),
             priors: self.priors(job, self.host(task.host)),
             reliance: job.reliance(),
+            callers: calls.get(&job.id).cloned().unwrap_or_default(),
             template,
             desired,
         })

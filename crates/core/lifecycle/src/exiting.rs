@@ -7,8 +7,6 @@ use tailbound_wire::TaskAssignment;
 
 use super::{Action, Asked, Exit, Memo, Process, Purpose, health::port_check};
 
-/// The time between SIGTERM and SIGKILL for best-effort work that is filling the disk.
-const HURRIED_STOP: Duration = Duration::from_secs(1);
 const KILL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -58,8 +56,8 @@ impl Exiting {
         self.terminate_at = self.terminate_at.map(|due| due.min(now));
     }
 
-    pub fn hurry(&mut self, now: Mono) {
-        self.hurried.get_or_insert(now + HURRIED_STOP);
+    pub fn hurry(&mut self, now: Mono, left: Duration) {
+        self.hurried.get_or_insert(now + left);
     }
 
     pub fn handle_exit(&mut self, now: Mono, exit: Exit) {

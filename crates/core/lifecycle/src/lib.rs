@@ -9,6 +9,7 @@ mod health;
 mod limits;
 mod load_limit;
 mod load_search;
+mod room;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,7 @@ mod weight;
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{Check, Class, Memory, Mono, TaskId, Version};
+use tailbound_model::{Check, Class, JobId, Memory, Mono, TaskId, Version};
 use tailbound_wire::{Assignment, Desired, Ending, TaskAssignment, TaskStatus, VolumeId};
 
 pub use health::{Answer, Purpose, Reply};
@@ -110,7 +111,7 @@ impl fmt::Display for Exit {
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Action {
     /// Store the memo.
-    Remember(Memo),
+    Remember(Box<Memo>),
     /// Start its `attempt`th process; answer with `handle_running` or `handle_exit`.
     Launch { attempt: u32 },
     /// Run `check` once against that `attempt`, for this `purpose`; answer with `handle_answer`.
@@ -131,8 +132,13 @@ pub enum Action {
 
 /// What can be seen of the host.
 pub trait Conditions {
-    /// Why the host's own measurements forbid new guaranteed work, if they do.
-    fn objection(&self) -> Option<String>;
+    /// Why the host's own measurements forbid new guaranteed work, if they do. Only the breaches of
+    /// jobs that it `minds` count.
+    fn objection(&self, minds: &dyn Fn(JobId) -> bool) -> Option<String>;
+    /// The ports that the task has been given, which it keeps until it is forgotten.
+    fn ports(&self, task: TaskId) -> Vec<u16>;
+    /// How many ports are left to give, up to `most`.
+    fn free_ports(&self, most: usize) -> usize;
     /// Whether the task has sent spans.
     fn has_spans(&self, task: TaskId) -> bool;
     /// Whether best-effort work is being held back.
@@ -317,7 +323,11 @@ impl Lifecycle {
     pub fn advance(&mut self, now: Mono, host: &impl Conditions) -> Vec<(TaskId, Action)> {
         if let Some(assignment) = &self.assignment {
             for (id, assigned) in &assignment.tasks {
-                self.tasks.entry(*id).or_insert_with(|| Task::new(*id, assigned.clone()));
+                if !self.tasks.contains_key(id) {
+                    let mut task = Task::new(*id, assigned.clone());
+                    task.is_heir = self.tasks.values().any(|it| it.leaves_room_to(assigned.job));
+                    self.tasks.insert(*id, task);
+                }
             }
             for task in self.tasks.values_mut() {
                 if !task.listed || task.memo.assignment.desired == Desired::Stop {
@@ -348,6 +358,8 @@ impl Lifecycle {
             actions.extend(due.into_iter().map(|action| (*id, action)));
             !forget
         });
+        // Committed work has the first pick of the ports.
+        actions.sort_by_key(|(id, _)| self.tasks.get(id).map(|task| !task.class().is_committed()));
         actions
     }
 
@@ -356,9 +368,10 @@ impl Lifecycle {
     }
 
     fn choose_launches(&mut self, now: Mono, host: &impl Conditions) -> Vec<TaskId> {
-        let crowded = self.make_room(now);
         let rivalled = self.rivalled(now);
         self.tasks.iter_mut().for_each(|(id, task)| task.rivalled = rivalled.contains(id));
+        let waiting = room::make_room(&mut self.tasks, self.memory, now, host);
+        self.tasks.iter_mut().for_each(|(id, task)| task.wait_for(now, waiting.get(id).copied()));
         let mut chosen = Vec::new();
         for committed in [true, false] {
             let in_lane = |task: &Task| task.class().is_committed() == committed;
@@ -375,13 +388,21 @@ impl Lifecycle {
                         continue;
                     }
                     let guaranteed = task.class() == Class::Guaranteed;
-                    if let Some(objection) = guaranteed.then(|| host.objection()).flatten() {
+                    // The trouble that a job has or causes must not keep it from being mended.
+                    let TaskAssignment { job: own, callers, .. } = &task.memo.assignment;
+                    let is_ill = || host.objection(&|job| job == *own).is_some();
+                    let is_excused = !guaranteed || task.is_heir || is_ill();
+                    let minds = |job| !is_excused && !callers.contains(&job);
+                    if let Some(objection) = guaranteed.then(|| host.objection(&minds)).flatten() {
                         task.decline(objection);
                         continue;
                     }
-                    if crowded {
+                    if !committed && !waiting.is_empty() {
                         continue;
                     }
+                }
+                if waiting.contains_key(id) {
+                    continue;
                 }
                 task.begin_launch(now);
                 chosen.push(*id);
@@ -400,28 +421,5 @@ impl Lifecycle {
             self.tasks.iter().any(|(other_id, other)| other_id != *id && task.must_wait_for(other))
         });
         rivalled.map(|(id, _)| *id).collect()
-    }
-
-    /// Whether new committed work must wait for displaced tasks to give up their memory. If so,
-    /// they are asked to stop with no drain, but keep their time to save their work.
-    fn make_room(&mut self, now: Mono) -> bool {
-        let is_new = |task: &Task| task.memo.attempt == 0 && task.is_due(now);
-        if !self.tasks.values().any(|task| task.class().is_committed() && is_new(task)) {
-            return false;
-        }
-        // The servers keep a margin of their own, so they displace work before the host is full.
-        let unfinished = self.tasks.values().filter(|task| !task.has_ended());
-        let limits: Memory = unfinished.map(|task| task.memo.assignment.template.memory).sum();
-        if limits <= self.memory {
-            return false;
-        }
-        let mut crowded = false;
-        for task in self.tasks.values_mut().filter(|task| task.is_leaving()) {
-            if !task.class().is_committed() {
-                task.skip_drain(now);
-            }
-            crowded |= !task.class().is_committed() || !task.listed;
-        }
-        crowded
     }
 }

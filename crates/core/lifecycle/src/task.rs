@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_model::{Class, Mono, TaskId};
+use tailbound_model::{Class, JobId, Memory, Mono, TaskId};
 use tailbound_wire::{Ending, Phase, TaskAssignment, TaskStatus};
 
 use super::{
@@ -21,6 +21,10 @@ const RETURN_DELAY: Duration = Duration::from_secs(1);
 const KILLED: i32 = 128 + 9;
 /// A launch that takes this long waits for an image or a thaw, so it no longer holds up others.
 const SLOW_LAUNCH: Duration = Duration::from_secs(1);
+/// The time between SIGTERM and SIGKILL for best-effort work that is filling the disk.
+const HURRIED_STOP: Duration = Duration::from_secs(1);
+/// A shorter wait for another task to end is not worth an entry in the log.
+const NOTABLE_WAIT: Duration = Duration::from_secs(2);
 const SHUT_DOWN: &str = "its host shut down";
 
 pub struct Task {
@@ -30,6 +34,10 @@ pub struct Task {
     pub listed: bool,
     /// Whether it is due, but another copy of its replica is still here.
     pub rivalled: bool,
+    /// Whether it takes over the room of a task that ran here, and so is no new load.
+    pub is_heir: bool,
+    /// Since when it has waited for room, and why, once that is worth telling.
+    wait: Option<(Mono, Option<&'static str>)>,
     stage: Stage,
     /// Short runs in a row.
     crashes: u32,
@@ -76,6 +84,8 @@ impl Task {
             memo,
             listed: false,
             rivalled: false,
+            is_heir: false,
+            wait: None,
             stage,
             crashes: 0,
             search: None,
@@ -89,6 +99,29 @@ impl Task {
         self.memo.assignment.template.class
     }
 
+    pub fn memory(&self) -> Memory {
+        self.memo.assignment.template.memory
+    }
+
+    pub fn fixed_ports(&self) -> impl Iterator<Item = u16> {
+        self.memo.assignment.template.ports.values().copied().filter(|port| *port != 0)
+    }
+
+    /// How many of its ports the host chooses.
+    pub fn chosen_ports(&self) -> usize {
+        1 + self.memo.assignment.template.ports.len() - self.fixed_ports().count()
+    }
+
+    /// Whether a task of `job` that comes now has the room that this one had.
+    pub fn leaves_room_to(&self, job: JobId) -> bool {
+        self.memo.assignment.job == job && !self.listed && (self.memo.attempt > 0 || self.is_heir)
+    }
+
+    pub fn wait_for(&mut self, now: Mono, reason: Option<&'static str>) {
+        let since = self.wait.map_or(now, |(since, _)| since);
+        self.wait = reason.map(|it| (since, (now.since(since) >= NOTABLE_WAIT).then_some(it)));
+    }
+
     pub fn is_due(&self, now: Mono) -> bool {
         let is_time = matches!(self.stage, Stage::Waiting { due, .. } if due <= now);
         self.listed && is_time && !self.is_held()
@@ -98,12 +131,12 @@ impl Task {
         self.memo.assignment.volume.as_ref().is_some_and(|volume| volume.held)
     }
 
-    /// What keeps it from a launch after a restore, for a time that the host cannot bound.
+    /// What keeps it from a launch for longer than a moment.
     fn hindrance(&self) -> Option<&'static str> {
         let held = "the cluster was restored, and a newer copy of its volumes may exist; see \
                     `tailbound volume resume`";
         let rivalled = self.rivalled.then_some("it waits for its earlier copy to end");
-        self.is_held().then_some(held).or(rivalled)
+        self.is_held().then_some(held).or(rivalled).or(self.wait.and_then(|(_, reason)| reason))
     }
 
     /// Whether its first launch is about to come.
@@ -266,7 +299,17 @@ impl Task {
     pub fn hurry(&mut self, now: Mono) {
         self.skip_drain(now);
         if let Stage::Exiting(exiting) = &mut self.stage {
-            exiting.hurry(now);
+            exiting.hurry(now, HURRIED_STOP);
+        }
+    }
+
+    /// Has a stop that is under way end at most `time` after its SIGTERM.
+    pub fn give_way(&mut self, now: Mono, time: Duration) {
+        self.skip_drain(now);
+        if let Stage::Exiting(exiting) = &mut self.stage
+            && self.memo.asked.is_some_and(|asked| now.since(asked.at) >= time)
+        {
+            exiting.hurry(now, Duration::ZERO);
         }
     }
 
@@ -416,7 +459,7 @@ impl Task {
     /// A signal that this call's actions send is remembered by the next.
     fn remember(&mut self) -> Option<Action> {
         let is_news = self.memo.attempt > 0 && self.remembered.as_ref() != Some(&self.memo);
-        is_news.then(|| Action::Remember(self.remembered.insert(self.memo.clone()).clone()))
+        is_news.then(|| Action::Remember(self.remembered.insert(self.memo.clone()).clone().into()))
     }
 
     /// What is wrong with it although it runs.

@@ -28,6 +28,8 @@ pub struct Overrun {
     read: Option<(Mono, Duration)>,
     /// In seconds of its reservation.
     debt: f64,
+    /// That reservation.
+    reserved: Millicores,
     yielding: bool,
     /// For how long it has both yielded and been busy.
     hogged: Duration,
@@ -58,6 +60,9 @@ impl Overrun {
                 Duration::ZERO
             };
         }
+        // What it used beyond a size that was found too small is no excess.
+        let before = std::mem::replace(&mut self.reserved, reserved);
+        self.debt = if reserved > before { 0.0 } else { self.debt };
         self.yielding = self.debt > if self.yielding { 0.0 } else { grace };
         if self.yielding {
             Millicores(reserved.0 / divisor).max(LEAST).min(reserved)
@@ -137,6 +142,16 @@ mod tests {
             }
             assert_eq!(overrun.comes_last(class, is_waited_for), last, "{class:?} {cores:?}");
         }
+    }
+
+    #[test]
+    fn a_service_that_has_grown_to_its_size_has_its_whole_weight_at_once() {
+        let mut overrun = Overrun::default();
+        let weights = (0..).zip([250, 250, 250, 1130]).map(|(second, reserved)| {
+            let time = Duration::from_secs(second);
+            overrun.weigh(Mono(0) + time, time, Class::Guaranteed, Millicores(reserved)).0
+        });
+        assert_eq!(Vec::from_iter(weights), [250, 31, 31, 1130]);
     }
 
     #[test]

@@ -10,6 +10,7 @@ use crate::{
     Survey,
     capacity::{Model, even_rate},
     measured::{Outcomes, Replica},
+    placement::USE_TOLERANCE,
 };
 
 /// The reason of a promise that is unmeasured only because it is idle.
@@ -150,7 +151,21 @@ impl<'a> Survey<'a> {
         let is_supported = model.is_some_and(|model| model.supports(rate, cores));
         let is_vouched = is_supported && job.vouched == Some(job.current.version);
         if is_vouched && state != PromiseState::Probation {
-            return (state, reason);
+            let needed = model.and_then(|model| model.cores(rate)).map_or(0.0, |cores| cores.low);
+            let needed = |replica: &Replica| needed / Self::worth(replica.host);
+            let is_short = |it: &&Replica| {
+                needed(it) > USE_TOLERANCE * it.task.size.cpu.cores() as f32 && it.has_neighbours()
+            };
+            return match replicas.iter().find(is_short).filter(|_| state == PromiseState::Holding) {
+                Some(short @ Replica { task, .. }) => {
+                    let (id, cores, held) = (task.id, needed(short), task.size.cpu);
+                    let lack = format!(
+                        "the promised rate takes {cores:.2} cores, and task {id} has {held}"
+                    );
+                    (PromiseState::AtRisk, format!("{reason}; {lack}"))
+                }
+                None => (state, reason),
+            };
         }
         let is_ruled_out =
             |model: &Model| model.cpu_ceiling(cores).is_some_and(|(most, _)| rate > most);

@@ -125,10 +125,11 @@ impl NewVersion {
         }
         let declared = transaction.ledger();
         let job = declared.job_named(declaration.spec.name.as_str())?.clone();
-        let mut tasks = declared.tasks_of(&job);
-        let takes_over = tasks.any(|(task, host)| task.is_ready(host) && !job.is_current(task));
-        let is_owed = takes_over || declaration.cause != Cause::Submit;
-        drop(tasks);
+        let outgoing = declared
+            .tasks_of(&job)
+            .filter(|(task, host)| task.is_ready(host) && !job.is_current(task));
+        let asked = if declaration.cause == Cause::Submit { Urgency::New } else { Urgency::Owed };
+        let urgency = asked.taking_over(&job, outgoing.map(|(task, _)| task));
 
         let mut claims = BTreeMap::new();
         for change in changes {
@@ -142,7 +143,7 @@ impl NewVersion {
                 claims.entry(host.id).or_insert(Claim { books: Books::of(host), growing: 0 });
             claim.growing += u32::from(held.is_none_or(|task| !job.size().fits(task.charge)));
         }
-        Some(Self { job, urgency: if is_owed { Urgency::Owed } else { Urgency::New }, claims })
+        Some(Self { job, urgency, claims })
     }
 
     /// The age of the measurements on which the host, as it is now, can meet its claim.

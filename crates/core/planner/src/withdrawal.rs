@@ -97,7 +97,8 @@ impl<'a> Survey<'a> {
         let room = self.room(job);
         let count = |load: f32, each: f32, most: u32| ((load / each).ceil() as u32).clamp(1, most);
         let safe = count(peak, model.rate(room.low).low, replicas.max(1));
-        let least = count(load, model.rate(room.high).high, Losses::of(job).survivors(replicas));
+        let survivors = Losses::among(job, self.ledger.tasks_of(job)).survivors(replicas);
+        let least = count(load, model.rate(room.high).high, survivors);
         (safe as usize, least as usize)
     }
 }

@@ -56,6 +56,9 @@ pub struct TaskAssignment {
     pub priors: Vec<Prior>,
     /// For a reserved task: the tightest promise that waits for it.
     pub reliance: Option<Reliance>,
+    /// For a guaranteed task: the promised jobs on this host that wait for its own.
+    #[serde(default)]
+    pub callers: Vec<JobId>,
 }
 
 /// A promise that waits for another job.

@@ -32,6 +32,8 @@ pub struct Digest {
     pub memory_used: Memory,
     /// The bytes a second that reserved tasks have steadily read from and written to the disk.
     pub reserved_disk: u64,
+    /// The CPU that each reserved task used, but for those that were all but idle.
+    pub reserved: Vec<(TaskId, Millicores)>,
     /// The bytes a second that its link can send, if the agent shapes it.
     pub link_rate: Option<u64>,
     /// How far best-effort work is held back.
@@ -64,6 +66,7 @@ impl Digest {
             other_cpu: Millicores(0),
             memory_used: Memory(0),
             reserved_disk: 0,
+            reserved: Vec::new(),
             link_rate: None,
             throttle: Throttle::None,
             residents: Vec::new(),

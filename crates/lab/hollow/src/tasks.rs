@@ -277,6 +277,7 @@ mod tests {
             desired,
             priors: Vec::new(),
             reliance: None,
+            callers: Vec::new(),
         };
         let (version, tasks) = (Version { epoch: 0, index }, BTreeMap::from([(TaskId(7), task)]));
         Assignment { version, incarnation: Incarnation(1), tasks, removals: Vec::new() }

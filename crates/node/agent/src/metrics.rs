@@ -107,7 +107,11 @@ impl Metrics {
                 "Changes to limits that the kernel has refused or is holding up",
                 stats.unapplied_limits as f64,
             ),
-            ("healthy", "1 if guaranteed work may start", f64::from(guard.health().is_ok())),
+            (
+                "healthy",
+                "1 if guaranteed work may start",
+                f64::from(guard.health(&|_| true).is_ok()),
+            ),
             (
                 "guard_silence_seconds",
                 "Since the guard last ran",

@@ -114,6 +114,11 @@ impl Residents {
         self.residents.get(&task)?.record.ports.as_ref()
     }
 
+    /// How many ports a launch could get now, up to `most`.
+    pub fn free_ports(&self, most: usize) -> usize {
+        Vec::from_iter((0..most).map_while(|_| Claim::any(self.launcher.ports).ok())).len()
+    }
+
     /// The best-effort tasks that could be ended for room, and what is about to be deleted anyway.
     pub fn holders(&self) -> (Vec<Holder>, Vec<Holder>) {
         let folders = discarded_in(&self.folder.all_work()).collect();
@@ -387,13 +392,18 @@ impl Tenant {
     }
 
     fn claim_ports(&mut self, range: PortRange) -> anyhow::Result<Ports> {
-        let mut claims = vec![Claim::any(range)?];
-        let mut ports = Ports { main: claims[0].port, named: BTreeMap::new() };
-        for (name, &wanted) in &self.record.memo.assignment.template.ports {
+        // The fixed ones first, or one of them might be chosen for another name.
+        let mut wanted = Vec::from_iter(&self.record.memo.assignment.template.ports);
+        wanted.sort_by_key(|(_, port)| **port == 0);
+        let (mut claims, mut named) = (Vec::new(), BTreeMap::new());
+        for (name, &wanted) in wanted {
             let claim = if wanted == 0 { Claim::any(range) } else { Claim::exactly(wanted) }?;
-            ports.named.insert(name.clone(), claim.port);
+            named.insert(name.clone(), claim.port);
             claims.push(claim);
         }
+        let main = Claim::any(range)?;
+        let ports = Ports { main: main.port, named };
+        claims.push(main);
         self.claims = claims;
         Ok(ports)
     }

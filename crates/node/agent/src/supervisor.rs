@@ -15,7 +15,7 @@ use futures::{
 use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
 use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
-use tailbound_model::{Mono, TaskId, Version};
+use tailbound_model::{JobId, Mono, TaskId, Version};
 use tailbound_transport::clock;
 use tokio::{signal::unix::Signal, sync::mpsc, time::MissedTickBehavior};
 
@@ -70,11 +70,20 @@ struct Supervisor {
 type Pulled = (TaskId, u32, anyhow::Result<Launch>);
 
 /// The host as the lifecycle sees it.
-struct Measured<'a>(&'a Guard, &'a Folder);
+struct Measured<'a>(&'a Guard, &'a Folder, &'a Residents);
 
 impl Conditions for Measured<'_> {
-    fn objection(&self) -> Option<String> {
-        self.0.health().err()
+    fn objection(&self, minds: &dyn Fn(JobId) -> bool) -> Option<String> {
+        self.0.health(minds).err()
+    }
+
+    fn ports(&self, task: TaskId) -> Vec<u16> {
+        let ports = self.2.ports(task).into_iter();
+        ports.flat_map(|ports| ports.named.values().copied().chain([ports.main])).collect()
+    }
+
+    fn free_ports(&self, most: usize) -> usize {
+        self.2.free_ports(most)
     }
 
     fn has_spans(&self, task: TaskId) -> bool {
@@ -279,7 +288,7 @@ impl Supervisor {
         self.parts.lifecycle.handle_obstacle(self.disk.look(clock::now()));
         let mut again = true;
         while std::mem::take(&mut again) {
-            let conditions = Measured(&self.parts.guard, &self.parts.folder);
+            let conditions = Measured(&self.parts.guard, &self.parts.folder, &self.parts.residents);
             for (task, action) in self.parts.lifecycle.advance(clock::now(), &conditions) {
                 match self.perform(task, action) {
                     Ok(changed) => again |= changed,
@@ -302,7 +311,7 @@ impl Supervisor {
         let Parts { lifecycle, residents, uplink, metrics, prober, guard, folder, .. } =
             &mut self.parts;
         match action {
-            Action::Remember(memo) => residents.remember(task, memo)?,
+            Action::Remember(memo) => residents.remember(task, *memo)?,
             Action::Launch { attempt } => match residents.prepare(task) {
                 Ok((launch, image)) if image.is_some() || launch.key.committed => {
                     let (folder, guard) = (folder.clone(), guard.clone());

@@ -1,4 +1,4 @@
-//! What the control thread wants done and must not wait for: running `tc`, and writing a file.
+//! What the control thread wants done and must not wait for: running `tc`, and writing files.
 
 use std::{
     collections::BTreeMap,
@@ -10,10 +10,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tailbound_controller::Spike;
 use tailbound_isolation::Isolation;
 use tailbound_model::JobId;
 
-use crate::speeds::{self, Speeds};
+use crate::{
+    speeds::{self, Speeds},
+    spikes,
+};
 
 /// How often the speeds are saved, a refused rate is tried again, and the link's shaping is checked.
 const ROUND: Duration = Duration::from_secs(1);
@@ -30,6 +34,8 @@ struct Wanted {
     /// Network caps that the kernel does not have yet.
     rates: BTreeMap<JobId, Option<u64>>,
     speeds: Speeds,
+    /// Absent until they are known.
+    spikes: Option<Vec<Spike>>,
     /// Whether the latest attempt at the link failed.
     link_failing: bool,
     /// What has happened to the link, and has not been told.
@@ -42,6 +48,7 @@ impl Chores {
         let own = wanted.clone();
         thread::Builder::new().name("chores".into()).spawn(move || {
             let (mut round, mut saved) = (Instant::now(), Speeds::new());
+            let mut saved_spikes = None;
             while woken.recv_timeout(ROUND.saturating_sub(round.elapsed()))
                 != Err(mpsc::RecvTimeoutError::Disconnected)
             {
@@ -52,6 +59,11 @@ impl Chores {
                     let speeds = own.lock().speeds.clone();
                     if speeds != saved && speeds::save(&speeds_file, &speeds).is_ok() {
                         saved = speeds;
+                    }
+                    let spikes = own.lock().spikes.clone();
+                    let news = spikes.as_ref().filter(|_| spikes != saved_spikes);
+                    if news.is_some_and(|it| spikes::save(&speeds_file, it).is_ok()) {
+                        saved_spikes = spikes;
                     }
                 }
             }
@@ -64,8 +76,9 @@ impl Chores {
         let _awake_already = self.wake.try_send(());
     }
 
-    pub fn save(&self, speeds: Speeds) {
-        self.wanted.lock().speeds = speeds;
+    pub fn save(&self, speeds: Speeds, spikes: Vec<Spike>) {
+        let mut wanted = self.wanted.lock();
+        (wanted.speeds, wanted.spikes) = (speeds, Some(spikes));
     }
 
     /// Whether the kernel has refused the link's shaping, or one of its caps.

@@ -82,6 +82,9 @@ impl Control {
         let handover = Handover::start(speeds.with_file_name("handover"), adopting)?;
         let now = clock::now();
         let mut controller = Controller::new(now, adopting);
+        if adopting {
+            controller.recall_spikes(crate::spikes::load(&speeds));
+        }
         controller.set_shaped(isolation.knobs().network_rate);
         Ok(Self {
             controller,
@@ -293,7 +296,7 @@ impl Control {
         }
         if let Some(measured) = decision.measured {
             if !self.adopting {
-                self.chores.save(self.controller.speeds());
+                self.chores.save(self.controller.speeds(), self.controller.spikes());
             }
             self.reporter.send_digest(now, measured, &self.controller, &mut self.sensors);
         }

@@ -46,7 +46,7 @@ pub struct Config {
     /// Whether an earlier agent left tasks running. The floor then holds until two good windows.
     pub adopting: bool,
     /// The file that keeps what best-effort jobs use when they are free, for the keeper and the next agent.
-    /// The guard keeps `handover` beside it.
+    /// The guard keeps `handover` and `spikes` beside it.
     pub speeds: PathBuf,
     /// Called on the control thread each time that it has set the limits of every task.
     pub ticked: Ticked,
@@ -276,9 +276,9 @@ impl Guard {
         }
     }
 
-    /// Whether guaranteed work may start now; if not, why.
-    pub fn health(&self) -> Result<(), String> {
-        self.published.lock().health.at(clock::now())
+    /// Whether guaranteed work may start now; if not, why. Only the breaches of jobs that it `minds` count.
+    pub fn health(&self, minds: &dyn Fn(tailbound_model::JobId) -> bool) -> Result<(), String> {
+        self.published.lock().health.at(clock::now(), minds)
     }
 
     /// Whether any span of the task has arrived.

@@ -34,6 +34,7 @@ mod sensors;
 mod service;
 mod spans;
 mod speeds;
+mod spikes;
 mod standby;
 mod timing;
 

@@ -21,6 +21,8 @@ use crate::{
 
 /// What a request may spend outside its span without any sample of the sockets showing it.
 const UNSEEN: Duration = Duration::from_millis(2);
+/// A reserved task that uses less is left out of a digest.
+const NOTABLE_CPU: Millicores = Millicores(20);
 /// The most remarks in one digest.
 const MAX_REMARKS: usize = 64;
 
@@ -148,6 +150,9 @@ impl Reporter {
         controller: &Controller,
         sensors: &mut Sensors,
     ) {
+        let seconds = now.since(self.cpu_read).as_secs_f64().max(0.01);
+        let reserved = std::mem::take(&mut sensors.reserved_cpu).into_iter();
+        let reserved = reserved.map(|(task, used)| (task, Millicores::from_cores(used / seconds)));
         let [committed_cpu, best_effort_cpu, idle] = self.cpu_use(now);
         let all = Millicores::from_cores(self.isolation.cpus().count() as f64);
         let mut residents = controller.residents();
@@ -176,6 +181,7 @@ impl Reporter {
             other_cpu: all - idle - committed_cpu - best_effort_cpu,
             memory_used: sensors.memory_used(),
             reserved_disk: sensors.reserved_disk as u64,
+            reserved: reserved.filter(|(_, cpu)| *cpu >= NOTABLE_CPU).collect(),
             link_rate: self.isolation.link_rate(),
             throttle: controller.throttle(),
             residents,

@@ -111,6 +111,8 @@ pub(crate) struct Sensors {
     pub callees: Callees,
     /// The bytes a second that committed tasks with no promise move to and from the disk.
     pub reserved_disk: f64,
+    /// The CPU seconds that each of those has used since they were last taken.
+    pub reserved_cpu: BTreeMap<TaskId, f64>,
 }
 
 impl Sensors {
@@ -126,6 +128,7 @@ impl Sensors {
             relisted: Mono(0),
             callees: Callees::default(),
             reserved_disk: 0.0,
+            reserved_cpu: BTreeMap::new(),
         })
     }
 
@@ -289,6 +292,7 @@ impl Sensors {
                     borrowed.take_from(&mut read.used, traffic, owner);
                 }
                 reserved_disk += read.used.disk;
+                *self.reserved_cpu.entry(id).or_default() += read.used.cpu * elapsed.as_secs_f64();
             }
             let records = service.settle(clocks, traffic, &task.spans);
             seen((id, task.group.key().job), &records, service.is_busy());

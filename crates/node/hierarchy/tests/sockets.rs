@@ -337,6 +337,7 @@ fn large_jobs(jobs: u64) -> Assignment {
         desired: Desired::Run,
         priors: Vec::new(),
         reliance: None,
+        callers: Vec::new(),
     };
     Assignment {
         version: Version { epoch: 0, index: jobs },

@@ -31,10 +31,10 @@ const MEASURES = {
       [Infinity, "over", "over target"],
     ],
   },
-  committed: { label: "CPU committed", of: (host) => host.committed.cpu / host.budget.cpu, steps: SHARES },
+  committed: { label: "CPU committed", of: (host) => host.committed.cpu / (host.shrunk_to ?? host.budget).cpu, steps: SHARES },
   harvest: {
     label: "CPU used by best-effort work",
-    of: (host) => (host.usage ? host.usage.best_effort_cpu / host.budget.cpu : null),
+    of: (host) => (host.usage ? host.usage.best_effort_cpu / (host.shrunk_to ?? host.budget).cpu : null),
     steps: SHARES,
   },
 };
@@ -50,7 +50,7 @@ function kindOf(host, measure) {
 function describe(host) {
   const tail = usageOf(host)?.worst_tail;
   const facts = [
-    `${number(host.committed.cpu)} of ${number(host.budget.cpu)} cores committed`,
+    `${number(host.committed.cpu)} of ${number((host.shrunk_to ?? host.budget).cpu)} cores committed`,
     tail ? `worst tail at ${percent(tail, 1)} of its target` : "no measured service",
     age(host),
     ...(host.throttled ? ["throttling"] : []),

@@ -24,7 +24,7 @@ export async function hostPage(name) {
     get(["hosts", name, "usage"]),
     eventsOf({ host: name }, EVENTS_SHOWN),
   ]);
-  const [{ budget, committed }, usage] = [host, usageOf(host)];
+  const [budget, committed, usage] = [host.shrunk_to ?? host.budget, host.committed, usageOf(host)];
   const labels = Object.entries(host.labels).map(([key, value]) => `${key}=${value}`);
   const gib = (/** @type {number} */ bytes) => number(bytes / 2 ** 30);
   return [

@@ -166,7 +166,7 @@ const hostTable = (hosts, empty, first) =>
       Host: (host) => link("host", host.name),
       State: (host) => badge(hostState(host)),
       Tasks: (host) => number(host.tasks),
-      Committed: (host) => `${number(host.committed.cpu)} of ${number(host.budget.cpu)} cores`,
+      Committed: (host) => `${number(host.committed.cpu)} of ${number((host.shrunk_to ?? host.budget).cpu)} cores`,
       "Worst tail": (host) =>
         usageOf(host)?.worst_tail ? `${percent(host.usage?.worst_tail ?? 0, 1)} of its target` : "",
       Data: age,

@@ -69,6 +69,7 @@ type Host = {
   state: string;
   labels: Record<string, string>;
   budget: Amount;
+  shrunk_to?: Amount;
   committed: Amount;
   tasks: number;
   measurement_age_ms: number | null;

@@ -49,7 +49,8 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
         hosts.throttled += u32::from(digest.throttle != Throttle::None);
         harvest.committed_cpu += digest.committed_cpu.cores();
         harvest.best_effort_cpu += digest.best_effort_cpu.cores();
-        harvest.leftover_cpu += (host.budget.cpu - digest.committed_cpu - digest.other_cpu).cores();
+        harvest.leftover_cpu +=
+            (host.hello.capacity.cpu - digest.committed_cpu - digest.other_cpu).cores();
     }
     let (now, recent) = (replica.hub.now(), figures::recent(replica));
     let services: Vec<_> = views::services(ledger).collect();

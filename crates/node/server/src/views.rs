@@ -242,6 +242,7 @@ pub fn host(survey: &Survey, host: &Host) -> api::Host {
         address: host.hello.address.clone(),
         labels: host.hello.labels.clone(),
         budget: host.budget.into(),
+        shrunk_to: (!host.committed.fits(host.hello.capacity)).then(|| host.hello.capacity.into()),
         committed: host.committed.into(),
         tasks: host.tasks.len() as u32,
         measurement_age_ms: age.map(|age| millis(age).ceil() as u64),

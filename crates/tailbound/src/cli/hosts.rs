@@ -149,15 +149,17 @@ fn host_row(host: &Host) -> Vec<Text> {
         None => Text::styled(BAD, "no data"),
     };
     let batch = Text::from(or_blank(host.usage.map(|usage| cores(usage.best_effort_cpu))));
+    let has = host.shrunk_to.as_ref().unwrap_or(&host.budget);
     let labels = host.labels.iter().filter(|(key, _)| *key != "host");
     let labels: Vec<String> = labels.map(|(key, value)| format!("{key}={value}")).collect();
     row![
         &host.name,
         Text::styled(style, words::name(host.state))
-            .then(Text::styled(BAD, if host.blocked { ", blocked" } else { "" })),
+            .then(Text::styled(BAD, if host.blocked { ", blocked" } else { "" }))
+            .then(Text::styled(BAD, if host.shrunk_to.is_some() { ", overbooked" } else { "" })),
         host.tasks,
-        format!("{} of {}", cores(host.committed.cpu), cores(host.budget.cpu)),
-        format!("{} of {}", Memory(host.committed.memory), Memory(host.budget.memory)),
+        format!("{} of {}", cores(host.committed.cpu), cores(has.cpu)),
+        format!("{} of {}", Memory(host.committed.memory), Memory(has.memory)),
         batch.then(Text::styled(WARN, if host.throttled { " throttled" } else { "" })),
         age,
         labels.join(" "),

@@ -77,3 +77,16 @@ async fn the_port_for_spans_is_kept_for_the_next_agent_which_starts_even_without
     cluster.client().stop("web").await.unwrap();
     until_dead(task.pid.unwrap()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reserved_task_takes_its_fixed_port_from_a_batch_task_which_loses_no_retry() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let script = "echo $PORT >> $S/ports; exec sleep 999";
+    scratch.submit(&cluster, "work", script, "tasks = 1\nretries = 0").await;
+    let port = eventually("the port", async || scratch.lines("ports").pop()).await;
+    let fields = format!("class = 'reserved'\nports = {{ db = {port} }}");
+    scratch.submit(&cluster, "db", "exec sleep 999", &fields).await;
+    ready_task(&cluster, "db").await;
+    until_given_back(&cluster, "work", "db needs a port that it held").await;
+    eventually("its next start", async || (scratch.lines("ports").len() == 2).then_some(())).await;
+}

@@ -85,12 +85,15 @@ fn a_restarted_or_paused_agent_holds_it_until_two_good_windows() {
             world.now = world.now + Duration::from_secs(4);
         }
         world.run(0.5);
-        assert!(world.controller.health().at(world.now).is_err(), "old tails must not look new");
+        assert!(
+            world.controller.health().at(world.now, &|_| true).is_err(),
+            "old tails must not look new"
+        );
         world.run(1.5);
         assert_eq!(world.controller.throttle(), Throttle::Floor);
         world.run(1.5);
         assert_eq!(world.controller.throttle(), Throttle::None);
-        assert_eq!(world.controller.health().at(world.now), Ok(()));
+        assert_eq!(world.controller.health().at(world.now, &|_| true), Ok(()));
     }
 }
 

@@ -100,3 +100,35 @@ fn silence_is_no_recovery() {
     }
     assert_eq!(world.tail(), Tail::Idle);
 }
+
+#[test]
+fn a_spike_outlasts_a_launch_and_an_agent_but_not_its_quarter_of_an_hour() {
+    for new_agent in [false, true] {
+        let mut world = World::new(1, 500.0);
+        world.run(15.0);
+        world.delay = Duration::from_millis(30);
+        world.run(1.2);
+        world.delay = Duration::ZERO;
+        world.run(30.0);
+        if new_agent {
+            let spikes = world.controller.spikes();
+            world.controller = tailbound_controller::Controller::new(world.now, true);
+            world.controller.recall_spikes(spikes);
+        }
+        world.run(5.0);
+        world.add_service(Duration::ZERO);
+        world.run(700.0);
+        assert!(matches!(world.tail(), Tail::Measured { worst, .. } if worst > 3.0));
+        world.run(200.0);
+        assert!(matches!(world.tail(), Tail::Measured { worst, .. } if worst < 0.5));
+    }
+}
+
+#[test]
+fn a_breach_of_any_age_is_an_objection_to_new_work() {
+    let mut world = World::new(1, 500.0);
+    world.delay = Duration::from_millis(30);
+    world.run(20.0);
+    assert!(world.controller.health().at(world.now, &|_| true).is_err());
+    assert_eq!(world.controller.health().at(world.now, &|_| false), Ok(()));
+}

@@ -84,6 +84,7 @@ fn task(cpu: u32) -> TaskAssignment {
         desired: Desired::Run,
         priors: Vec::new(),
         reliance: None,
+        callers: Vec::new(),
     }
 }
 

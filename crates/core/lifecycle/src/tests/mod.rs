@@ -6,6 +6,7 @@ use tailbound_wire::{Phase, VolumeUse};
 use super::*;
 
 mod addresses;
+mod room;
 mod stopping;
 
 const DRAIN: Duration = Duration::from_secs(6);
@@ -16,13 +17,25 @@ const ONE: TaskId = TaskId(1);
 #[derive(Default)]
 struct Weather {
     objection: Option<String>,
+    breaching: Option<JobId>,
+    ports: BTreeMap<TaskId, Vec<u16>>,
+    /// How many ports the host has, if they can run out.
+    port_range: Option<usize>,
     throttling: bool,
     exited: bool,
 }
 
 impl Conditions for Weather {
-    fn objection(&self) -> Option<String> {
-        self.objection.clone()
+    fn objection(&self, minds: &dyn Fn(JobId) -> bool) -> Option<String> {
+        self.objection.clone().or(self.breaching.filter(|job| minds(*job)).map(|_| "hot".into()))
+    }
+
+    fn ports(&self, task: TaskId) -> Vec<u16> {
+        self.ports.get(&task).cloned().unwrap_or_default()
+    }
+
+    fn free_ports(&self, most: usize) -> usize {
+        self.port_range.map_or(most, |all| most.min(all - self.ports.len()))
     }
 
     fn has_spans(&self, _: TaskId) -> bool {
@@ -64,6 +77,7 @@ fn task(class: Class, batch: bool) -> TaskAssignment {
         desired: Desired::Run,
         priors: Vec::new(),
         reliance: None,
+        callers: Vec::new(),
     }
 }
 
@@ -144,7 +158,7 @@ impl Host {
         for (id, action) in self.life.advance(self.now, &self.weather) {
             let text = match action {
                 Action::Remember(memo) => {
-                    self.memos.insert(id, memo);
+                    self.memos.insert(id, *memo);
                     continue;
                 }
                 Action::Launch { .. } => "launch".into(),
@@ -282,16 +296,17 @@ fn displaced_batch_work_is_gone_before_guaranteed_work_starts() {
     let batch = task(Class::BestEffort, true);
     let mut host = Host::running(&batch);
     assert_eq!(host.assign(&[&stopped(&batch), &task(Class::Guaranteed, false)]), "1 terminate");
-    assert_eq!(host.wait(9999), "");
+    assert!(host.wait(2000).starts_with("2 Backoff"));
+    assert_eq!(host.wait(7999), "");
     assert_eq!(host.wait(1), "1 kill");
-    assert_eq!(host.exited(1, Exit::Signal(9), false), "1 Ended(Stopped), 2 launch");
+    assert_eq!(host.exited(1, Exit::Signal(9), false), "2 launch, 1 Ended(Stopped)");
 }
 
 #[test]
 fn committed_work_does_not_wait_for_memory_that_it_does_not_need() {
     let (batch, mut small) = (task(Class::BestEffort, true), task(Class::Reserved, false));
     Arc::make_mut(&mut small.template).memory = Memory::mib(400);
-    assert_eq!(Host::running(&batch).assign(&[&stopped(&batch), &small]), "1 terminate, 2 launch");
+    assert_eq!(Host::running(&batch).assign(&[&stopped(&batch), &small]), "2 launch, 1 terminate");
 }
 
 #[test]
@@ -342,7 +357,7 @@ fn stuck_best_effort_launches_do_not_hold_up_committed_ones() {
     let (batch, reserved) = (task(Class::BestEffort, true), task(Class::Reserved, false));
     let mut host = Host::new();
     let said = host.assign(&[&batch, &batch, &batch, &batch, &batch, &reserved]);
-    assert_eq!(said, "1 launch, 2 launch, 3 launch, 4 launch, 6 launch");
+    assert_eq!(said, "6 launch, 1 launch, 2 launch, 3 launch, 4 launch");
     assert_eq!(host.wait(1000), "5 launch");
 }
 

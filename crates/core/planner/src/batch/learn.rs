@@ -206,7 +206,8 @@ impl Learner {
 
 /// The cores that a task would use on a host of its own. Hosts miss the waits of short-lived processes.
 fn wanted(host: &Host, digest: &Digest, job: &Job, used: &BatchUse, task: &PerTask) -> f32 {
-    let (capacity, others) = (host.budget.cpu.cores(), digest.committed_cpu + digest.other_cpu);
+    let (capacity, others) =
+        (host.hello.capacity.cpu.cores(), digest.committed_cpu + digest.other_cpu);
     let running = used.cpu.cores() as f32 / used.tasks;
     if (others + digest.best_effort_cpu).cores() >= SATURATED * capacity {
         // With no CPU idle, what it gets says only that it wants no less.

@@ -101,7 +101,7 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
     let mut placed = round.place(job, &need, (&safe, count), |room| {
         let lower = best_effort(&survey, room.host).filter(|it| it.1.spec().priority < priority);
         let yielding = lower
-            .map(|(task, _)| task.size.cpu.cores() / room.host.budget.cpu.cores())
+            .map(|(task, _)| task.size.cpu.cores() / room.host.hello.capacity.cpu.cores())
             .sum::<f64>();
         yielding > 0.0 && room.shares(&need, EVEN + yielding as f32)
     });

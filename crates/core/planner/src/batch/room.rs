@@ -130,7 +130,7 @@ impl<'a> Room<'a> {
         let last_used = survey.digest(host).map(|digest| digest.committed_cpu).unwrap_or_default();
         let mut room = Self {
             host,
-            capacity: cores(host.budget.cpu).max(0.001),
+            capacity: cores(host.hello.capacity.cpu).max(0.001),
             committed: cores(host.committed.cpu.max(last_used)),
             foreign: 0.0,
             wanted: cores(host.best_effort.cpu),
@@ -225,7 +225,7 @@ impl<'a> Room<'a> {
     /// Whether committed tasks are measured to leave next to no CPU.
     pub(super) fn is_saturated(survey: &Survey, host: &Host) -> bool {
         let used = survey.fresh(host).map(|(view, _)| view.digest.committed_cpu.cores());
-        used.is_some_and(|used| used >= SATURATED * host.budget.cpu.cores())
+        used.is_some_and(|used| used >= SATURATED * host.hello.capacity.cpu.cores())
     }
 
     /// Whether a task that wants `cores` finds enough of them idle. Under the floor, idle CPU is an

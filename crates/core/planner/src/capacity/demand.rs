@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_ledger::{Host, HostId, Job, Task};
-use tailbound_model::{JobSpec, Millicores, Promise};
+use tailbound_ledger::{Host, HostId, Job, Ledger, Standing, Task};
+use tailbound_model::{JobSpec, Millicores, Promise, Resources};
 
 use super::Model;
 use crate::Survey;
@@ -43,16 +43,29 @@ impl Losses {
         Self { most, fullest: None }
     }
 
-    pub(crate) fn of(job: &Job) -> Self {
-        let mut counts = BTreeMap::<HostId, u32>::new();
-        job.live.values().for_each(|host| *counts.entry(*host).or_default() += 1);
+    /// Where the job's replicas are now. A place that has none on a present host is lost already.
+    pub(crate) fn of(ledger: &Ledger, job: &Job) -> Self {
+        Self::among(job, ledger.tasks_of(job).filter(|it| it.1.standing == Standing::Present))
+    }
+
+    /// The same, by the newest of `tasks` in each place.
+    pub(crate) fn among<'t>(job: &Job, tasks: impl Iterator<Item = (&'t Task, &'t Host)>) -> Self {
         let replicas = job.current.replicas;
-        if replicas < REDUNDANT || counts.len() < 2 || job.live.len() != replicas as usize {
-            return Self::spread(replicas, counts.len() as u32);
+        if replicas < REDUNDANT {
+            return Self::default();
+        }
+        let staying = tasks.filter(|(task, _)| !task.is_stopping() && task.index < replicas);
+        let places = BTreeMap::from_iter(staying.map(|(task, host)| (task.index, host.id)));
+        let missing = replicas - places.len() as u32;
+        let mut counts = BTreeMap::<HostId, u32>::new();
+        places.values().for_each(|host| *counts.entry(*host).or_default() += 1);
+        if counts.len() < 2 {
+            return Self { most: missing, fullest: None };
         }
         let (host, most) = counts.iter().max_by_key(|(_, count)| **count).expect("two hosts");
         let others = counts.iter().filter(|(other, _)| *other != host);
-        Self { most: *most, fullest: Some((*host, others.map(|(_, n)| *n).max().unwrap_or(0))) }
+        let next = others.map(|(_, count)| *count).max().unwrap_or(0);
+        Self { most: most + missing, fullest: Some((*host, next + missing)) }
     }
 
     /// How many of `replicas` are left at the worst.
@@ -75,14 +88,14 @@ impl<'a> Survey<'a> {
 
     /// The work that one of the host's threads does while `busy` of them run, as a share of a core's.
     pub(crate) fn worth_at(host: &Host, busy: f32) -> f32 {
-        let cores =
-            host.budget.cpu.cores() as f32 / host.hello.threads_per_core.unwrap_or(1.0).max(1.0);
+        let cores = host.hello.capacity.cpu.cores() as f32
+            / host.hello.threads_per_core.unwrap_or(1.0).max(1.0);
         if busy <= cores { 1.0 } else { (cores + SIBLING_WORTH * (busy - cores)) / busy }
     }
 
     /// The same on a full host, which is what a reservation can count on.
     pub(crate) fn worth(host: &Host) -> f32 {
-        Self::worth_at(host, host.budget.cpu.cores() as f32)
+        Self::worth_at(host, host.hello.capacity.cpu.cores() as f32)
     }
 
     /// The CPU time that `task` takes at its even part of the promised rate, at the most.
@@ -99,14 +112,27 @@ impl<'a> Survey<'a> {
 
     /// How many of `replicas` a lost host leaves, if they spread as far as `spec` lets them.
     pub(crate) fn survivors(&self, spec: &JobSpec, replicas: u32) -> u32 {
-        let hosts = if spec.require.contains_key("host") { 1 } else { self.ledger.host_slots() };
-        Losses::spread(replicas, hosts).survivors(replicas)
+        Losses::spread(replicas, self.hosts_for(spec, replicas)).survivors(replicas)
+    }
+
+    /// How many hosts have a replica of `spec` or could take one, up to `most`.
+    fn hosts_for(&self, spec: &JobSpec, most: u32) -> u32 {
+        let id = self.ledger.job_named(spec.name.as_str()).map(|job| job.id);
+        let least = Resources { cpu: reservation(spec, 0.0), memory: spec.template.memory };
+        let hosts = (0..self.ledger.host_slots()).map(|id| self.ledger.host(HostId(id)));
+        let hosts = hosts.filter(|host| {
+            host.is_open()
+                && self.ledger.missing_label(host, spec).is_none()
+                && (least.fits(host.free()) || host.tasks.values().any(|it| Some(it.job) == id))
+        });
+        hosts.take(most as usize).count() as u32
     }
 
     /// The fewest replicas of `spec` that serve `rate` if each serves `each`, with a host lost.
     pub(crate) fn replicas_for(&self, spec: &JobSpec, rate: f32, each: f32) -> Option<u32> {
         let needed = (rate / each).ceil().max(1.0);
         let needed = (needed < 1e6).then_some(needed as u32)?;
-        (needed..).find(|count| self.survivors(spec, *count) >= needed)
+        let hosts = self.hosts_for(spec, needed + REDUNDANT);
+        (needed..).find(|count| Losses::spread(*count, hosts).survivors(*count) >= needed)
     }
 }

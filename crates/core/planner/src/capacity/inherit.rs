@@ -133,6 +133,10 @@ impl<'a> Survey<'a> {
         let same_guess = running.filter(|job| job.spec().cpu == spec.cpu);
         let earlier = || Some(as_guess(retargeted(&same_guess?.current, promise)?));
 
+        let kept = running.filter(|_| cause != Cause::Rollback);
+        let least = kept.map_or(0, |job| self.replicas_kept(job, spec, own.as_ref()));
+        let declared = Start { replicas: declared.replicas.max(least), ..declared };
+
         let twin = own.is_none().then(|| self.lesson(spec)).flatten();
         let mut start = match (own, twin) {
             // Going back is never refused, and what the version left behind has shown is not held against it.
@@ -145,11 +149,11 @@ impl<'a> Survey<'a> {
                     // Its files may have changed, so what it could not do is tried again.
                     profile.points.retain(|point| point.held || !point.origin.tells_tail());
                 }
-                self.start_from(spec, profile, before)?
+                self.start_from((spec, least), profile, before)?
             }
-            (None, Some(twin)) => self.start_like(spec, twin)?,
+            (None, Some(twin)) => self.start_like((spec, least), twin)?,
             (None, None) => match earlier() {
-                Some(guess) => self.start_from(spec, guess, running)?,
+                Some(guess) => self.start_from((spec, least), guess, running)?,
                 None => declared,
             },
         };
@@ -171,6 +175,32 @@ impl<'a> Survey<'a> {
         Ok(start)
     }
 
+    /// How many of the replicas that were added to `job` a version with `spec` keeps: enough that none
+    /// gets more traffic. An owner who names a new count gets it, unless its `profile` rules that out.
+    fn replicas_kept(&self, job: &Job, spec: &JobSpec, profile: Option<&Profile>) -> u32 {
+        let (now, promises) =
+            (job.current.replicas, [job.spec(), spec].map(|it| &it.template.promise));
+        let (Shape::Service { replicas, max_replicas }, [Some(held), Some(asked)]) =
+            (&spec.shape, promises)
+        else {
+            return 0;
+        };
+        if now <= job.spec().shape.count() {
+            return 0;
+        }
+        let is_enough = |profile| {
+            let duty = even_rate(asked, self.survivors(spec, *replicas));
+            duty < Model::new(profile, asked).rate(f32::INFINITY).high
+        };
+        if *replicas != job.spec().shape.count() && profile.is_some_and(is_enough) {
+            return 0;
+        }
+        let each = even_rate(held, self.survivors(job.spec(), now));
+        let fewer =
+            self.replicas_for(spec, asked.rate as f32, each).filter(|_| asked.rate < held.rate);
+        fewer.unwrap_or(now).min(now).min(*max_replicas)
+    }
+
     /// The job from which `spec` can learn what its requests cost.
     pub(crate) fn lesson(&self, spec: &JobSpec) -> Option<&'a Job> {
         let is_warm = |point: &Point| point.cores > 0.0 && point.cold <= 1.0;
@@ -180,11 +210,15 @@ impl<'a> Survey<'a> {
     }
 
     /// Goes by another job of the same program. Its requests may differ, so it proves nothing.
-    pub(crate) fn start_like(&self, spec: &JobSpec, twin: &Job) -> Result<Start, Refusal> {
+    pub(crate) fn start_like(
+        &self,
+        (spec, least): (&JobSpec, u32),
+        twin: &Job,
+    ) -> Result<Start, Refusal> {
         let promise = spec.template.promise.as_ref();
         let mut profile = promise.and_then(|it| retargeted(&twin.current, it)).unwrap_or_default();
         profile.points.retain(|point| point.held || point.origin != Origin::Traffic);
-        let mut start = self.start_from(spec, profile, None)?;
+        let mut start = self.start_from((spec, least), profile, None)?;
         start.profile = start.profile.map(|it| Arc::new(as_guess(Profile::clone(&it))));
         start.sizes.truncate(1);
         if spec.load_test.is_none() && spec.cpu != twin.spec().cpu {
@@ -196,9 +230,10 @@ impl<'a> Survey<'a> {
         Ok(start)
     }
 
+    /// Starts `spec` with no fewer replicas than `least`.
     fn start_from(
         &self,
-        spec: &JobSpec,
+        (spec, least): (&JobSpec, u32),
         profile: Profile,
         before: Option<&'a Job>,
     ) -> Result<Start, Refusal> {
@@ -209,7 +244,9 @@ impl<'a> Survey<'a> {
         };
         let (model, running) = (Model::new(&profile, promise), before.filter(|job| !job.stopped));
         let survivors = |replicas| match running {
-            Some(job) if job.current.replicas == replicas => Losses::of(job).survivors(replicas),
+            Some(job) if job.current.replicas == replicas => {
+                Losses::of(self.ledger, job).survivors(replicas)
+            }
             _ => self.survivors(spec, replicas),
         };
         let each = model.rate(f32::INFINITY);
@@ -233,6 +270,7 @@ impl<'a> Survey<'a> {
                 Refusal::Impossible(format!("promise: {reason}"))
             })?;
         }
+        let replicas = replicas.max(least);
         let mut start = Start { replicas, ..Start::declared(spec) };
         let duty = even_rate(promise, survivors(replicas));
         let host = running.and_then(|job| job.live.values().next()).map(|id| self.ledger.host(*id));

@@ -46,6 +46,8 @@ impl<'a> Survey<'a> {
         let promise = job.spec().template.promise.as_ref()?;
         let known = job.current.profile.clone().unwrap_or_default();
         let seen = self.observe(&known, replicas);
+        let duty = even_rate(promise, job.current.replicas);
+        let seen = seen.map(|seen| no_cheaper(seen, Model::new(&known, promise), duty));
         let mut profile =
             seen.map_or_else(|| (*known).clone(), |seen| merged(&known, seen, promise));
         let stale = |point: &Point| {
@@ -82,7 +84,8 @@ impl<'a> Survey<'a> {
 
     /// The cores of the smallest of the replicas' hosts.
     pub(crate) fn least_host<'r>(replicas: impl Iterator<Item = &'r Replica<'r>>) -> f32 {
-        let cores = replicas.map(|it| it.host.budget.cpu.cores() as f32 * Self::worth(it.host));
+        let cores =
+            replicas.map(|it| it.host.hello.capacity.cpu.cores() as f32 * Self::worth(it.host));
         cores.fold(f32::INFINITY, f32::min)
     }
 
@@ -141,6 +144,20 @@ impl<'a> Survey<'a> {
         let busy = self.digest(host).map(|it| it.committed_cpu + it.best_effort_cpu + it.other_cpu);
         Self::worth_at(host, busy.unwrap_or_default().cores() as f32)
     }
+}
+
+/// Light traffic may be other requests, such as health checks. So it makes nothing cheaper, unless it
+/// is near the highest rate that is `known`, or near the promised one.
+fn no_cheaper(mut seen: Profile, known: Model, duty: f32) -> Profile {
+    for new in seen.points.iter_mut().filter(|new| new.cores > 0.0) {
+        let is_light = |rate: f32| rate > NEW_HEIGHT * new.rate;
+        let tells_more =
+            |old: &Point| is_light(old.rate) && old.cores > 0.0 && old.cold <= new.cold;
+        if is_light(duty) && known.points().iter().any(tells_more) {
+            new.cores = new.cores.max(known.cores(new.rate).map_or(0.0, |cores| cores.low));
+        }
+    }
+    seen
 }
 
 /// What about a profile's points is news at once.

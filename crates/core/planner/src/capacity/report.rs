@@ -67,7 +67,7 @@ impl<'a> Survey<'a> {
         hosts.into_iter().fold(unknown, |least, (host, (count, cores))| {
             let host = self.ledger.host(host);
             let share = Self::worth(host) / count;
-            let high = least.high.min(host.budget.cpu.cores() as f32 * share);
+            let high = least.high.min(host.hello.capacity.cpu.cores() as f32 * share);
             Range { low: least.low.min(cores * share), high }
         })
     }
@@ -84,7 +84,7 @@ impl<'a> Survey<'a> {
         Some(Capacity {
             each,
             proven: model.proof(room.low).map(|point| point.rate),
-            serving: Losses::of(job).survivors(job.current.replicas),
+            serving: Losses::of(self.ledger, job).survivors(job.current.replicas),
             limit: model.ceiling(room.high).map(|(_, limit)| limit).filter(is_known),
             points: model.points().to_vec(),
             curve: rates.filter_map(|rate| Some((rate, model.tail(rate, room.low)?))).collect(),

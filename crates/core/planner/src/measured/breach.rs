@@ -20,6 +20,8 @@ pub(crate) struct Breach {
     /// The good windows with traffic since the last bad one, and whether there were ever enough.
     good: u8,
     pub(crate) has_held: bool,
+    /// The highest rate that it has served through a run of good windows.
+    pub(crate) held_rate: f32,
     /// The requests of the latest windows, newest first, and whether each was bad when it was counted.
     windows: [(u32, bool); KEPT_WINDOWS],
     /// The lowest rate at which it has stayed over target, since it last did not.
@@ -97,6 +99,10 @@ impl Breach {
         self.lasted = if is_ill { self.lasted.saturating_add(1) } else { 0 };
         self.good = self.good.saturating_add((window.requests > 0).into()).min(budget.good_for);
         self.has_held |= self.good >= HELD_WINDOWS;
+        if usize::from(self.good) >= 2 * KEPT_WINDOWS {
+            let requests: f32 = self.windows.iter().map(|(requests, _)| *requests as f32).sum();
+            self.held_rate = self.held_rate.max(requests / KEPT_WINDOWS as f32);
+        }
         if budget.state != BudgetState::Breached {
             self.least_rate = None;
             return;

@@ -1,6 +1,6 @@
 //! The latest digest of every host, with running means.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tailbound_ledger::Ledger;
 use tailbound_model::{HostName, Mono, TaskId};
@@ -33,12 +33,26 @@ pub(crate) struct HostView {
     pub(crate) not_before: Mono,
     /// One for each of the digest's residents.
     usage: Vec<Usage>,
-    /// Cores used by reserved tasks, which the digest does not list.
-    pub(crate) reserved_cores: f32,
+    /// What each committed task has lately used, with requests or without.
+    loads: BTreeMap<TaskId, Load>,
     /// Cores used by anything but tasks. It rises slowly, since a burst says little of the future.
     pub(crate) foreign_cores: f32,
     /// The cores to which it last held all best-effort work together, and when.
     pub(crate) batch_cap: Option<(f32, Mono)>,
+}
+
+/// In cores.
+#[derive(Clone, Copy, Debug, Default)]
+struct Load {
+    latest: f32,
+    /// A running mean, and no less than the last two windows. One alone may be a start-up.
+    lasting: f32,
+}
+
+impl Load {
+    fn after(self, latest: f32) -> Self {
+        Self { latest, lasting: smooth(Some(self.lasting), latest).max(latest.min(self.latest)) }
+    }
 }
 
 fn smooth(before: Option<f32>, latest: f32) -> f32 {
@@ -64,7 +78,11 @@ impl Fleet {
             usage.workers = digest.workers.iter().find(|it| it.0 == resident.task).map(|it| it.1);
             usage
         });
-        let reserved = digest.committed_cpu - digest.residents.iter().map(|task| task.cpu).sum();
+        let used = digest.residents.iter().map(|it| (it.task, it.cpu));
+        let loads = used.chain(digest.reserved.iter().copied()).map(|(task, cpu)| {
+            let known = before.and_then(|view| view.loads.get(&task).copied());
+            (task, known.unwrap_or_default().after(cpu.cores() as f32))
+        });
         let foreign = digest.other_cpu.cores() as f32;
         let used = digest.best_effort_cpu.cores() as f32;
         let caps = digest.batch.iter().filter_map(|it| it.restraint.filter(caps_all_cpu));
@@ -79,7 +97,7 @@ impl Fleet {
             foreign_cores: foreign.min(smooth(before.map(|view| view.foreign_cores), foreign)),
             not_before,
             usage: usage.collect(),
-            reserved_cores: smooth(before.map(|view| view.reserved_cores), reserved.cores() as f32),
+            loads: loads.collect(),
             digest,
         };
         self.calls.observe(&view.digest);
@@ -105,6 +123,11 @@ impl Fleet {
 }
 
 impl HostView {
+    /// The cores that a committed task has lately used.
+    pub(crate) fn load(&self, task: TaskId) -> f32 {
+        self.loads.get(&task).map_or(0.0, |load| load.lasting)
+    }
+
     pub(crate) fn residents(&self) -> impl Iterator<Item = (&Resident, &Usage)> {
         self.digest.residents.iter().zip(&self.usage)
     }

@@ -63,7 +63,7 @@ impl Replica<'_> {
 
     /// Whether committed tasks use so much of its host that they must wait for each other.
     pub(crate) fn is_crowded(&self, digest: &Digest) -> bool {
-        digest.committed_cpu.cores() >= CROWDED * self.host.budget.cpu.cores()
+        digest.committed_cpu.cores() >= CROWDED * self.host.hello.capacity.cpu.cores()
     }
 
     /// Its host's judgement, once it is warm.

@@ -11,7 +11,7 @@ use tailbound_model::{Memory, Millicores, Resources};
 
 use super::{
     eligible_hosts,
-    fit::{Fit, Miss, Urgency},
+    fit::{Fit, Miss, Urgency, fixed_ports},
 };
 use crate::Survey;
 
@@ -48,6 +48,8 @@ struct Candidate<'a> {
     host: &'a Host,
     fit: Fit,
     is_ample: bool,
+    /// Whether a best-effort task would lose a port to it.
+    takes_port: bool,
     /// The job's replicas here, old and new.
     replicas: u32,
     /// The new ones, and the memory of each.
@@ -64,7 +66,7 @@ impl Candidate<'_> {
     fn rank(&self, position: usize) -> Reverse<Rank> {
         let displaces = self.size.0 * u64::from(self.added + 1) > self.host.spare_memory().0;
         let pressure = (self.fit.pressure * 1e6) as u32;
-        Reverse((self.replicas, displaces, !self.is_ample, pressure, position))
+        Reverse((self.replicas, displaces || self.takes_port, !self.is_ample, pressure, position))
     }
 }
 
@@ -138,8 +140,17 @@ pub(crate) fn choose_hosts(
                 fit.pressure += if is_kept(survey, host) { 2.0 * JITTER } else { 0.0 };
                 fit.pressure += rng.random_range(0.0..JITTER) + spoiling(survey, host, &exposed);
                 let replicas = held.get(&host.id).copied().unwrap_or(0);
-                let candidate =
-                    Candidate { host, fit, is_ample, replicas, added: 0, size: job.size().memory };
+                let takes_port = fixed_ports(&job.spec().template.ports)
+                    .any(|port| survey.port_holders(host, port).next().is_some());
+                let candidate = Candidate {
+                    host,
+                    fit,
+                    is_ample,
+                    takes_port,
+                    replicas,
+                    added: 0,
+                    size: job.size().memory,
+                };
                 zones.entry(zone_of(host)).or_default().best.push(candidate.rank(candidates.len()));
                 candidates.push(candidate);
                 wanted -= usize::from(replicas == 0 && wanted > 0);

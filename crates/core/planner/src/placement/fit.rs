@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Host, Job, Obstacle, Standing};
+use tailbound_ledger::{Host, Job, Obstacle, Standing, Task};
 use tailbound_model::{Class, JobId, Memory, Millicores, Resources};
-use tailbound_wire::{BudgetState, Tail};
+use tailbound_wire::{BudgetState, Phase, Tail};
 
-use super::link::LINK_USE;
+use super::{excess::is_excess, link::LINK_USE};
 use crate::capacity::even_rate;
 use crate::measured::{HostView, Survey};
 
@@ -29,6 +29,19 @@ pub(crate) enum Urgency {
     New,
     /// An accepted promise is at stake, which outweighs a spike that has passed.
     Owed,
+}
+
+impl Urgency {
+    /// For a version that takes over from `tasks`. A job's first promise is new, whatever it ran before.
+    pub(crate) fn taking_over<'t>(
+        self,
+        job: &Job,
+        tasks: impl IntoIterator<Item = &'t Task>,
+    ) -> Self {
+        let has_promise = job.spec().template.promise.is_some();
+        let is_owed = |task| !has_promise || job.template_of(task).promise.is_some();
+        if tasks.into_iter().any(is_owed) { Self::Owed } else { self }
+    }
 }
 
 /// A host that can take replicas.
@@ -55,6 +68,8 @@ pub(crate) enum Miss<'a> {
     Memory {
         free: Memory,
     },
+    /// It has less than is committed.
+    Overbooked,
     Port(u16),
     Unmeasured(JobId),
     Tail(JobId, f32),
@@ -80,7 +95,7 @@ impl Miss<'_> {
             Self::Label(..) => Obstacle::Labels,
             Self::Leaving => Obstacle::Draining,
             Self::Stale(_) | Self::Blocked => Obstacle::Stale,
-            Self::Cpu { .. } => Obstacle::Cpu,
+            Self::Cpu { .. } | Self::Overbooked => Obstacle::Cpu,
             Self::Memory { .. } => Obstacle::Memory,
             Self::Port(_) => Obstacle::Port,
             Self::Unmeasured(_) => Obstacle::Unmeasured,
@@ -101,6 +116,7 @@ impl Miss<'_> {
             Self::Label(..)
             | Self::Leaving
             | Self::Blocked
+            | Self::Overbooked
             | Self::Port(_)
             | Self::Unmeasured(_) => 0.0,
         }
@@ -122,6 +138,7 @@ impl Miss<'_> {
             Self::Blocked => "its agent is blocked, and starts nothing; check its disk".into(),
             Self::Cpu { free } => format!("{free} free, {} short", need.cpu - free),
             Self::Memory { free } => format!("{free} free, {} short", need.memory - free),
+            Self::Overbooked => "it has less than is committed on it".into(),
             Self::Port(port) => format!("another task holds port {port}"),
             Self::Unmeasured(job) => {
                 format!("{} is busy, and its requests cannot be timed", name(job))
@@ -178,25 +195,57 @@ impl<'a> Survey<'a> {
     }
 
     /// How many tasks of `job` the host has ports for, not counting the ports of task `except`.
+    /// Committed work takes those of best-effort work.
     pub(crate) fn port_room(
         &self,
         host: &Host,
         job: &Job,
         except: Option<tailbound_model::TaskId>,
     ) -> Result<u32, Miss<'a>> {
+        let stays = |task: &Task| task.class.is_committed() || !job.class().is_committed();
         let mut room = u32::MAX;
         for port in fixed_ports(&job.spec().template.ports) {
-            let mut others = host.tasks.values().filter(|task| Some(task.id) != except);
-            if others.any(|task| {
-                let owner = self.ledger.job(task.job);
-                owner
-                    .is_some_and(|job| fixed_ports(&job.template_of(task).ports).any(|p| p == port))
-            }) {
+            if self.port_holders(host, port).any(|task| Some(task.id) != except && stays(task)) {
                 return Err(Miss::Port(port));
             }
             room = 1;
         }
         Ok(room)
+    }
+
+    /// The host's tasks that have `port`, as a fixed one or by the host's choice.
+    pub(super) fn port_holders<'h>(
+        &self,
+        host: &'h Host,
+        port: u16,
+    ) -> impl Iterator<Item = &'h Task> {
+        host.tasks.values().map(|task| &**task).filter(move |task| {
+            let was_given = matches!(&task.phase, Some(Phase::Running { port: main, ports, .. })
+                if *main == port || ports.values().any(|it| *it == port));
+            let owner = self.ledger.job(task.job);
+            was_given
+                || owner
+                    .is_some_and(|job| fixed_ports(&job.template_of(task).ports).any(|p| p == port))
+        })
+    }
+
+    /// The age of the measurements on which a replica of `job` may have the room of `donor`, with
+    /// whatever more it needs. The host must suit the job.
+    pub(crate) fn fit_heir(
+        &self,
+        host: &Host,
+        (job, urgency): (&'a Job, Urgency),
+        donor: &Task,
+    ) -> Result<u32, Miss<'a>> {
+        let extra = job.size() - donor.charge;
+        // One that is smaller brings the host nearer to what it has, and one with volumes has no other.
+        if donor.charge.fits(job.size()) && donor.volume.is_none() && is_excess(host, donor) {
+            return Err(Miss::Overbooked);
+        }
+        if extra != Resources::default() || urgency.taking_over(job, [donor]) == Urgency::New {
+            return Ok(self.fit(host, job, extra, urgency)?.measurement_age_ms);
+        }
+        Ok(self.fresh(host).ok_or(Miss::Stale(self.age(host)))?.1)
     }
 
     /// Whether the host can give `need` more to `job`, and how many times over.
@@ -265,21 +314,19 @@ impl<'a> Survey<'a> {
             if used > held * USE_TOLERANCE + USE_NOISE_CORES { used - held } else { 0.0 }
         };
         let reserved = host.tasks.values().filter(|task| task.class == Class::Reserved);
-        let reserved: Millicores = reserved.map(|task| task.charge.cpu).sum();
-        // A replica in its load test is among those that the digest does not list, and keeps to free room.
-        let is_clear = reserved.0 > 0 && host.tasks.values().all(|task| task.trial.is_none());
-        let mut cores = if is_clear { beyond(view.reserved_cores, reserved) } else { 0.0 };
+        let mut cores: f32 = reserved.map(|task| beyond(view.load(task.id), task.charge.cpu)).sum();
         for (resident, usage) in view.residents().filter(|(resident, _)| resident.job != except) {
             let Some(task) = host.tasks.get(&resident.task) else { continue };
             let predicted = self.promised_use(task).unwrap_or(0.0);
-            cores += beyond(usage.recent.cores.max(predicted), task.size.cpu);
+            cores +=
+                beyond(usage.recent.cores.max(view.load(task.id)).max(predicted), task.size.cpu);
         }
         Millicores::from_cores(cores.into())
     }
 }
 
 /// Checks that the host's services have slack, and returns the worst of their recent tails. A job's
-/// own replicas never bar it, or a broken service could not be mended.
+/// own replicas never bar it, nor do services whose trouble may be its own, or it could not be mended.
 fn residents_allow<'a>(
     survey: &Survey,
     host: &Host,
@@ -290,9 +337,27 @@ fn residents_allow<'a>(
     let staying = |task| host.tasks.get(task).is_some_and(|task| !task.is_stopping());
     let starting =
         |task| host.tasks.get(task).is_some_and(|task| survey.since(task.since) < START_UP);
+    // Not every call is seen, but a caller suffers when its dependency does.
+    let is_ill_here = urgency == Urgency::Owed
+        && view.residents().any(|(it, _)| it.job == job && !it.warming && it.budget.bad_for >= 2);
+    let is_replacing = survey.ledger.job(job).is_some_and(|owner| {
+        let mut own = host.tasks.values().filter(|task| task.job == job);
+        own.any(|task| task.revision != owner.current.revision)
+    });
+    let waits_for_it = |other| {
+        let other = survey.ledger.job(other);
+        other.is_some_and(|it| survey.ledger.dependencies(it).iter().any(|it| it.id == job))
+    };
     let mut worst_tail = 0.0_f32;
     for (resident, usage) in view.residents() {
-        if resident.job == job || resident.warming || !staying(&resident.task) {
+        if resident.job == job || !staying(&resident.task) {
+            continue;
+        }
+        if let Tail::Measured { recent, worst } = resident.tail
+            && (recent > MAX_RESIDENT_TAIL || worst > 1.0)
+            && (waits_for_it(resident.job) || is_ill_here && is_replacing)
+        {
+            worst_tail = worst_tail.max(recent).max(worst);
             continue;
         }
         let too_early = usage.windows.saturating_mul(resident.requests) < FIRST_REQUESTS
@@ -300,6 +365,13 @@ fn residents_allow<'a>(
             && resident.budget.state == BudgetState::Within;
         match resident.tail {
             Tail::Idle => {}
+            // A spike in a warm-up is of an earlier launch.
+            Tail::Measured { worst, .. }
+                if resident.warming && worst > 1.0 && urgency == Urgency::New =>
+            {
+                return Err(Miss::Spike(resident.job, worst));
+            }
+            _ if resident.warming => {}
             Tail::Unmeasured if starting(&resident.task) => {}
             Tail::Unmeasured => return Err(Miss::Unmeasured(resident.job)),
             Tail::Measured { worst, .. } if too_early && worst <= 1.0 => {}

@@ -100,9 +100,9 @@ fn grant_in_place<'a>(
         suits => suits?,
     }
     survey.port_room(host, job, here.map(|task| task.id))?;
-    let age = match extra == Resources::default() {
-        true => survey.fresh(host).ok_or(Miss::Stale(survey.age(host)))?.1,
-        false => survey.fit(host, job, extra, urgency)?.measurement_age_ms,
+    let age = match donor {
+        Some(donor) => survey.fit_heir(host, (job, urgency), donor)?,
+        None => survey.fit(host, job, extra, urgency)?.measurement_age_ms,
     };
     Ok(Grant {
         inherits: donor.map(|donor| donor.id),

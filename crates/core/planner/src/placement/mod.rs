@@ -1,6 +1,7 @@
 //! Finds committed room: which hosts may take a replica, which of them should, and the grants.
 
 mod choose;
+mod excess;
 mod fit;
 mod headroom;
 mod in_turn;
@@ -9,6 +10,7 @@ mod staff;
 mod walk;
 
 pub(crate) use choose::{Query, choose_hosts, zone_of};
+pub(crate) use excess::is_excess;
 pub(crate) use fit::{USE_TOLERANCE, Urgency, fixed_ports};
 pub(crate) use staff::{Opening, grant_on, grant_openings, staff_version};
 pub(crate) use walk::{eligible_hosts, shuffled};

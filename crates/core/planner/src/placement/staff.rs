@@ -7,7 +7,7 @@ use tailbound_ledger::{
     Afterwards, Change, Grant, Host, HostId, Job, Ledger, NoRoom, Obstacle, Task, TaskRef,
     Transaction,
 };
-use tailbound_model::{JobId, Resources};
+use tailbound_model::JobId;
 
 use super::{Query, Urgency, choose::fit_replicas, choose_hosts, in_turn::grant_in_turn};
 use crate::Survey;
@@ -115,7 +115,7 @@ pub(crate) fn staff_version(
     let declared = transaction.ledger().clone();
     let places = Places::new(&declared, job);
     let serving = places.outgoing.iter().any(|tasks| !tasks.is_empty());
-    let urgency = if serving { Urgency::Owed } else { urgency };
+    let urgency = urgency.taking_over(job, places.outgoing.iter().flatten().copied());
     let in_turn = |rng: &mut SmallRng| {
         let mut trial = transaction.clone();
         let opening = |&index| Opening { index, replaces: None, reason: None };
@@ -129,7 +129,7 @@ pub(crate) fn staff_version(
     };
     let staff = |rng: &mut SmallRng, reuse| {
         let mut trial = transaction.clone();
-        let openings = places.pass_on_room(survey, &mut trial, job, reuse);
+        let openings = places.pass_on_room(survey, &mut trial, (job, urgency), reuse);
         let (grants, no_room) =
             find_room(&survey.of(trial.ledger()), rng, (job, urgency), &openings);
         trial.push_last(grants);
@@ -201,7 +201,7 @@ impl<'a> Places<'a> {
         &self,
         survey: &Survey,
         transaction: &mut Transaction,
-        job: &Job,
+        (job, urgency): (&Job, Urgency),
         reuse: bool,
     ) -> Vec<Opening> {
         let mut surge = self.outgoing.len().div_ceil(SURGE_DIVISOR);
@@ -214,7 +214,7 @@ impl<'a> Places<'a> {
             let opening = Opening { index, replaces: None, reason: None };
             let mut inherit_from = |tasks: &mut VecDeque<&Task>| {
                 std::iter::from_fn(|| tasks.pop_front())
-                    .any(|donor| inherit(survey, transaction, job, &opening, donor))
+                    .any(|donor| inherit(survey, transaction, (job, urgency), &opening, donor))
             };
             let inherited = if openings.len() < surge {
                 false
@@ -238,18 +238,14 @@ impl<'a> Places<'a> {
 fn inherit(
     survey: &Survey,
     transaction: &mut Transaction,
-    job: &Job,
+    (job, urgency): (&Job, Urgency),
     opening: &Opening,
     donor: &Task,
 ) -> bool {
     let survey = survey.of(transaction.ledger());
     let host = survey.ledger.host(donor.host);
-    let extra = job.size() - donor.charge;
-    let age = if extra == Resources::default() {
-        survey.suits(host, job).ok().and_then(|()| survey.fresh(host)).map(|(_, age)| age)
-    } else {
-        survey.fit(host, job, extra, Urgency::Owed).ok().map(|fit| fit.measurement_age_ms)
-    };
+    let heir = (job, urgency.taking_over(job, [donor]));
+    let age = survey.suits(host, job).and_then(|()| survey.fit_heir(host, heir, donor)).ok();
     let Some(age) = age.filter(|_| survey.port_room(host, job, Some(donor.id)).is_ok()) else {
         return false;
     };

@@ -4,6 +4,7 @@
 //! or a conflict is simply drafted again.
 
 mod depend;
+mod overbooked;
 mod precedence;
 mod prove;
 mod replace;
@@ -117,9 +118,12 @@ impl Planner {
             return step(transaction, Change::FreeKeptRoom(job.id));
         }
         if blocked.is_none() && transaction.is_empty() && roster.is_settled() {
-            self.leave_slow_host(survey, transaction, &roster);
+            blocked = self.leave_overbooked_host(survey, transaction, &roster).err();
             if transaction.is_empty() {
-                blocked = self.size(survey, transaction, &roster).err();
+                blocked = blocked.or(self.leave_slow_host(survey, transaction, &roster).err());
+            }
+            if transaction.is_empty() {
+                blocked = self.size(survey, transaction, &roster).err().or(blocked);
             }
             if transaction.is_empty() {
                 self.separate(survey, transaction, &roster);

@@ -22,6 +22,10 @@ use crate::{
 
 /// The time for traffic to shift after a replica is added or moved.
 const CHANGE_INTERVAL: Duration = Duration::from_secs(20);
+/// A breach of this many windows has outlasted its host's controller.
+const BACKLOG_WINDOWS: u8 = 16;
+/// Traffic this many times a rate that has held is more than that, beyond chance.
+const NEW_RATE: f32 = 1.05;
 
 impl Planner {
     /// Resizes replicas in place, else moves one, else adds one, else takes the room of newer
@@ -34,14 +38,19 @@ impl Planner {
     ) -> Result<(), String> {
         let job = roster.job;
         let Some(promise) = &job.spec().template.promise else { return Ok(()) };
-        let (losses, replicas) = (Losses::of(job), job.current.replicas);
+        let (losses, replicas) = (Losses::of(survey.ledger, job), job.current.replicas);
         let duty = even_rate(promise, losses.survivors(replicas));
         let model = survey.model(job);
         let cores = model.and_then(|model| model.cores(duty));
         if cores.is_none() {
             follow_twin(survey, transaction, job, duty);
         }
-        let Some(model) = model.filter(|_| transaction.is_empty()) else { return Ok(()) };
+        if !transaction.is_empty() {
+            return Ok(());
+        }
+        let Some(model) = model else {
+            return self.relieve(survey, transaction, roster, backlog(survey, roster));
+        };
         let used =
             |replica: &Replica| replica.measured.map_or(0.0, |(_, usage)| usage.recent.cores);
         let measured = roster.filled().filter(|replica| used(replica) > 0.0).count();
@@ -69,13 +78,11 @@ impl Planner {
             return Ok(());
         }
 
-        let quiet =
-            roster.filled().all(|replica| survey.since(replica.task.assigned) >= CHANGE_INTERVAL);
         let pressing = unmet.iter().filter(|(_, wish)| wish.worth_a_move);
         if let Some((obstacle, wish)) = pressing.max_by_key(|(_, wish)| wish.cpu) {
             let reason = format!("{}; {obstacle}", wish.reason);
             let moved = Opening::moving(wish.replica.task, reason.clone());
-            if quiet
+            if is_quiet(survey, roster)
                 && (self.grow(survey, transaction, job, (wish.cpu, job.current.replicas), moved)
                     || self.add_replica_for(survey, transaction, job, wish.cpu, &reason))
             {
@@ -95,10 +102,30 @@ impl Planner {
             format!("a replica may have to serve {duty:.0} requests a second, and {limit}")
         });
         let reason = reason.or_else(|| roster.filled().find(is_at_limit).map(describe));
-        if let Some(reason) = reason.filter(|_| quiet) {
-            self.add_replica(survey, transaction, job, job.current.cpu, &reason);
+        self.relieve(survey, transaction, roster, reason.or_else(|| backlog(survey, roster)))
+    }
+
+    /// Adds a replica if there is a `reason`. Says so if it cannot, and the promise suffers for it.
+    fn relieve(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+        reason: Option<String>,
+    ) -> Result<(), String> {
+        let job = roster.job;
+        let Some(reason) = reason.filter(|_| is_quiet(survey, roster)) else { return Ok(()) };
+        if self.add_replica(survey, transaction, job, job.current.cpu, &reason)
+            || !roster.filled().any(Replica::is_breaching)
+        {
+            return Ok(());
         }
-        Ok(())
+        Err(match job.spec().shape {
+            Shape::Service { max_replicas, .. } if job.current.replicas < max_replicas => {
+                format!("{reason}; no host has room for another replica")
+            }
+            _ => format!("{reason}; raise `max_replicas` if more replicas would help"),
+        })
     }
 
     /// Adds a replica to a job whose present ones `need` more than they can have. It is sized for its
@@ -154,10 +181,32 @@ impl Planner {
     }
 }
 
+fn is_quiet(survey: &Survey, roster: &Roster) -> bool {
+    roster.filled().all(|replica| survey.since(replica.task.assigned) >= CHANGE_INTERVAL)
+}
+
+/// Says so if requests pile up at most replicas, at a rate that has never held. Workers that wait use
+/// no CPU, so nothing else tells them from a slow dependency, and only another replica can.
+fn backlog(survey: &Survey, roster: &Roster) -> Option<String> {
+    let proof = survey.model(roster.job).and_then(|model| model.proof(f32::INFINITY));
+    let is_swamped = |replica: &&Replica| {
+        replica.measured.is_some_and(|(_, usage)| {
+            let (rate, in_progress) = (usage.recent.rate, usage.recent.rate * usage.recent.mean);
+            usage.breach.lasted >= BACKLOG_WINDOWS
+                && in_progress >= 1.0
+                && proof.is_none_or(|proof| rate > NEW_RATE * proof.rate)
+        }) && !survey.is_pressed(replica)
+    };
+    let swamped = Vec::from_iter(roster.filled().filter(is_swamped));
+    (2 * swamped.len() > roster.filled().count()).then(|| {
+        format!("requests pile up at a rate that has never held: {}", describe(swamped[0]))
+    })
+}
+
 /// Gives a service that has had too little traffic to be sized what another job of its program has shown.
 fn follow_twin(survey: &Survey, transaction: &mut Transaction, job: &Job, duty: f32) {
     let (spec, version) = (job.spec(), job.current.version);
-    let Some(start) = survey.lesson(spec).and_then(|twin| survey.start_like(spec, twin).ok())
+    let Some(start) = survey.lesson(spec).and_then(|twin| survey.start_like((spec, 0), twin).ok())
     else {
         return;
     };

@@ -13,7 +13,9 @@ use crate::{
 
 /// A breach of this many windows has outlasted its host's controller, and is no hiccup.
 const SLOW_WINDOWS: u8 = 10;
-/// A replica with this many times the traffic of any peer that holds would be slow on any host.
+/// Stalls that come and go often end by themselves, and are told of after this many.
+const FITFUL_WINDOWS: u8 = 40;
+/// A replica with this many times any traffic that has held may be slow on any host.
 const UNEVEN: f32 = 1.5;
 /// A host that is this sure of a best-effort culprit gets this many windows to deal with it. It has
 /// frozen every job by then, and the cap may be one from an earlier quarrel.
@@ -21,35 +23,36 @@ const SUSPECT: f32 = 0.5;
 const SUSPECT_WINDOWS: u8 = 16;
 
 impl Planner {
-    /// Moves one replica that stays in breach while its peers are well, replacement first.
+    /// Moves one replica that stays in breach while its peers are well, replacement first, or says
+    /// why it stays.
     pub(super) fn leave_slow_host(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
         roster: &Roster,
-    ) {
+    ) -> Result<(), String> {
         let job = roster.job;
-        let is_slow = |replica: &&Replica| {
-            is_slow_by_itself(survey, replica)
-                && may_move(survey, job, replica)
-                && are_peers_well(roster, replica)
-        };
-        let Some(replica) = roster.filled().find(is_slow) else { return };
-        let reason = format!(
-            "{} has turned slow, which no throttle cures, while the replicas elsewhere are well: {}",
-            replica.host.name(),
-            describe(replica)
-        );
-        let opening = Opening::moving(replica.task, reason);
-        // With no better host it stays, and its promise shows as broken.
-        let _ =
-            grant_openings(survey, &mut self.rng, transaction, (job, Urgency::Owed), &[opening]);
+        let slow =
+            roster.filled().filter(|it| is_slow_by_itself(survey, it)).filter_map(|replica| {
+                Some((replica, bar_to_a_move(survey, job, replica, peers_rate(roster, replica)?)))
+            });
+        let Some((replica, bar)) = slow.min_by_key(|(_, bar)| bar.is_some()) else { return Ok(()) };
+        let evidence = format!("while the replicas elsewhere are well: {}", describe(replica));
+        if let Some(bar) = bar {
+            return Err(format!("a replica is slow {evidence}; it stays, since {bar}"));
+        }
+        let reason =
+            format!("{} has turned slow, which no throttle cures, {evidence}", replica.host.name());
+        let opening = Opening::moving(replica.task, reason.clone());
+        grant_openings(survey, &mut self.rng, transaction, (job, Urgency::Owed), &[opening])
+            .map_err(|no_room| format!("{reason}; no room for a replacement: {no_room}"))
     }
 }
 
 fn is_slow_by_itself(survey: &Survey, replica: &Replica) -> bool {
     let breach = replica.measured.map(|(_, usage)| usage.breach).unwrap_or_default();
-    let lasted = if breach.is_fitful() { 0 } else { breach.lasted };
+    let lasted =
+        if breach.is_fitful() && breach.lasted < FITFUL_WINDOWS { 0 } else { breach.lasted };
     let has_suspect = || {
         let batch = survey.digest(replica.host).into_iter().flat_map(|digest| &digest.batch);
         batch.filter_map(|job| job.restraint).any(|it| {
@@ -63,19 +66,40 @@ fn is_slow_by_itself(survey: &Survey, replica: &Replica) -> bool {
         && !survey.is_pressed(replica)
 }
 
-/// A replica that has never done well may have brought its trouble from its last host.
-fn may_move(survey: &Survey, job: &Job, replica: &Replica) -> bool {
-    let has_held = replica.measured.is_some_and(|(_, usage)| usage.breach.has_held);
+/// Why a slow replica should not move, if its busiest peer that holds has `peers_rate`.
+fn bar_to_a_move(
+    survey: &Survey,
+    job: &Job,
+    replica: &Replica,
+    peers_rate: f32,
+) -> Option<&'static str> {
+    let breach = replica.measured.map(|(_, usage)| usage.breach).unwrap_or_default();
     let rested = job.moved.is_none_or(|moved| survey.since(moved) >= MOVE_INTERVAL);
-    replica.task.volume.is_none() && !job.spec().stops_first() && (has_held || rested)
+    let proof = survey.model(job).and_then(|model| model.proof(f32::INFINITY));
+    let held = peers_rate.max(breach.held_rate).max(proof.map_or(0.0, |point| point.rate));
+    if replica.task.volume.is_some() || job.spec().stops_first() {
+        Some("it cannot be replaced while it runs")
+    } else if breach.is_fitful() {
+        Some("it only stalls now and then, which a move seldom mends")
+    } else if rate(replica) > UNEVEN * held {
+        Some("it gets far more traffic than any replica has held; spread the traffic evenly")
+    } else if !breach.has_held && !rested {
+        Some("it has just moved, and may have brought its trouble along")
+    } else {
+        None
+    }
 }
 
-/// A slow dependency or too much traffic shows on most replicas, and no move would mend it.
-fn are_peers_well(roster: &Roster, replica: &Replica) -> bool {
-    let rate = |replica: &Replica| replica.measured.map_or(0.0, |(_, usage)| usage.recent.rate);
+fn rate(replica: &Replica) -> f32 {
+    replica.measured.map_or(0.0, |(_, usage)| usage.recent.rate)
+}
+
+/// The traffic of the busiest peer that holds, if most do. A slow dependency or too much traffic shows
+/// on most replicas, and no move would mend it.
+fn peers_rate(roster: &Roster, replica: &Replica) -> Option<f32> {
     let peers = roster.filled().filter(|peer| peer.host.id != replica.host.id);
     let (well, ill): (Vec<&Replica>, Vec<_>) = peers
         .filter(|peer| peer.tail().is_some())
         .partition(|peer| peer.budget() != BudgetState::Breached && peer.tail() < Some(1.0));
-    well.len() > ill.len() && well.iter().any(|peer| rate(replica) <= UNEVEN * rate(peer))
+    (well.len() > ill.len()).then(|| well.into_iter().map(rate).fold(0.0, f32::max))
 }

@@ -105,12 +105,12 @@ fn a_large_plan_is_given_up_if_one_of_its_hosts_is_drained() {
 }
 
 #[test]
-fn a_plan_is_given_up_if_batch_work_has_taken_its_port() {
+fn a_plan_stands_if_batch_work_has_taken_its_port() {
     let mut world = World::new(1, 8.0);
     let prepared = prepare(&world, &submit("web serve; promise; ports = { admin = 9000 }"));
     world.accept("chores work; tasks = 1; ports = { admin = 9000 }");
     world.run_batch_lane();
-    assert_eq!(adopt(&mut world, prepared), None);
+    assert_eq!(adopt(&mut world, prepared).unwrap().placements.len(), 1);
 }
 
 #[test]

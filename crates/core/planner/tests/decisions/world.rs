@@ -116,6 +116,8 @@ pub struct World {
     pub report_lost: bool,
     /// Of the hosts that register from now on.
     pub threads_per_core: Option<f32>,
+    /// What every task is given as its `PORT`.
+    pub port: u16,
     planner: Planner,
     dispatcher: Dispatcher,
     tenure: Tenure,
@@ -141,6 +143,7 @@ impl World {
             cap_confidence: 0.9,
             cap_ground: Ground::TotalUse,
             virtio: false,
+            port: 80,
             clock_ahead: 0,
             report_lost: false,
             threads_per_core: None,
@@ -312,7 +315,7 @@ impl World {
                 (_, Some(false)) => Phase::Ended(Ending::Failed("exit code 1".into())),
                 _ => Phase::Running {
                     pid: None,
-                    port: 80,
+                    port: self.port,
                     ports: BTreeMap::new(),
                     ready: true,
                     trouble: None,
@@ -383,6 +386,7 @@ impl World {
                 continue;
             }
             digest.committed_cpu += cpu;
+            digest.reserved.extend((task.template.class == Class::Reserved).then_some((id, cpu)));
             let budget = if tail > 1.0 || failed > 0 { BREACHED } else { budget };
             let mean_span_us = (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32;
             digest.workers.extend(workers.map(|count| (id, count)));

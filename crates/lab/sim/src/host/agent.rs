@@ -163,7 +163,7 @@ impl Agent {
                 if let Some(process) = machine.processes.get_mut(&id) {
                     process.assignment.cpu = memo.assignment.cpu;
                 }
-                machine.memos.insert(id, memo);
+                machine.memos.insert(id, *memo);
             }
             Action::Launch { attempt } => {
                 let assignment = machine.memos[&id].assignment.clone();

@@ -33,8 +33,16 @@ pub struct Guard {
 pub struct At<'a>(pub &'a Guard, pub Mono);
 
 impl Conditions for At<'_> {
-    fn objection(&self) -> Option<String> {
-        self.0.controller.health().at(self.1).err()
+    fn objection(&self, minds: &dyn Fn(tailbound_model::JobId) -> bool) -> Option<String> {
+        self.0.controller.health().at(self.1, minds).err()
+    }
+
+    fn ports(&self, _: TaskId) -> Vec<u16> {
+        Vec::new()
+    }
+
+    fn free_ports(&self, most: usize) -> usize {
+        most
     }
 
     fn has_spans(&self, task: TaskId) -> bool {
@@ -188,6 +196,7 @@ impl Guard {
             other_cpu: Millicores(0),
             memory_used: Memory(0),
             reserved_disk: 0,
+            reserved: Vec::new(),
             link_rate: None,
             throttle: self.controller.throttle(),
             residents: self.controller.residents(),

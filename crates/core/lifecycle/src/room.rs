@@ -1,0 +1,105 @@
+//! Takes from best-effort work the memory and ports that committed work needs for its launch.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailbound_model::{Memory, Mono, TaskId};
+use tailbound_wire::Ending;
+
+use crate::{Conditions, task::Task};
+
+/// The most time that a best-effort task has to save its work, if committed work waits for it. A
+/// rollout gives a replica twice this to become ready.
+const SAVING_TIME: Duration = Duration::from_secs(30);
+
+const MEMORY: &str = "it waits for tasks that are stopping to give up their memory";
+const PORTS: &str = "it waits for best-effort tasks to give up their ports";
+
+type Tasks = BTreeMap<TaskId, Task>;
+
+/// The committed tasks that are due and must wait, each with the reason. Those in their way are
+/// asked to stop, and are killed once their time is up.
+pub fn make_room(
+    tasks: &mut Tasks,
+    memory: Memory,
+    now: Mono,
+    host: &impl Conditions,
+) -> BTreeMap<TaskId, &'static str> {
+    let due = tasks.iter().filter(|(_, it)| it.class().is_committed() && it.is_due(now));
+    let due = Vec::from_iter(due.filter(|(_, task)| !task.rivalled).map(|(id, _)| *id));
+    let mut waiting = BTreeMap::new();
+    if due.is_empty() {
+        return waiting;
+    }
+    let portless = Vec::from_iter(due.iter().copied().filter(|id| host.ports(*id).is_empty()));
+    let wanted = portless.iter().map(|id| tasks[id].chosen_ports()).sum();
+    let (free_ports, mut asked_ports) = (host.free_ports(wanted), 0);
+    let launched = tasks.values().filter(|task| task.memo.attempt > 0 && !task.has_ended());
+    let (mut taken, mut awaited): (Memory, _) = (launched.map(Task::memory).sum(), Memory(0));
+    for id in due {
+        let task = &tasks[&id];
+        let size = if task.memo.attempt == 0 { task.memory() } else { Memory(0) };
+        let mut holders = Vec::new();
+        if portless.contains(&id) {
+            asked_ports += task.chosen_ports();
+            holders = port_holders(tasks, task, asked_ports.saturating_sub(free_ports), host);
+        }
+        let reason = format!("{} needs a port that it held", task.memo.assignment.job_name);
+        for holder in &holders {
+            let holder = tasks.get_mut(holder).expect("it was just seen");
+            holder.end(now, Ending::Evicted(reason.clone()), Duration::ZERO);
+            holder.give_way(now, SAVING_TIME);
+        }
+        // The servers keep a margin of their own, so they displace work before the host is full.
+        if size > Memory(0)
+            && taken + size > memory
+            && free_memory(tasks, taken + awaited + size - memory, now)
+        {
+            awaited += size;
+            waiting.insert(id, MEMORY);
+        } else {
+            taken += size;
+            waiting.extend((!holders.is_empty()).then_some((id, PORTS)));
+        }
+    }
+    waiting
+}
+
+/// Presses leaving tasks until they would free `lacking`. Returns whether there is any to wait for.
+fn free_memory(tasks: &mut Tasks, mut lacking: Memory, now: Mono) -> bool {
+    let mut leaving = Vec::from_iter(tasks.values_mut().filter(|task| task.is_leaving()));
+    // The servers have counted on the end of a committed task only if they know nothing of it.
+    leaving.retain(|task| !task.class().is_committed() || !task.listed);
+    leaving.sort_by_key(|task| std::cmp::Reverse(task.memory()));
+    for task in leaving.iter_mut().filter(|task| !task.class().is_committed()) {
+        task.skip_drain(now);
+        if lacking > Memory(0) {
+            lacking -= task.memory();
+            task.give_way(now, SAVING_TIME);
+        }
+    }
+    !leaving.is_empty()
+}
+
+/// The best-effort tasks that must go for `needy` to have its fixed ports, and `lacking` others.
+fn port_holders(
+    tasks: &Tasks,
+    needy: &Task,
+    mut lacking: usize,
+    host: &impl Conditions,
+) -> Vec<TaskId> {
+    let fixed = Vec::from_iter(needy.fixed_ports());
+    if lacking == 0 && fixed.is_empty() {
+        return Vec::new();
+    }
+    let mut others = Vec::from_iter(tasks.iter().rev().filter(|it| !it.1.class().is_committed()));
+    // Those that are going anyway, and then the newest, which have the least to lose.
+    others.sort_by_key(|(_, task)| task.memo.verdict.is_none());
+    others.retain(|(id, task)| {
+        let held = host.ports(**id);
+        let claimed = task.fixed_ports().filter(|_| !task.has_ended());
+        let is_needed = !held.is_empty() && lacking > 0;
+        lacking -= if is_needed { task.chosen_ports().min(lacking) } else { 0 };
+        is_needed || held.into_iter().chain(claimed).any(|port| fixed.contains(&port))
+    });
+    others.into_iter().map(|(id, _)| *id).collect()
+}

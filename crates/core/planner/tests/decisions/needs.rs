@@ -1,0 +1,147 @@
+//! A promise gets the replicas and the CPU that it needs, and keeps them.
+
+use tailbound_model::PromiseState;
+use tailbound_wire::ErrorBudget;
+
+use crate::world::{BREACHED, HEALTHY, Program, World};
+
+/// One worker that waits 20 ms for each request.
+const WAITING: Program = Program { cores: 0.04, requests: 40, in_spans: 20.0, ..HEALTHY };
+const SWAMPED: Program = Program { requests: 50, in_spans: 2000.0, tail: 9.0, ..WAITING };
+
+fn web(rate: u32, fields: &str) -> String {
+    format!("web web; promise = 'p99 under 400 ms at {rate} rps'; {fields}")
+}
+
+fn blocked(world: &World) -> &str {
+    world.job("web").blocked.as_deref().unwrap_or_default()
+}
+
+#[test]
+fn an_edit_keeps_the_replicas_that_were_added() {
+    for (rate, fields, replicas) in [
+        (130, "max_replicas = 8", 4),
+        (130, "max_replicas = 6; cpu = 0.3", 4),
+        (130, "max_replicas = 6; cpu = 0.3; env = { A = 'b' }", 4),
+        (130, "max_replicas = 6; replicas = 2", 4),
+        (129, "max_replicas = 6", 4),
+        (30, "max_replicas = 6", 1),
+        (130, "max_replicas = 3", 3),
+    ] {
+        let mut world = World::new(1, 16.0);
+        world.programs.insert("web", WAITING);
+        world.accept(&web(130, "max_replicas = 6"));
+        world.run(20);
+        world.programs.insert("web", SWAMPED);
+        for _ in 0..100 {
+            world.run((world.job("web").current.replicas < 4).into());
+        }
+        world.programs.insert("web", Program { requests: 33, ..WAITING });
+        world.run(60);
+        assert_eq!(world.ready("web").len(), 4);
+        world.accept(&web(rate, fields));
+        assert_eq!(world.job("web").current.replicas, replicas, "{rate}; {fields}");
+    }
+}
+
+#[test]
+fn a_service_that_is_swamped_from_its_start_gets_a_replica_or_is_shown_as_blocked() {
+    let failing_at_once = Program { failed: 40, in_spans: 1.0, ..WAITING };
+    for (program, most, replicas, reason) in [
+        (SWAMPED, 4, 2, ""),
+        (Program { failed: 50, ..SWAMPED }, 4, 2, ""),
+        (SWAMPED, 1, 1, "raise `max_replicas`"),
+        (failing_at_once, 4, 1, ""),
+    ] {
+        let mut world = World::new(1, 8.0);
+        world.programs.insert("web", program);
+        world.accept(&web(70, &format!("max_replicas = {most}")));
+        world.run(35);
+        assert_eq!(world.job("web").current.replicas, replicas);
+        assert!(blocked(&world).contains(reason), "{}", blocked(&world));
+    }
+}
+
+#[test]
+fn cheap_requests_by_night_take_no_cpu_from_the_day_and_the_morning_adds_none() {
+    let light = |cores| Program { cores, requests: 10, ..HEALTHY };
+    for morning in [0, 40] {
+        let mut world = World::new(1, 8.0);
+        world.programs.insert("web", light(0.11));
+        world.accept(&web(60, "cpu = 0.75"));
+        world.run(morning);
+        world.programs.insert("web", Program { cores: 0.66, requests: 60, ..HEALTHY });
+        world.run(60);
+        for cores in [0.002, 0.11, 0.002, 0.11] {
+            world.programs.insert("web", light(cores));
+            world.run_checking(200, |world| assert_eq!(world.tasks("web")[0].size.cpu.0, 750));
+        }
+    }
+}
+
+#[test]
+fn a_promise_that_lacks_its_cpu_beside_a_neighbour_is_not_holding() {
+    let mut world = World::new(1, 2.0);
+    world.programs.insert("web", Program { cores: 0.22, ..HEALTHY });
+    world.accept("web web; promise; cpu = 0.25");
+    world.run(60);
+    world.accept("other x; class = 'reserved'; cpu = 1.3");
+    assert_eq!(world.survey().assess(world.job("web")).state, Some(PromiseState::Holding));
+    world.programs.insert("web", Program { cores: 0.95, ..HEALTHY });
+    world.run(60);
+    let found = world.survey().assess(world.job("web"));
+    assert_eq!(found.state, Some(PromiseState::AtRisk), "{found:?}");
+}
+
+#[test]
+fn a_slow_replica_with_more_traffic_than_its_peers_moves_or_says_why_not() {
+    for (before, moves) in [(200, true), (50, false)] {
+        let mut world = World::new(3, 8.0);
+        let usual = Program { cores: 0.05, requests: 50, ..HEALTHY };
+        world.programs.insert("web", usual);
+        world.on_host.insert("h1".into(), Program { requests: before, ..usual });
+        world.accept(&web(1000, "replicas = 3"));
+        world.run(40);
+        world.on_host.insert("h1".into(), Program { requests: 200, tail: 3.0, ..usual });
+        world.run(30);
+        assert_eq!(!world.ready("web").contains(&"h1".into()), moves);
+        assert!(moves || blocked(&world).contains("far more traffic"), "{}", blocked(&world));
+    }
+}
+
+#[test]
+fn capacity_counts_on_no_lost_host_and_none_that_the_job_rules_out() {
+    let mut world = World::new(3, 8.0);
+    world.programs.insert("web", WAITING);
+    world.accept(&web(60, "replicas = 3"));
+    world.run(40);
+    world.silent.insert("h3".into());
+    world.run(40);
+    assert_eq!(world.ready("web").len(), 3);
+    assert_eq!(world.survey().capacity(world.job("web")).unwrap().serving, 1);
+
+    let mut world = World::new(10, 8.0);
+    for host in ["h5", "h7", "h9"] {
+        world.request(tailbound_planner::Request::Drain { host: host.parse().unwrap() });
+    }
+    world.programs.insert("web", WAITING);
+    world.accept(&web(60, "replicas = 2; require.zone = 'a'"));
+    world.run(40);
+    let (survey, job) = (world.survey(), world.job("web"));
+    let capacity = survey.capacity(job).unwrap();
+    assert_eq!(survey.replicas_needed(job, &capacity, 3.6 * capacity.each.low)[1], Some(8));
+}
+
+#[test]
+fn a_replica_that_keeps_stalling_is_shown_as_blocked() {
+    let mut world = World::new(3, 8.0);
+    world.programs.insert("web", WAITING);
+    world.accept(&web(100, "replicas = 3"));
+    world.run(40);
+    for good_for in [0, 1, 2].repeat(15) {
+        let budget = ErrorBudget { bad_for: (good_for == 0).into(), good_for, ..BREACHED };
+        world.on_host.insert("h1".into(), Program { budget, ..WAITING });
+        world.run(1);
+    }
+    assert!(blocked(&world).contains("stalls now and then"), "{}", blocked(&world));
+}
