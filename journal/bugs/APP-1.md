@@ -8,6 +8,6 @@
 
 **Fix.** Such a replica is judged as after the rollout: by lives of under 10 s, or 30 s down.
 
-**Test.** `bad_versions::a_proven_worker_that_is_restarted_does_not_fail_a_long_rollout`.
+**Test.** `bad_versions::a_proven_worker_that_is_restarted_does_not_fail_a_long_rollout`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** A version that crashes after 10 s or more of each life is now accepted by long rollouts, as it was by short ones.

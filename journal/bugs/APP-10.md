@@ -8,6 +8,6 @@
 
 **Fix.** While a ready task's probe is unanswered or failing, its host vouches for no later moment, as it already did for exits that it might have missed.
 
-**Test.** `a_ready_task_is_unconfirmed_from_its_first_unanswered_probe_until_one_passes`.
+**Test.** `a_ready_task_is_unconfirmed_from_its_first_unanswered_probe_until_one_passes`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** A faltering task delays the proof of any new replica on its host, for at most the time that its check takes to fail. A check whose `interval` is over 2 s is asked only once in that time.

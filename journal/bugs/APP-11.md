@@ -8,6 +8,6 @@
 
 **Fix.** A failed first version is tested once it passes its checks. A restart counts only if the replica has changed phase since the test began.
 
-**Test.** `load_tests::a_first_version_that_stumbles_at_its_start_is_tested_once_it_is_up`.
+**Test.** `load_tests::a_first_version_that_stumbles_at_its_start_is_tested_once_it_is_up`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is kept for the last good one too.
 
-**Test.** `bad_versions::a_rollback_of_a_scale_keeps_the_files_max_replicas`.
+**Test.** `bad_versions::a_rollback_of_a_scale_keeps_the_files_max_replicas`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** None.

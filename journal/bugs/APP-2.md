@@ -8,6 +8,6 @@
 
 **Fix.** The ledger records where room was really made, as [APP-3](APP-3.md) needs.
 
-**Test.** `turns::a_best_effort_rollout_goes_on_when_a_host_is_drained_just_after_it_began`.
+**Test.** `turns::a_best_effort_rollout_goes_on_when_a_host_is_drained_just_after_it_began`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `MakeWay` records the host. Once the old replica has ended the new one goes there first, and nothing else does until it fits.
 
-**Test.** `turns::the_room_that_an_old_replica_gives_up_does_not_go_to_a_batch_backlog`.
+**Test.** `turns::the_room_that_an_old_replica_gives_up_does_not_go_to_a_batch_backlog`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** One more kind of change in disk format 3. A batch job of higher priority waits for that room too.

@@ -8,6 +8,6 @@
 
 **Fix.** It is excused only until the deadline.
 
-**Test.** `bad_versions::a_restart_that_fails_every_request_is_not_called_rolled_out`.
+**Test.** `bad_versions::a_restart_that_fails_every_request_is_not_called_rolled_out`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** Undoing it is one more restart.

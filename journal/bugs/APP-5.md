@@ -8,6 +8,6 @@
 
 **Fix.** A change that leaves the program does not do that within the minute.
 
-**Test.** `bad_versions::a_scale_just_after_a_rollout_keeps_the_way_back`.
+**Test.** `bad_versions::a_scale_just_after_a_rollout_keeps_the_way_back`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** A `rollback` after such a `scale` returns to the earlier program, with its number of replicas.

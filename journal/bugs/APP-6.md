@@ -8,6 +8,6 @@
 
 **Fix.** It is counted for each replica.
 
-**Test.** `turns::a_drain_tries_another_host_for_each_replacement_that_crashes`.
+**Test.** `turns::a_drain_tries_another_host_for_each_replacement_that_crashes`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** One that has ever been ready is not starting.
 
-**Test.** `turns::a_drain_does_not_wait_for_a_replica_that_had_ceased_to_be_ready`.
+**Test.** `turns::a_drain_does_not_wait_for_a_replica_that_had_ceased_to_be_ready`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** None.

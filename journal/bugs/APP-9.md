@@ -8,6 +8,6 @@
 
 **Fix.** Ports are too.
 
-**Test.** `turns::no_replica_makes_way_for_one_whose_port_is_taken`.
+**Test.** `turns::no_replica_makes_way_for_one_whose_port_is_taken`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** None.

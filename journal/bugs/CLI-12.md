@@ -8,7 +8,7 @@
 
 **Fix.** An answer gives each log's size, and the command reads up to the first size that it was given.
 
-**Test.** `logs::all_ends_with_what_was_kept_when_it_began`. The finder's script shows the bug before, and not after.
+**Test.** `logs::all_ends_with_what_was_kept_when_it_began`. The finder's script shows the bug before, and not after. It fails without the fix.
 
 **Cost and limits.** Its last answer may bring some later lines too.
 

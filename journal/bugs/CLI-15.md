@@ -8,6 +8,6 @@
 
 **Fix.** Below `[env]` any field's name needs quotes. A lone comma is refused with cores, seconds or more, and GB or more. A point before three digits that end in 0 is refused with smaller units.
 
-**Test.** New rows in `jobfile/tests/reading.rs`.
+**Test.** New rows in `jobfile/tests/reading.rs`. They fail without the fix. The finder's script now passes.
 
 **Cost and limits.** Files with `timeout = "3,600 s"`, or a variable named `image`, must be edited. `1.024 ms` is still a fraction, since programs print such numbers.

@@ -8,7 +8,7 @@
 
 **Fix.** Both need 2 s.
 
-**Test.** `turns::a_rollback_does_not_lean_on_a_replica_that_has_only_just_started`.
+**Test.** `turns::a_rollback_does_not_lean_on_a_replica_that_has_only_just_started`. It fails without the fix.
 
 **Cost and limits.** A stop-first rollout waits up to 2 s after an old replica's restart.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A server has at most four queries out to a host. The rest wait at the server, and after 4 s are answered as `busy`, which `logs` asks again.
 
-**Test.** `readers_of_logs_wait_at_the_server_and_not_in_front_of_a_hosts_measurements`. The finder's script shows the bug before, and not after.
+**Test.** `readers_of_logs_wait_at_the_server_and_not_in_front_of_a_hosts_measurements`. The finder's script shows the bug before, and not after. It fails without the fix.
 
 **Cost and limits.** Each server's queries can still hold a digest up for an eighth of a second.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Its clones share the text.
 
-**Test.** `a_jobs_secrets_travel_and_are_held_once_however_many_of_its_tasks_a_host_has`. The finder's script shows the bug before, and not after.
+**Test.** `a_jobs_secrets_travel_and_are_held_once_however_many_of_its_tasks_a_host_has`. The finder's script shows the bug before, and not after. It fails without the fix.
 
 **Cost and limits.** None. Its encoding is the same.

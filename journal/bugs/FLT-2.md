@@ -8,7 +8,7 @@
 
 **Fix.** One of over 32 KiB goes in signed pieces, each once the host has the one before. Changes made meanwhile follow in order, and a lost piece is sent again when the host next asks for its assignment.
 
-**Test.** `an_assignment_larger_than_a_frame_arrives_and_so_do_its_changes`, and the seeded tests in `pieces.rs`. The finder's script shows the bug before, and not after.
+**Test.** `an_assignment_larger_than_a_frame_arrives_and_so_do_its_changes`, and the seeded tests in `pieces.rs`. The finder's script shows the bug before, and not after. The first fails without the fix.
 
 **Cost and limits.** A round trip and a signature for each 32 KiB, and three additions to the wire format. The leader holds the encoded assignment until it has arrived.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It does not for a batch job with no schedule, as the manual says.
 
-**Test.** `records::a_batch_job_that_was_stopped_is_run_again_by_run_and_not_by_apply`.
+**Test.** `records::a_batch_job_that_was_stopped_is_run_again_by_run_and_not_by_apply`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** A batch job that was stopped halfway needs `run` too.
 

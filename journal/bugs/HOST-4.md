@@ -8,6 +8,6 @@
 
 **Fix.** The ledger keeps the last 16 outcomes by their positions in the log, and the command looks for that of its own write. If that is gone, it exits with 3.
 
-**Test.** `programs::run_reports_its_own_run_though_another_has_followed`.
+**Test.** `programs::run_reports_its_own_run_though_another_has_followed`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** New state in disk format 3. Runs that overlap share one outcome, and an earlier run's failure is reported without its task's reason.

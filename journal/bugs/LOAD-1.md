@@ -8,6 +8,6 @@
 
 **Fix.** A message counts as no newer than 1.2 s after the last of the server's own beacons that came back through that relay. A relay drops what it had queued for a server that fell silent.
 
-**Test.** `what_waited_for_a_paused_replica_revives_no_host`.
+**Test.** `what_waited_for_a_paused_replica_revives_no_host`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** Behind a link with a round trip of over 2 s, hosts count as silent. Their measurements are then too old in any case.

@@ -8,6 +8,6 @@
 
 **Fix.** For such a host only the peers' word counts. They are asked at once, and also say whether the silence is the host's own.
 
-**Test.** `a_replica_that_has_just_started_takes_its_peers_word_on_dead_hosts`.
+**Test.** `a_replica_that_has_just_started_takes_its_peers_word_on_dead_hosts`. It fails without the fix.
 
-**Cost and limits.** A lone server has nobody to ask.
+**Cost and limits.** **Partly fixed.** The finder's script still fails: a dead host is listed for up to half a second after the start, until the peers have answered. A lone server has nobody to ask.

@@ -8,6 +8,6 @@
 
 **Fix.** Only hosts that were alive with it count.
 
-**Test.** `a_neighbour_that_died_earlier_does_not_hide_a_dead_host`.
+**Test.** `a_neighbour_that_died_earlier_does_not_hide_a_dead_host`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A server that hears a lost host keeps those of its endpoints that are needed.
 
-**Test.** `silence::a_server_that_hears_a_host_keeps_its_needed_endpoint_though_the_leader_gave_it_up`.
+**Test.** `silence::a_server_that_hears_a_host_keeps_its_needed_endpoint_though_the_leader_gave_it_up`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** Each server looks at every host ten times a second.

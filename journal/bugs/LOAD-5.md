@@ -8,6 +8,6 @@
 
 **Fix.** A lower relay sends a sign of life, and marks its hosts' messages. A host is judged by its own relay.
 
-**Test.** `a_host_is_not_blamed_for_its_lower_relay_though_the_top_one_lives`.
+**Test.** `a_host_is_not_blamed_for_its_lower_relay_though_the_top_one_lives`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** Four small messages a second from each lower relay.

@@ -8,6 +8,6 @@
 
 **Fix.** It begins with the epoch.
 
-**Test.** `epochs::the_end_of_a_restored_log_sorts_after_that_of_the_log_before_it`.
+**Test.** `epochs::the_end_of_a_restored_log_sorts_after_that_of_the_log_before_it`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** None.

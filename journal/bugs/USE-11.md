@@ -8,7 +8,7 @@
 
 **Fix.** The answer has `skipped`. The command warns, and drops the piece of a line on each side.
 
-**Test.** `logs::a_reader_that_falls_behind_is_told_how_much_it_missed`.
+**Test.** `logs::a_reader_that_falls_behind_is_told_how_much_it_missed`. It fails without the fix. The finder's script now passes.
 
 **Cost and limits.** None.
 
