@@ -36,7 +36,10 @@ function otherServers() {
   /** @type {Cluster["members"]} */
   const others = JSON.parse(sessionStorage.getItem("servers") ?? "[]");
   // The token stays behind: a browser keeps every address in its history, and shows one that fails.
-  const links = others.flatMap(({ name, address }) => [" ", html("a", { href: `${address}/${location.hash || "#/"}` }, name)]);
+  const links = others.flatMap(({ name, address }) => [
+    " ",
+    html("a", { href: `${address}/${location.hash || "#/"}` }, name),
+  ]);
   return links.length > 0 ? [" Try another server:", ...links] : [];
 }
 

@@ -31,7 +31,11 @@ const MEASURES = {
       [Infinity, "over", "over target"],
     ],
   },
-  committed: { label: "CPU committed", of: (host) => host.committed.cpu / (host.shrunk_to ?? host.budget).cpu, steps: SHARES },
+  committed: {
+    label: "CPU committed",
+    of: (host) => host.committed.cpu / (host.shrunk_to ?? host.budget).cpu,
+    steps: SHARES,
+  },
   harvest: {
     label: "CPU used by best-effort work",
     of: (host) => (host.usage ? host.usage.best_effort_cpu / (host.shrunk_to ?? host.budget).cpu : null),
