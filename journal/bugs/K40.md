@@ -17,4 +17,14 @@ profile was the other choice, but its place differs between systems, and it lets
 - The list refuses calls, so one that a later kernel adds is allowed.
 - Sockets to a hypervisor (vsock) are allowed, as they are to a bare task. A rule for them passed its test and was taken out: on 32-bit x86 the
   filter cannot see a socket's family, and would probably have refused every socket. That was reasoned, not run.
-- Without root, tasks are the agent's own user and can read its keys. An unprivileged process cannot change user.
+
+## Without root
+
+Tasks are then the agent's own user, and can read its keys. This stays, because a process without privileges cannot change user, and nothing short of that keeps a key from its owner:
+
+- **Hiding the folder** in a user and mount namespace was tried by hand. The key could no longer be read. But the task could still edit the script that starts
+  the agent, and so have the key at the next start. It also saw root's files as `nobody`'s, which programs that check owners refuse.
+- **Landlock** was not tried. It only lists what is allowed, so it would have to name every path that a bare command may write, and leave out the user's start-up
+  files, scheduled commands and session bus. That is a container, which already needs root.
+
+An agent without root names the gap in `tailbound hosts`, and the package runs it as root.

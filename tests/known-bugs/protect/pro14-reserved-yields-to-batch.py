@@ -1,4 +1,4 @@
-"""PRO-14. Two reserved tasks of one thread each run on a host of two CPUs. One is within its reservation, and the other, `small`, is over
+"""PRO-14. Two reserved tasks of one thread each run on a host of two CPUs, beside a promise. One is within its reservation, and the other, `small`, is over
 it (RESERVE, 0.3 cores). No CPU is idle, yet a batch job takes much of `small`'s. In the control the first task sleeps.
 It needs two CPUs that nothing else uses."""
 
@@ -15,8 +15,9 @@ def hog(threads):
 def case():
     reserve = float(os.environ.get("RESERVE", 0.3))
     start(cpus=2)
+    apply({"name": "web", "command": ["tailbound", "lab", "service"], "promise": "p99 under 500 ms at 10 rps", "cpu": 0.1, "memory": "64MiB"})
     work = batch(command=hog(8), cpu=0.1)
-    apply({"name": "big", "class": "reserved", "command": ["sleep", "999"] if CONTROL else hog(1), "cpu": 1.3, "memory": "64MiB"})
+    apply({"name": "big", "class": "reserved", "command": ["sleep", "999"] if CONTROL else hog(1), "cpu": 1.2, "memory": "64MiB"})
     apply({"name": "small", "class": "reserved", "command": hog(1), "cpu": reserve, "memory": "64MiB"})
     small = running("small")[0]["pid"]
     time.sleep(5)

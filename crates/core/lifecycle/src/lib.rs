@@ -25,7 +25,7 @@ pub use health::{Answer, Purpose, Reply};
 pub use limits::Reached;
 pub use load_search::{LoadSearch, Step, StepOutcome};
 use task::Task;
-pub use weight::Overrun;
+pub use weight::{Company, Overrun};
 
 /// Launches in flight, for committed and for best-effort work each. A launch takes a few
 /// milliseconds, so this paces a burst at the speed of the host, and frozen best-effort launches

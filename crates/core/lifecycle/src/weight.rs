@@ -17,9 +17,23 @@ const MAX_DEBT: f64 = 2.0;
 const RESERVED_SHARE: f64 = 0.9;
 /// No weight at all marks a task as idle, which is for one that has no reservation, or the next.
 const LEAST: Millicores = Millicores(1);
+/// The kernel shares a class's weight among CPUs by the weights on each. A CPU that has less than this
+/// part of the neighbours' would give best-effort work a real share.
+const OF_NEIGHBOURS: u32 = 16;
+/// A task that overruns loses most of its weight all the same.
+const LEAST_DIVISOR: u32 = 4;
 /// A task hogs once it has overrun for this long, and used at least these cores all the while.
 const HOG_TIME: Duration = Duration::from_secs(3);
 const HOG_CORES: f64 = 0.3;
+
+/// A host's committed tasks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Company {
+    /// What they reserve together.
+    pub reserved: Millicores,
+    /// Whether any has a promise, or is waited for by one.
+    pub serves_a_promise: bool,
+}
 
 /// How far one committed task has run ahead of its reservation.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,6 +42,8 @@ pub struct Overrun {
     read: Option<(Mono, Duration)>,
     /// In seconds of its reservation.
     debt: f64,
+    /// The same, beyond the whole of its reservation.
+    excess: f64,
     /// That reservation.
     reserved: Millicores,
     yielding: bool,
@@ -43,6 +59,7 @@ impl Overrun {
         used: Duration,
         class: Class,
         reserved: Millicores,
+        company: Company,
     ) -> Millicores {
         // A service that has outgrown its size yields later, and still comes before reserved work.
         let (share, grace, divisor) = match class {
@@ -53,6 +70,8 @@ impl Overrun {
             let spent = used.saturating_sub(before).as_secs_f64() / reserved.cores().max(0.001);
             let due = share * now.since(then).as_secs_f64();
             self.debt = (self.debt + spent - due).clamp(0.0, MAX_DEBT);
+            self.excess =
+                (self.excess + spent - now.since(then).as_secs_f64()).clamp(0.0, MAX_DEBT);
             let is_busy = used.saturating_sub(before) >= now.since(then).mul_f64(HOG_CORES);
             self.hogged = if self.yielding && is_busy {
                 self.hogged + now.since(then)
@@ -65,7 +84,10 @@ impl Overrun {
         self.debt = if reserved > before { 0.0 } else { self.debt };
         self.yielding = self.debt > if self.yielding { 0.0 } else { grace };
         if self.yielding {
-            Millicores(reserved.0 / divisor).max(LEAST).min(reserved)
+            let neighbours = company.reserved.0.saturating_sub(reserved.0);
+            let cut = (neighbours / OF_NEIGHBOURS)
+                .clamp(reserved.0 / divisor, reserved.0 / LEAST_DIVISOR);
+            Millicores(cut).max(LEAST).min(reserved)
         } else {
             reserved
         }
@@ -74,8 +96,12 @@ impl Overrun {
     /// Whether to mark it idle in place of that weight. However little a task that never sleeps weighs,
     /// the kernel leaves it a whole CPU, and queues a service's threads on the others. What a promise
     /// waits for is never marked, since services would then be woken on its CPU.
-    pub fn comes_last(&self, class: Class, is_waited_for: bool) -> bool {
-        class == Class::Reserved && !is_waited_for && self.yielding && self.hogged >= HOG_TIME
+    ///
+    /// A marked task shares its CPU with best-effort work. So it is marked only for a promise's sake, and
+    /// only while it has had more than all of its reservation.
+    pub fn comes_last(&self, class: Class, is_waited_for: bool, company: Company) -> bool {
+        let hogs = self.yielding && self.hogged >= HOG_TIME && self.excess > 0.0;
+        class == Class::Reserved && !is_waited_for && company.serves_a_promise && hogs
     }
 }
 
@@ -83,13 +109,16 @@ impl Overrun {
 mod tests {
     use super::*;
 
+    const ALONE: Company = Company { reserved: Millicores(0), serves_a_promise: false };
+    const BESIDE_A_PROMISE: Company = Company { serves_a_promise: true, ..ALONE };
+
     /// The weights of a task that reserves 1.6 cores, and uses these cores in successive seconds.
     fn weights(class: Class, cores: &[f64]) -> Vec<u32> {
         let (mut overrun, mut now, mut used) = (Overrun::default(), Mono(0), Duration::ZERO);
-        overrun.weigh(now, used, class, Millicores(1600));
+        overrun.weigh(now, used, class, Millicores(1600), ALONE);
         let second = |cores: &f64| {
             (now, used) = (now + Duration::from_secs(1), used + Duration::from_secs_f64(*cores));
-            overrun.weigh(now, used, class, Millicores(1600)).0
+            overrun.weigh(now, used, class, Millicores(1600), ALONE).0
         };
         cores.iter().map(second).collect()
     }
@@ -117,8 +146,9 @@ mod tests {
     fn an_overrun_alone_never_brings_a_weight_down_to_that_of_an_idle_task() {
         for (reserved, least) in [(50, 1), (0, 0)] {
             let mut overrun = Overrun::default();
-            let mut weigh =
-                |time| overrun.weigh(Mono(0) + time, time, Class::Reserved, Millicores(reserved));
+            let mut weigh = |time| {
+                overrun.weigh(Mono(0) + time, time, Class::Reserved, Millicores(reserved), ALONE)
+            };
             weigh(Duration::ZERO);
             assert_eq!(weigh(Duration::from_secs(1)), Millicores(least));
         }
@@ -138,10 +168,33 @@ mod tests {
             for cores in [0.0].iter().chain(&cores) {
                 (now, used) =
                     (now + Duration::from_secs(1), used + Duration::from_secs_f64(*cores));
-                overrun.weigh(now, used, class, Millicores(100));
+                overrun.weigh(now, used, class, Millicores(100), ALONE);
             }
-            assert_eq!(overrun.comes_last(class, is_waited_for), last, "{class:?} {cores:?}");
+            assert_eq!(
+                overrun.comes_last(class, is_waited_for, BESIDE_A_PROMISE),
+                last,
+                "{class:?} {cores:?}"
+            );
         }
+    }
+
+    /// The weight of a reserved task that has used one core for a minute, and whether it comes last.
+    fn after_a_busy_minute(reserved: u32, company: Company) -> (u32, bool) {
+        let mut overrun = Overrun::default();
+        let weigh = |time| {
+            overrun.weigh(Mono(0) + time, time, Class::Reserved, Millicores(reserved), company)
+        };
+        let weights = Vec::from_iter((0..60).map(Duration::from_secs).map(weigh));
+        (weights[59].0, overrun.comes_last(Class::Reserved, false, company))
+    }
+
+    #[test]
+    fn a_busy_task_stays_well_above_best_effort_work_unless_it_overruns_beside_a_promise() {
+        let plain = Company { reserved: Millicores(2_600), ..ALONE };
+        let promised = Company { serves_a_promise: true, ..plain };
+        assert_eq!(after_a_busy_minute(300, plain), (75, false));
+        assert_eq!(after_a_busy_minute(1_000, promised), (100, false));
+        assert_eq!(after_a_busy_minute(300, promised), (75, true));
     }
 
     #[test]
@@ -149,7 +202,7 @@ mod tests {
         let mut overrun = Overrun::default();
         let weights = (0..).zip([250, 250, 250, 1130]).map(|(second, reserved)| {
             let time = Duration::from_secs(second);
-            overrun.weigh(Mono(0) + time, time, Class::Guaranteed, Millicores(reserved)).0
+            overrun.weigh(Mono(0) + time, time, Class::Guaranteed, Millicores(reserved), ALONE).0
         });
         assert_eq!(Vec::from_iter(weights), [250, 31, 31, 1130]);
     }

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, ensure};
 use tailbound_guard::{Guard, Watched};
 use tailbound_isolation::{Isolation, Signal, TaskGroup, TaskKey};
-use tailbound_lifecycle::{Exit, Memo, Overrun, Ports, Reached};
+use tailbound_lifecycle::{Company, Exit, Memo, Overrun, Ports, Reached};
 use tailbound_model::{JobId, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
 use tailbound_wire::{Assignment, Notice, VolumeId};
@@ -183,13 +183,20 @@ impl Residents {
 
     /// Makes each committed task's CPU weight follow its reservation and its use.
     pub fn weigh(&mut self, now: Mono) {
+        let mut company = Company::default();
+        for resident in self.residents.values().filter(|it| it.watched && it.group.key().committed)
+        {
+            let task = &resident.record.memo.assignment;
+            company.reserved.0 += task.cpu.0;
+            company.serves_a_promise |= task.template.promise.is_some() || task.reliance.is_some();
+        }
         let running = self.residents.values_mut().filter(|resident| resident.watched);
         for Tenant { record, group, overrun, weight, weight_failing, .. } in running {
             let Some(Ok(used)) = group.key().committed.then(|| group.cpu_time()) else { continue };
             let assignment = &record.memo.assignment;
             let class = assignment.template.class;
-            let weighs = overrun.weigh(now, used, class, assignment.cpu);
-            let is_last = overrun.comes_last(class, assignment.reliance.is_some());
+            let weighs = overrun.weigh(now, used, class, assignment.cpu, company);
+            let is_last = overrun.comes_last(class, assignment.reliance.is_some(), company);
             let wanted = if is_last { Millicores(0) } else { weighs };
             if *weight == Some(wanted) {
                 continue;
