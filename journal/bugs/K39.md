@@ -13,7 +13,7 @@
 - The restore prints the tokens and relays that it lets in.
 - A rescue token also needs a key that changes with each server's revocation, restore and recovery.
 
-**Tests.** The three in `server/revoked_before_a_restore.rs` fail on the earlier program.
+**Tests.** The four in `server/revoked_before_a_restore.rs` fail on the earlier program.
 
 **Cost.** A relay now keeps a file. The whole register is signed, sent and stored again at each revocation. A restore can leave no admin token, if the
 backup's were all revoked since; a rescue token then makes one.
@@ -22,5 +22,5 @@ backup's were all revoked since; a rescue token then makes one.
 - A removed server's folder still holds the authority's key, with which a thief can make certificates and so get back in. Only replacing the authority
   cures that, and doing so at each removal would be an outage.
 - After a restore into an empty folder, a revoked token works until the first relay connects.
-- A server with no quorum still vouches for a relay whose revocation it has not heard of. If it refused, every loss of quorum would have hosts drop
+- A server with no quorum learns a revocation from any relay that knows it. One that hears only the revoked relay still vouches for it. If it refused, every loss of quorum would have hosts drop
   their relays after two minutes. This was reasoned, not tried.

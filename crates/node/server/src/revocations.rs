@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use tailbound_ledger::{Access, AccessChange, Ledger};
+use tailbound_model::Version;
 use tailbound_planner::Request;
 use tailbound_transport::{Peer, Register, Role};
 use tokio::{task::spawn_blocking, time::sleep};
@@ -64,13 +65,18 @@ fn write_down(replica: &Replica, ledger: &Ledger) -> anyhow::Result<()> {
     Ok(rescue::store_key(replica.folder.dir.path(), ledger.rescue_key())?)
 }
 
-/// While this server leads, commits the revocations of earlier epochs that it hears of.
+/// Heeds the registers that relays bring. That of its own epoch may be ahead of a server that is cut off
+/// from its peers. Those of earlier epochs are committed, once this server leads.
 pub async fn bring_back(replica: Arc<Replica>) {
-    let mut done = BTreeSet::new();
+    let (mut done, mut heeded) = (BTreeSet::new(), Version::default());
     loop {
         for register in replica.identity.registers() {
-            if replica.is_established()
-                && register.version.epoch < replica.applied().version().epoch
+            let epoch = replica.applied().version().epoch;
+            if register.version.epoch == epoch && register.version > heeded {
+                replica.identity.revoke(register.nodes.clone());
+                heeded = register.version;
+            } else if register.version.epoch < epoch
+                && replica.is_established()
                 && !done.contains(&register.version)
                 && commit(&replica, &register).await.is_ok()
             {

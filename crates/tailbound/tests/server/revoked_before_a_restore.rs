@@ -104,3 +104,16 @@ async fn a_removed_servers_folder_makes_no_rescue_token_and_a_members_does() {
     eventually("a member's token to work", works).await;
     rescuer(&cluster, &api, "server-3").expect(401, "GET /v1/tokens", "").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_hears_no_peer_learns_a_revocation_from_a_relay() {
+    let mut cluster = common::start(Config { hosts: 0, hollow: 1, ..common::config() }).await;
+    let (api, relay) =
+        (Api::of(&cluster, "server-1"), copy_identity(&cluster, "relay-2", Role::Relay));
+    cluster.kill("server-3").unwrap();
+    api.until(200, "POST /v1/revocations", r#"{"role": "relay", "name": "relay-2"}"#).await;
+    until_stored(&cluster, "relay-1", "relay/relay-2").await;
+    ["server-1", "server-2"].iter().for_each(|server| cluster.kill(server).unwrap());
+    cluster.restart("server-3").unwrap();
+    until_refused(&cluster, &relay, "server-3", "--feed").await;
+}
