@@ -6,8 +6,10 @@
 
 **Cause.** A host that it had never heard counted as heard at its start, which hid what the peers said.
 
-**Fix.** For such a host only the peers' word counts. They are asked at once, and also say whether the silence is the host's own.
+**Fix.** For such a host only the peers' word counts. They are asked before the first answer with endpoints, and also say whether the silence is the host's own.
 
-**Test.** `a_replica_that_has_just_started_takes_its_peers_word_on_dead_hosts`. It fails without the fix.
+**Test.** `a_replica_that_has_just_started_takes_its_peers_word_on_dead_hosts`. It fails without the fix. `silence::a_restarted_servers_first_answer_lists_no_dead_host` has real servers, and the finder's script now passes.
 
-**Cost and limits.** **Partly fixed.** The finder's script still fails: a dead host is listed for up to half a second after the start, until the peers have answered. A lone server has nobody to ask.
+**Cost and limits.** A server's first answer with endpoints waits up to 0.4 s for its peers. A lone server has nobody to ask.
+
+**Wrong guesses.** Asking the peers on a timer left the host listed for half a second, as the script showed.

@@ -80,6 +80,23 @@ async fn a_dead_host_leaves_every_servers_endpoints_long_before_it_is_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_servers_first_answer_lists_no_dead_host() {
+    let (mut cluster, _load) = under_load(common::config(), WEB, 3).await;
+    let task = common::ready_tasks(&cluster, "web", 3).await.remove(0);
+    cluster.kill(task.host.unwrap().as_str()).unwrap();
+    for server in ["server-1", "server-2", "server-3"] {
+        let gone = async || (listed(&cluster, server).await.len() == 2).then_some(());
+        eventually("the withdrawal", gone).await;
+    }
+    let leader = cluster.leader().await.unwrap();
+    let follower = if leader == "server-1" { "server-2" } else { "server-1" };
+    cluster.kill(follower).unwrap();
+    cluster.restart(follower).unwrap();
+    let first = listed(&cluster, follower).await;
+    assert!(first.iter().all(|endpoint| endpoint.task != task.id), "{first:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn without_relays_and_across_a_servers_restart_every_endpoint_stays() {
     let (mut cluster, load) = under_load(common::small_config(3), WEB, 3).await;
     let before = listed(&cluster, "server-1").await;

@@ -19,25 +19,29 @@ impl Shared {
         let mut timer = every(INTERVAL);
         loop {
             timer.tick().await;
-            let asked = clock::now();
-            let hosts = self.urgent.lock().tracker.hearing.overdue(asked);
-            if hosts.is_empty() {
-                continue;
+            self.ask_peers_once().await;
+        }
+    }
+
+    pub(super) async fn ask_peers_once(&self) {
+        let asked = clock::now();
+        let hosts = self.urgent.lock().tracker.hearing.overdue(asked);
+        if hosts.is_empty() {
+            return;
+        }
+        let ask = |peer| timeout(INTERVAL, self.ask_silences(peer, &hosts));
+        let mut answers: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
+        let mut wanted = answers.len().div_ceil(2);
+        while let Some(answer) = answers.next().await {
+            let Ok(Ok(silences)) = answer else { continue };
+            wanted = wanted.saturating_sub(1);
+            let hearing = &mut self.urgent.lock().tracker.hearing;
+            for (host, silence) in hosts.iter().zip(silences) {
+                silence.into_iter().for_each(|it| hearing.handle_hearsay(asked, host, it));
             }
-            let ask = |peer| timeout(INTERVAL, self.ask_silences(peer, &hosts));
-            let mut answers: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
-            let mut wanted = answers.len().div_ceil(2);
-            while let Some(answer) = answers.next().await {
-                let Ok(Ok(silences)) = answer else { continue };
-                wanted = wanted.saturating_sub(1);
-                let hearing = &mut self.urgent.lock().tracker.hearing;
-                for (host, silence) in hosts.iter().zip(silences) {
-                    silence.into_iter().for_each(|it| hearing.handle_hearsay(asked, host, it));
-                }
-            }
-            if wanted == 0 {
-                self.urgent.lock().tracker.hearing.handle_consulted(asked, &hosts);
-            }
+        }
+        if wanted == 0 {
+            self.urgent.lock().tracker.hearing.handle_consulted(asked, &hosts);
         }
     }
 

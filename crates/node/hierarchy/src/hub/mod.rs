@@ -198,6 +198,11 @@ impl Hub {
         tracker.is_leading() && tracker.hearing.is_deaf(clock::now())
     }
 
+    /// Asks the other replicas now about the hosts that this one does not hear. It takes at most 0.4 s.
+    pub async fn ask_peers(&self) {
+        self.shared.ask_peers_once().await;
+    }
+
     /// The hosts that this replica does not hear. It looks at every host.
     pub fn absences(&self) -> Absences {
         self.shared.urgent.lock().tracker.hearing.poll(clock::now())

@@ -1,6 +1,6 @@
 //! The hosts' latest digests, which every replica keeps so that a new leader starts warm.
 
-mod withdrawals;
+pub mod withdrawals;
 
 use std::{mem::replace, sync::Arc, time::Duration};
 
@@ -8,12 +8,9 @@ use parking_lot::Mutex;
 use tailbound_hierarchy::Measured;
 use tailbound_ledger::Ledger;
 use tailbound_model::MAX_MEASUREMENT_AGE;
-use tailbound_planner::{Fleet, Survey, Withdrawals};
+use tailbound_planner::{Fleet, Survey};
 use tailbound_transport::clock;
-use tokio::{
-    sync::{mpsc, watch},
-    time::sleep,
-};
+use tokio::{sync::mpsc, time::sleep};
 
 use crate::{epochs::LaterEpoch, replica::Replica};
 
@@ -34,7 +31,7 @@ const PRUNING: Duration = Duration::from_secs(60);
 pub struct Measurements {
     /// The planner's view, behind a lock that is held only to clone or replace it.
     fleet: Mutex<Fleet>,
-    withdrawals: watch::Sender<Arc<Withdrawals>>,
+    withdrawn: withdrawals::Withdrawn,
     /// What a host last showed of an epoch after this server's.
     pub later_epoch: Mutex<Option<LaterEpoch>>,
 }
@@ -42,11 +39,6 @@ pub struct Measurements {
 impl Measurements {
     pub fn fleet(&self) -> Fleet {
         self.fleet.lock().clone()
-    }
-
-    /// The endpoints that silence has taken away, now and as that changes.
-    pub fn withdrawals(&self) -> watch::Receiver<Arc<Withdrawals>> {
-        self.withdrawals.subscribe()
     }
 
     /// Reads `ledger` beside the present measurements.

@@ -21,6 +21,7 @@ use super::{
 use crate::{
     credentials,
     http::{ApiResult, Cleared, Name, Query, aside, json_aside, one_by_one},
+    measurements::withdrawals,
     replica::Replica,
     views,
 };
@@ -37,7 +38,7 @@ pub async fn endpoints(
     Query(query): Query<WatchQuery>,
 ) -> ApiResult<Json<Endpoints>> {
     let mut watch = Watch::new(&replica, patience(query.wait, DEFAULT_WAIT)?);
-    let mut withdrawals = replica.measurements.withdrawals();
+    let mut withdrawals = withdrawals::subscribe(&replica, &cleared.ledger).await;
     let mut ledger = Ledger::clone(&cleared.ledger);
     drop(cleared);
     loop {
@@ -106,7 +107,7 @@ pub async fn traefik(
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Query(query): Query<ServiceQuery>,
 ) -> ApiResult<Response> {
-    let withdrawn = replica.measurements.withdrawals().borrow().clone();
+    let withdrawn = withdrawals::subscribe(&replica, &ledger).await.borrow().clone();
     json_aside(move || {
         let service = |job: &Job| {
             let servers = views::endpoints(&ledger, &withdrawn, job)
@@ -151,7 +152,7 @@ pub async fn prometheus(
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
     Query(query): Query<TargetQuery>,
 ) -> ApiResult<Response> {
-    let withdrawn = replica.measurements.withdrawals().borrow().clone();
+    let withdrawn = withdrawals::subscribe(&replica, &ledger).await.borrow().clone();
     json_aside(move || {
         let groups = chosen(&ledger, query.jobs.as_deref()).flat_map_iter(|job| {
             views::endpoints(&ledger, &withdrawn, job)
