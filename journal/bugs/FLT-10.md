@@ -10,5 +10,6 @@
 ones that the planner lets in beside a breach ([APP-13](APP-13.md)).
 
 **Tests.** The controller's `a_breach_of_any_age_is_an_objection_to_new_work` and the lifecycle's `room::a_breach_bars_a_newcomer_but_not_its_own_job_a_dependency_or_an_heir`, which both failed without the fix.
+The tester's case passes.
 
 **Cost.** A declined task waits for the breach to end, if no other host has room.

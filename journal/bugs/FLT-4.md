@@ -9,5 +9,6 @@
 **Fix.** A digest lists what each reserved task uses, and the excess is summed task by task. A load test on the host no longer hides it either.
 
 **Tests.** `hot_hosts::new_reservations_do_not_hide_what_a_reserved_task_uses_beyond_its_own`, in a burst and slowly, which failed without the fix.
+The tester's case passes.
 
 **Cost.** A few bytes in each digest for each busy reserved task, in wire format 4.

@@ -9,5 +9,6 @@
 **Fix.** A promise is owed only if a replica that it takes over from has one. Otherwise it is checked as new, also where it inherits its room.
 
 **Tests.** `hot_hosts::the_first_promise_of_a_reserved_job_is_a_new_one`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** None.

@@ -9,5 +9,6 @@
 **Fix.** A task counts at no less than a short mean of all its windows, or than the lesser of its last two.
 
 **Tests.** `hot_hosts::a_service_that_computes_between_its_requests_counts_at_once`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** A task that computes beyond its reservation for seconds as it starts takes that room from newcomers meanwhile.

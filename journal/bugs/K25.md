@@ -9,6 +9,7 @@
 **Fix.** A rate that the replica itself has held counts too, and so does the proven one. A slow replica that stays blocks its job, with the reason.
 
 **Tests.** `needs::a_slow_replica_with_more_traffic_than_its_peers_moves_or_says_why_not` and `a_replica_that_keeps_stalling_is_shown_as_blocked`, which both failed without the fix.
+The tester's case passes.
 
 **Cost.** None.
 

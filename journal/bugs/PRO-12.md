@@ -9,5 +9,6 @@
 **Fix.** Each place counts once, on a present host, and an empty place as lost. Advice counts open hosts with the labels, that have a replica or room for one.
 
 **Tests.** `needs::capacity_counts_on_no_lost_host_and_none_that_the_job_rules_out`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** Replicas that a lost host has crowded together are sized for the loss of that host too, so they reserve more.

@@ -10,5 +10,6 @@
 is followed unless the measurements rule it out, so `scale` can still shrink a job that grew for a passing cause.
 
 **Tests.** `needs::an_edit_keeps_the_replicas_that_were_added`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** A version that is faster keeps replicas that it no longer needs, until `replicas` or `max_replicas` is changed.

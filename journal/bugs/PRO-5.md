@@ -10,6 +10,7 @@
 their SIGTERM, largest first and only as many as it takes. A rollout allows a replica 60 s, so a longer wait could fail a good version.
 
 **Tests.** The lifecycle's `room::only_the_task_that_lacks_memory_waits_and_it_says_so_and_not_for_long`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** A batch task that needs over 30 s to save its work loses it when committed work needs its memory. The reason for a wait is logged as a `task_failed` event, since
 the phase `declined` would have the replica moved, to displace batch work on the next host too.

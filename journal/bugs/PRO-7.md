@@ -9,5 +9,6 @@
 **Fix.** A task now stays with the controller across its launches. Its tails over target are written to a file each second in which they change, and the next agent reads it.
 
 **Tests.** The controller's `a_spike_outlasts_a_launch_and_an_agent_but_not_its_quarter_of_an_hour`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** One small file. A reboot may erase the bar, and a new version of the service does.

@@ -10,5 +10,6 @@
 once do not count. No limit is learned from this, since a slow dependency looks the same. If none can be added, the job is blocked.
 
 **Tests.** `needs::a_service_that_is_swamped_from_its_start_gets_a_replica_or_is_shown_as_blocked`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** A service whose dependency is slow from its start, or at its highest traffic yet, grows to `max_replicas`.

@@ -10,5 +10,6 @@
 the first real requests of the morning would look a hundred times dearer, and multiply them. A replica with a neighbour that has less than the promised rate surely takes makes the promise `at_risk`.
 
 **Tests.** `needs::cheap_requests_by_night_take_no_cpu_from_the_day_and_the_morning_adds_none` and `a_promise_that_lacks_its_cpu_beside_a_neighbour_is_not_holding`, which both failed without the fix.
+The tester's case passes.
 
 **Cost.** A program that has become cheaper keeps its size until traffic nears the promised rate, or its own highest.

@@ -10,5 +10,6 @@
 move until the rest fit, or their jobs are blocked. Their room passes only to a smaller version, or with volumes. Sizes go by the real capacity.
 
 **Tests.** `hot_hosts::a_host_that_comes_back_smaller_loses_what_it_has_no_room_for`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** A reserved replica that moves for this loses its working folder.
