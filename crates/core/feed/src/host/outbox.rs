@@ -71,6 +71,8 @@ pub(super) struct Outbox {
     pub attempts: BTreeMap<u64, Attempts>,
     /// The sequence up to which at least one replica has the deltas.
     delivered: u64,
+    /// And up to which all have had them.
+    counted: u64,
     /// Deltas that were let go of before any replica had them.
     pub dropped: u64,
 }
@@ -115,7 +117,7 @@ impl Outbox {
     ) {
         // Until a replica knows that the host's last tasks are gone, it expects them in every second.
         // They may be those of an earlier start.
-        let expected = closed.is_some() && self.delivered < self.first_idle.max(1);
+        let expected = closed.is_some() && self.counted < self.first_idle.max(1);
         if windows.is_empty() && self.attempts.is_empty() && !expected {
             return;
         }
@@ -174,6 +176,7 @@ impl Outbox {
     /// Sends each delta once for merging, and again, alone, to each replica that lacks it.
     pub fn poll(&mut self, now: Mono, replicas: &mut Replicas, out: &mut Vec<Up>) {
         self.delivered = self.delivered.max(replicas.counted_by_any());
+        self.counted = self.counted.max(replicas.counted_by_all());
         let stored = replicas.stored_by_all();
         while self.deltas.front().is_some_and(|delta| delta.sequence <= stored) {
             self.pop();

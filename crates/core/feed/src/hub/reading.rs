@@ -50,7 +50,7 @@ pub struct Window {
     pub sketch: Summary,
     /// How many of them were timed at the port.
     pub at_port: u64,
-    /// How many count as good although their answers could not be read.
+    /// How many count as good or not at all, and may have missed unseen.
     pub unread: u64,
     /// The share of the job's task-seconds that was measured, from 0 to 1.
     pub coverage: f64,

@@ -151,6 +151,24 @@ fn coverage_returns_to_one_although_a_task_ended_while_its_host_was_cut_off() {
 }
 
 #[test]
+fn coverage_returns_to_one_although_a_task_ended_while_the_server_was_cut_off() {
+    let mut fleet = Fleet::new(1, 2);
+    steady(&mut fleet, 10);
+    (fleet.in_ledger, fleet.replicas[0].reachable) = (2, false);
+    for round in 0..80 {
+        fleet.run(1000);
+        fleet.close(0, requests(PER_HOST, 0));
+        let second = fleet.second() - 1;
+        fleet.hosts[1].feed.push_sketches(fleet.now, Some(second), Vec::new());
+        if round == 28 {
+            (fleet.in_ledger, fleet.replicas[0].reachable) = (1, true);
+        }
+    }
+    assert_eq!(latest(&fleet, 85), [1.0]);
+    assert_eq!(fleet.hosts[1].feed.backlog(), (0, 0));
+}
+
+#[test]
 fn a_server_that_rejoins_misses_the_tasks_that_started_while_it_was_away() {
     let mut fleet = Fleet::new(1, 1);
     steady(&mut fleet, 10);
