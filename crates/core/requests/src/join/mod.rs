@@ -11,6 +11,7 @@ mod gaps;
 mod pairing;
 mod polls;
 mod regulars;
+mod rounds;
 mod signs;
 mod sizes;
 mod unknown;
@@ -24,6 +25,7 @@ use gaps::{Gaps, quiet_end};
 use pairing::{Held, Pairing, Timed};
 use polls::Polls;
 use regulars::Regulars;
+use rounds::Rounds;
 use signs::Signs;
 use tailbound_model::{Mono, Target};
 use tailbound_wire::{Caveat, Doubt};
@@ -104,6 +106,8 @@ struct Found {
     unknown: u64,
     /// How many that were recorded as good earlier have turned out not to be.
     unpaid: u64,
+    /// How many more are unknown, and are known to have no span.
+    untraced: u64,
     /// Those that get no verdict now: they were told of as overdue, or are set aside.
     alerted: Vec<Record>,
     /// Those that are told of as overdue.
@@ -129,6 +133,7 @@ pub struct Join {
     credit: Credit,
     debts: Debts,
     unknown: Unknown,
+    rounds: Rounds,
     polls: Polls,
     /// Present if it has no promise.
     regulars: Option<Regulars>,
@@ -153,6 +158,7 @@ impl Join {
             credit: Credit::default(),
             debts: Debts::default(),
             unknown: Unknown::default(),
+            rounds: Rounds::default(),
             is_sampled: false,
             polls: Polls::default(),
             regulars: targets.is_empty().then(Regulars::default),
@@ -169,6 +175,11 @@ impl Join {
         let traffic = traffic.unwrap_or_else(unwatched);
         self.gaps.follow(&traffic);
         self.signs.begin(clocks, &traffic, spans);
+        if self.signs.has_spans(now) && !self.is_sampled {
+            let served = spans.iter().filter(|span| span.role != Role::Other);
+            let served = served.map(|span| Timed::new(clocks, *span).end);
+            self.found.untraced += self.rounds.untraced(now, &traffic.exchanges, served);
+        }
         self.take_exchanges(now, &traffic);
         self.take_spans(clocks, &traffic, spans);
         let waits = self.signs.spans_pair(now);
@@ -445,14 +456,15 @@ impl Join {
 
     /// The requests that stay unknown, by second. It `waits` for their spans.
     fn take_unknown(&mut self, Clocks { now, fleet, .. }: Clocks, waits: bool) -> Vec<(u64, u64)> {
-        let Found { unknown, by_span, in_gaps, .. } = &mut self.found;
+        let Found { unknown, untraced, by_span, in_gaps, .. } = &mut self.found;
         let served = by_span.iter().filter(|span| span.role == Role::Served).count();
         self.unknown.add(now, std::mem::take(unknown), (served - *in_gaps) as u64);
+        let untraced = Some((now, std::mem::take(untraced))).filter(|(_, count)| *count > 0);
         let dated = |(at, count)| {
             self.signs.count_unknown(count);
             (fleet.saturating_sub(now.since(at)).as_secs(), count)
         };
-        self.unknown.take(now, waits).into_iter().map(dated).collect()
+        self.unknown.take(now, waits).into_iter().chain(untraced).map(dated).collect()
     }
 
     fn records(&mut self, clocks: Clocks, settled: Mono, waits: bool) -> Records {
