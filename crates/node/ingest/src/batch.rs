@@ -199,9 +199,17 @@ mod tests {
         assert_eq!(outermost(&[&whole, &inner, &between, &[(2, 3, 9, remote)]]), [1, 3]);
         // Before any nesting has been seen, an inner span stands for an outer one that is like it,
         assert_eq!(outermost(&[&inner, &between, &[(2, 3, 9, remote)]]), [5]);
-        // but not for one that is far slower.
+        // but not for one that is far slower. It then stands for the next that is like it.
         let slow = 400_000_000;
-        assert_eq!(outermost(&[&[(2, 5, slow, local)], &[(2, slow, 9, remote)]]), [5, slow]);
+        assert_eq!(
+            outermost(&[
+                &[(2, 5, slow, local)],
+                &[(2, slow, 9, remote)],
+                &whole,
+                &[(2, 7, 9, remote)]
+            ]),
+            [5, slow, 7]
+        );
     }
 
     #[test]

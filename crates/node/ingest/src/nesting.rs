@@ -15,6 +15,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// An outer span that lasts this much longer than an inner one which has counted is not hidden by it.
 const MUCH_LONGER: Duration = Duration::from_millis(50);
 
+/// Spans that differ in time by no more than this may stand for each other.
+const ALIKE: Duration = Duration::from_millis(1);
+
 /// A span's flags say whether its parent is in another process, and whether that is known.
 const REMOTE: u32 = 0x200;
 const KNOWN: u32 = 0x100;
@@ -103,6 +106,9 @@ impl Family {
                 }
                 _ => !is_told,
             };
+            let is_again = counted.get(&link.id).filter(|_| !is_told);
+            let stays = stays && (is_again.is_some() || !awaited.has_stood_in_for(&span));
+            awaited.surplus.extend(is_again.filter(|_| awaited.surplus.len() < REMEMBERED));
             dropped.extend((!stays).then_some(place));
         }
         let latest = spans.iter().map(|span| span.end_unix_nanos).max().unwrap_or(0);
@@ -143,11 +149,20 @@ pub(crate) struct Awaited {
     nests: bool,
     /// The end of the latest span when they were last searched for those that have waited too long.
     searched: u64,
+    /// Inner spans that have counted, though their outer ones then had to.
+    surplus: Vec<Span>,
 }
 
 impl Awaited {
     fn is_empty(&self) -> bool {
-        self.inner.iter().all(HashMap::is_empty)
+        self.inner.iter().all(HashMap::is_empty) && self.surplus.is_empty()
+    }
+
+    /// Whether one that counted too many can take the place of `span`, which is no worse.
+    fn has_stood_in_for(&mut self, span: &Span) -> bool {
+        let is_like =
+            |it: &mut Span| it.failed == span.failed && span.duration <= it.duration + ALIKE;
+        self.surplus.pop_if(is_like).is_some()
     }
 
     /// Returns the spans that must now count, as there is no room for them to wait.
