@@ -33,6 +33,8 @@ pub enum Doubt {
     Unread,
     /// It could not be seen what became of more of its requests than its promise allows to miss.
     Unknown,
+    /// As [`Self::Unseen`], but it listens on them, so it may only have no clients yet.
+    Unasked,
 }
 
 const UNREAD: &str = "its replies are encrypted or of an unknown protocol, so Tailbound cannot tell \
@@ -43,7 +45,10 @@ const READ_THEM: &str =
 impl Doubt {
     /// Whether nothing trustworthy is measured, and not just a breach suspected.
     pub fn is_blind(self) -> bool {
-        matches!(self, Self::Shared | Self::LostPackets | Self::NoPackets | Self::Unseen)
+        matches!(
+            self,
+            Self::Shared | Self::LostPackets | Self::NoPackets | Self::Unseen | Self::Unasked
+        )
     }
 
     /// Whether requests that count as good may have been errors.
@@ -78,7 +83,9 @@ impl Doubt {
             Self::NoPackets => {
                 "it serves requests and sends no spans, and its agent may not read packets"
             }
-            Self::Unseen => "it is busy, but sends no spans and gets no TCP requests at its ports",
+            Self::Unseen | Self::Unasked => {
+                "it is busy, but sends no spans and gets no TCP requests at its ports"
+            }
             Self::Untraced => {
                 "many of its encrypted replies have no span, so they may be errors that go uncounted"
             }
@@ -101,7 +108,8 @@ impl Doubt {
             Self::Overdue | Self::TooClose => "run the agent as root or with CAP_NET_RAW",
             Self::Shared | Self::RepliesChanged | Self::Unread => READ_THEM,
             Self::Unknown => {
-                "have it send OpenTelemetry spans, or have its clients connect anew and directly"
+                "give every request an OpenTelemetry span, refused ones too, or have its clients \
+                 connect anew, directly and without TLS"
             }
             Self::LostPackets => "give the agent more CPU, or spread the traffic over more hosts",
             Self::NoPackets => {
@@ -110,6 +118,7 @@ impl Doubt {
             Self::Unseen => {
                 "have it listen on PORT, name its port in `ports`, or have it send OpenTelemetry spans"
             }
+            Self::Unasked => "if it serves in another way, have it send OpenTelemetry spans",
             Self::Untraced => {
                 "give every request a span, refused ones too, or end TLS in front of it"
             }

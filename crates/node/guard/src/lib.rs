@@ -24,6 +24,7 @@ mod dependencies;
 mod freezer;
 mod handle;
 mod handover;
+mod inner;
 mod knobs;
 mod listing;
 mod locks;

@@ -228,7 +228,11 @@ impl Finding {
             doubt: standing.doubt,
             at_port: standing.port_since.is_some(),
             too_close: standing.is_untimed.then_some(too_close),
-            if_silent: if standing.is_unwatched { Doubt::NoPackets } else { Doubt::Unseen },
+            if_silent: match standing.listens {
+                true if standing.is_unwatched => Doubt::NoPackets,
+                true => Doubt::Unasked,
+                false => Doubt::Unseen,
+            },
         }
     }
 }

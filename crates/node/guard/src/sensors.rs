@@ -85,6 +85,8 @@ pub(crate) struct Standing {
     pub is_untimed: bool,
     /// Whether it listens on such a port, with or without traffic.
     pub is_unwatched: bool,
+    /// Whether it listens on any port.
+    pub listens: bool,
     pub tightest: Duration,
 }
 
@@ -184,7 +186,7 @@ impl Sensors {
         let ports = service.ports();
         if !ports.is_empty() {
             let (id, is_new) = (watched.key.task, now.since(task.started) < YOUNG);
-            self.timing.watch(id, &ports, service.limit(), task.spans.patterns(), is_new);
+            self.timing.watch(&task.group, &ports, service.limit(), task.spans.patterns(), is_new);
             self.timing.listens(id, &self.network.listening(ports));
         }
     }
@@ -412,7 +414,7 @@ impl Sensors {
             open.extend(&own);
             if service.listens_on(own.into_iter().collect()) {
                 let patterns = task.spans.patterns();
-                self.timing.watch(id, &service.ports(), service.limit(), patterns, false);
+                self.timing.watch(&task.group, &service.ports(), service.limit(), patterns, false);
             }
             self.timing.listens(id, &open);
         }
@@ -453,6 +455,7 @@ impl Sensors {
                 port_since: service.whole_since.filter(|_| service.is_counted_at_port(clocks.now)),
                 settled: service.settled,
                 may_send_spans: tightest.is_some() || !service.has_listened,
+                listens: service.has_listened,
                 is_unwatched: is_refused && service.has_listened,
                 is_untimed: is_refused && service.is_active && tightest.is_some(),
                 tightest: tightest.unwrap_or(Duration::MAX),

@@ -7,13 +7,13 @@
 use std::{collections::BTreeMap, io, sync::Arc, thread, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tailbound_isolation::{Stacked, Tap};
+use tailbound_isolation::{Sockets, Stacked, Tap, TaskGroup};
 use tailbound_model::{Mono, TaskId};
 use tailbound_requests::{Patterns, Ports, Segment, Traffic};
 use tailbound_transport::clock;
 use tokio::sync::oneshot;
 
-use crate::addresses::Addresses;
+use crate::{addresses::Addresses, inner::Inner};
 
 /// A ring is to hold the packets of this long, in case the thread waits for a CPU.
 const SLACK: Duration = Duration::from_millis(300);
@@ -44,6 +44,7 @@ struct Watch {
     listening: Vec<u16>,
     /// When the task ended. Later packets are not its own.
     until: Mono,
+    inner: Inner,
     connections: Ports,
     /// Whether the filter passes its packets whole.
     whole: bool,
@@ -51,13 +52,16 @@ struct Watch {
 
 impl Watch {
     /// The kernel may lend a port on which nothing listens to any program's outgoing connection.
-    fn follow(&mut self, at: Mono, segment: &Segment<'_>) {
+    fn follow(&mut self, at: Mono, segment: &Segment<'_>, sockets: &mut Option<Sockets>) {
         let port = segment.service.port();
         let is_listening = self.listening.contains(&port);
         if !is_listening && segment.is_acceptance() {
             self.listening.push(port);
         }
-        if is_listening || segment.opens || segment.resets {
+        let has_other_port = self.listening.iter().any(|other| *other != port);
+        let is_own =
+            self.ports.len() > 1 && self.inner.is_own(at, segment, has_other_port, sockets);
+        if !is_own && (is_listening || segment.opens || segment.resets) {
             self.connections.follow(at, segment);
         }
     }
@@ -72,6 +76,7 @@ struct State {
     /// In order of their ports, and then of their ends.
     owners: Vec<(u16, Mono, TaskId)>,
     addresses: Addresses,
+    sockets: Option<Sockets>,
     /// Launches that wait for a tap, and go ahead when these are dropped.
     launches: Vec<oneshot::Sender<()>>,
     /// Every packet before this has been followed.
@@ -132,7 +137,7 @@ impl State {
                 && let Some(watch) = self.tasks.get_mut(task)
             {
                 known = Some(address);
-                watch.follow(at, &segment);
+                watch.follow(at, &segment, &mut self.sockets);
             }
         });
         let lost = bytes.map_or(0, |_| tap.take_lost());
@@ -173,6 +178,7 @@ impl Timing {
     /// Starts the thread, which has nothing to do yet.
     pub fn start() -> io::Result<Self> {
         let shared = Arc::<Shared>::default();
+        shared.state.lock().sockets = Sockets::open().ok();
         let theirs = shared.clone();
         thread::Builder::new().name("tap".into()).spawn(move || run(&theirs))?;
         Ok(Self(shared))
@@ -182,21 +188,28 @@ impl Timing {
     /// no request yet.
     pub fn watch(
         &self,
-        task: TaskId,
+        task: &TaskGroup,
         ports: &[u16],
         limit: Duration,
         patterns: &Arc<Patterns>,
         is_new: bool,
     ) {
         let mut state = self.0.state.lock();
-        let watch = state.tasks.entry(task).or_insert_with(|| {
+        let watch = state.tasks.entry(task.key().task).or_insert_with(|| {
             let mut connections = Ports::new(limit, patterns.clone());
             if !is_new {
                 // The tap may have yet to be opened.
                 connections.lose_packets(clock::now() + STRETCH);
             }
             let (ports, listening) = Default::default();
-            Watch { ports, listening, until: NEVER, connections, whole: false }
+            Watch {
+                ports,
+                listening,
+                until: NEVER,
+                inner: Inner::new(task.clone()),
+                connections,
+                whole: false,
+            }
         });
         watch.connections.renew(limit, patterns.clone());
         watch.ports = ports.into();

@@ -142,6 +142,15 @@ impl Sockets {
 
     /// The user who owns this machine's end of a connection, while that is open.
     pub fn owner(&mut self, near: SocketAddr, far: SocketAddr) -> Result<Option<u32>> {
+        Ok(self.owner_and_inode(near, far)?.map(|(user, _)| user))
+    }
+
+    /// The same, with the inode of its socket.
+    pub fn owner_and_inode(
+        &mut self,
+        near: SocketAddr,
+        far: SocketAddr,
+    ) -> Result<Option<(u32, u32)>> {
         let address = |end: SocketAddr| match end.ip() {
             IpAddr::V4(ip) => [&ip.octets()[..], &[0; 12]].concat(),
             IpAddr::V6(ip) => ip.octets().into(),
@@ -152,7 +161,7 @@ impl Sockets {
         let family = if near.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 } as u8;
         let (id, mut owner) = (SocketId { family, id: id.try_into().expect("48 bytes") }, None);
         self.0.ask(SOCK_DIAG_BY_FAMILY, false, &request(id, !0, 0), |answer| {
-            owner = u32_at(answer, 64).filter(|_| u32_at(answer, 68) != Some(0));
+            owner = u32_at(answer, 64).zip(u32_at(answer, 68).filter(|inode| *inode != 0));
         })?;
         Ok(owner)
     }

@@ -94,3 +94,25 @@ async fn another_programs_call_from_a_tasks_unused_port_is_no_request() {
     .await;
     assert_eq!(counted(&cluster, "web", 0).await, (0, 0));
 }
+
+/// Passes each request from `PORT` to its own second port, over one connection.
+const PROXY: &str = "
+import os, socket
+front, back = [socket.create_server(('127.0.0.1', int(os.environ[it]))) for it in ['PORT', 'PORT_APP']]
+near = None
+while True:
+    with front.accept()[0] as client:
+        if not (request := client.recv(99)): continue
+        if not near: near, far = socket.create_connection(back.getsockname()), back.accept()[0]
+        near.send(request.replace(b'1.0', b'1.1')); far.recv(99)
+        far.send(b'HTTP/1.1 204 OK' + bytes([13, 10] * 2)); client.send(near.recv(99))";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_a_task_passes_to_its_own_port_counts_once() {
+    let cluster = common::start(common::small_config(1)).await;
+    let address = serve(&cluster, PROXY, "ready = { tcp = true }\nports = { app = 0 }").await;
+    assert!((0..20).all(|_| ask(&address, GET)));
+    counted(&cluster, "web", 20).await;
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(counted(&cluster, "web", 20).await, (20, 0));
+}

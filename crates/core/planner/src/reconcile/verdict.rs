@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_ledger::{Bar, Change, Intent, Job, Rollout, Track, Transaction};
 use tailbound_model::Class;
-use tailbound_wire::{Phase, Tail};
+use tailbound_wire::{Doubt, Phase, Tail};
 
 use super::{
     roster::{Roster, Surplus},
@@ -113,7 +113,9 @@ impl Roster<'_> {
         let waited = survey.since(replica.task.since) >= TRAFFIC_PATIENCE;
         replica.measured.is_some_and(|(resident, usage)| {
             let shown = match resident.tail {
-                Tail::Unmeasured => !self.has_traffic && waited,
+                Tail::Unmeasured => {
+                    waited && (!self.has_traffic || resident.doubt == Some(Doubt::Unasked))
+                }
                 Tail::Idle | Tail::Measured { .. } => {
                     usage.windows >= PROOF_WINDOWS || self.bar.is_none() || waited
                 }

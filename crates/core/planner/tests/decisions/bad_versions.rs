@@ -259,6 +259,18 @@ fn a_version_is_not_blamed_for_traffic_that_has_paused() {
 }
 
 #[test]
+fn a_busy_version_that_listens_is_not_blamed_for_clients_that_keep_to_the_old_one() {
+    use tailbound_wire::Doubt;
+    for (doubt, left) in [(Doubt::Unasked, "told"), (Doubt::Unseen, "v1")] {
+        let mut world = serving(2, "promise");
+        world.programs.insert("told", Program { cores: 0.75, doubt: Some(doubt), ..IDLE });
+        world.accept("web told; promise");
+        world.run(100);
+        assert_eq!(programs(&world), [left]);
+    }
+}
+
+#[test]
 fn a_best_effort_version_is_not_blamed_while_its_only_host_is_drained() {
     let mut world = serving(1, "replicas = 1");
     world.request(Request::Drain { host: "h1".parse().unwrap() });

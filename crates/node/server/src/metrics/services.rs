@@ -60,7 +60,7 @@ pub fn write(
     )?;
     out.counters(
         "service_unread_requests",
-        "Requests that count as good although their answers could not be read.",
+        "Requests that count as good although their answers could not be read, or that are unknown.",
         services.iter().map(|service| (service.labels.clone(), service.unread)),
     )?;
     let sources = services.iter().flat_map(|Service { labels, requests, at_port, .. }| {

@@ -1,0 +1,31 @@
+# FIG-26: a request that passed two ports of one task counted twice
+
+## Found by
+
+A model tester.
+
+## How it showed
+
+A proxy on `PORT` and its application on a second declared port made 500 requests of 250.
+
+## Cause
+
+Every connection to a declared port was a client's.
+
+## Fix
+
+For a task that listens on several ports, the agent asks the kernel for the calling socket of each connection from this machine, and leaves it out if the task holds it.
+The user alone would not do, since a job's replicas share one and may call each other.
+
+## Test
+
+`a_request_that_a_task_passes_to_its_own_port_counts_once`, in `crates/tailbound/tests/peers/watching.rs`, seen to fail on the program before the fix.
+
+## Cost
+
+One lookup for each local connection to such a task, and a search of its descriptors if the caller has its user. Searches take at most a twentieth of the time.
+
+## What is left
+
+A connection that has closed before its packets are read, within about 60 ms, has no socket to ask about, and still counts. Guessing from the port's earlier callers could hide real requests.
+If both hops have SERVER spans, the second counts by its span.
