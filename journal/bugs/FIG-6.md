@@ -1,0 +1,30 @@
+# FIG-6: under a sampler, late requests were dropped as long polls
+
+## Found by
+
+A model tester.
+
+## How it showed
+
+135 of 1,350 requests were late and unsampled. Tailbound had 0 of 1,215, `holding` and `kept`.
+
+## Cause
+
+A long wait with no span was taken for a long poll if half of all requests had spans.
+
+## Fix
+
+No wait is taken for one if the job names any sampler but `always_on`, or its spans show a threshold. For a sampler that is chosen in code, 95% of the quick requests must have spans,
+besides a balancer's checks.
+
+## Test
+
+`under_a_sampler_a_slow_request_with_no_span_is_no_long_poll`, in `crates/core/requests/tests/records/join.rs`, seen to fail with the fix taken out.
+
+## Cost
+
+A sampled service's long polls count as late until their paths are excluded.
+
+## What is left
+
+A sampler in code that drops only the slow requests, and writes no threshold, cannot be told from long polls.
