@@ -6,8 +6,8 @@
 
 **Cause.** A replica is trusted after 2 s of readiness, and a default check takes up to 6 s to fail.
 
-**Fix.** While a ready task's probe is unanswered or failing, its host vouches for no later moment, as it already did for exits that it might have missed.
+**Fix.** While a ready task's probe is unanswered or failing, its host vouches for no later moment of it.
 
 **Test.** `a_ready_task_is_unconfirmed_from_its_first_unanswered_probe_until_one_passes`. It fails without the fix. The finder's script now passes.
 
-**Cost and limits.** A faltering task delays the proof of any new replica on its host, for at most the time that its check takes to fail. A check whose `interval` is over 2 s is asked only once in that time.
+**Cost and limits.** At first this held up every replica on the host: [RDP-3](RDP-3.md). A check whose `interval` is over 2 s is asked only once in that time.

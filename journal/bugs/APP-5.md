@@ -6,8 +6,8 @@
 
 **Cause.** The `scale` made it the last good version.
 
-**Fix.** A change that leaves the program does not do that within the minute.
+**Fix.** See [RDP-2](RDP-2.md).
 
-**Test.** `bad_versions::a_scale_just_after_a_rollout_keeps_the_way_back`. It fails without the fix. The finder's script now passes.
+**Test.** `bad_versions::a_scale_or_restart_just_after_a_rollout_keeps_the_way_back`.
 
-**Cost and limits.** A `rollback` after such a `scale` returns to the earlier program, with its number of replicas.
+**Wrong guesses.** The first fix kept the earlier program as the last good version for good, which caused RDP-2.

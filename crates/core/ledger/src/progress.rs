@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, TaskId};
 use tailbound_wire::Phase;
 
-use crate::{Conflict, Host, HostId, Job, Ledger, Stamp, Steady, Task, TaskRef};
+use crate::{Conflict, Host, HostId, Job, Ledger, Release, Stamp, Steady, Task, TaskRef};
 
 /// A longer time without a leader is an outage, and no mere election.
 const OUTAGE: Duration = Duration::from_secs(5);
@@ -22,6 +22,8 @@ pub(crate) struct Progress {
     courses: OrdMap<JobId, Course>,
     /// For a best-effort service, the host on which an old replica has gone to make way for a queued one.
     ways: OrdMap<JobId, HostId>,
+    /// The version before a program that was scaled or restarted while it could still fail, and when that was.
+    fallbacks: OrdMap<JobId, (Release, Steady)>,
     /// Each place that a drain took from a host, until a proven replica fills it elsewhere.
     owed: OrdSet<(JobId, u32, HostId)>,
     /// When the last outage ended, and how long it was.
@@ -102,8 +104,38 @@ impl Ledger {
     /// Whether the job's program has only just replaced another, and fails if it keeps exiting.
     pub fn is_watched(&self, job: &Job) -> bool {
         let is_recent = |at| self.stamp.steady.since(at) < WATCH;
-        job.stable.as_ref().is_some_and(|stable| stable.revision != job.current.revision)
+        let earlier = self.fallback(job.id).or(job.stable.as_ref());
+        earlier.is_some_and(|earlier| earlier.revision != job.current.revision)
             && self.course(job).completed.is_some_and(is_recent)
+    }
+
+    fn fallback(&self, job: JobId) -> Option<&Release> {
+        let (release, kept) = self.added.progress.fallbacks.get(&job)?;
+        (self.stamp.steady.since(*kept) < WATCH).then_some(release)
+    }
+
+    /// Keeps the way back from a watched program, if `next` only changes how much of it runs, or restarts it.
+    pub(crate) fn keep_fallback(&mut self, job: &Job, next: &Release) {
+        let runs_on =
+            next.spec.template == job.spec().template && next.spec.require == job.spec().require;
+        if runs_on && self.fallback(job.id).is_some() {
+            return;
+        }
+        let earlier = job.stable.clone().filter(|it| {
+            runs_on
+                && self.is_watched(job)
+                && it.spec.template != job.spec().template
+                && !self.replays_format_2
+        });
+        let (fallbacks, now) = (&mut self.added.progress.fallbacks, self.stamp.steady);
+        *fallbacks = fallbacks.alter(|_| Some((earlier?, now)), job.id);
+    }
+
+    /// The version to put back in place of the last good one, now that the present one has failed.
+    pub(crate) fn take_fallback(&mut self, job: JobId) -> Option<Release> {
+        let release = self.fallback(job).cloned();
+        self.added.progress.fallbacks.remove(&job);
+        release
     }
 
     /// The job's places that a drain still waits for, each with the host that it was taken from.
@@ -213,6 +245,7 @@ impl Ledger {
     pub(crate) fn end_course(&mut self, job: JobId) {
         self.added.progress.courses.remove(&job);
         self.set_way(job, None);
+        self.added.progress.fallbacks.remove(&job);
         self.forgive((job, 0, HostId(0))..=(job, u32::MAX, HostId(u32::MAX)));
     }
 

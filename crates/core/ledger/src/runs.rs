@@ -2,7 +2,7 @@
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tailbound_model::JobId;
+use tailbound_model::{JobId, JobSpec};
 
 use crate::{Job, Ledger, Steady};
 
@@ -36,6 +36,13 @@ impl Runs {
     }
 }
 
+impl Job {
+    /// Whether a submission of `spec` finds the job there. Only `run` repeats a batch job that was stopped.
+    pub fn is_kept_by(&self, spec: &JobSpec) -> bool {
+        !self.stopped || self.spec() == spec && spec.shape.is_batch() && self.schedule().is_none()
+    }
+}
+
 impl Ledger {
     /// The latest spells of the job's present version before the one that its counters are of, oldest first.
     pub fn past_runs(&self, job: &Job) -> &[PastRun] {
@@ -58,6 +65,11 @@ impl Ledger {
     /// Keeps the outcome of an idle job, and clears its counters for the next run.
     pub(crate) fn close_run(&mut self, id: JobId) {
         let (job, until) = (&self.jobs[&id], self.version.index);
+        // A new version's run may begin only once the last one's tasks have gone.
+        if job.succeeded + job.failed == 0 {
+            self.job_mut(id).run = Default::default();
+            return;
+        }
         let past = self.added.runs.past.entry(id).or_default();
         let from = past.last().map_or(0, |last| last.until);
         past.push(PastRun { from, until, succeeded: job.succeeded, failed: job.failed });

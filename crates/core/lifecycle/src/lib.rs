@@ -252,9 +252,9 @@ impl Lifecycle {
         }
     }
 
-    /// The earliest moment since which a task that counts as ready may have been failing its check.
-    pub fn unconfirmed_since(&self) -> Option<Mono> {
-        self.tasks.values().filter_map(Task::unconfirmed_since).min()
+    /// The tasks that count as ready though they may be failing their checks, each with since when.
+    pub fn unconfirmed(&self) -> Vec<(TaskId, Mono)> {
+        self.tasks.iter().filter_map(|(id, task)| Some((*id, task.unconfirmed_since()?))).collect()
     }
 
     /// No process of the task is left. `out_of_memory` tells if the kernel killed any for memory.

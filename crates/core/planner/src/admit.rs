@@ -118,9 +118,7 @@ impl Planner {
         };
         let change = match request {
             Request::Submit { spec } => {
-                // Only `run` repeats a batch job, even one that was stopped.
-                let runs_once = spec.shape.is_batch() && !has_schedule(spec);
-                return self.submit(survey, spec.clone(), if runs_once { job } else { active });
+                return self.submit(survey, spec.clone(), job.filter(|job| job.is_kept_by(spec)));
             }
             Request::Run { spec }
                 if !spec.shape.is_batch() || has_schedule(spec) && active.is_none() =>

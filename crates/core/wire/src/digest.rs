@@ -20,8 +20,8 @@ pub struct Digest {
     pub awaited_report: u64,
     /// Whether its agent has been unable to start tasks or report exits for 3 s. The feed sets it.
     pub blocked: bool,
-    /// For how long before it was measured a task may have exited unnoticed. The feed sets it.
-    pub unwatched: std::time::Duration,
+    /// For how long before it was measured a task may have gone wrong unnoticed. The feed sets it.
+    pub unwatched: Unwatched,
     /// CPU used by guaranteed and reserved tasks.
     pub committed_cpu: Millicores,
     /// CPU used by best-effort tasks.
@@ -48,6 +48,26 @@ pub struct Digest {
     pub remarks: Vec<Remark>,
     /// Whom its committed tasks call. Only one digest in ten or so has them, and the rest none.
     pub calls: Vec<Calls>,
+}
+
+/// How far a host's knowledge of its tasks lags behind its measurements.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unwatched {
+    /// Any task may have exited within this time.
+    pub exits: std::time::Duration,
+    /// The ready tasks whose checks are unanswered or failing, each with for how long.
+    pub checks: Vec<(TaskId, std::time::Duration)>,
+}
+
+impl Unwatched {
+    /// The longer of the two, for one task.
+    pub fn of(&self, task: TaskId) -> std::time::Duration {
+        self.checks
+            .iter()
+            .filter(|(id, _)| *id == task)
+            .map(|(_, time)| *time)
+            .fold(self.exits, Ord::max)
+    }
 }
 
 impl Digest {

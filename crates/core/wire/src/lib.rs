@@ -17,7 +17,7 @@ mod volume;
 
 pub use absence::{Absence, Absences};
 pub use assignment::{Assignment, Desired, Prior, Reliance, TaskAssignment};
-pub use digest::{BatchUse, Digest, Resident, Tail, Throttle, Work};
+pub use digest::{BatchUse, Digest, Resident, Tail, Throttle, Unwatched, Work};
 pub use load_test::{TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
 pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};

@@ -113,7 +113,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     this.parts.guard.adopted_all();
     let has_room = this.disk.look(clock::now()).is_none();
     this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
-    this.parts.uplink.watched(Mono(0));
+    this.parts.uplink.watched(Mono(0), Vec::new());
 
     let mut latest = Latest::load(&this.parts.folder, this.parts.residents.memos().count() > 0);
     let mut assignments = this.parts.uplink.assignments();
@@ -170,9 +170,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
             }
         }
         this.advance();
-        let (told, unconfirmed) =
-            (this.keeper.told_through, this.parts.lifecycle.unconfirmed_since());
-        this.parts.uplink.watched(unconfirmed.map_or(told, |since| since.min(told)));
+        this.parts.uplink.watched(this.keeper.told_through, this.parts.lifecycle.unconfirmed());
     }
     Ok(())
 }

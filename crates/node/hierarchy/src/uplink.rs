@@ -7,7 +7,7 @@ use tailbound_feed::{
     Attempts, Down, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, HostEvent, HostFeed, JobWindow,
     Lease, LogChunk, LogQuery, Position, Spill, ToHost, Unsent, Up,
 };
-use tailbound_model::{HostName, Incarnation, Mono};
+use tailbound_model::{HostName, Incarnation, Mono, TaskId};
 use tailbound_transport::{Identity, Role, Sender, Verifier, clock, revocation};
 use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
@@ -147,8 +147,8 @@ impl Uplink {
     }
 
     /// See [`HostFeed::handle_watched`].
-    pub fn watched(&self, through: Mono) {
-        self.shared.state.lock().feed.handle_watched(through);
+    pub fn watched(&self, through: Mono, unconfirmed: Vec<(TaskId, Mono)>) {
+        self.shared.state.lock().feed.handle_watched(through, unconfirmed);
     }
 
     /// Sends a digest whose oldest ingredient was measured at `oldest`.

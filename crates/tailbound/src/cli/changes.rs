@@ -66,6 +66,9 @@ pub async fn plan(file: &Path, reading: Reading) -> Outcome {
 fn print_plan(job: &JobName, plan: &Plan, file: &Path) {
     let version = plan.version;
     let heading = match version {
+        0 if plan.diff.is_empty() => {
+            format!("No change: {job} was stopped, and only `run` starts it again")
+        }
         0 => format!("{job} is new"),
         _ if plan.diff.is_empty() => format!("No change: {job} is already at version {version}"),
         _ => format!("{job} changes from version {version}"),

@@ -176,6 +176,13 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
         (_, Some(RolloutState::Failed)) => {
             Step::Failed(format!("{name} version {version} was not rolled out{because}"))
         }
+        (JobState::Stopped, _)
+            if summary.batch
+                && summary.counts.failed == 0
+                && summary.counts.succeeded == u64::from(summary.wanted) =>
+        {
+            Step::Done(format!("{name} has finished: {progress}"))
+        }
         (JobState::Stopping | JobState::Stopped, _) => Step::Failed(format!("{name} was stopped")),
         _ if summary.version > version => Step::Failed(format!(
             "version {} of {name} has replaced version {version}; see `tailbound why {name}`",

@@ -198,4 +198,9 @@ async fn run_reports_its_own_run_though_another_has_followed() {
     let second = run().output().unwrap();
     signal(Signal::CONT);
     assert_eq!((first.wait().unwrap().code(), second.status.code()), (Some(4), Some(0)));
+
+    let file = file.to_str().unwrap();
+    assert!(output(&cluster, &["stop", "twice", "--wait"]).0);
+    assert!(output(&cluster, &["plan", file]).1.contains("No change"));
+    assert!(output(&cluster, &["apply", file, "--wait"]).0);
 }

@@ -10,7 +10,7 @@ mod resends;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tailbound_model::{Incarnation, MAX_MEASUREMENT_AGE, Mono, TaskId};
-use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
+use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus, Unwatched};
 
 use self::{inherited::Inherited, outbox::Outbox, replicas::Replicas, reports::Reports};
 pub use self::{
@@ -63,6 +63,7 @@ pub struct HostFeed {
     at_work: Option<Mono>,
     /// Up to when it is known to have reported every exit.
     watched: Option<Mono>,
+    unconfirmed: Vec<(TaskId, Mono)>,
     interrupted: bool,
     can_move: bool,
     leader: Option<Incarnation>,
@@ -87,6 +88,7 @@ impl HostFeed {
             holding_at: Mono(0),
             at_work: None,
             watched: None,
+            unconfirmed: Vec::new(),
             interrupted: false,
             can_move: false,
             leader: None,
@@ -165,9 +167,10 @@ impl HostFeed {
         self.at_work = Some(now);
     }
 
-    /// Every task that had exited by `through` has had its status pushed, and no ready one was failing its check.
-    pub fn handle_watched(&mut self, through: Mono) {
-        self.watched = Some(through);
+    /// Every task that had exited by `through` has had its status pushed. The `unconfirmed` count as
+    /// ready, though each may have been failing its check since the given time.
+    pub fn handle_watched(&mut self, through: Mono, unconfirmed: Vec<(TaskId, Mono)>) {
+        (self.watched, self.unconfirmed) = (Some(through), unconfirmed);
     }
 
     /// Takes a digest whose oldest ingredient was measured at `oldest`.
@@ -177,7 +180,14 @@ impl HostFeed {
             self.held.as_ref().and_then(|held| held.tasks.get(task)).is_some_and(|it| !it.batch)
         };
         let blocked = self.at_work.is_some_and(|at| oldest.since(at) > MAX_MEASUREMENT_AGE);
-        let unwatched = self.watched.map_or(Duration::ZERO, |through| oldest.since(through));
+        let unwatched = Unwatched {
+            exits: self.watched.map_or(Duration::ZERO, |through| oldest.since(through)),
+            checks: self
+                .unconfirmed
+                .iter()
+                .map(|(task, since)| (*task, oldest.since(*since)))
+                .collect(),
+        };
         let awaited_report = self.reports.awaited(is_replica);
         let digest = Digest { awaited_report, blocked, unwatched, ..digest };
         self.digests += 1;

@@ -162,6 +162,10 @@ impl Hearing {
     /// Takes a peer's answer to a question that was sent at `asked`.
     pub fn handle_hearsay(&mut self, asked: Mono, name: &HostName, told: Hearsay) {
         let Some(host) = self.hosts.get_mut(name) else { return };
+        if host.link.is_none() && host.hearsay.is_none() {
+            // Its verdict so far was a guess.
+            host.absence = None;
+        }
         host.hearsay = host.hearsay.max(Some(asked - told.silence));
         if told.silence < USUAL_GAP {
             host.absence = host.absence.map(|(_, at)| (Absence::Over, at));
@@ -217,7 +221,10 @@ impl Hearing {
                     && host.asked >= alive + USUAL_GAP
                     && self.links.values().any(|other| other.has_outlived(alive));
                 let had_a_way = could_have_moved
-                    || link.map_or(is_listening, |link| link.was_open_after(alive));
+                    || link.map_or(
+                        is_listening && (host.link.is_some() || host.hearsay.is_none()),
+                        |link| link.was_open_after(alive),
+                    );
                 let own = host.is_own_absence() || had_a_way && is_one_of_few(alive);
                 host.absence = Some((if own { Absence::Own } else { Absence::Unclear }, now));
             } else if now.since(host.heard) >= SILENT_AFTER {
@@ -397,6 +404,18 @@ mod tests {
         let absences = fresh.poll(now);
         assert_eq!(absences.values().filter(|it| **it == Absence::Own).count(), 4);
         assert_eq!(absences, peer.0.poll(now));
+    }
+
+    #[test]
+    fn a_replica_that_has_just_started_blames_no_host_that_its_peers_do_not() {
+        let (name, route) = ("h3".parse().unwrap(), |host| (host != 3).then_some(0));
+        for tenths_before_the_answer in [10, 70] {
+            let mut rig = Rig(Hearing::default(), 1000);
+            rig.run(tenths_before_the_answer, 0..1, route);
+            let (now, silence) = (Mono(rig.1 * 100_000_000), Duration::from_secs(9));
+            rig.0.handle_hearsay(now, &name, Hearsay { silence, is_own: false });
+            assert_eq!(rig.run(100, 0..1, route), [(3, Absence::Unclear)]);
+        }
     }
 
     #[test]

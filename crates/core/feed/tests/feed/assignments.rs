@@ -239,7 +239,12 @@ fn a_jobs_secrets_travel_and_are_held_once_however_many_of_its_tasks_a_host_has(
 #[test]
 fn digests_tell_for_how_long_an_exit_may_have_gone_unnoticed() {
     let mut fleet = Fleet::new(1, 1);
-    fleet.hosts[0].feed.handle_watched(fleet.now);
+    fleet.run(1000);
+    fleet.hosts[0].feed.handle_watched(
+        fleet.now,
+        vec![(TaskId(1), fleet.now - std::time::Duration::from_secs(1))],
+    );
     fleet.run(2500);
-    assert_eq!(sent_digest(&mut fleet).unwatched.as_millis(), 2500);
+    let unwatched = sent_digest(&mut fleet).unwatched.clone();
+    assert_eq!([1, 2].map(|task| unwatched.of(TaskId(task)).as_millis()), [3500, 2500]);
 }

@@ -182,6 +182,7 @@ impl Ledger {
         job.live.values().for_each(|host| self.reassign(*host));
         let good = self.is_one_to_return_to(&job, &release, cause);
         self.added.runs.forget(id);
+        self.keep_fallback(&job, &release);
         if to_batch {
             self.end_course(id);
         } else {
@@ -225,11 +226,7 @@ impl Ledger {
             Some(stable) => !job.current.runs_otherwise_than(stable),
             None => next.runs_otherwise_than(&job.current),
         };
-        // A version that may still fail keeps its way back through a change that leaves its program.
-        let is_watched = self.is_watched(job) && next.revision == job.current.revision;
-        cause != Cause::Rollback
-            && !is_watched
-            && (job.rollout == Rollout::Complete || is_up && displaces_nothing)
+        cause != Cause::Rollback && (job.rollout == Rollout::Complete || is_up && displaces_nothing)
     }
 
     fn stop_tasks(&mut self, id: JobId, chosen: impl Fn(&Task, &Host) -> bool) {
@@ -266,9 +263,14 @@ impl Ledger {
         if self.active_job(id)?.current.version != version {
             return Err(Conflict::Job);
         }
+        let fallback = failure.and_then(|_| self.take_fallback(id));
         let job = self.job_mut(id);
         let bytes_before = job.spec_bytes();
         let (kind, reason) = if let Some(reason) = failure {
+            if let Some(fallback) = fallback {
+                job.templates.insert(fallback.revision, fallback.spec.template.clone());
+                job.stable = Some(fallback);
+            }
             if job.rollout == Rollout::RollingBack {
                 // The version that it left is not one to return to.
                 job.stable.take_if(|stable| stable.revision != job.current.revision);

@@ -122,7 +122,10 @@ fn most_placements(survey: &Survey, congested: bool) -> usize {
 /// A replica gets the room that its predecessor gave up. Until it fits, nothing else goes there.
 fn place_in_way<'a>(round: &mut Round<'a>, job: &'a Job, host: &'a Host) {
     let is_leaving = |task: &Arc<Task>| task.job == job.id && task.is_stopping();
-    if round.left(job) == 0 || host.tasks.values().any(is_leaving) || !round.suits(host, job) {
+    if host.tasks.values().any(is_leaving) {
+        return round.close(host.id);
+    }
+    if round.left(job) == 0 || !round.suits(host, job) {
         return;
     }
     let need = Need::of(job);

@@ -80,7 +80,7 @@ impl Roster<'_> {
     /// So would a report of its exit that was lost, never made or still to come, while digests still come.
     fn stays_ready(&self, survey: &Survey, replica: &Replica) -> bool {
         let Some(digest) = survey.digest(replica.host) else { return false };
-        let needed = self.settling_time(survey, replica) + digest.unwatched;
+        let needed = self.settling_time(survey, replica) + digest.unwatched.of(replica.task.id);
         let settled = |age| survey.since(replica.task.since) >= needed + age;
         replica.is_ready()
             && is_up_to_date(survey, replica)

@@ -326,16 +326,33 @@ fn a_proven_worker_that_is_restarted_does_not_fail_a_long_rollout() {
 }
 
 #[test]
-fn a_scale_just_after_a_rollout_keeps_the_way_back() {
-    let mut world = serving(2, "replicas = 2");
-    world.accept("web v2; replicas = 2");
-    world.run(8);
-    scale(&mut world, 3);
-    world.run(8);
+fn a_scale_or_restart_just_after_a_rollout_keeps_the_way_back() {
+    let job = || "web".parse().unwrap();
+    for request in [Request::Scale { job: job(), replicas: 3 }, Request::Restart { job: job() }] {
+        let mut world = serving(2, "replicas = 2");
+        world.accept("web v2; replicas = 2");
+        world.run(8);
+        world.request(request);
+        world.run(8);
+        assert_eq!(world.job("web").rollout, Rollout::Complete);
+        world.programs.insert("v2", Program { starts: false, ..IDLE });
+        world.run(40);
+        assert_eq!(programs(&world), ["v1"; 2]);
+    }
+}
+
+#[test]
+fn a_version_that_was_scaled_in_its_first_minute_is_the_one_to_return_to() {
+    let mut world = serving(2, "replicas = 2; ports = { admin = 9000 }");
+    world.accept("web v2; replicas = 2; ports = { admin = 9000 }");
+    world.run(30);
     assert_eq!(world.job("web").rollout, Rollout::Complete);
-    world.programs.insert("v2", Program { starts: false, ..IDLE });
-    world.run(40);
-    assert_eq!(programs(&world), ["v1"; 2]);
+    scale(&mut world, 3);
+    world.run(75);
+    world.programs.insert("bad", Program { starts: false, ..IDLE });
+    world.accept("web bad; replicas = 2");
+    world.run(30);
+    assert_eq!(programs(&world), ["v2"; 2]);
 }
 
 #[test]

@@ -91,3 +91,15 @@ fn a_job_is_starved_only_since_its_last_task_left_a_host() {
     let since = world.ledger.starved_since(world.job("long")).unwrap();
     assert!(world.ledger.stamp().steady.since(since).as_secs() <= 3);
 }
+
+#[test]
+fn a_run_that_a_new_version_begins_again_leaves_no_empty_outcome() {
+    let mut world = World::new(1, 4.0);
+    world.accept("nightly work; tasks = 1; schedule = '@daily'");
+    world.request(Request::Run { spec: world.job("nightly").current.spec.clone() });
+    world.run(3);
+    world.accept("nightly other; tasks = 1; schedule = '@daily'");
+    world.run(3);
+    assert_eq!(world.tasks("nightly").len(), 1);
+    assert_eq!(world.ledger.past_runs(world.job("nightly")), []);
+}

@@ -441,3 +441,20 @@ fn a_drain_tries_another_host_for_each_replacement_that_crashes() {
     keep(&mut world, 2, 40);
     assert!(is_drained(&world, "h1"));
 }
+
+#[test]
+fn batch_work_that_comes_while_an_old_replica_stops_does_not_take_its_successors_room() {
+    let mut world = World::new(1, 4.0);
+    let tenth = world.host("h1").free().memory.0 / 10;
+    world.accept(&format!("web v1; memory = {}", 4 * tenth));
+    world.run(5);
+    world.lingering = true;
+    world.accept(&format!("web v2; memory = {}", 7 * tenth));
+    world.run(12);
+    assert!(world.tasks("web")[0].is_stopping());
+    world.accept(&format!("crunch work; tasks = 50; cpu = 0.01; memory = {tenth}"));
+    world.run(3);
+    world.lingering = false;
+    world.run(5);
+    assert_eq!(programs(&world), ["v2"]);
+}

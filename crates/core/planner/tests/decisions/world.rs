@@ -114,6 +114,8 @@ pub struct World {
     pub virtio: bool,
     /// Whether digests tell of a report that has not come.
     pub report_lost: bool,
+    /// Whether tasks that are told to stop run on.
+    pub lingering: bool,
     /// Of the hosts that register from now on.
     pub threads_per_core: Option<f32>,
     /// What every task is given as its `PORT`.
@@ -146,6 +148,7 @@ impl World {
             port: 80,
             clock_ahead: 0,
             report_lost: false,
+            lingering: false,
             threads_per_core: None,
             ledger,
             now,
@@ -326,7 +329,7 @@ impl World {
         let tasks = self.ledger.assignment(host).tasks;
         let heard = |status: &TaskStatus| {
             let task = &tasks[&status.task];
-            task.desired == Desired::Stop || self.program(task).heard
+            if task.desired == Desired::Stop { !self.lingering } else { self.program(task).heard }
         };
         let results = tasks.iter().filter(|(_, task)| task.load_test.is_some());
         let results = results.filter_map(|(id, task)| test_result(*id, self.program(task)));

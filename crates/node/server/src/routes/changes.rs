@@ -107,10 +107,10 @@ pub async fn plan(
 
 /// Admits the job on a draft that is thrown away.
 fn rehearse(replica: &Replica, ledger: &Ledger, spec: Arc<JobSpec>) -> ApiResult<Plan> {
-    let present = ledger.job_named(spec.name.as_str()).filter(|job| !job.stopped);
+    let present = ledger.job_named(spec.name.as_str()).filter(|job| job.is_kept_by(&spec));
     let diff = tailbound_jobfile::diff(present.map(|job| job.spec()), &spec).into_iter();
     let mut plan = Plan {
-        version: present.map_or(0, |job| job.current.version.into()),
+        version: present.filter(|job| !job.stopped).map_or(0, |job| job.current.version.into()),
         diff: diff.map(|it| FieldChange { field: it.field, from: it.old, to: it.new }).collect(),
         placements: Vec::new(),
         displaced: Vec::new(),
