@@ -13,7 +13,7 @@ use crate::{
     placement::USE_TOLERANCE,
 };
 
-/// The reason of a promise that is unmeasured only because it is idle.
+/// How the reason begins, of a promise that is unmeasured only because it is idle.
 pub const NO_REQUESTS: &str = "no requests arrive";
 /// A promise is on probation until a replica has served this many windows after its warm-up.
 const PROBATION_WINDOWS: u32 = 5;

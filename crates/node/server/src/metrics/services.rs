@@ -121,7 +121,7 @@ fn standings(out: &mut Writer, promises: &[PromiseStatus]) -> fmt::Result {
     out.gauges(
         "promise_idle",
         "1 while no requests arrive.",
-        each(|it| (it.reason == NO_REQUESTS).into()),
+        each(|it| it.reason.starts_with(NO_REQUESTS).into()),
     )
 }
 
