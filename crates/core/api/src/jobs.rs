@@ -291,7 +291,7 @@ bodies! {
         pub job: JobName,
         /// The share of its unthrottled use that it is allowed; 0 if it is frozen.
         pub share: f32,
-        /// `own_use`, `total_use` (of all best-effort work), `experiment`, `shared_lock` or `floor`.
+        /// `own_use`, `total_use` (of all best-effort work), `experiment`, `budget`, `shared_lock` or `floor`.
         pub ground: String,
         /// The service that this protects. The floor names none.
         pub protects: Option<JobName>,

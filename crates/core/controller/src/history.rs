@@ -9,6 +9,9 @@ use crate::{TICK, Use};
 /// It covers a quiet service's sample, whose spans come a few seconds late.
 const KEPT: Duration = Duration::from_secs(8);
 
+/// A job's use has settled after this many ticks.
+const FIRST_TICKS: usize = 6;
+
 /// By the end of each tick, oldest first.
 #[derive(Debug, Default)]
 pub(crate) struct History(VecDeque<(Mono, Use)>);
@@ -17,6 +20,11 @@ impl History {
     pub fn add(&mut self, now: Mono, used: Use) {
         while self.0.pop_front_if(|(at, _)| now.since(*at) > KEPT).is_some() {}
         self.0.push_back((now, used));
+    }
+
+    /// Whether it began too lately to show what the job wants.
+    pub fn is_short(&self) -> bool {
+        self.0.len() < FIRST_TICKS
     }
 
     /// The ticks that overlap this time.

@@ -124,6 +124,19 @@ impl Job {
         self.tasks.values().any(|&stopping| stopping)
     }
 
+    /// Whether the search may stop it.
+    pub fn can_be_stopped(&self) -> bool {
+        self.lock.is_none() && !self.is_stopping()
+    }
+
+    /// Whether it did anything in the tick that has just ended.
+    pub fn runs(&self, now: Mono) -> bool {
+        let used = self.history.mean(now - TICK / 2, now);
+        KNOBS.into_iter().any(|it| {
+            used.of(it) > 2.0 * LEAST_RATE.of(it) || (it == Resource::Disk && uses(used, it))
+        })
+    }
+
     pub fn observe(&mut self, now: Mono, elapsed: Duration, used: Use) {
         let seconds = elapsed.as_secs_f64();
         self.latest.blend(used, seconds / LATEST);

@@ -143,6 +143,11 @@ impl Windows {
         found
     }
 
+    /// The number of the latest judged window.
+    pub fn latest(&self) -> i64 {
+        self.closed
+    }
+
     /// The window `back` before the latest judged one.
     pub fn get(&self, back: i64) -> Option<&Window> {
         self.all.get(&(self.closed - back))

@@ -68,6 +68,11 @@ impl Restraint {
             Resource::Disk => format!("{:.1} MB/s of disk", rate / 1e6),
             Resource::Network => format!("{:.1} Mbit/s of network", rate * 8.0 / 1e6),
         };
+        let cut = if self.allowed > 0.0 {
+            format!("held to {}", amount(self.allowed))
+        } else {
+            "frozen".into()
+        };
         let who = match self.ground {
             Ground::OwnUse => "it",
             Ground::TotalUse => "all best-effort work together",
@@ -83,11 +88,11 @@ impl Restraint {
                     "it takes a file lock that {victim} needs, so the floor keeps it frozen without the lock"
                 );
             }
-        };
-        let cut = if self.allowed > 0.0 {
-            format!("held to {}", amount(self.allowed))
-        } else {
-            "frozen".into()
+            Ground::Budget => {
+                return format!(
+                    "{cut}: {victim} cannot afford more bad windows beside best-effort work"
+                );
+            }
         };
         let (percent, harmful) = (self.confidence * 100.0, amount(self.harmful_rate));
         format!("{cut}: {who} is {percent:.0}% likely to harm {victim} at about {harmful}")
@@ -105,4 +110,6 @@ pub enum Ground {
     Experiment,
     /// It holds a lock that the victim needs, so it is kept frozen without it, and not paced.
     SharedLock,
+    /// It is not known to do harm, but best-effort work has nearly used up the victim's bad windows.
+    Budget,
 }

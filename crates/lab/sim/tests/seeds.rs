@@ -41,7 +41,10 @@ fn a_starved_job_is_tried_again_once_the_service_is_calm() {
 /// In each of these, a finding or an experiment held a job for so long that it never finished.
 #[test]
 fn a_job_that_is_wrongly_held_still_finishes() {
-    for seed in [2462, 3706, 3944, 5364, 7208, 24519, 33625, 36502, 44844] {
+    let blamed_twice = [32421, 44213, 57942, 69934, 84745, 85541];
+    for seed in
+        [2462, 3706, 3944, 5364, 7208, 24519, 33625, 36502, 44844].into_iter().chain(blamed_twice)
+    {
         assert_eq!(simulate(seed..seed + 1, false).failures, []);
     }
 }

@@ -4,8 +4,12 @@ use std::collections::BTreeMap;
 
 use tailbound_model::{JobId, Mono, Resource};
 
-use super::{BOTTOM, Cause, Host, Loads, Policy, Victim, of};
-use crate::job::LIGHT;
+use super::{
+    ALL_CPU, BOTTOM, Cause, Host, Loads, Policy, Victim,
+    curb::{Curb, names_culprit},
+    of,
+};
+use crate::job::{Job, LIGHT};
 
 /// A limit on the use of one resource, and the evidence for it.
 #[derive(Clone, Copy, Debug)]
@@ -15,10 +19,18 @@ pub(super) struct Cap {
     pub least: f64,
     pub cause: Cause,
     pub victim: JobId,
-    /// Whether the cause has been shown to do harm. If not, the cap is an experiment.
-    pub proven: bool,
+    pub basis: Basis,
     pub confidence: f64,
     pub harmful: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Basis {
+    Experiment,
+    /// The cause has been shown to do harm.
+    Finding,
+    /// It has not, but the promise cannot afford the bad windows that it would take to tell.
+    Curb,
 }
 
 /// A number from 0 to 1 that is drawn anew for each job and turn.
@@ -60,12 +72,41 @@ impl Victim {
                 least: if resource == Resource::Disk { least } else { unit / 2.0 },
                 cause,
                 victim: id,
-                proven: found.is_some(),
+                basis: if found.is_some() { Basis::Finding } else { Basis::Experiment },
                 confidence: found.map_or(of(&doubts, cause), |it| it.confidence),
                 harmful: unit * found.map_or(of(free, cause), |it| it.harmful),
             }));
         }
         caps
+    }
+
+    /// The caps for the curb of one of this service's tasks. Batch work could have these `cores`.
+    pub fn curbs(
+        &self,
+        policy: &Policy,
+        id: JobId,
+        curb: &Curb,
+        host: &Host,
+        cores: f64,
+    ) -> Vec<Cap> {
+        let stopped = host.jobs.keys().filter(|&&job| curb.stops(job));
+        let stopped = stopped.map(|&job| (Some(job), Resource::Cache));
+        let cap = |cause @ (_, resource): Cause| {
+            let (unit, found) = (
+                BOTTOM.of(resource),
+                self.findings.get(&cause).filter(|it| names_culprit(&cause, it)),
+            );
+            Cap {
+                rate: if cause == ALL_CPU { policy.crowd * cores } else { 0.0 },
+                least: if resource == Resource::Disk { policy.start * unit } else { unit / 2.0 },
+                cause,
+                victim: id,
+                basis: if found.is_some() { Basis::Finding } else { Basis::Curb },
+                confidence: found.map_or(0.0, |it| it.confidence),
+                harmful: unit * found.map_or(0.0, |it| it.harmful),
+            }
+        };
+        curb.held.iter().copied().chain(stopped).map(cap).collect()
     }
 }
 
@@ -76,7 +117,13 @@ pub(super) fn share_out(host: &Host, mut caps: Vec<Cap>) -> BTreeMap<(JobId, Res
     for cap @ Cap { cause: (job, resource), .. } in caps {
         let jobs = || host.jobs.range(job.unwrap_or(JobId(0))..=job.unwrap_or(JobId(u64::MAX)));
         let own = |id| lowest.get(&(id, resource)).map_or(f64::INFINITY, |it| it.rate);
-        let mut wants: Vec<_> = jobs().map(|(&id, it)| it.demand(resource).min(own(id))).collect();
+        // A total that has to hold leaves a newcomer its share, or that would come on top.
+        let is_firm = cap.cause == ALL_CPU && cap.basis != Basis::Experiment;
+        let demand = |it: &Job| match is_firm && it.history.is_short() {
+            true => f64::INFINITY,
+            false => it.demand(resource),
+        };
+        let mut wants: Vec<_> = jobs().map(|(&id, it)| demand(it).min(own(id))).collect();
         wants.sort_by(f64::total_cmp);
         let (mut left, mut share) = (cap.rate, cap.rate);
         for (served, want) in wants.iter().enumerate() {

@@ -3,7 +3,7 @@
 use tailbound_model::{JobId, Resource, TaskId};
 use tailbound_wire::{Ground, Harm, NoticeKind, Restraint};
 
-use super::{ALL_CPU, BOTTOM, Host, Search};
+use super::{ALL_CPU, BOTTOM, Basis, Host, Search};
 use crate::{job::Job, notices::Topic, sample::Sample, service::Service};
 
 const HELPED: &str = "best-effort work was frozen until it recovered";
@@ -43,7 +43,12 @@ impl Search {
         let rates = [job.caps.of(resource), cap.harmful, cap.confidence];
         let ground = if cap.cause == ALL_CPU { Ground::TotalUse } else { Ground::OwnUse };
         let resource = if cap.cause == ALL_CPU { Resource::Cpu } else { resource };
-        evidence(if cap.proven { ground } else { Ground::Experiment }, cap.victim, resource, rates)
+        let ground = match cap.basis {
+            Basis::Finding => ground,
+            Basis::Experiment => Ground::Experiment,
+            Basis::Curb => Ground::Budget,
+        };
+        evidence(ground, cap.victim, resource, rates)
     }
 
     /// Brings each job's evidence up to date, tells of changes, and returns the tasks to evict.

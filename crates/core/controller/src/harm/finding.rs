@@ -18,6 +18,8 @@ pub(super) struct Finding {
     /// It is held to this load until then, and is then tried again from below.
     pub ceiling: f64,
     pub until: Mono,
+    /// When that came into force.
+    pub since: Mono,
     /// How often it has been found, up to three times. Strain counts for half of an alarm.
     pub strikes: f64,
 }
@@ -95,7 +97,13 @@ impl Victim {
         };
         let term = Duration::from_secs_f64(policy.term * policy.backoff.powf(strikes - 1.0));
         let (ceiling, until) = (harmful * cut, now + term);
-        self.findings.insert(cause, Finding { harmful, confidence, ceiling, until, strikes });
+        let since = if stands { earlier.since } else { now };
+        self.findings
+            .insert(cause, Finding { harmful, confidence, ceiling, until, since, strikes });
+        // This cause may also have brought the trouble that other jobs were blamed for.
+        for (_, other) in self.findings.iter_mut().filter(|it| it.0.0.is_some() && it.0.0 != job) {
+            other.strikes /= 2.0;
+        }
         // The trouble so far is accounted for, so the search for another cause starts afresh.
         self.trouble = None;
         self.belief.forget(|_| true);

@@ -6,8 +6,10 @@
 //! A cap is either an experiment or a finding. Experiments share a small credit of lost work. A
 //! finding needs trouble that came and went with the cause, and lapses unless that happens again.
 
+mod account;
 mod belief;
 mod caps;
+mod curb;
 mod explain;
 mod finding;
 mod policy;
@@ -22,7 +24,7 @@ use tailbound_wire::Prior;
 
 use self::{
     belief::{ALL_CPU, Belief, Cause, Loads, of},
-    caps::Cap,
+    caps::{Basis, Cap},
     finding::{Finding, Trouble},
     victim::Victim,
     watch::{Observation, Watch},
@@ -122,8 +124,12 @@ impl Search {
             // Replicas that suffer together are one incident.
             let seen = watch.step(policy, host, service);
             let seen = seen.filter(|it| it.tail <= 1.0 || alarmed.insert(id) || it.is_excuse);
-            let Some(seen) = seen else { continue };
             let victim = self.victims.entry(id).or_default();
+            if service.spec.promised {
+                watch.curb.account.excused |= seen.as_ref().is_some_and(|it| it.is_excuse);
+                watch.curb.step(policy, host, service, victim);
+            }
+            let Some(seen) = seen else { continue };
             victim.meet(policy, host, service);
             let blame = victim.learn(policy, now, self.credit, &seen);
             if let Some((_, again)) = watch.alarm {
@@ -147,7 +153,11 @@ impl Search {
         let lost = host.jobs.iter().map(|(&id, job)| {
             let cap = job.tightest().and_then(|it| self.caps.get(&(id, it)));
             let kept = if job.hold == Hold::None { job.level() } else { 0.0 };
-            if cap.is_some_and(|it| it.proven || it.confidence > likely) { 0.0 } else { 1.0 - kept }
+            if cap.is_some_and(|it| it.basis != Basis::Experiment || it.confidence > likely) {
+                0.0
+            } else {
+                1.0 - kept
+            }
         });
         let lost = lost.sum::<f64>() / host.jobs.len().max(1) as f64;
         self.credit = (self.credit + (doubt - lost) * TICK.as_secs_f64()).clamp(-debt, debt);
@@ -162,13 +172,20 @@ impl Search {
             caps.extend(service.steal.headroom(now).map(|headroom| {
                 let (rate, least) = ((harmful - headroom * cores).max(harmful / 2.0), BOTTOM.cpu);
                 let (cause, confidence) = (ALL_CPU, policy.certain);
-                Cap { rate, least, cause, victim, proven: true, confidence, harmful }
+                Cap { rate, least, cause, victim, basis: Basis::Finding, confidence, harmful }
             }));
         }
         let free = host.loads(false, Job::free);
         for (&id, victim) in &self.victims {
             if now.since(victim.observed).as_secs_f64() < policy.spell {
                 caps.extend(victim.caps(policy, id, (now, self.credit), &free));
+            }
+        }
+        for (task, watch) in &self.watches {
+            let Some(id) = host.services.get(task).map(|it| it.spec.job) else { continue };
+            let victim = &self.victims[&id];
+            if now.since(victim.observed).as_secs_f64() < policy.spell {
+                caps.extend(victim.curbs(policy, id, &watch.curb, host, self.cores.0));
             }
         }
         self.caps = caps::share_out(host, caps);

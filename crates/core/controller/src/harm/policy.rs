@@ -89,4 +89,15 @@ policy! {
     backoff = 4.2,
     /// A job that findings have all but frozen for this long gives its memory back, and queues for a host.
     evict_after = 300.0,
+
+    /// A service is granted this many standard deviations more bad windows than it was seen to have alone.
+    benefit = 1.0,
+    /// Once suspects have spent this share of the bad windows that a promise allows, none is tried again.
+    wary = 0.45,
+    /// All work may be halted when no more than this many are left.
+    spare = 2.5,
+    /// It comes back by steps, each after this many times the calm between its bad windows.
+    probation = 3.0,
+    /// The share of its CPU that batch work keeps, on a virtual machine that stalls when full.
+    crowd = 0.65,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_model::{Mono, Quantile, Resource};
 
-use super::{BOTTOM, Host, Loads, Policy};
+use super::{BOTTOM, Host, Loads, Policy, curb::Curb};
 use crate::{TICK, Use, job::Job, sample::Sample, service::Service};
 
 /// How the task fared in one sample.
@@ -35,6 +35,7 @@ pub(super) struct Watch {
     pub frozen: Option<(Mono, f64)>,
     /// When frozen jobs last ran for a moment, so that one could let go of a lock.
     pub nudged: Mono,
+    pub curb: Curb,
 }
 
 impl Watch {

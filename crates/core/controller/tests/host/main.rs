@@ -1,6 +1,9 @@
 //! The controller's behaviour on a modelled host.
 
+mod budget;
+mod churn;
 mod floor;
 mod measuring;
 mod search;
+mod slack;
 mod world;

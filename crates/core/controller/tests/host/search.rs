@@ -70,14 +70,17 @@ fn hiccups_and_a_naturally_tight_target_cost_innocent_jobs_little() {
         let mut world = World::new(1, rate);
         world.median = median;
         let jobs = [world.add(CPU, 0.0), world.add(CPU, 0.0)];
-        for _ in 0..20 {
-            world.run(29.9);
-            world.delay = Duration::from_millis(20);
-            world.run(0.1);
-            world.delay = Duration::ZERO;
+        // They break a window in thirty, so it takes one halt to see that they are the service's own.
+        for least in [0.9, 0.95] {
+            for _ in 0..20 {
+                world.run(29.9);
+                world.delay = Duration::from_millis(20);
+                world.run(0.1);
+                world.delay = Duration::ZERO;
+            }
+            let work = jobs.map(|job| std::mem::take(&mut world.job(job).work) / 600.0);
+            assert!(work.iter().all(|&share| share > least), "{rate} {median}: {work:?}");
         }
-        let work = jobs.map(|job| world.job(job).work / 600.0);
-        assert!(work.iter().all(|&share| share > 0.95), "{rate} {median}: {work:?}");
         assert_eq!(world.harms(), [], "{rate} {median}");
     }
 }
@@ -440,6 +443,29 @@ fn one_unlucky_verdict_is_undone_although_a_real_culprit_is_serving_its_time() {
 }
 
 #[test]
+fn a_job_that_was_blamed_twice_beside_the_real_culprit_is_free_within_two_minutes() {
+    let mut world = World::new(1, 100.0);
+    let unlucky = world.add(CPU, 0.0);
+    let convict = |world: &mut World, job: JobId| {
+        (world.job(job).harm, world.notices) = (20.0, Vec::new());
+        let began = world.now;
+        while world.harms().iter().all(|harm| harm.culprit != job) {
+            assert!(world.now.since(began) < Duration::from_secs(300));
+            world.run(0.1);
+        }
+        world.job(job).harm = 0.0;
+    };
+    convict(&mut world, unlucky);
+    let guilty = world.add(CPU, 0.0);
+    convict(&mut world, guilty);
+    world.run(80.0);
+    convict(&mut world, unlucky);
+    world.run(120.0);
+    let speed = world.run(10.0)[&unlucky];
+    assert!(speed > 0.99, "{speed}");
+}
+
+#[test]
 fn a_sender_that_fills_an_unshaped_link_is_frozen_and_not_paced() {
     let mut world = World::new(1, 1000.0);
     world.controller.set_shaped(false);
@@ -509,6 +535,8 @@ fn severe_harm_is_cut_at_once_although_hiccups_have_spent_the_credit() {
         world.run(2.8);
     }
     world.job(job).harm = 30.0;
-    world.run(0.4);
+    // The harm begins with the first tick in which the job is let run.
+    assert!((0..10).any(|_| world.run(0.1)[&job] > 0.0));
+    world.run(0.3);
     assert!(world.limits[&job].frozen);
 }

@@ -46,6 +46,8 @@ pub struct World {
     pub delay: Duration,
     /// The share of its requests that take twice the target, whatever the neighbours do.
     pub late_share: f64,
+    /// Whether its requests take turns at one worker.
+    pub one_worker: bool,
     pub service_use: Use,
     pub waits: Waits,
     pub locks: BTreeMap<JobId, SharedLock>,
@@ -57,6 +59,7 @@ pub struct World {
     /// The requests and late requests of each second, as a client sees them.
     pub windows: BTreeMap<u64, (u64, u64)>,
     unexported: Vec<(Duration, Duration, bool)>,
+    worker_free_at: Duration,
     ticks: u64,
     random: SmallRng,
 }
@@ -82,6 +85,8 @@ impl World {
             export_every: 1,
             windows: BTreeMap::new(),
             unexported: Vec::new(),
+            one_worker: false,
+            worker_free_at: Duration::ZERO,
             ticks: 0,
             random: SmallRng::seed_from_u64(seed),
         };
@@ -126,6 +131,10 @@ impl World {
     pub fn bad_windows_in(&mut self, seconds: f64) -> usize {
         self.windows.clear();
         self.run(seconds);
+        self.bad_windows()
+    }
+
+    pub fn bad_windows(&self) -> usize {
         self.windows.values().filter(|(all, late)| TARGET.quantile.is_over(*late, *all)).count()
     }
 
@@ -176,6 +185,7 @@ impl World {
     /// One tick's requests. Their latency is half fixed and half exponential, so p99 is 3.3 medians.
     fn serve(&mut self, slowdown: f64) {
         let count = (self.rate * TICK.as_secs_f64() + self.random.random::<f64>()) as u64;
+        let mut requests = Vec::new();
         for _ in 0..count {
             let spread = (1.0 - self.random.random::<f64>().max(1e-12).ln()) / 1.7;
             let latency =
@@ -183,6 +193,16 @@ impl World {
             let late = self.late_share > 0.0 && self.random.random_bool(self.late_share);
             let latency = if late { TARGET.latency * 2 } else { latency };
             let end = Duration::from_nanos(self.now.0) + TICK.mul_f64(self.random.random());
+            requests.push((end, latency));
+        }
+        if self.one_worker {
+            requests.sort();
+            for (at, latency) in &mut requests {
+                self.worker_free_at = self.worker_free_at.max(*at) + *latency;
+                *latency = self.worker_free_at - *at;
+            }
+        }
+        for (end, latency) in requests {
             self.unexported.push((end, latency, false));
             let (all, late) = self.windows.entry(end.as_secs()).or_default();
             (*all, *late) = (*all + 1, *late + u64::from(latency > TARGET.latency));

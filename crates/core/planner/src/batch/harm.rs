@@ -72,7 +72,7 @@ pub(super) fn restraint(used: &BatchUse) -> Option<Restraint> {
     let blames = |it: &Restraint| match it.ground {
         Ground::OwnUse | Ground::SharedLock => true,
         Ground::TotalUse => !caps_all_cpu(it),
-        Ground::Experiment => false,
+        Ground::Experiment | Ground::Budget => false,
     };
     used.restraint.filter(|it| blames(it) && it.confidence >= LIKELY)
 }

@@ -64,7 +64,7 @@ fn cuts(survey: &Survey, host: &Host, victim: &Job) -> Vec<Finding> {
         let held = used.restraint.filter(|it| it.victim == victim.id)?;
         let message = format!(
             "best-effort job {} is held to {:.0}% of its use, since it is {:.0}% likely to hurt {} through the {}",
-            survey.ledger.job(used.job).filter(|_| held.ground != Ground::Experiment)?.name(),
+            survey.ledger.job(used.job).filter(|_| !matches!(held.ground, Ground::Experiment | Ground::Budget))?.name(),
             used.allowed * 100.0,
             held.confidence * 100.0,
             victim.name(),

@@ -224,6 +224,7 @@ fn ground(restraint: Restraint, victim: &JobName) -> String {
         Ground::OwnUse => "its use",
         Ground::TotalUse => "all best-effort work's use",
         Ground::Experiment => return format!("for a moment, to see whether {victim} recovers"),
+        Ground::Budget => return format!("since {victim} cannot afford more bad windows"),
         Ground::SharedLock => return format!("since it takes a lock that {victim} needs"),
     };
     format!(

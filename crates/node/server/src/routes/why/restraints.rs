@@ -33,6 +33,7 @@ pub fn of(survey: &Survey, job: &Job, only: Option<&HostName>) -> Vec<Restraint>
             Ground::TotalUse => "total_use",
             Ground::Experiment => "experiment",
             Ground::SharedLock => "shared_lock",
+            Ground::Budget => "budget",
         });
         Some(Restraint {
             host: host.name().clone(),
