@@ -93,7 +93,7 @@ pub enum AccessChange {
         /// Names the node's key.
         key: String,
     },
-    /// Records the labels that a host's join token gave it, for as long as this key has its name.
+    /// Records the labels that a host's join token gave it, if this key still has its name.
     Vouch {
         /// The node's role and name.
         node: String,
@@ -119,6 +119,9 @@ impl AccessChange {
             Self::RevokeToken(name) => format!("the token {name} was revoked"),
             Self::Enrol { node, .. } => format!("{node} enrolled"),
             Self::Rekey { node, .. } => format!("{node} enrolled anew, which voids its old key"),
+            Self::Vouch { node, labels, .. } if labels.is_empty() => {
+                format!("the join token of {node} gave it no labels")
+            }
             Self::Vouch { node, labels, .. } => {
                 let labels = labels.iter().map(|(key, value)| format!(" {key}={value}"));
                 format!("the join token of {node} gave it the labels{}", String::from_iter(labels))

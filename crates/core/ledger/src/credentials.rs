@@ -93,12 +93,9 @@ impl Ledger {
 
     /// Applies a change to anything but secrets. Only a restore may call it outside the log.
     pub fn change_credentials(&mut self, change: &AccessChange) -> Result<(), Refusal> {
-        if let AccessChange::Rekey { node, key } = change {
+        if let AccessChange::Rekey { node, .. } = change {
             let ordered = self.join_tokens_void_before(node);
             self.added.credentials.ordered.insert(node.clone(), ordered);
-            if self.access.enrolled.get(node) != Some(key) {
-                self.added.vouched.remove(node);
-            }
         }
         let tokens = self.access.tokens.clone();
         self.access.apply(change, self.version)?;

@@ -3,7 +3,7 @@
 use std::fs;
 
 use tailbound_client::api::{NewJoinToken, NodeRole};
-use tailbound_devcluster::Config;
+use tailbound_devcluster::{Cluster, Config};
 use tailbound_model::{Secret, TaskState};
 use tailbound_wire::UserNumber;
 
@@ -46,20 +46,34 @@ async fn a_job_with_secrets_heeds_only_the_labels_of_a_join_token() {
     scratch.submit(&cluster, "plain", "true", require).await;
     task_in(&cluster, "plain", TaskState::Succeeded).await;
 
-    scratch
-        .submit(&cluster, "pay", "true", &format!("{require}\nsecrets = {{ KEY = 'key' }}"))
-        .await;
+    let with_secret = format!("{require}\nsecrets = {{ KEY = 'key' }}");
+    scratch.submit(&cluster, "pay", "true", &with_secret).await;
     settle(&cluster, "host-1", "later").await;
     assert_eq!(cluster.client().job("pay").await.unwrap().summary.counts.queued, 1);
 
-    let labels = [("tier".into(), "payments".into())].into();
-    let name = Some("host-1".into());
+    enrol_again(&mut cluster, "host-1", &[("tier", "payments")]).await;
+    task_in(&cluster, "pay", TaskState::Succeeded).await;
+
+    enrol_again(&mut cluster, "host-1", &[]).await;
+    scratch.submit(&cluster, "named", "true", &with_secret).await;
+    task_in(&cluster, "named", TaskState::Succeeded).await;
+
+    enrol_again(&mut cluster, "host-*", &[]).await;
+    settle(&cluster, "host-1", "taken").await;
+    scratch.submit(&cluster, "any", "true", &with_secret).await;
+    settle(&cluster, "host-1", "last").await;
+    assert_eq!(cluster.client().job("any").await.unwrap().summary.counts.queued, 1);
+}
+
+/// Starts `host-1` afresh, with a new token for `name`.
+async fn enrol_again(cluster: &mut Cluster, name: &str, labels: &[(&str, &str)]) {
+    let labels = labels.iter().map(|&(key, value)| (key.into(), value.into())).collect();
+    let name = Some(name.into());
     let wanted = NewJoinToken { role: NodeRole::Agent, name, labels, ttl_seconds: None };
     let issued = cluster.client().create_join_token(&wanted).await.unwrap();
     cluster.wipe("host-1").unwrap();
     fs::write(cluster.dir().join("join-tokens/host-1"), issued.token).unwrap();
     cluster.restart("host-1").unwrap();
-    task_in(&cluster, "pay", TaskState::Succeeded).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

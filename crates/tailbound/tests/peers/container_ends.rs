@@ -73,3 +73,17 @@ async fn an_agent_removes_the_containers_that_the_last_one_left_and_no_other() {
     cluster.restart("host-1").unwrap();
     eventually("it to be removed", async || (names() == running).then_some(())).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_its_command_leaves_in_a_stop_has_time_to_save() {
+    let (cluster, image) = (common::start(small_config(1)).await, perl_image(|_| ()));
+    let script = "$| = 1; fork and sleep 600; $SIG{TERM} = sub { sleep 1; print q(saved); exit }; \
+                  print q(up); sleep 600";
+    let job = format!("name = 'it'\nstop_timeout = '10m'\nimage = '{}'", image.0);
+    common::submit(&cluster, &format!("{job}\ncommand = ['perl', '-le', '{script}']")).await;
+    logs_with(&cluster, "it", "up").await;
+    let init = ready_task(&cluster, "it").await.pid.unwrap();
+    cluster.client().stop("it").await.unwrap();
+    until_dead(init).await;
+    logs_with(&cluster, "it", "saved").await;
+}

@@ -12,9 +12,12 @@ use std::{
 };
 
 use anyhow::Context;
-use rustix::process::WaitOptions;
+use rustix::{io::Errno, process::WaitOptions};
 
-use super::signal::PID_FILE;
+use super::signal;
+
+/// In the bundle: where runc writes the command's process id.
+const PID_FILE: &str = "command";
 
 /// The program and its hidden subcommand. The link still works after an upgrade has replaced the file.
 pub const COMMAND: [&str; 2] = ["/proc/self/exe", "agent-init"];
@@ -31,7 +34,11 @@ pub fn mask_signals(how: libc::c_int) -> libc::sigset_t {
 }
 
 /// Starts the container in `bundle`, passes signals on to its command, and exits as that does.
+///
+/// What a command leaves after its stop signal gets SIGTERM and is waited for, as with no image.
 pub fn run(bundle: &Path, name: &str) -> anyhow::Result<ExitCode> {
+    // Elsewhere its signal to all would reach the whole machine.
+    anyhow::ensure!(std::process::id() == 1, "only a keeper may run this");
     let signals = mask_signals(libc::SIG_BLOCK);
     let mut runc = Command::new("runc");
     runc.arg("--root").arg(bundle.join("state")).arg("--log").arg(bundle.join("runc.log"));
@@ -48,20 +55,39 @@ pub fn run(bundle: &Path, name: &str) -> anyhow::Result<ExitCode> {
         return Ok(code_of(started));
     }
     let command: libc::pid_t = fs::read_to_string(bundle.join(PID_FILE))?.trim().parse()?;
+    let (stop_signal, mut is_stopping, mut code) = (signal::named_in(bundle), false, None);
     loop {
-        while let Some((pid, status)) = rustix::process::wait(WaitOptions::NOHANG)? {
-            if pid.as_raw_pid() == command {
-                return Ok(code_of(ExitStatus::from_raw(status.as_raw())));
+        match rustix::process::wait(WaitOptions::NOHANG) {
+            Ok(Some((pid, status))) if pid.as_raw_pid() == command && code.is_none() => {
+                let own = code_of(ExitStatus::from_raw(status.as_raw()));
+                if !is_stopping {
+                    return Ok(own);
+                }
+                code = Some(own);
+                // SAFETY: `kill` takes no pointers. It reaches only this namespace's other processes.
+                unsafe { libc::kill(-1, libc::SIGTERM) };
             }
+            Ok(Some(_orphan)) => {}
+            Ok(None) => {
+                let signal = next_signal(&signals)?;
+                is_stopping |= signal == stop_signal;
+                if signal != libc::SIGCHLD && code.is_none() {
+                    // SAFETY: `kill` takes no pointers, and the command has not been reaped.
+                    unsafe { libc::kill(command, signal) };
+                }
+            }
+            Err(Errno::CHILD) => return code.context("the command is not a child of process 1"),
+            Err(error) => return Err(error.into()),
         }
-        // SAFETY: the set is initialised, and the other pointer may be null.
-        match unsafe { libc::sigwaitinfo(&signals, std::ptr::null_mut()) } {
-            -1 if io::Error::last_os_error().kind() == io::ErrorKind::Interrupted => {}
-            -1 => return Err(io::Error::last_os_error().into()),
-            libc::SIGCHLD => {}
-            // SAFETY: `kill` takes no pointers, and the command has not been reaped.
-            signal => drop(unsafe { libc::kill(command, signal) }),
-        }
+    }
+}
+
+fn next_signal(blocked: &libc::sigset_t) -> io::Result<libc::c_int> {
+    // SAFETY: the set is initialised, and the other pointer may be null.
+    match unsafe { libc::sigwaitinfo(blocked, std::ptr::null_mut()) } {
+        -1 if io::Error::last_os_error().kind() == io::ErrorKind::Interrupted => Ok(libc::SIGCHLD),
+        -1 => Err(io::Error::last_os_error()),
+        signal => Ok(signal),
     }
 }
 

@@ -4,8 +4,8 @@ use std::{fs, path::Path};
 
 use anyhow::Context;
 
-/// In the bundle: where runc writes the command's process id, as the container numbers it.
-pub const PID_FILE: &str = "pid";
+/// In the bundle of an earlier release: the command's process id, as the container numbers it.
+const PID_FILE: &str = "pid";
 const SIGNAL_FILE: &str = "stop-signal";
 
 /// Writes down an image's `STOPSIGNAL`.
@@ -15,16 +15,20 @@ pub fn remember(bundle: &Path, name: Option<&str>) -> anyhow::Result<()> {
     Ok(fs::write(bundle.join(SIGNAL_FILE), signal.to_string())?)
 }
 
-/// The stop signal, and which of the task's `processes` is the command.
+/// The container's stop signal.
+pub fn named_in(bundle: &Path) -> i32 {
+    let text = fs::read_to_string(bundle.join(SIGNAL_FILE)).ok();
+    text.and_then(|text| text.parse().ok()).unwrap_or(libc::SIGTERM)
+}
+
+/// The stop signal, and which of the task's `processes` gets it, unless that is process 1.
 ///
 /// Where an earlier release left runc as process 1, that keeps SIGWINCH, which stops Apache's httpd.
 pub fn target(bundle: &Path, processes: &[u32]) -> (i32, Option<u32>) {
-    let read = |name| fs::read_to_string(bundle.join(name)).ok();
-    let signal = read(SIGNAL_FILE).and_then(|text| text.parse().ok()).unwrap_or(libc::SIGTERM);
-    let command = read(PID_FILE).and_then(|inner| {
+    let command = fs::read_to_string(bundle.join(PID_FILE)).ok().and_then(|inner| {
         processes.iter().copied().find(|pid| inner_id(*pid).as_deref() == Some(inner.trim()))
     });
-    (signal, command)
+    (named_in(bundle), command)
 }
 
 /// A process's id in its own namespace.

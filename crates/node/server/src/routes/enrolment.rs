@@ -176,8 +176,10 @@ async fn enrol(
         writes.push(replica.submit(Request::Access(change), None, None, None, deadline));
     }
     try_join_all(writes).await?;
+    // A token that was made for one host, and gives no labels, leaves it those that it had.
     let lacks_labels = |node: &String| {
-        !claim.labels.is_empty() && replica.applied().vouched_labels(node) != Some(&claim.labels)
+        let had = replica.applied().vouched_labels(node).cloned().unwrap_or_default();
+        had != claim.labels && !(claim.is_named && claim.labels.is_empty())
     };
     let vouch = |node| {
         let (key, labels) = (claim.key_id.clone(), claim.labels.clone());

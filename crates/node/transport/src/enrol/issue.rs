@@ -66,6 +66,8 @@ pub struct Claim {
     pub generation: Version,
     /// The SHA-256 of the node's key, in hex. The same key asking again is a retry, not a clash.
     pub key_id: String,
+    /// Whether its token was made for one name.
+    pub is_named: bool,
     /// The labels that its token gave it.
     pub labels: Labels,
     addresses: Vec<String>,
@@ -114,13 +116,19 @@ impl Authority {
     pub fn check(&self, request: JoinRequest, now: UnixMillis) -> Result<Claim, JoinRefusal> {
         let key = check_form(&request).map_err(JoinRefusal::Invalid)?;
         let key_info = key.subject_public_key_info();
+        let mut is_named = false;
         let (basis, generation, labels) = match &request.credential {
-            Credential::Token(token) => self.check_token(token.expose(), &request, now)?,
+            Credential::Token(text) => {
+                let token: JoinToken = (text.expose().parse())
+                    .map_err(|error| JoinRefusal::Unauthenticated(format!("{error}")))?;
+                is_named = matches!(token.terms.names, Names::Exactly(_));
+                self.check_token(token, &request, now)?
+            }
             Credential::Certificate(pem) => self.check_renewal(pem, &request, &key_info, now)?,
         };
         let key_id = hex::encode(digest::digest(&digest::SHA256, &key_info));
         let JoinRequest { role, names, addresses, .. } = request;
-        Ok(Claim { role, names, basis, generation, key_id, labels, addresses, key })
+        Ok(Claim { role, names, basis, generation, key_id, is_named, labels, addresses, key })
     }
 
     /// Signs the certificates that `claim` asks for.
@@ -143,12 +151,11 @@ impl Authority {
 
     fn check_token(
         &self,
-        text: &str,
+        token: JoinToken,
         request: &JoinRequest,
         now: UnixMillis,
     ) -> Result<(Basis, Version, Labels), JoinRefusal> {
         use JoinRefusal::{Forbidden, Unauthenticated};
-        let token: JoinToken = text.parse().map_err(|error| Unauthenticated(format!("{error}")))?;
         if !token.is_signed_by(self) {
             return Err(Unauthenticated("the join token was not issued by this cluster".into()));
         }
