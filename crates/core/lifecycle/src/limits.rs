@@ -34,7 +34,7 @@ impl Reached {
             let limit = grouped(template.max_processes.into());
             let shared = match template.class.is_committed() {
                 true => "",
-                false => ", unless the host's best-effort work has used up its share",
+                false => ", unless it met the host's lower limit for best-effort work",
             };
             format!("it reached its limit of {limit} processes and threads; raise `max_processes`{shared}")
         });

@@ -34,7 +34,7 @@ async fn together_they_may_have_half_of_the_machines_process_ids_at_most() {
     if !is_root() || lacks.iter().any(|control| control.contains("process limits")) {
         return;
     }
-    scratch.submit(&cluster, "batch", "exec sleep 600", "").await;
+    scratch.submit(&cluster, "batch", "exec sleep 600", "max_processes = 4194304").await;
     let pid = ready_task(&cluster, "batch").await.pid.unwrap();
     let groups = fs::read_to_string(format!("/proc/{pid}/cgroup")).unwrap();
     let v1 = groups.lines().find_map(|line| Some(format!("pids{}", line.split_once(":pids:")?.1)));
@@ -42,4 +42,5 @@ async fn together_they_may_have_half_of_the_machines_process_ids_at_most() {
     let number = |file: &str| fs::read_to_string(file).unwrap().trim().parse::<u64>().unwrap();
     let class = number(&format!("/sys/fs/cgroup/{task}/../../pids.max"));
     assert!((1..=number("/proc/sys/kernel/pid_max") / 2).contains(&class), "{class}");
+    assert!(number(&format!("/sys/fs/cgroup/{task}/pids.max")) < class, "one may take all");
 }

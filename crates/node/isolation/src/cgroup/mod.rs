@@ -309,9 +309,8 @@ impl Backend for Cgroups {
     }
 
     fn limit_processes(&self, task: TaskKey, limit: u32) -> Result<()> {
-        if !task.committed {
-            self.limit_batch_processes()?;
-        }
+        let most = if task.committed { u64::MAX } else { self.limit_batch_processes()? };
+        let limit = most.min(limit.into());
         let file = self.file(Controller::Pids, Node::Task(task), "pids.max", "pids.max");
         file.map_or(Ok(()), |file| write(file, limit))
     }

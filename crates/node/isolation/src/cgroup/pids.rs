@@ -11,14 +11,16 @@ use crate::{
 
 impl Cgroups {
     /// Limits the whole class to half of what the rest leave, under the tightest limit that they share.
-    pub(super) fn limit_batch_processes(&self) -> Result<()> {
-        let Some(base) = self.bases.get(&Controller::Pids) else { return Ok(()) };
+    /// Returns the most that one task may have, which leaves the others a quarter.
+    pub(super) fn limit_batch_processes(&self) -> Result<u64> {
+        let Some(base) = self.bases.get(&Controller::Pids) else { return Ok(u64::MAX) };
         let class = base.path(Node::BATCH, &self.key);
         let shared = base.dir.ancestors().filter(|dir| class.starts_with(dir));
         let free = shared.filter_map(free_in).chain(free_on_machine()).min();
-        let Some(free) = free else { return Ok(()) };
-        let own = number(class.join("pids.current")).unwrap_or(0);
-        write(class.join("pids.max"), (free + own) / 2)
+        let Some(free) = free else { return Ok(u64::MAX) };
+        let share = (free + number(class.join("pids.current")).unwrap_or(0)) / 2;
+        write(class.join("pids.max"), share)?;
+        Ok(share - share / 4)
     }
 }
 
