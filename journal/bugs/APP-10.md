@@ -10,4 +10,4 @@
 
 **Test.** `a_ready_task_is_unconfirmed_from_its_first_unanswered_probe_until_one_passes`. It fails without the fix. The finder's script now passes.
 
-**Cost and limits.** At first this held up every replica on the host: [RDP-3](RDP-3.md). A check whose `interval` is over 2 s is asked only once in that time.
+**Cost and limits.** At first this held up every replica on the host: [RDP-3](RDP-3.md). A task that turns ready is asked again within 1 s, whatever its `interval`.

@@ -10,4 +10,4 @@
 
 **Test.** `what_waited_for_a_paused_replica_revives_no_host`. It fails without the fix. The finder's script now passes.
 
-**Cost and limits.** Behind a link with a round trip of over 2 s, hosts count as silent. Their measurements are then too old in any case.
+**Cost and limits.** Behind a link with a round trip of over 2 s, hosts' silence counts as doubtful, and endpoints that a promise can spare are withdrawn. At first it counted as their own, which a tester noticed: `a_host_is_not_blamed_for_a_slow_link_to_its_relay`.

@@ -8,6 +8,6 @@
 
 **Fix.** It guesses only if no peer knows the host, and drops the guess when one does.
 
-**Test.** `a_replica_that_has_just_started_blames_no_host_that_its_peers_do_not`.
+**Test.** `a_replica_that_has_just_started_blames_no_host_that_its_peers_do_not`. It fails without the fix.
 
-**Cost and limits.** **Partly fixed.** A server that starts after such a host was marked lost does not list its endpoints, as at c88506b.
+**Cost and limits.** None. A server that started after such a host was marked lost did not list its endpoints, at c88506b too. It now asks its peers about lost hosts: `a_lost_host_that_was_never_heard_is_in_doubt_only_on_a_peers_word`.

@@ -8,6 +8,6 @@
 
 **Fix.** B becomes the last good version as before. A is kept aside for a minute, and used only if B fails in it.
 
-**Test.** `bad_versions::a_version_that_was_scaled_in_its_first_minute_is_the_one_to_return_to`.
+**Test.** `bad_versions::a_version_that_was_scaled_in_its_first_minute_is_the_one_to_return_to`. It fails without the fix.
 
 **Cost and limits.** The ledger holds one more version of such a job, until its next change.

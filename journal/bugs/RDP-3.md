@@ -8,6 +8,6 @@
 
 **Fix.** The digest gives it for each such task.
 
-**Test.** `digests_tell_for_how_long_an_exit_may_have_gone_unnoticed`.
+**Test.** `digests_tell_for_how_long_an_exit_may_have_gone_unnoticed`. It fails without the fix.
 
 **Cost and limits.** A field in the wire format.

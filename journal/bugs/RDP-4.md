@@ -8,6 +8,6 @@
 
 **Fix.** A spell with no outcome is not recorded.
 
-**Test.** `records::a_run_that_a_new_version_begins_again_leaves_no_empty_outcome`.
+**Test.** `records::a_run_that_a_new_version_begins_again_leaves_no_empty_outcome`. It fails without the fix.
 
 **Cost and limits.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is closed from the stop on.
 
-**Test.** `turns::batch_work_that_comes_while_an_old_replica_stops_does_not_take_its_successors_room`.
+**Test.** `turns::batch_work_that_comes_while_an_old_replica_stops_does_not_take_its_successors_room`. It fails without the fix.
 
 **Cost and limits.** That host starts no batch task for the length of the stop.

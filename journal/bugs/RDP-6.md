@@ -8,6 +8,6 @@
 
 **Fix.** That of [RDP-2](RDP-2.md), which compares templates.
 
-**Test.** `bad_versions::a_scale_or_restart_just_after_a_rollout_keeps_the_way_back`.
+**Test.** `bad_versions::a_scale_or_restart_just_after_a_rollout_keeps_the_way_back`. It fails without the fix.
 
 **Cost and limits.** None.

@@ -10,6 +10,8 @@ const START_UP_GRACE: Duration = Duration::from_secs(30);
 const SILENT_GRACE: Duration = Duration::from_secs(5);
 /// A starting task is asked this often if it is ready, so that a deploy does not wait on `interval`.
 const EAGER_INTERVAL: Duration = Duration::from_millis(200);
+/// One that has just turned ready is asked again within this, before a deploy comes to trust it.
+const SECOND_OPINION: Duration = Duration::from_secs(1);
 /// A `ready` check that fails this soon after the start is no news.
 const USUAL_START: Duration = Duration::from_secs(5);
 /// The reason why it fails is replaced no more often, since each change is an entry in the log.
@@ -188,6 +190,9 @@ impl Health {
         match (purpose, &mut self.readiness, &mut self.liveness) {
             (Purpose::Ready, Some(schedule), _) => {
                 let failed = schedule.count(now, &reply, true);
+                if reply == Reply::Passed && !self.ready {
+                    schedule.due = schedule.due.min(Some(now + SECOND_OPINION));
+                }
                 self.ready = reply == Reply::Passed || (self.ready && !failed);
                 self.ever_ready |= self.ready;
                 self.asked.take_if(|_| schedule.failures == 0);
@@ -219,7 +224,7 @@ mod tests {
 
     #[test]
     fn a_ready_task_is_unconfirmed_from_its_first_unanswered_probe_until_one_passes() {
-        let check = Check { interval: Duration::from_secs(1), failures: 3, ..port_check() };
+        let check = Check { interval: Duration::from_secs(30), failures: 3, ..port_check() };
         let template = Template { ready: Some(check), ..Template::new(Vec::new()) };
         let mut health = Health::new(&template, Mono(0), false);
         let at = |second| Mono(0) + Duration::from_secs(second);
@@ -231,7 +236,7 @@ mod tests {
         };
         assert_eq!(probe(0, Reply::Passed), (None, None));
         assert_eq!(probe(1, Reply::TimedOut), (Some(at(1)), Some(at(1))));
-        assert_eq!(probe(2, Reply::TimedOut), (Some(at(1)), Some(at(1))));
-        assert_eq!(probe(3, Reply::Passed), (Some(at(1)), None));
+        assert_eq!(probe(31, Reply::TimedOut), (Some(at(1)), Some(at(1))));
+        assert_eq!(probe(61, Reply::Passed), (Some(at(1)), None));
     }
 }

@@ -15,7 +15,7 @@ use crate::{Survey, capacity::Losses};
 pub struct Withdrawals {
     /// Tasks on hosts that are not lost yet, which get no traffic.
     withdrawn: BTreeSet<TaskId>,
-    /// Tasks on lost hosts, which keep it, since the fault may be the relays' and they are needed.
+    /// Tasks that keep it even if their hosts are lost, since the fault may be the relays' and they are needed.
     retained: BTreeSet<TaskId>,
 }
 
@@ -69,8 +69,7 @@ impl<'a> Survey<'a> {
         let serving = heard.len() + unclear.len();
         let spared = if serving == 0 { dead.len() } else { least.saturating_sub(serving) };
         out.withdrawn.extend(dead.iter().skip(spared).chain(&spare).map(|(task, _)| task.id));
-        let lost = unclear.iter().filter(|(_, host)| host.standing == Standing::Lost);
-        out.retained.extend(lost.map(|(task, _)| task.id));
+        out.retained.extend(unclear.iter().map(|(task, _)| task.id));
     }
 
     /// The replicas that are proven to be enough for the promise, and those without which the present

@@ -36,7 +36,7 @@ pub async fn run(replica: Arc<Replica>) {
             }
             match host.standing {
                 Standing::Present => replica.hub.listen_for(host.name()),
-                Standing::Lost => {}
+                Standing::Lost => replica.hub.ask_after(host.name()),
                 Standing::Forgotten => replica.hub.forget(host.name()),
             }
             tokio::task::consume_budget().await;

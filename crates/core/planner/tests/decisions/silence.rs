@@ -103,3 +103,13 @@ fn a_server_that_hears_a_host_keeps_its_needed_endpoint_though_the_leader_gave_i
     world.commit(Change::SetLost { host: world.tasks("web")[0].host, lost: true });
     assert_eq!((world.ready("web").len(), listed(&world, 0, Absence::Over)), (0, 1));
 }
+
+#[test]
+fn a_needed_endpoint_is_kept_from_the_very_moment_when_its_host_is_lost() {
+    let mut world = serving(1, 1, HEAVY, "");
+    let task = world.tasks("web").remove(0);
+    let absences = [(world.ledger.host(task.host).name().clone(), Absence::Unclear)];
+    let before = world.survey().withdrawals(&absences.into_iter().collect());
+    world.commit(Change::SetLost { host: task.host, lost: true });
+    assert!(before.lists(&task, world.ledger.host(task.host)));
+}

@@ -192,6 +192,11 @@ impl Hub {
         self.shared.urgent.lock().tracker.hearing.expect(clock::now(), host);
     }
 
+    /// Has the peers asked about a host that the ledger calls lost.
+    pub fn ask_after(&self, host: &HostName) {
+        self.shared.urgent.lock().tracker.hearing.expect_lost(clock::now(), host);
+    }
+
     /// Whether this replica leads and hears no host, though another server hears some.
     pub fn leads_deaf(&self) -> bool {
         let tracker = &self.shared.urgent.lock().tracker;

@@ -43,8 +43,13 @@ pub async fn subscribe(
     ledger: &Ledger,
 ) -> watch::Receiver<Arc<Withdrawals>> {
     let ask = async || {
-        let present = ledger.hosts_after("").filter(|host| host.standing == Standing::Present);
-        present.for_each(|host| replica.hub.listen_for(host.name()));
+        for host in ledger.hosts_after("") {
+            match host.standing {
+                Standing::Present => replica.hub.listen_for(host.name()),
+                Standing::Lost => replica.hub.ask_after(host.name()),
+                Standing::Forgotten => {}
+            }
+        }
         replica.hub.ask_peers().await;
         look(replica).await;
     };
