@@ -47,6 +47,8 @@ pub(crate) struct Control {
     sensors: Sensors,
     /// Each committed task, and whether it is on trial.
     committed: BTreeMap<TaskId, (Option<Watched>, bool)>,
+    /// When those ended whose last packets are still to be read.
+    ended: BTreeMap<TaskId, Mono>,
     dependencies: Dependencies,
     reporter: Reporter,
     knobs: BTreeMap<JobId, Enforcer>,
@@ -96,6 +98,7 @@ impl Control {
             saved_in: Some(0),
             sensors: Sensors::new(isolation.clone())?,
             committed: BTreeMap::new(),
+            ended: BTreeMap::new(),
             dependencies: Dependencies::new(uplink.assignments()),
             reporter: Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now),
             knobs: BTreeMap::new(),
@@ -145,7 +148,7 @@ impl Control {
         let now = clocks.now;
         match command {
             Command::Watch(task, spans) => {
-                if self.sensors.timing.is_ending(task.key.task) {
+                if self.ended.contains_key(&task.key.task) {
                     self.forget(clocks, task.key.task);
                 }
                 let on_trial = self.committed.get(&task.key.task).is_some_and(|(_, on)| *on);
@@ -170,7 +173,9 @@ impl Control {
                 self.locks.forget(task);
                 self.sensors.exited(task);
             }
-            Command::Forget(task) if self.sensors.timing.end(task, now) => {}
+            Command::Forget(task) if self.sensors.timing.end(task, now) => {
+                self.ended.entry(task).or_insert(now);
+            }
             Command::Exited(task) | Command::Forget(task) => self.forget(clocks, task),
             Command::SendLastSpans(done) => {
                 // The kernel holds the last packets back for a moment.
@@ -192,6 +197,7 @@ impl Control {
         self.sensors.remove(clocks, task);
         self.reporter.windows.forget(task);
         self.committed.remove(&task);
+        self.ended.remove(&task);
         self.knobs.values_mut().for_each(|knobs| knobs.remove(task));
     }
 
@@ -258,7 +264,8 @@ impl Control {
         }
         let fleet = self.uplink.clock();
         self.reporter.windows.tick(now);
-        self.sensors.timing.ended().into_iter().for_each(|task| self.forget(clocks(fleet), task));
+        let read = self.ended.extract_if(.., |_, at| self.sensors.timing.has_seen(*at));
+        Vec::from_iter(read).into_iter().for_each(|(task, _)| self.forget(clocks(fleet), task));
         let mut reading = self.sensors.read(fleet, (now, elapsed), |task, records, busy| {
             self.reporter.add(task, records, busy)
         });

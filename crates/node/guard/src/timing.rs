@@ -233,8 +233,7 @@ impl Timing {
         }
     }
 
-    /// Notes that a task has ended. Says whether it is watched, and so will be among those
-    /// [`Self::ended`] once its last packets have been read.
+    /// Notes that a task has ended, and says whether it is watched and so may have packets to come.
     pub fn end(&self, task: TaskId, now: Mono) -> bool {
         let mut state = self.0.state.lock();
         let Some(watch) = state.tasks.get_mut(&task) else { return false };
@@ -243,15 +242,10 @@ impl Timing {
         true
     }
 
-    pub fn is_ending(&self, task: TaskId) -> bool {
-        self.0.state.lock().tasks.get(&task).is_some_and(|watch| watch.until < NEVER)
-    }
-
-    /// The tasks that have ended, and have no packets left in the ring.
-    pub fn ended(&self) -> Vec<TaskId> {
+    /// Whether the ring holds no more packets from before that moment.
+    pub fn has_seen(&self, moment: Mono) -> bool {
         let state = self.0.state.lock();
-        let seen = if state.tap.is_some() { state.seen } else { clock::now() };
-        state.tasks.iter().filter(|(_, watch)| watch.until < seen).map(|(&task, _)| task).collect()
+        state.tap.is_none() || moment < state.seen
     }
 
     /// Stops following a task's ports, and gives what is left of their traffic.
