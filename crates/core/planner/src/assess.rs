@@ -286,6 +286,10 @@ impl<'a> Survey<'a> {
             (_, Some(cause)) => {
                 (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
             }
+            _ if replicas.iter().any(|it| it.doubt() == Some(Doubt::Unknown)) => (
+                PromiseState::Unmeasured,
+                format!("by the requests that were seen, {}", describe(worst)),
+            ),
             _ if replicas.iter().any(|it| it.doubt().is_some()) => {
                 let reason = format!("it answers in time, but may be failing; {}", describe(worst));
                 (PromiseState::Unmeasured, reason)

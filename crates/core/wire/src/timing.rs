@@ -108,8 +108,7 @@ impl Doubt {
             Self::Overdue | Self::TooClose => "run the agent as root or with CAP_NET_RAW",
             Self::Shared | Self::RepliesChanged | Self::Unread => READ_THEM,
             Self::Unknown => {
-                "give every request an OpenTelemetry span, refused ones too, or have its clients \
-                 connect anew, directly and without TLS"
+                "have its clients reconnect, or give every request an OpenTelemetry span, refused ones too"
             }
             Self::LostPackets => "give the agent more CPU, or spread the traffic over more hosts",
             Self::NoPackets => {

@@ -84,8 +84,11 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
             Some(true) if is_short => Text::styled(WARN, "kept where measured"),
             Some(true) => Text::styled(GOOD, "kept"),
             Some(false) => Text::styled(BAD, "missed"),
-            None if promise.unread > 0 => Text::styled(WARN, "on time, errors unseen"),
-            None if is_short => Text::styled(WARN, "unmeasured"),
+            // Unknown requests, which may have been late, always lower the coverage.
+            None if promise.unread > 0 && promise.coverage >= 1.0 => {
+                Text::styled(WARN, "on time, errors unseen")
+            }
+            None if is_short || promise.unread > 0 => Text::styled(WARN, "unmeasured"),
             None => Text::styled(DIM, "no requests"),
         };
         let bound = if promise.unread > 0 { "at most " } else { "" };
@@ -115,7 +118,7 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
     Table::new(HEADINGS, promises.iter().map(row)).print();
     for PromiseReport { job, unread, .. } in promises.iter().filter(|promise| promise.unread > 0) {
         say(format!(
-            "{} of {job} could not be read, and may have failed: give every request an OpenTelemetry \
+            "{} of {job} could not be read, and may have missed: give every request an OpenTelemetry \
              span, or end TLS in front of it.",
             counted(*unread, "answer")
         ));

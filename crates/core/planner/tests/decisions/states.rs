@@ -137,5 +137,7 @@ fn between_breaches_that_keep_coming_it_is_at_risk_until_the_calm_has_outlasted_
 #[test]
 fn too_many_unknown_requests_leave_it_unmeasured() {
     let unknown = Program { doubt: Some(Doubt::Unknown), ..HEALTHY };
-    assert_eq!(after(&[(unknown, 10)]).state, Some(PromiseState::Unmeasured));
+    let found = after(&[(unknown, 10)]);
+    assert_eq!(found.state, Some(PromiseState::Unmeasured));
+    assert!(!found.reason.contains("in time"), "{found:?}");
 }
