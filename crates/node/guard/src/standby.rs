@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, path::Path, time::Duration};
 
 use tailbound_controller::Halver;
 use tailbound_isolation::{Isolation, TaskGroup, TaskKey};
-use tailbound_model::{JobId, Mono};
+use tailbound_model::{JobId, Mono, TaskId};
 use tailbound_transport::clock;
 
 use crate::{brake::Brake, freezer::Freezer, locks::Finder, meters::UseMeter, speeds};
@@ -13,20 +13,23 @@ use crate::{brake::Brake, freezer::Freezer, locks::Finder, meters::UseMeter, spe
 /// 100 ms after it is frozen.
 const FROZEN: Duration = Duration::from_millis(440);
 const THAWED: Duration = Duration::from_millis(60);
+/// A job with a task that is stopping has the share of each cycle that the guard would give it.
+const THAWED_TO_SAVE: Duration = Duration::from_millis(220);
 
 /// Freezes and thaws the jobs in turn, for as long as the floor `stands`. That waits for the given time
 /// before it says so. A job that makes up for lost time when it is thawed stays frozen until it has paid
-/// for that. `speeds` is the guard's [`crate::Config::speeds`].
+/// for that, unless a task of it `is_stopping`. `speeds` is the guard's [`crate::Config::speeds`].
 ///
 /// It leaves no thread behind. A job that is frozen at the end is the guard's to thaw: a moment's thaw
 /// would be enough for it to catch up.
 pub fn stand_by(
     isolation: &Isolation,
     speeds: &Path,
+    is_stopping: impl Fn(TaskId) -> bool,
     stands: impl Fn(Duration) -> bool,
 ) -> io::Result<()> {
     let (freezer, thread) = Freezer::of(isolation.clone())?;
-    let mut standby = Standby::new(isolation, speeds, freezer);
+    let mut standby = Standby::new(isolation, speeds, is_stopping, freezer);
     while standby.rest(&stands) && standby.run(&stands) {}
     drop(standby);
     thread.join().map_err(|_| io::Error::other("the freezer's thread panicked"))
@@ -47,10 +50,16 @@ struct Job {
     halver: Halver,
     /// For how long it has been let run since it was last charged.
     ran: Duration,
+    is_stopping: bool,
 }
 
 impl Standby {
-    fn new(isolation: &Isolation, speeds: &Path, freezer: Freezer) -> Self {
+    fn new(
+        isolation: &Isolation,
+        speeds: &Path,
+        is_stopping: impl Fn(TaskId) -> bool,
+        freezer: Freezer,
+    ) -> Self {
         // This is in force while the speeds are read from a disk that may be busy.
         let is_frozen = freezer.set(None, true);
         let (tasks, mut jobs) = (isolation.tasks(), BTreeMap::new());
@@ -61,6 +70,7 @@ impl Standby {
                 meter: UseMeter::default(),
                 halver: Halver::default(),
                 ran: Duration::ZERO,
+                is_stopping: false,
             });
             job.brake.tasks.insert(task.task);
             job.tasks.push(isolation.task(task));
@@ -75,17 +85,19 @@ impl Standby {
         for (id, job) in &mut jobs {
             job.halver = speeds.get(id).copied().map(Halver::knowing).unwrap_or_default();
             job.halver.set(true);
+            job.is_stopping = job.brake.tasks.iter().copied().any(&is_stopping);
             job.brake.freeze();
         }
         freezer.set(None, false);
         Self { jobs, tasks, finder: Finder::new(isolation.clone()), charged: clock::now() }
     }
 
-    /// Keeps every job frozen, but for one that must let go of a lock.
+    /// Keeps every job frozen, but for one that is saving its work or must let go of a lock.
     fn rest(&mut self, stands: impl Fn(Duration) -> bool) -> bool {
         let end = clock::now() + FROZEN;
         let mut look_at = Mono(0);
-        self.jobs.values_mut().for_each(|job| job.brake.freeze());
+        let spent = self.jobs.values_mut().filter(|job| job.brake.freeze_at.is_none());
+        spent.for_each(|job| job.brake.freeze());
         while clock::now() < end {
             if clock::now() >= look_at {
                 let (mut found, pause) = self.finder.look(&self.tasks, true);
@@ -109,7 +121,12 @@ impl Standby {
     fn run(&mut self, stands: impl Fn(Duration) -> bool) -> bool {
         let now = clock::now();
         let cycle = now.since(std::mem::replace(&mut self.charged, now));
-        for Job { brake, tasks, meter, halver, ran } in self.jobs.values_mut() {
+        for Job { brake, tasks, meter, halver, ran, is_stopping } in self.jobs.values_mut() {
+            if *is_stopping {
+                brake.thaw();
+                brake.freeze_at = Some(now + THAWED_TO_SAVE);
+                continue;
+            }
             tasks.iter().for_each(|task| meter.disk.follow(&task.recent_pids()));
             let sent = meter.sent(&brake.group).unwrap_or(0);
             let used = meter.take(brake.group.cpu_time(), sent, cycle);

@@ -7,7 +7,6 @@ use std::{
     cell::Cell,
     io,
     os::unix::net::UnixDatagram,
-    path::PathBuf,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::Duration,
@@ -19,7 +18,10 @@ use tailbound_model::Mono;
 use tailbound_transport::clock;
 use tailbound_wire::Throttle;
 
-use crate::folder::{self, Folder};
+use crate::{
+    folder::{self, Folder},
+    record::Record,
+};
 
 /// A breach that begins as the guard stops takes two windows to count, so the floor is in place by
 /// then.
@@ -70,11 +72,13 @@ pub struct Floor {
 }
 
 impl Floor {
-    pub fn start(isolation: Isolation, speeds: PathBuf) -> io::Result<Self> {
+    pub fn start(isolation: Isolation, folder: Folder) -> io::Result<Self> {
         let (lift, lifted) = mpsc::channel();
         let thread = thread::Builder::new().name("floor".into()).spawn(move || {
             let stands = |time| lifted.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
-            while let Err(error) = stand_by(&isolation, &speeds, stands) {
+            let record = |task| Record::load(&folder.record(task)).ok().flatten();
+            let is_stopping = |task| record(task).is_some_and(|it| it.memo.asked.is_some());
+            while let Err(error) = stand_by(&isolation, &folder.speeds(), is_stopping, stands) {
                 tracing::warn!(%error, "cannot hold best-effort work to the floor");
                 if !stands(LEASE_AT_THE_FLOOR) {
                     return;

@@ -192,7 +192,7 @@ impl Keeper {
     }
 
     fn apply_floor(&mut self) {
-        match Floor::start(self.isolation.clone(), self.folder.speeds()) {
+        match Floor::start(self.isolation.clone(), self.folder.clone()) {
             Ok(floor) => self.floor = Some(floor),
             Err(error) => {
                 tracing::warn!(%error, "cannot apply the floor");

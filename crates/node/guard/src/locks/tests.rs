@@ -136,7 +136,27 @@ fn the_keeper_lets_go_of_a_job_until_it_has_let_go_of_the_lock_and_then_stops_it
         assert!(began.elapsed() < Duration::from_secs(60), "it is still paced");
         stopped_since.get().elapsed() < Duration::from_secs(2)
     };
-    stand_by(&host.isolation, &host.folder.join("speeds"), stands).unwrap();
+    stand_by(&host.isolation, &host.folder.join("speeds"), |_| false, stands).unwrap();
+}
+
+#[test]
+fn the_keeper_lets_a_stopping_task_run_in_every_cycle_whatever_it_uses() {
+    let mut host = Host::start("stopping");
+    host.run(BATCH, "touch ready; while :; do :; done");
+    let speeds = host.folder.join("speeds");
+    let idle = tailbound_controller::Use { cpu: 0.002, ..<_>::default() };
+    crate::speeds::save(&speeds, &[(BATCH.job, idle)].into()).unwrap();
+    // It runs in each of these waits, of which a job that owes for what it used would have one or two.
+    let (cycles, ran) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
+    let stands = |time| {
+        let is_turn = time == Duration::from_millis(60);
+        thread::sleep(time);
+        cycles.set(cycles.get() + u32::from(is_turn));
+        ran.set(ran.get() + u32::from(is_turn && !host.is_job_stopped()));
+        cycles.get() < 8
+    };
+    stand_by(&host.isolation, &speeds, |task| task == BATCH.task, stands).unwrap();
+    assert_eq!(ran.get(), 8);
 }
 
 #[test]
