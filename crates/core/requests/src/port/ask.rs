@@ -6,17 +6,16 @@ use std::time::Duration;
 
 use tailbound_model::Mono;
 
-use super::{Exchange, flow::Flow};
+use super::{
+    Exchange,
+    flow::{AT_ONCE, Excuse, Excused, Flow, LEAST_PAUSE},
+};
 use crate::protocol::Call;
 
 /// A reply whose end cannot be seen is over after this long in silence.
 pub(crate) const QUIET: Duration = Duration::from_millis(250);
-/// A shorter gap between two packets is no pause.
-pub(crate) const LEAST_PAUSE: Duration = Duration::from_millis(5);
 /// Half of the shortest delay to an acknowledgement.
 const LEAST_NAGLE: Duration = Duration::from_millis(20);
-/// The client's clock counts in milliseconds, and the network's delay varies.
-const AT_ONCE: Duration = Duration::from_millis(2);
 /// Within this long, TCP shows a reader that has stopped, or a way that is cut, by trying again.
 const PROBED: Duration = Duration::from_secs(2);
 
@@ -93,7 +92,7 @@ pub(crate) struct Ask {
     pub(super) stage: Stage,
     /// Whether its client closed its side within the target, and so may have left.
     pub(super) left: bool,
-    /// Whether its reply is so large that it may have to wait for the client.
+    /// Whether its reply may have to wait for the client: it is large, or TCP seems to hold more of it.
     pub(super) filled: bool,
     /// Whether it is seen to have no more room in HTTP/2.
     starved: bool,
@@ -101,6 +100,8 @@ pub(crate) struct Ask {
     stalled: bool,
     /// The pause before the latest of its reply, in microseconds, if that was put down to the service.
     own_pause: u32,
+    /// Its connection's waits for the client, as of then.
+    excused: Excused,
     holds: u8,
 }
 
@@ -150,27 +151,28 @@ impl Ask {
         self.holds = after;
     }
 
-    /// Notes `bytes` of its reply. Once a large one has waited for the client, the client sets the
-    /// pace, and only the service's long silences count.
-    pub(super) fn reply(&mut self, at: Mono, bytes: usize, flow: &Flow) {
+    /// Notes `bytes` of its reply, and takes its wait for the client off its clock. Returns whether
+    /// there was one.
+    pub(super) fn reply(&mut self, at: Mono, bytes: usize, flow: &Flow) -> bool {
         let pause = self.replied.map_or(Duration::ZERO, |earlier| at.since(earlier));
-        self.own_pause = 0;
-        if self.filled {
-            let follows_client = flow.was_heard_within(at, AT_ONCE.max(flow.pause / 4));
-            let clients = if follows_client { flow.pause.min(pause) } else { Duration::ZERO };
-            self.record.cut_short |= clients >= LEAST_PAUSE;
-            let own = match self.record.cut_short {
-                true => Some(pause - clients).filter(|&own| own >= QUIET).unwrap_or_default(),
-                false => pause,
-            };
-            self.since = at.min(self.since + (pause - own));
-            self.own_pause = own.as_micros().try_into().unwrap_or(u32::MAX);
-        } else {
-            self.record.nagle |= pause >= LEAST_NAGLE && flow.was_heard_within(at, AT_ONCE);
-        }
+        let excuse = match self.filled {
+            _ if self.record.cut_short => Excuse::Paced,
+            true => Excuse::Large,
+            false => Excuse::Any,
+        };
+        let earlier = std::mem::replace(&mut self.excused, flow.excused);
+        let clients = flow.excused.since(earlier, excuse).min(pause);
+        self.record.cut_short |= !clients.is_zero();
+        self.since = at.min(self.since + clients);
+        let own = if self.filled { pause - clients } else { Duration::ZERO };
+        self.own_pause = own.as_micros().try_into().unwrap_or(u32::MAX);
+        self.record.nagle |=
+            !self.filled && pause - clients >= LEAST_NAGLE && flow.was_heard_within(at, AT_ONCE);
         self.record.bytes = self.record.bytes.saturating_add(bytes as u32);
-        self.filled = self.record.bytes as usize >= flow.room;
+        self.filled =
+            self.record.cut_short || flow.was_full || self.record.bytes as usize >= flow.room;
         (self.replied, self.stalled) = (Some(at), false);
+        !clients.is_zero()
     }
 
     /// The client begins or ceases to leave its reply no room in HTTP/2.

@@ -152,8 +152,8 @@ impl Talk<'_> {
     /// Notes `bytes` of the reply to the request at `place`.
     pub fn reply(&mut self, place: usize, bytes: usize) {
         let Some(ask) = self.asks.queue.get_mut(place) else { return };
-        ask.reply(self.at, bytes, &self.asks.flow);
-        if ask.record.cut_short && self.at.since(ask.record.opened) >= PACED {
+        let has_waited = ask.reply(self.at, bytes, &self.asks.flow);
+        if has_waited && self.at.since(ask.record.opened) >= PACED {
             self.count(place, self.at);
         }
     }

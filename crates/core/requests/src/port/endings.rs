@@ -14,6 +14,9 @@ pub(super) const GIVE_UP: Duration = Duration::from_secs(10);
 /// A service may turn away a client that has sent nothing of its request for this long.
 const DAWDLING: Duration = Duration::from_secs(1);
 
+/// So many clients in a row turn the verdict on what a task's clients mean by an early close.
+const SURE: i8 = 16;
+
 /// What ended a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Closer {
@@ -26,7 +29,7 @@ impl Talk<'_> {
     fn expects(&self, ask: &Ask) -> Expects {
         match ask.expects {
             _ if self.asks.may_be_one_sided => Expects::Maybe,
-            _ if ask.left => ask.expects.min(Expects::Maybe),
+            _ if ask.left && self.port.half_closers <= Some(0) => ask.expects.min(Expects::Maybe),
             expects => expects,
         }
     }
@@ -101,10 +104,20 @@ impl Talk<'_> {
     }
 
     /// Counts the replies that followed the client's close, unless its reset shows that it `had_left`.
+    /// Where clients close their side and wait, one that has left a late reply may have tired of that.
     pub(super) fn settle_unclaimed(&mut self, had_left: bool) {
         for exchange in self.asks.unclaimed.drain(..) {
-            let verdict = if had_left { Verdict::Excluded } else { exchange.verdict };
-            self.port.emit(Exchange { verdict, ..exchange });
+            let (is_late, lead) = (exchange.took > self.port.limit, self.port.half_closers);
+            match (had_left, is_late, lead) {
+                (false, ..) | (true, true, Some(1..)) => self.port.emit(exchange),
+                (true, true, Some(_)) => self.port.lose(&exchange),
+                _ => self.port.emit(Exchange { verdict: Verdict::Excluded, ..exchange }),
+            }
+            self.port.half_closers = match had_left {
+                _ if is_late || exchange.verdict == Verdict::Excluded => lead,
+                true => lead.map(|lead| (lead - 1).max(-SURE)),
+                false => Some((lead.unwrap_or(0) + 1).min(SURE)),
+            };
         }
     }
 

@@ -16,12 +16,44 @@ const USUAL_SEGMENT: u16 = 1460;
 /// A packet that is sent again after this long has not just met a delayed acknowledgement.
 const LOST_AFTER: Duration = Duration::from_millis(500);
 
+/// A shorter gap between two packets is no pause.
+pub(crate) const LEAST_PAUSE: Duration = Duration::from_millis(5);
+/// The client's clock counts in milliseconds, and the network's delay varies.
+pub(super) const AT_ONCE: Duration = Duration::from_millis(2);
+/// A burst of fewer bytes and packets than these has not used up what TCP lets it send.
+const FLIGHT: (usize, usize) = (8 << 10, 8);
+/// TCP spaces packets by less than this, and a corked socket holds its last bytes for longer.
+const LONGEST_SPACING: Duration = Duration::from_millis(150);
+/// A burst that goes on for longer than this, amid acknowledgements, goes at the pace of the way.
+const BURST: Duration = Duration::from_millis(10);
+const TIMESTAMPS_BYTES: u16 = 12;
+
+/// Which replies have waited for their client in a gap between two of the service's packets.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Excuse {
+    Any,
+    Large,
+    /// Those that have done so before.
+    Paced,
+}
+
+/// The sums of such gaps for each [`Excuse`], in microseconds that wrap around.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Excused([u32; 3]);
+
+impl Excused {
+    /// The time that has been added since `earlier` for a reply with this `excuse`.
+    pub fn since(self, earlier: Self, excuse: Excuse) -> Duration {
+        let index = excuse as usize;
+        Duration::from_micros(self.0[index].wrapping_sub(earlier.0[index]).into())
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Flow {
     /// As [`ROOM`] for a reply, or less if the client has a small buffer.
     pub room: usize,
-    /// How long the service had sent no data before its latest.
-    pub pause: Duration,
+    pub excused: Excused,
     /// Whether the client has shut its window, or has stopped acknowledging.
     pub is_blocked: bool,
     /// Whether the client's latest packet acknowledged everything, and had room for more.
@@ -32,7 +64,14 @@ pub(super) struct Flow {
     heard: Option<Mono>,
     /// When a packet of the client's came, and what the client's clock said in it.
     clock: Option<(Mono, u32)>,
+    /// When the service last sent data, and whether that filled its last packet, as it does while more
+    /// waits to be sent.
     sent: Mono,
+    pub was_full: bool,
+    /// When the service's latest burst began, and its bytes and packets.
+    burst: (Mono, usize, usize),
+    /// Whether the client has shut its window since.
+    was_shut: bool,
     /// The sequence numbers after the last bytes of the client and of the service.
     ends: [Option<u32>; 2],
     /// The service's window: where it ends, the widest that it has been, and its unit as a power of 2.
@@ -70,6 +109,7 @@ impl Flow {
         self.is_drained = has_all && segment.window > 0 && !segment.resets;
         if !segment.resets {
             self.is_blocked = segment.window == 0;
+            self.was_shut |= self.is_blocked;
         }
     }
 
@@ -79,7 +119,7 @@ impl Flow {
             self.heard = Some(then + Duration::from_millis(later.into()));
         }
         if is_new {
-            self.pause = at.since(std::mem::replace(&mut self.sent, at));
+            self.follow_data(at, segment);
             (self.is_blocked, self.is_drained, self.uploaded) = (false, false, 0);
         } else if segment.data.length > 0 {
             self.is_blocked |= at.since(self.sent) >= LOST_AFTER;
@@ -94,6 +134,41 @@ impl Flow {
             let window = window.map(|scale| u32::from(segment.window) << scale);
             self.widest = self.widest.max(window.unwrap_or(0));
             self.edge = window.map(|window| segment.acknowledged.wrapping_add(window));
+        }
+    }
+
+    /// Takes new data from the service, and judges the gap before it.
+    fn follow_data(&mut self, at: Mono, segment: &Segment<'_>) {
+        let gap = at.since(std::mem::replace(&mut self.sent, at));
+        if let Some(excuse) = self.excuse(at, gap) {
+            for sum in &mut self.excused.0[excuse as usize..] {
+                *sum = sum.wrapping_add(gap.as_micros() as u32);
+            }
+        }
+        let (began, bytes, packets) = if gap < LEAST_PAUSE { self.burst } else { (at, 0, 0) };
+        self.burst = (began, bytes + segment.data.length, packets + 1);
+        let options = if segment.client_clock.is_some() { TIMESTAMPS_BYTES } else { 0 };
+        self.was_full =
+            segment.data.length.is_multiple_of(self.segment.saturating_sub(options).into());
+        self.was_shut = false;
+    }
+
+    /// A `gap` is the client's if TCP had more to send, and an acknowledgement let it go on. An
+    /// acknowledgement alone shows nothing: a delayed one may fall just before the service's next write.
+    fn excuse(&self, at: Mono, gap: Duration) -> Option<Excuse> {
+        let (began, bytes, packets) = self.burst;
+        let follows = |share| self.was_heard_within(at, AT_ONCE.max(gap / share));
+        let was_limited = self.was_shut || bytes >= FLIGHT.0.min(self.room) || packets >= FLIGHT.1;
+        match (gap >= LEAST_PAUSE, self.was_full) {
+            (true, true) if follows(16) => Some(Excuse::Any),
+            (true, true) if follows(4) => Some(Excuse::Large),
+            (true, true) => (gap < LONGEST_SPACING).then_some(Excuse::Paced),
+            (true, false) => (was_limited && follows(16)).then_some(Excuse::Large),
+            (false, true) if at.since(began) > BURST && self.was_heard_within(at, BURST) => {
+                Some(Excuse::Large)
+            }
+            (false, true) => Some(Excuse::Paced),
+            (false, false) => was_limited.then_some(Excuse::Paced),
         }
     }
 

@@ -15,11 +15,12 @@ mod stream;
 
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
-pub(crate) use ask::{Ask, End, Expects, Hold, LEAST_PAUSE};
+pub(crate) use ask::{Ask, End, Expects, Hold};
 pub(crate) use asks::Talk;
 use connection::Connection;
 use copying::Copying;
 pub(crate) use copying::START;
+pub(crate) use flow::LEAST_PAUSE;
 pub use segment::{CHECK_HOP_LIMIT, Segment};
 pub(crate) use stream::Data;
 use tailbound_model::{Mono, WINDOW};
@@ -138,6 +139,9 @@ pub(crate) struct Shared {
     has_listened: bool,
     /// Whether only the client's side of some connection has been seen.
     has_one_sided: bool,
+    /// Of the clients that closed their side early, how many more of the latest took their reply than
+    /// had left. `None` until one has taken it.
+    half_closers: Option<i8>,
     /// The unit of the service's windows in the latest handshake.
     scale: Option<u8>,
     /// The memory that its connections hold.
@@ -205,6 +209,7 @@ impl Ports {
             reminders: Vec::new(),
             has_listened: false,
             has_one_sided: false,
+            half_closers: None,
             scale: None,
             weight: 0,
             copying: Copying::default(),

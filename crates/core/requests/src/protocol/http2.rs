@@ -299,6 +299,9 @@ impl Http2 {
         } else {
             ask.call.add(side, &start[..length.min(start.len())], length);
             self.grpc |= side == CLIENT && ask.call.looks_like_grpc();
+            if side == SERVICE && !ask.may_be_over() {
+                talk.reply(place, 0);
+            }
         }
         Ok(())
     }

@@ -2,6 +2,8 @@
 
 use crate::{
     connections::{GET, OK},
+    http2::PREFACE,
+    protocols::frame,
     wire::{ACK, FIN, RST, Wire},
 };
 
@@ -110,6 +112,53 @@ fn a_services_long_pause_counts_even_after_its_client_has_been_slow() {
 }
 
 #[test]
+fn pauses_that_end_near_a_delayed_acknowledgement_are_the_services() {
+    for pause in [41, 50] {
+        let mut wire = downloading(true);
+        wire.reply(4, [0; 38_800]);
+        for piece in 1..=12 {
+            wire.clock = if piece == 1 { 4 } else { 4 + pause * (piece - 1) + 40 };
+            wire.reply(4 + pause * piece, [0; 100]);
+        }
+        assert_eq!(wire.requests(999), (4 + 12 * pause).to_string());
+    }
+}
+
+#[test]
+fn a_reply_is_not_overdue_while_its_first_packets_are_on_their_way() {
+    let mut wire = Wire::open();
+    wire.ask(0, GET)
+        .reply(1, "HTTP/1.1 200 OK\r\nContent-Length: 20000\r\n\r\n")
+        .reply(1, [0; 14_480]);
+    assert!(wire.take(200).overdue.is_empty());
+    wire.clock = 301;
+    assert_eq!(wire.reply(301, [0; 5520]).requests(999), "1");
+}
+
+#[test]
+fn a_long_or_narrow_way_is_not_the_services_time() {
+    let http1 = [&b"HTTP/1.1 200 OK\r\nContent-Length: 300000\r\n\r\n"[..], &[0; 300_000]].concat();
+    let http2 =
+        [frame(1, 4, 1, b"\x88"), frame(0, 0, 1, &[9; 16_384]).repeat(18), frame(0, 1, 1, b"x")];
+    let room = [frame(4, 0, 0, &[0, 4, 1, 0, 0, 0]), frame(8, 0, 0, &[1, 0, 0, 0])].concat();
+    let asking = [PREFACE, &room, &frame(1, 5, 1, b"\x82\x84")].concat();
+    for (request, reply) in [(GET.as_bytes(), &http1), (&asking, &http2.concat())] {
+        // Ten full packets for each round trip, or two every 2 ms.
+        for (packets, gap, most) in [(10, 40, 0), (2, 2, 25)] {
+            let mut wire = Wire::open();
+            (wire.packet, wire.copied) = (1448, 1448);
+            wire.ask(0, request);
+            for (at, burst) in (0..).step_by(gap).zip(reply.chunks(packets * 1448)) {
+                wire.clock = at;
+                wire.reply(at, burst);
+            }
+            let took: u32 = wire.requests(9999).parse().unwrap();
+            assert!(took <= most, "{took} ms with gaps of {gap}");
+        }
+    }
+}
+
+#[test]
 fn without_timestamps_a_pause_is_the_clients_only_if_its_acknowledgement_ends_it() {
     let took =
         |at| downloading(false).acknowledge(at, false, 999).reply(400, [0; 40_000]).requests(999);
@@ -131,4 +180,13 @@ fn a_reply_to_a_client_that_closed_in_time_counts_only_if_it_is_taken() {
     assert!(wire.take(200).overdue.is_empty());
     assert_eq!(wire.reply(300, OK).flag(300, false, RST).requests(999), "");
     assert_eq!(closed().requests(20_000), "~");
+}
+
+#[test]
+fn a_stall_is_seen_where_clients_close_their_side_and_wait() {
+    let mut wire = Wire::open();
+    assert_eq!(wire.ask(0, GET).flag(0, false, FIN).reply(2, OK).requests(999), "2");
+    wire.reopen(1000).ask(1000, GET).flag(1000, false, FIN);
+    assert_eq!(wire.take(1200).overdue.len(), 1);
+    assert_eq!(wire.reply(8000, OK).flag(8000, false, RST).requests(9999), "7000");
 }
