@@ -8,6 +8,7 @@
 mod credit;
 mod debts;
 mod gaps;
+mod leavers;
 mod pairing;
 mod polls;
 mod regulars;
@@ -22,6 +23,7 @@ use credit::Credit;
 use debts::Debts;
 pub use gaps::Watch;
 use gaps::{Gaps, quiet_end};
+use leavers::Leavers;
 use pairing::{Held, Pairing, Timed};
 use polls::Polls;
 use regulars::Regulars;
@@ -134,6 +136,7 @@ pub struct Join {
     debts: Debts,
     unknown: Unknown,
     rounds: Rounds,
+    leavers: Leavers,
     polls: Polls,
     /// Present if it has no promise.
     regulars: Option<Regulars>,
@@ -159,6 +162,7 @@ impl Join {
             debts: Debts::default(),
             unknown: Unknown::default(),
             rounds: Rounds::default(),
+            leavers: Leavers::default(),
             is_sampled: false,
             polls: Polls::default(),
             regulars: targets.is_empty().then(Regulars::default),
@@ -331,6 +335,8 @@ impl Join {
             }
             if let Some(held) = self.pairing.claim(timed) {
                 self.release_with(now, held, timed);
+            } else if timed.span.role == Role::Served && self.leavers.claim(timed) {
+                self.found.other_spans.push(timed.span);
             } else if patient && traffic.oldest_waiting.is_some_and(|at| timed.may_follow(at)) {
                 return true;
             } else if timed.span.role == Role::Served && self.gaps.contain(timed.end) {
@@ -401,6 +407,9 @@ impl Join {
                 return false;
             }
             self.credit.add(now, false);
+        }
+        if exchange.verdict == Verdict::Excluded {
+            self.leavers.add(now, exchange);
         }
         let pairs = !self.is_sampled && self.signs.spans_pair_surely(now);
         let counts = exchange.verdict != Verdict::Excluded

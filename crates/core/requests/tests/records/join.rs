@@ -212,6 +212,17 @@ fn an_error_that_only_a_late_span_shows_fails_a_request_or_is_unread() {
 }
 
 #[test]
+fn a_request_whose_client_left_in_time_does_not_count_by_a_late_span() {
+    for (rate, lag) in [(20, 2000), (20, 5000), (400, 5000)] {
+        let good = Kind { lag: lag * MS, ..plain(rate) };
+        let excluded = tailbound_requests::Verdict::Excluded;
+        let left =
+            Kind { rate: rate / 10, ..good }.seen(|it| (it.verdict, it.bytes) = (excluded, 0));
+        run(&[good, left]).expect([rate, 0, 0], 0.0);
+    }
+}
+
+#[test]
 fn under_a_sampler_a_slow_request_with_no_span_is_no_long_poll() {
     let slow = Kind { wait: 700 * MS, traced: 0.0, from_second: 2, ..plain(10) };
     let slow = slow.seen(|it| it.kind = 2);
