@@ -26,6 +26,8 @@ const PROBATION: (f64, f64) = (6.0, 40.0);
 /// A service that is allowed fewer bad windows is over at its first, and gives too little evidence to clear
 /// a job that was stopped by mistake. Only culprits on a device that it waits for are curbed.
 const LEAST_ALLOWED: f64 = 1.0;
+/// What is stopped runs for a second after each so many bad seconds in a row.
+const LET_GO_AFTER: u32 = 4;
 /// One window, less the error in the estimate of how many are allowed.
 const ONE: f64 = 0.9;
 /// The incidents that a halt needs to begin, beyond those that chance explains, and to go on.
@@ -39,6 +41,8 @@ pub(super) struct Curb {
     /// Those that are stopped. If that is all work together, it is only cut.
     pub held: BTreeSet<Cause>,
     halt: Option<Halt>,
+    /// Whether all of it runs for this second, since it may hold a lock that nobody can see.
+    pub lets_go: bool,
     /// When a suspect last ran, and when any work did that could have been stopped.
     ran: (Mono, Mono),
     /// The second that last broke a window.
@@ -70,6 +74,8 @@ impl Curb {
         if !self.account.enter(&service.windows, ran) {
             return;
         }
+        let bad_for = service.windows.bad().trailing_ones();
+        self.lets_go = bad_for > 0 && bad_for.is_multiple_of(LET_GO_AFTER);
         // It costs far less to be wrong about the suspects, so they have less benefit of the doubt.
         let [suspects, others, all] = [
             (Ran::Suspects..=Ran::Suspects, policy.benefit / 3.0),

@@ -181,7 +181,7 @@ impl Search {
                 caps.extend(victim.caps(policy, id, (now, self.credit), &free));
             }
         }
-        for (task, watch) in &self.watches {
+        for (task, watch) in self.watches.iter().filter(|(_, it)| !it.curb.lets_go) {
             let Some(id) = host.services.get(task).map(|it| it.spec.job) else { continue };
             let victim = &self.victims[&id];
             if now.since(victim.observed).as_secs_f64() < policy.spell {

@@ -68,8 +68,8 @@ fn stalls_of_the_services_own_are_told_from_those_and_cost_little_in_the_long_ru
     }
 }
 
-#[test]
-fn a_halt_says_why_and_names_nobody_and_ends() {
+/// One job, at the moment that a fourth stall has brought a halt.
+fn halted() -> (World, JobId) {
     let mut world = World::new(1, 1500.0);
     let job = world.add(CPU, 0.0);
     for _ in 0..4 {
@@ -78,7 +78,22 @@ fn a_halt_says_why_and_names_nobody_and_ends() {
         world.run(0.1);
         world.delay = Duration::ZERO;
     }
-    world.run(3.0);
+    world.run(1.5);
+    (world, job)
+}
+
+#[test]
+fn a_job_that_is_halted_with_a_lock_which_nobody_sees_soon_gets_to_let_go() {
+    let (mut world, job) = halted();
+    assert!(world.limits[&job].frozen);
+    world.delay = Duration::from_millis(50);
+    assert!(world.run(6.0)[&job] > 0.0);
+}
+
+#[test]
+fn a_halt_says_why_and_names_nobody_and_ends() {
+    let (mut world, job) = halted();
+    world.run(1.5);
     assert_eq!(world.controller.batch()[0].restraint.map(|it| it.ground), Some(Ground::Budget));
     assert!(world.notices.iter().any(|it| it.evidence.contains("cannot afford more bad windows")));
     assert!(world.harms().is_empty() && world.evicted.is_empty());
