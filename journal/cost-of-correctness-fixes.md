@@ -23,3 +23,24 @@ Times are in ms, as p50; p99.
 The machine's host was busy during the third pair. In the other two, ordinary admission is level, admission during a burst is about 1 ms slower with a longer
 tail, and the whole cluster uses 6 to 8% more CPU. The burst's own rate was cut from the output by mistake. The hub's handling of bundles, an agent's costs and
 the containers' filter on system calls were not timed apart.
+
+## The fixes of request timing, placement and security
+
+Release builds from before and after nearly all of them ran in turn, three times each, on the same kind of machine:
+
+```sh
+cargo bench -p tailbound --bench requests -- 100000 1000
+tailbound-lab lab scale burst --seed 5
+```
+
+| Run | Agent's cores at 100,000 requests a second | With the load's extra | Tasks placed a second | Admission during the burst | CPU seconds of both |
+|---|--:|--:|--:|---|--:|
+| Before, 1 | 0.116 | 0.50 | 60,192 | 7.1; 195 | 129 |
+| After, 1 | 0.155 | 0.62 | 63,112 | 8.8; 199 | 129 |
+| Before, 2 | 0.126 | 0.50 | 57,593 | 7.7; 237 | 134 |
+| After, 2 | 0.145 | 0.51 | 55,579 | 7.7; 222 | 141 |
+| Before, 3 | 0.112 | 0.34 | 61,880 | 8.6; 187 | 122 |
+| After, 3 | 0.143 | 0.35 | 51,768 | 9.2; 242 | 144 |
+
+Every request was counted in every run. The agent uses about a quarter more CPU for small requests. The burst's median rate is 8% lower, but the
+ranges overlap, and the machine's host was busy during the last run. Starts of real tasks, and the masking of secrets in logs, were not timed.
