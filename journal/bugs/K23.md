@@ -11,7 +11,7 @@ for up to 16 s after it was shown as `holding`.
 
 **Fix.** A reservation that grows clears the debt.
 
-**Tests.** `weight::a_service_that_has_grown_to_its_size_has_its_whole_weight_at_once`.
+**Tests.** `weight::a_service_that_has_grown_to_its_size_has_its_whole_weight_at_once`, which failed without the fix.
 
 **Cost.** None.
 

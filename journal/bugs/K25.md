@@ -14,4 +14,4 @@ The tester's case passes.
 **Cost.** None.
 
 **Not done.** A replica that stalls every few seconds still does not move: an earlier change stopped that, since each such move took an empty host. It is shown as
-blocked after 40 s. The cell benchmark was not run again, so it is not known whether this explains all of its late replacements.
+blocked after 40 s. The case's `--fitful` form looks only for a replacement, and so still fails; a copy that also reads `why` passes. The cell benchmark was not run again, so it is not known whether this explains all of its late replacements.

@@ -10,7 +10,7 @@ use tailbound_model::{HostName, JobName, JobSpec, Millicores, Resources, Shape};
 
 use crate::{
     Planner, Survey,
-    capacity::Start,
+    capacity::{Start, is_same_program},
     placement::{Opening, Urgency, grant_openings, staff_version},
 };
 
@@ -206,8 +206,39 @@ impl Planner {
         cause: Cause,
     ) -> Result<Vec<Change>, Refusal> {
         let before = survey.ledger.job_named(spec.name.as_str());
-        let Start { profile, replicas, sizes, evidence, advice } =
-            survey.start(before, &spec, cause)?;
+        let start = survey.start(before, &spec, cause, true)?;
+        let replicas = start.replicas;
+        self.begin(survey, (&spec, cause), start).or_else(|no_room| {
+            let fewer = survey.start(before, &spec, cause, false).ok();
+            let Some(fewer) = fewer.filter(|fewer| fewer.replicas < replicas) else {
+                return Err(Refusal::NoRoom(Box::new(no_room)));
+            };
+            // Another program of another size may not need the replicas that were added to this one.
+            let is_unlike = |job: &Job| {
+                job.spec().cpu != spec.cpu && !is_same_program(&job.spec().template, &spec.template)
+            };
+            let no_room = match cause == Cause::Rollback || before.is_some_and(is_unlike) {
+                true => match self.begin(survey, (&spec, cause), fewer) {
+                    Ok(changes) => return Ok(changes),
+                    Err(no_room) => no_room,
+                },
+                false => {
+                    let kept = format!("It keeps the {replicas} replicas that it has grown to, unless you lower `max_replicas`.");
+                    NoRoom { advice: format!("{} {kept}", no_room.advice), ..no_room }
+                }
+            };
+            Err(Refusal::NoRoom(Box::new(no_room)))
+        })
+    }
+
+    /// Staffs a version at the first of its sizes that fits.
+    fn begin(
+        &mut self,
+        survey: &Survey,
+        (spec, cause): (&Arc<JobSpec>, Cause),
+        Start { profile, replicas, sizes, evidence, advice }: Start,
+    ) -> Result<Vec<Change>, NoRoom> {
+        let before = survey.ledger.job_named(spec.name.as_str());
         let parent = before.map_or(0, |job| job.current.version);
         let mut planned = sizes.into_iter().map(|cpu| {
             let (spec, profile) = (spec.clone(), profile.clone());
@@ -220,7 +251,7 @@ impl Planner {
                 Some(evidence) => format!("{evidence} {}", advice.unwrap_or(no_room.advice)),
                 None => no_room.advice,
             };
-            Refusal::NoRoom(Box::new(NoRoom { advice, ..no_room }))
+            NoRoom { advice, ..no_room }
         })
     }
 

@@ -1,6 +1,6 @@
 //! What a job asks of each replica, and what that takes of a host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tailbound_ledger::{Host, HostId, Job, Ledger, Standing, Task};
 use tailbound_model::{JobSpec, Millicores, Promise, Resources};
@@ -66,6 +66,20 @@ impl Losses {
         let others = counts.iter().filter(|(other, _)| *other != host);
         let next = others.map(|(_, count)| *count).max().unwrap_or(0);
         Self { most: most + missing, fullest: Some((*host, next + missing)) }
+    }
+
+    /// How many replicas a new version of `job` may count on. While one of its hosts is lost, that is
+    /// as many as with all of them back, or it could not be mended.
+    pub(crate) fn survivors_for_a_deploy(ledger: &Ledger, job: &Job) -> u32 {
+        let hosts = BTreeSet::from_iter(job.live.values().copied());
+        let is_whole = hosts.iter().all(|host| ledger.host(*host).standing == Standing::Present);
+        let replicas = job.current.replicas;
+        let losses = if is_whole {
+            Self::of(ledger, job)
+        } else {
+            Self::spread(replicas, hosts.len() as u32)
+        };
+        losses.survivors(replicas)
     }
 
     /// How many of `replicas` are left at the worst.

@@ -114,12 +114,14 @@ fn as_guess(profile: Profile) -> Profile {
 }
 
 impl<'a> Survey<'a> {
-    /// How a version with `spec` begins after `before`, or why its promise is out of reach.
+    /// How a version with `spec` begins after `before`, or why its promise is out of reach. It
+    /// `keeps` the replicas that were added, or goes by its file.
     pub(crate) fn start(
         &self,
         before: Option<&'a Job>,
         spec: &JobSpec,
         cause: Cause,
+        keeps: bool,
     ) -> Result<Start, Refusal> {
         let declared = Start::declared(spec);
         let Some(promise) = &spec.template.promise else { return Ok(declared) };
@@ -133,7 +135,7 @@ impl<'a> Survey<'a> {
         let same_guess = running.filter(|job| job.spec().cpu == spec.cpu);
         let earlier = || Some(as_guess(retargeted(&same_guess?.current, promise)?));
 
-        let kept = running.filter(|_| cause != Cause::Rollback);
+        let kept = running.filter(|_| keeps);
         let least = kept.map_or(0, |job| self.replicas_kept(job, spec, own.as_ref()));
         let declared = Start { replicas: declared.replicas.max(least), ..declared };
 
@@ -245,7 +247,7 @@ impl<'a> Survey<'a> {
         let (model, running) = (Model::new(&profile, promise), before.filter(|job| !job.stopped));
         let survivors = |replicas| match running {
             Some(job) if job.current.replicas == replicas => {
-                Losses::of(self.ledger, job).survivors(replicas)
+                Losses::survivors_for_a_deploy(self.ledger, job)
             }
             _ => self.survivors(spec, replicas),
         };

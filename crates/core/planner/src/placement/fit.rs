@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Host, Job, Obstacle, Standing, Task};
+use tailbound_ledger::{Host, Job, Obstacle, Rollout, Standing, Task};
 use tailbound_model::{Class, JobId, Memory, Millicores, Resources};
 use tailbound_wire::{BudgetState, Phase, Tail};
 
@@ -239,7 +239,10 @@ impl<'a> Survey<'a> {
     ) -> Result<u32, Miss<'a>> {
         let extra = job.size() - donor.charge;
         // One that is smaller brings the host nearer to what it has, and one with volumes has no other.
-        if donor.charge.fits(job.size()) && donor.volume.is_none() && is_excess(host, donor) {
+        let may_pass = !donor.charge.fits(job.size()) || donor.volume.is_some();
+        // Nor must a bad version stay for want of room that the good one ran in.
+        let mends = job.rollout == Rollout::RollingBack || !donor.is_ready(host);
+        if !may_pass && !mends && is_excess(host, donor) {
             return Err(Miss::Overbooked);
         }
         if extra != Resources::default() || urgency.taking_over(job, [donor]) == Urgency::New {

@@ -100,7 +100,7 @@ impl Planner {
         let model = Model::new(&profile, promise);
         let cores = Survey::least_host(roster.filled());
         let (each, mut replicas) = (model.rate(cores), job.current.replicas);
-        let mut serving = Losses::of(survey.ledger, job).survivors(replicas);
+        let mut serving = Losses::survivors_for_a_deploy(survey.ledger, job);
         // A test that ended for want of room found no miss, and may still rule the rate out.
         if even_rate(promise, serving) > if model.knee().is_some() { each.low } else { each.high } {
             let enough = survey.replicas_for(spec, promise.rate as f32, each.low);

@@ -106,3 +106,18 @@ fn a_slow_dependency_can_be_mended_beside_the_callers_that_it_slows() {
         assert_eq!(obstacles(&mut world, "other x; promise"), [Obstacle::Tail]);
     }
 }
+
+#[test]
+fn a_bad_version_is_undone_on_a_host_that_came_back_smaller() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("bad", Program { starts: false, ..IDLE });
+    for name in ["one", "two"] {
+        world.accept(&format!("{name} db; class = 'reserved'; cpu = 1; replace = 'stop-first'"));
+    }
+    world.run(10);
+    world.register(1, 1.5, 2);
+    world.run(5);
+    world.accept("two bad; class = 'reserved'; cpu = 0.25; replace = 'stop-first'");
+    world.run(90);
+    assert_eq!((world.job("two").current.version, world.ready("two").len()), (3, 1));
+}

@@ -145,3 +145,55 @@ fn a_replica_that_keeps_stalling_is_shown_as_blocked() {
     }
     assert!(blocked(&world).contains("stalls now and then"), "{}", blocked(&world));
 }
+
+/// A service in its second version, which has grown from one replica to two.
+fn grown(cores: f64) -> World {
+    let mut world = World::new(1, cores);
+    world.programs.insert("web", WAITING);
+    for most in [3, 4] {
+        world.accept(&web(70, &format!("cpu = 0.25; max_replicas = {most}")));
+        world.run(20);
+    }
+    world.programs.insert("web", SWAMPED);
+    for _ in 0..100 {
+        world.run((world.job("web").current.replicas < 2).into());
+    }
+    world.programs.insert("web", WAITING);
+    world.run(30);
+    assert_eq!(world.ready("web").len(), 2);
+    world
+}
+
+#[test]
+fn a_rollback_keeps_the_replicas_that_were_added() {
+    let mut world = grown(8.0);
+    world.request(tailbound_planner::Request::Rollback { job: "web".parse().unwrap() });
+    let current = &world.job("web").current;
+    assert_eq!((current.version, current.replicas), (3, 2));
+}
+
+#[test]
+fn added_replicas_that_do_not_fit_bar_no_new_program_with_a_new_size() {
+    let mut world = grown(3.0);
+    let refusal = world.refuse(&web(70, "cpu = 1.8; max_replicas = 4"));
+    assert!(refusal.advice.contains("`max_replicas`"), "{refusal}");
+    world.accept(&web(70, "cpu = 1.8; max_replicas = 4; env = { A = 'b' }"));
+    assert_eq!(world.job("web").current.replicas, 1);
+}
+
+#[test]
+fn a_lost_host_fails_no_load_test_of_a_promise_that_was_accepted() {
+    let mut world = World::new(4, 8.0);
+    let program = Program { requests: 20, cores: 0.02, tested: Some((0.001, 45.0)), ..HEALTHY };
+    world.programs.insert("web", program);
+    let file = web(110, "replicas = 4; load_test = { http = '/' }");
+    world.accept(&file);
+    world.run(30);
+    world.silent.insert("h3".into());
+    world.run(40);
+    world.accept(&format!("{file}; env = {{ A = 'b' }}"));
+    world.run(60);
+    let job = world.job("web");
+    assert_eq!((job.current.version, &job.failed_version), (2, &None));
+    assert_eq!(job.rollout, tailbound_ledger::Rollout::Complete);
+}

@@ -86,9 +86,7 @@ fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
                 first.index
             )
         }),
-        job.blocked
-            .as_ref()
-            .map(|reason| format!("it cannot have the room that it needs: {reason}")),
+        job.blocked.as_ref().map(|reason| format!("it is blocked: {reason}")),
         rollout
             .reason
             .filter(|_| rollout.state == RolloutState::Failed)
