@@ -106,12 +106,21 @@ impl Planner {
             let enough = survey.replicas_for(spec, promise.rate as f32, each.low);
             let held =
                 profile.points.iter().rfind(|point| point.held).map_or(0.0, |point| point.rate);
+            // Hosts that are out for now must not keep an accepted promise from being deployed.
+            let with_all = Losses::spread(replicas, survey.ledger.host_slots()).survivors(replicas);
+            let is_accepted = job
+                .stable
+                .as_ref()
+                .is_some_and(|it| it.spec.template.promise.as_ref() == Some(promise));
             match enough.filter(|count| count <= max_replicas) {
                 Some(count) if count > replicas => {
                     (replicas, serving) = (count, survey.survivors(spec, count));
                 }
                 Some(_) => {}
                 None if even_rate(promise, serving) <= held => {}
+                None if is_accepted && even_rate(promise, with_all) <= each.low.max(held) => {
+                    serving = with_all;
+                }
                 None => return Err(survey.out_of_reach([spec; 2], model, serving, cores)),
             }
         }

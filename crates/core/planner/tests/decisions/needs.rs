@@ -183,17 +183,24 @@ fn added_replicas_that_do_not_fit_bar_no_new_program_with_a_new_size() {
 
 #[test]
 fn a_lost_host_fails_no_load_test_of_a_promise_that_was_accepted() {
-    let mut world = World::new(4, 8.0);
-    let program = Program { requests: 20, cores: 0.02, tested: Some((0.001, 45.0)), ..HEALTHY };
-    world.programs.insert("web", program);
-    let file = web(110, "replicas = 4; load_test = { http = '/' }");
-    world.accept(&file);
-    world.run(30);
-    world.silent.insert("h3".into());
-    world.run(40);
-    world.accept(&format!("{file}; env = {{ A = 'b' }}"));
-    world.run(60);
-    let job = world.job("web");
-    assert_eq!((job.current.version, &job.failed_version), (2, &None));
-    assert_eq!(job.rollout, tailbound_ledger::Rollout::Complete);
+    for is_drained in [false, true] {
+        let mut world = World::new(4, 8.0);
+        let program = Program { requests: 20, cores: 0.02, tested: Some((0.001, 45.0)), ..HEALTHY };
+        world.programs.insert("web", program);
+        let file = web(110, "replicas = 4; load_test = { http = '/' }");
+        world.accept(&file);
+        world.run(30);
+        match is_drained {
+            true => {
+                _ = world.request(tailbound_planner::Request::Drain { host: "h3".parse().unwrap() })
+            }
+            false => _ = world.silent.insert("h3".into()),
+        }
+        world.run(40);
+        world.accept(&format!("{file}; env = {{ A = 'b' }}"));
+        world.run(60);
+        let job = world.job("web");
+        assert_eq!((job.current.version, &job.failed_version), (2, &None));
+        assert_eq!(job.rollout, tailbound_ledger::Rollout::Complete);
+    }
 }
