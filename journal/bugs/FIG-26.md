@@ -14,8 +14,9 @@ Every connection to a declared port was a client's.
 
 ## Fix
 
-For a task that listens on several ports, the agent asks the kernel for the calling socket of each connection from this machine, and leaves it out if the task holds it.
+For a connection from this machine to a named port, within a second of a client's request at `PORT`, the agent asks the kernel for the calling socket, and leaves it out if the task holds it.
 The user alone would not do, since a job's replicas share one and may call each other.
+The first fix left out calls to any port, and so hid every request of a task whose proxy listens on an undeclared one ([RWT-2](RWT-2.md)).
 
 ## Test
 

@@ -23,7 +23,7 @@ promise is `unmeasured` and not `kept`. A first try took spans that were merely 
 
 ## Cost
 
-A service with streams of requests over TLS has more rounds than spans, and now reads `unmeasured`.
+A service with streams over TLS can have more rounds than spans, and then reads `unmeasured` ([RWT-1](RWT-1.md)). Only connections with 16 quick answers are looked at ([RWT-3](RWT-3.md)).
 
 ## What is left
 

@@ -34,13 +34,13 @@ impl Inner {
         Self { group, own, user, inodes, read, due }
     }
 
-    /// Whether the packet is of a connection that the task has opened. Only one that `has_other_port`
-    /// can have passed a request on. One that has been closed meanwhile cannot be told.
+    /// Whether the packet is of a connection that the task has opened. That is asked only if it
+    /// `may_pass_on` a request that counts. One that has been closed meanwhile cannot be told.
     pub fn is_own(
         &mut self,
         at: Mono,
         segment: &Segment<'_>,
-        has_other_port: bool,
+        may_pass_on: bool,
         sockets: &mut Option<Sockets>,
     ) -> bool {
         let Segment { client, service, .. } = *segment;
@@ -54,7 +54,7 @@ impl Inner {
             None if is_full && !is_new => return false,
             _ => {}
         }
-        let socket = sockets.as_mut().filter(|_| has_other_port);
+        let socket = sockets.as_mut().filter(|_| may_pass_on);
         let socket = socket.and_then(|it| it.owner_and_inode(client, service).ok()?);
         let is_own = socket.is_some_and(|(user, inode)| self.holds(at, user, inode));
         if is_own && self.own.len() < 2 * REMEMBERED || !is_full || self.own.contains_key(&key) {

@@ -35,6 +35,8 @@ const BELIEVABLE: Duration = Duration::from_millis(500);
 const BLOCKS_IN_A_TICK: usize = 16;
 /// How long after a tap was refused another is tried.
 const RETRY: Duration = Duration::from_secs(2);
+/// A task's call to itself may pass on a request that came to its main port within this long.
+const PASSING_ON: Duration = Duration::from_secs(1);
 /// The end of a task that has not ended.
 const NEVER: Mono = Mono(u64::MAX);
 
@@ -45,6 +47,8 @@ struct Watch {
     /// When the task ended. Later packets are not its own.
     until: Mono,
     inner: Inner,
+    /// When a client last wrote to its main port, which is the last of `ports`.
+    asked: Option<Mono>,
     connections: Ports,
     /// Whether the filter passes its packets whole.
     whole: bool,
@@ -58,9 +62,13 @@ impl Watch {
         if !is_listening && segment.is_acceptance() {
             self.listening.push(port);
         }
-        let has_other_port = self.listening.iter().any(|other| *other != port);
-        let is_own =
-            self.ports.len() > 1 && self.inner.is_own(at, segment, has_other_port, sockets);
+        let is_main = self.ports.last() == Some(&port);
+        if is_main && segment.is_asking() {
+            self.asked = Some(at);
+        }
+        // A proxy may listen where nobody watches, and its calls are then the only sign of requests.
+        let may_pass_on = !is_main && self.asked.is_some_and(|asked| at.since(asked) < PASSING_ON);
+        let is_own = self.ports.len() > 1 && self.inner.is_own(at, segment, may_pass_on, sockets);
         if !is_own && (is_listening || segment.opens || segment.resets) {
             self.connections.follow(at, segment);
         }
@@ -206,6 +214,7 @@ impl Timing {
                 ports,
                 listening,
                 until: NEVER,
+                asked: None,
                 inner: Inner::new(task.clone()),
                 connections,
                 whole: false,

@@ -116,3 +116,22 @@ async fn a_request_that_a_task_passes_to_its_own_port_counts_once() {
     sleep(Duration::from_secs(2)).await;
     assert_eq!(counted(&cluster, "web", 20).await, (20, 0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_that_a_task_passes_on_from_an_undeclared_port_count() {
+    let cluster = common::start(common::small_config(1)).await;
+    let free = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let fields = format!(
+        "ready = {{ tcp = true }}\nports = {{ app = 0 }}\nenv = {{ FRONT = '{}' }}",
+        free.port()
+    );
+    let idle =
+        "idle = socket.create_server(('127.0.0.1', int(os.environ['PORT_APP'])))\nnear = None";
+    let proxy = PROXY.replace("'PORT', 'PORT_APP'", "'FRONT', 'PORT'").replace("near = None", idle);
+    // The agent's checks wait to be accepted too.
+    let proxy = proxy.replace("back.accept()[0]", "None\n        while not far:\n            link, peer = back.accept()\n            far = peer == near.getsockname() and link");
+    serve(&cluster, &proxy, &fields).await;
+    sleep(Duration::from_secs(3)).await;
+    assert!((0..20).all(|_| ask(&free.to_string(), GET)));
+    assert_eq!(counted(&cluster, "web", 20).await, (20, 0));
+}

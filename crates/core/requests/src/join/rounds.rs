@@ -38,7 +38,10 @@ impl Rounds {
         exchanges: &[Exchange],
         spans: impl Iterator<Item = Mono>,
     ) -> u64 {
-        let shared = |it: &&Exchange| it.sight == Sight::Shared && it.verdict != Verdict::Excluded;
+        // A young connection's settings and probes make rounds too.
+        let shared = |it: &&Exchange| {
+            it.regular && it.sight == Sight::Shared && it.verdict != Verdict::Excluded
+        };
         let mut answers = Vec::from_iter(exchanges.iter().filter(shared).map(|it| it.answered));
         answers.dedup();
         self.waiting.extend(answers.last().map(|&last| (last, answers.len() as u64)));

@@ -48,6 +48,11 @@ pub struct Segment<'a> {
 }
 
 impl<'a> Segment<'a> {
+    /// Whether it brings data from a client, and not from the agent's check.
+    pub fn is_asking(&self) -> bool {
+        !self.outgoing && !self.is_check && self.data.length > 0
+    }
+
     /// Whether the service accepts a connection with it.
     pub fn is_acceptance(&self) -> bool {
         self.outgoing && self.opens && self.acknowledges

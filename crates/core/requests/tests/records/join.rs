@@ -292,11 +292,14 @@ fn shared_connections_are_timed_by_spans_or_doubted() {
 #[test]
 fn calls_on_shared_connections_that_are_shed_before_their_spans_are_unknown() {
     for (rate, lag) in [(50, 0), (400, 0), (50, 3000)] {
-        let traced = Kind { lag: lag * MS, ..plain(rate).by(Sight::Shared) };
+        let traced =
+            Kind { lag: lag * MS, ..plain(rate).by(Sight::Shared).seen(|it| it.regular = true) };
         assert_eq!(run(&[traced]).unknown, 0, "{rate}, {lag}");
     }
     for rate in [50, 400] {
-        let traced = plain(rate).by(Sight::Shared);
+        let young = plain(rate).by(Sight::Shared);
+        assert_eq!(run(&[young, Kind { rate: rate / 10, traced: 0.0, ..young }]).unknown, 0);
+        let traced = young.seen(|it| it.regular = true);
         let found = run(&[traced, Kind { rate: rate / 10, traced: 0.0, ..traced }]);
         assert_eq!(found.doubt, Some(Doubt::Unknown));
         assert!((rate..=2 * rate).contains(&(found.unknown as u32)), "{}", found.unknown);
