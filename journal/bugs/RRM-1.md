@@ -10,5 +10,6 @@
 host that the cluster knows, as during a drain.
 
 **Tests.** `needs::a_lost_host_fails_no_load_test_of_a_promise_that_was_accepted`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** None.

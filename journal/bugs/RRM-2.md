@@ -9,5 +9,6 @@
 **Fix.** A rollback keeps them too, and goes without them only if they do not fit.
 
 **Tests.** `needs::a_rollback_keeps_the_replicas_that_were_added`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** None.

@@ -9,5 +9,6 @@
 **Fix.** Another program with another `cpu` starts at its file's count if they do not fit. Any other refusal says that they are kept, and how to have fewer.
 
 **Tests.** `needs::added_replicas_that_do_not_fit_bar_no_new_program_with_a_new_size`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** None.

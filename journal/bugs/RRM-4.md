@@ -9,5 +9,6 @@
 **Fix.** A rollback may have it too, and so may the successor of a replica that is not ready.
 
 **Tests.** `hot_hosts::a_bad_version_is_undone_on_a_host_that_came_back_smaller`, which failed without the fix.
+The tester's case passes.
 
 **Cost.** None.
