@@ -24,6 +24,9 @@ const LEAST_BACKSTOP: f64 = 0.004;
 
 /// What progress is measured by, besides running time.
 const METERED: [Resource; 3] = [Resource::Cpu, Resource::Disk, Resource::Network];
+/// The share of each that a job keeps. Bytes come in large calls, and a job that was starved of CPU just
+/// before seems faster than it is while it catches up, so they need more of a margin under half.
+const SHARES: Use = Use { cpu: SHARE, disk: 0.35, network: 0.35 };
 /// Less than this is not metered: it cannot be told from a log, or from the cost of freezing and thawing.
 const LEAST_METERED: Use = Use { cpu: 0.002, disk: 1e5, network: 2e4 };
 /// In seconds. It covers a job that does two seconds' work in one call.
@@ -271,7 +274,7 @@ impl Hold {
         let mut cost = self.time.charge(ran, SHARE, seconds, MAX_DEBT);
         let mut spent = 0f64;
         for (pacer, resource) in self.metered.iter_mut().zip(METERED) {
-            let (rate, allowed) = (used.of(resource), baseline.of(resource) * SHARE);
+            let (rate, allowed) = (used.of(resource), baseline.of(resource) * SHARES.of(resource));
             if allowed > 0.0 {
                 let lump = (rate - allowed * LUMP / seconds).max(0.0);
                 cost = cost.max(pacer.charge(rate + 2.0 * lump, allowed, seconds, MAX_DEBT));

@@ -92,6 +92,16 @@ fn one_that_computes_and_then_writes_it_all_at_once_goes_on() {
 }
 
 #[test]
+fn so_is_one_that_was_catching_up_while_its_speed_was_measured() {
+    // On a busy machine it has spread a second's backlog over the last four.
+    let mut halver = Halver::default();
+    (0..40).for_each(|_| halver.observe(0.1, 1.0, RATE.map(|rate| 1.25 * rate)));
+    halver.set(true);
+    let mut job = Steady { catches_up: 1.0, speed: 3.0, every: 1, backlog: 0.0, ticks: 0 };
+    assert_halved(&mut job, &mut halver);
+}
+
+#[test]
 fn so_it_is_by_the_next_agent_although_it_has_a_backlog() {
     for mut job in jobs() {
         let mut earlier = Halver::default();
