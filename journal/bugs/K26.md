@@ -1,0 +1,8 @@
+# K26: a writer beside a database was named late, and harmless jobs were named
+
+**Found by** runs on virtual machines, at f18a4a8. It was never traced.
+
+**Not fixed.** Those runs were not repeated, so no cause is known for the late naming.
+
+**What changed nearby.** A job that was blamed beside a real culprit is held for less long ([K30](K30.md)). On 392 of the judge's cases that nothing was tuned on,
+18 harmless jobs were named, against 23 before. [The curb](K20.md) does not cover a dependency with no promise of its own, and it can hold a job that was wrongly named for up to ten minutes, if windows went on breaking.
