@@ -10,4 +10,4 @@
 
 **Test.** `bad_versions::a_version_that_was_scaled_in_its_first_minute_is_the_one_to_return_to`. It fails without the fix.
 
-**Cost and limits.** The ledger holds one more version of such a job, until its next change.
+**Cost and limits.** The ledger holds one more version of such a job, until its next change. Any failure of that `scale` or `restart` within a minute puts the earlier program back, even one crashing new replica.
