@@ -44,3 +44,17 @@ tailbound-lab lab scale burst --seed 5
 
 Every request was counted in every run. The agent uses about a quarter more CPU for small requests. The burst's median rate is 8% lower, but the
 ranges overlap, and the machine's host was busy during the last run. Starts of real tasks, and the masking of secrets in logs, were not timed.
+
+### Large replies
+
+The same builds, with the parsers' last fixes, timed nginx on loopback for 8 s at each fixed rate. These are the agent's cores in the three runs. The machine's host was busy during the third.
+
+| Replies a second | Before | After |
+|---|---|---|
+| 3,000 of 20 kB | 0.012, 0.012, 0.016 | 0.018, 0.018, 0.022 |
+| 200 of 1 MB | 0.011, 0.010, 0.015 | 0.019, 0.016, 0.021 |
+| 3,000 of 20 kB, chunked | 0.014, 0.014, 0.016 | 0.034, 0.030, 0.041 |
+| 200 of 1 MB, chunked | 0.014, 0.012, 0.015 | 0.087, 0.071, 0.126 |
+
+With the last load the agent took 119 to 176 MiB, against 59. About 57 of the first 24,000 chunked replies were unknown in each run, until their packets were copied whole.
+A neighbouring task kept a coverage of 1 throughout.
