@@ -20,5 +20,18 @@ The same mistake stood twice more: it gave up on an export after five retries, a
 
 **Cost.** One more thread, and up to 256 connections to the collector. The queue is bounded at 80 MiB. A new kind of remark on the wire.
 
-**Left.** The queue is in memory, so a killed agent loses what is in it: about one round trip's exports with a healthy collector. Answering only after the
-collector has was weighed and not built. It would delay measurement, and add the collector's time to each request of a program that logs synchronously.
+## A killed agent
+
+The first fix kept the queue in memory, so a killed agent lost what it had acknowledged. Answering only after the collector has would delay measurement, and add the
+collector's time to each request of a program that logs synchronously.
+
+**Fix.** Each export is written to a file (`ingest/src/forward/spool.rs`, mode 0600, with the token blanked) while it is being sent, and is acknowledged when either is done.
+The writes are on other threads than the receiver's. None is made on a disk that the agent calls full. If neither is done in time, logs and metrics get 429 and leave the queue,
+and spans are reported as rejected and stay in it. A retry of spans that an earlier agent counted is forwarded, since that agent may have died between the two.
+
+**Tests.** `spans::an_export_outlives_a_crash_of_its_agent_while_the_collector_is_away`, seen to fail on the program before the fix, and the last three in `forwarding.rs`, which were written with it.
+
+**Cost.** A file is made, renamed and deleted for each export, and its answer waits for the first two. On a full or stalled disk it waits for the collector: up to 100 ms for spans, and 5 s for the rest.
+After a crash an export may arrive twice.
+
+**Left.** The files are not synced, so a power cut can lose those that the kernel had not written. A sync would put the disk's time into every export.

@@ -7,7 +7,7 @@
 //! work/TASK/                   a task's working folder, which it owns
 //! private/setup                how the host was set up
 //! private/counted{,.older}     fingerprints of the latest exports of spans
-//! private/unforwarded/         exports that the collector had not taken when an agent stopped
+//! private/unforwarded/         exports that the collector has not taken yet
 //! private/speeds               what best-effort jobs use when they are free
 //! private/volume-disk          where the volumes' disk was mounted
 //! private/missing/VOLUME       keeps a replica from starting on half a copy of its data
@@ -45,6 +45,8 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_model::{HostName, TaskId};
+
+use crate::disk::Shortage;
 
 /// Leads every stored value that has not changed since the first release.
 const FORMAT: u8 = 1;
@@ -185,8 +187,9 @@ impl Folder {
         self.0.join("private/counted")
     }
 
-    pub fn unforwarded(&self) -> PathBuf {
-        self.0.join("private/unforwarded")
+    pub fn unforwarded(&self) -> tailbound_ingest::Spool {
+        let is_full = |path: &Path| Shortage::at(path).is_some_and(|it| it.obstacle().is_some());
+        tailbound_ingest::Spool { folder: self.0.join("private/unforwarded"), is_full }
     }
 
     pub fn speeds(&self) -> PathBuf {

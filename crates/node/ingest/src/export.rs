@@ -22,7 +22,7 @@ use crate::{
     connections::Connection,
     counted::Counted,
     decode,
-    forward::{Export, Forwarder},
+    forward::{Export, Forwarder, Queued},
     reply::{self, NO_COLLECTOR, NOT_FORWARDED, REVERSED, Rejected, Rejection, Reply},
     request::{Encoding, Envelope, Signal, Transport},
     task::Task,
@@ -36,6 +36,14 @@ pub(crate) struct Intake {
     pub forwarder: Option<Forwarder>,
     pub waiting_bytes: Held,
     pub counted: Counted,
+}
+
+/// An export that has been read.
+struct Digested {
+    rejected: Rejected,
+    spans: u64,
+    /// Its place in the queue to the collector, if it is to have one.
+    queued: Option<Result<Queued, Rejection>>,
 }
 
 impl Intake {
@@ -79,23 +87,31 @@ impl Intake {
         let envelope = Envelope::of(head)?;
         let mut lease = Lease::new(body::WAITING, &task.waiting_bytes, &self.waiting_bytes);
         let body = body::read(body, envelope.transport, &mut lease).await?;
-        Ok((envelope.signal, task.in_turn(|| self.digest(task, envelope, body)).await?))
+        let Digested { mut rejected, spans, queued } =
+            task.in_turn(|| self.digest(task, envelope, body)).await?;
+        if let Some(queued) = queued {
+            match async { queued?.secured().await }.await {
+                // An SDK that was told to retry would hold back its later spans, and so the measurement.
+                Err(_) if envelope.signal == Signal::Traces => rejected = (spans, NOT_FORWARDED),
+                outcome => outcome?,
+            }
+        }
+        Ok((envelope.signal, rejected))
     }
 
     /// Nothing is counted until the whole export has been read, and nothing fails after that, so
     /// a client is never told to retry what was counted.
-    fn digest(&self, task: &Task, envelope: Envelope, body: Bytes) -> Result<Rejected, Rejection> {
+    fn digest(&self, task: &Task, envelope: Envelope, body: Bytes) -> Result<Digested, Rejection> {
         let (signal, encoding) = (envelope.signal, envelope.transport.encoding());
         let message = body::unpack(body, envelope)?;
+        let offer =
+            |body| Some(self.forwarder.as_ref()?.offer(task, Export { signal, encoding, body }));
         if signal != Signal::Traces {
             let items = decode::check(encoding, signal, &message)?;
-            let Some(forwarder) = &self.forwarder else {
-                task.stats.lock().dropped_items += items;
-                return Ok((items, NO_COLLECTOR));
-            };
-            return forwarder
-                .offer(task, Export { signal, encoding, body: message })
-                .map(|()| (0, ""));
+            let queued = offer(message);
+            let dropped = if queued.is_none() { items } else { 0 };
+            task.stats.lock().dropped_items += dropped;
+            return Ok(Digested { rejected: (dropped, NO_COLLECTOR), spans: 0, queued });
         }
         let (mut batch, mut spans) = (Batch::default(), 0);
         decode::spans(encoding, &message, |span| {
@@ -103,13 +119,10 @@ impl Intake {
             batch.add(&task.filter, span);
         })?;
         let fingerprint = xxh3_64_with_seed(&message, xxh3_64(task.token.as_bytes()));
-        // An SDK that was told to retry would hold back its later spans, and so the measurement.
-        if task.count(fingerprint, &mut batch, &self.counted)
-            && let Some(forwarder) = &self.forwarder
-            && forwarder.offer(task, Export { signal, encoding, body: message }).is_err()
-        {
-            return Ok((spans, NOT_FORWARDED));
-        }
-        Ok((batch.reversed, REVERSED))
+        let is_new = task.count(fingerprint, &mut batch, &self.counted);
+        // An earlier agent may have died after it counted this, and before it could keep it.
+        let is_owed = is_new || self.counted.by_earlier_agent(fingerprint);
+        let queued = is_owed.then(|| offer(message)).flatten();
+        Ok(Digested { rejected: (batch.reversed, REVERSED), spans, queued })
     }
 }

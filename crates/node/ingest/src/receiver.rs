@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use crate::{
-    Forward, Span, Stats,
+    Forward, Span, Spool, Stats,
     connections::{Connection, Roster},
     counted::Counted,
     export::Intake,
@@ -56,8 +56,8 @@ pub struct Config {
     pub forward: Option<Forward>,
     /// A file in which to note the exports that were counted, for the next receiver to read.
     pub counted: Option<PathBuf>,
-    /// A folder in which to leave what the collector has not taken, for the next receiver to send.
-    pub unforwarded: Option<PathBuf>,
+    /// Where to keep what the collector has not taken, for the next receiver to send.
+    pub unforwarded: Option<Spool>,
 }
 
 /// A running OTLP receiver. Dropping it closes it.

@@ -21,7 +21,7 @@ use crate::{
 const GRPC_ESCAPES: &AsciiSet = &CONTROLS.add(b'%');
 
 pub(crate) const NOT_FORWARDED: &str =
-    "the spans were measured, but could not be passed on to this host's collector";
+    "the spans were measured, but may not reach this host's collector";
 
 pub(crate) const REVERSED: &str =
     "spans that end before they start, or have no start, are rejected";

@@ -165,6 +165,11 @@ async fn an_export_outlives_a_shutdown_of_its_host_while_the_collector_is_away()
     export_outlives(Signal::USR1).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_outlives_a_crash_of_its_agent_while_the_collector_is_away() {
+    export_outlives(Signal::KILL).await;
+}
+
 async fn export_outlives(signal: Signal) {
     let (is_back, back) = tokio::sync::watch::channel(false);
     let (taken, mut arrivals) = tokio::sync::mpsc::unbounded_channel();

@@ -1,17 +1,16 @@
 //! Passing telemetry on to the user's collector.
 //!
-//! An export is acknowledged only if it has a place in the bounded queue. It keeps that place until
-//! the collector has taken it, or has refused it for good. An agent that stops leaves its queue on
-//! the disk, for the next one.
+//! An export is acknowledged only once it has a place in the bounded queue, and is either on the disk
+//! or with the collector, whichever comes first. It keeps that place and its file until the collector
+//! has taken it, or has refused it for good. So the next agent finds all that this one still owed.
 
 mod answer;
 mod args;
-mod left;
 mod share;
+mod spool;
 
 use std::{
-    fs,
-    path::PathBuf,
+    fs, io,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
@@ -25,11 +24,12 @@ use http::header;
 use memchr::memmem;
 use parking_lot::Mutex;
 pub use share::TraceShare;
+pub use spool::Spool;
 use tailbound_model::Mono;
 use tailbound_transport::{clock, https};
 use tokio::{
     runtime,
-    sync::{Semaphore, oneshot},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -64,9 +64,18 @@ const POST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait before a retry doubles from the first of these to the second.
 const RETRY_WAITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
 
+/// So that a stalled disk holds few threads.
+const CONCURRENT_FILES: usize = 4;
+
+/// How long an answer waits for the disk or the collector. An SDK holds its later spans back meanwhile,
+/// and gives up on an export after 10 s.
+const SPAN_PATIENCE: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(5);
+
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// One export, as it is sent on.
+#[derive(Clone)]
 pub(crate) struct Export {
     pub signal: Signal,
     pub encoding: Encoding,
@@ -79,9 +88,31 @@ pub(crate) struct Forwarder {
     queued_bytes: Held,
     deliveries: TaskTracker,
     leaving: CancellationToken,
-    folder: Option<Arc<PathBuf>>,
+    spool: Option<Spool>,
+    files: Arc<Semaphore>,
     runtime: runtime::Handle,
     _stop: oneshot::Sender<()>,
+}
+
+/// An export that has a place in the queue, and may not be acknowledged yet.
+pub(crate) struct Queued {
+    signal: Signal,
+    safe: CancellationToken,
+    withdrawn: CancellationToken,
+}
+
+impl Queued {
+    /// Succeeds once the export would outlive the agent. Logs and metrics that fail are left to their
+    /// sender to retry. Nobody retries spans, so those stay in the queue.
+    pub async fn secured(self) -> Result<(), Rejection> {
+        let is_spans = self.signal == Signal::Traces;
+        let patience = if is_spans { SPAN_PATIENCE } else { PATIENCE };
+        let secured = tokio::time::timeout(patience, self.safe.cancelled()).await;
+        if secured.is_err() && !is_spans {
+            self.withdrawn.cancel();
+        }
+        secured.map_err(|_| Rejection::CollectorBehind)
+    }
 }
 
 struct Collector {
@@ -92,8 +123,8 @@ struct Collector {
 }
 
 impl Forwarder {
-    /// Starts with what an earlier forwarder left in `folder`.
-    pub fn new(to: Forward, folder: Option<PathBuf>) -> Result<Self> {
+    /// Starts with what an earlier forwarder left in `spool`.
+    pub fn new(to: Forward, spool: Option<Spool>) -> Result<Self> {
         let http = https::public_client()?
             .default_headers(to.headers.clone())
             .timeout(POST_TIMEOUT)
@@ -104,21 +135,21 @@ impl Forwarder {
         let (runtime, (_stop, stopped)) = (own.handle().clone(), oneshot::channel());
         thread::Builder::new().name("forward".into()).spawn(move || own.block_on(stopped))?;
         let (queued_bytes, deliveries, leaving) = Default::default();
-        let folder = folder.map(Arc::new);
+        let files = Arc::new(Semaphore::new(CONCURRENT_FILES));
         let forwarder =
-            Self { collector, queued_bytes, deliveries, leaving, folder, runtime, _stop };
+            Self { collector, queued_bytes, deliveries, leaving, spool, files, runtime, _stop };
         forwarder.inherit();
         Ok(forwarder)
     }
 
     fn inherit(&self) {
-        for (file, export) in self.folder.iter().flat_map(|folder| left::read(folder)) {
+        for (file, export) in self.spool.iter().flat_map(Spool::read) {
             let mut lease = Lease::new(INHERITED, &Held::default(), &self.queued_bytes);
             let _always = lease.grow_to(export.body.len().max(LEAST_CHARGE_BYTES));
-            let collector = self.collector.clone();
+            let (collector, files) = (self.collector.clone(), self.files.clone());
             let delivery = async move {
                 collector.deliver(&export, &Mutex::default()).await;
-                let _sent_again = fs::remove_file(file);
+                on_disk(turn(&files).await, || fs::remove_file(file)).await.ok();
                 drop(lease);
             };
             let delivery = self.leaving.clone().run_until_cancelled_owned(delivery);
@@ -127,7 +158,7 @@ impl Forwarder {
     }
 
     /// Queues `export`, or says why not. Never waits.
-    pub fn offer(&self, task: &Task, export: Export) -> Result<(), Rejection> {
+    pub fn offer(&self, task: &Task, export: Export) -> Result<Queued, Rejection> {
         let queued = self.queue(task, export);
         queued.inspect_err(|reason| self.collector.missed(&task.stats, &anyhow!("{reason}")))
     }
@@ -141,12 +172,18 @@ impl Forwarder {
         self.deliveries.wait().await;
     }
 
-    fn queue(&self, task: &Task, mut export: Export) -> Result<(), Rejection> {
+    fn queue(&self, task: &Task, mut export: Export) -> Result<Queued, Rejection> {
         if export.signal == Signal::Traces && !export.body.is_empty() {
             export.body = self.collector.to.trace_share.of(export.encoding, export.body)?;
         }
+        let (safe, withdrawn) = (CancellationToken::new(), CancellationToken::new());
+        let queued =
+            Queued { signal: export.signal, safe: safe.clone(), withdrawn: withdrawn.clone() };
+        if export.body.is_empty() || self.spool.is_none() {
+            safe.cancel();
+        }
         if export.body.is_empty() {
-            return Ok(());
+            return Ok(queued);
         }
         let mut lease = Lease::new(QUEUED, &task.forwarding_bytes, &self.queued_bytes);
         if self.queued_bytes.load(Relaxed) > MOST_QUEUED_BYTES
@@ -156,18 +193,48 @@ impl Forwarder {
         }
         export.body = redact(&export.body, &task.token);
         let (collector, stats) = (self.collector.clone(), task.stats.clone());
-        let (leaving, folder) = (self.leaving.clone(), self.folder.clone());
+        let (spool, files) = (self.spool.clone(), self.files.clone());
         let delivery = async move {
-            if leaving.run_until_cancelled(collector.deliver(&export, &stats)).await.is_none()
-                && let Some(Err(error)) = folder.map(|folder| left::write(&folder, &export))
-            {
-                tracing::warn!("cannot keep an export for the next agent, so it is lost: {error}");
+            let over = CancellationToken::new();
+            let send = async {
+                match withdrawn.run_until_cancelled(collector.deliver(&export, &stats)).await {
+                    Some(()) => safe.cancel(),
+                    None => collector.missed(
+                        &stats,
+                        &anyhow!("neither the collector nor the disk took it in time"),
+                    ),
+                }
+                over.cancel();
+            };
+            let keep = async {
+                let (spool, export) = (spool?, export.clone());
+                let turn = over.run_until_cancelled(turn(&files)).await?;
+                let file = on_disk(turn, move || spool.write(&export)).await;
+                let warn = |error: io::Error| {
+                    collector.warn("cannot keep telemetry on the disk", &error.into())
+                };
+                file.inspect(|_| safe.cancel()).map_err(warn).ok()
+            };
+            if let ((), Some(file)) = tokio::join!(send, keep) {
+                on_disk(turn(&files).await, || fs::remove_file(file)).await.ok();
             }
             drop(lease);
         };
+        let delivery = self.leaving.clone().run_until_cancelled_owned(delivery);
         self.deliveries.spawn_on(delivery, &self.runtime);
-        Ok(())
+        Ok(queued)
     }
+}
+
+async fn turn(files: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    files.clone().acquire_owned().await.expect("it is never closed")
+}
+
+async fn on_disk<T: Send + 'static>(
+    _turn: OwnedSemaphorePermit,
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
 }
 
 impl Collector {

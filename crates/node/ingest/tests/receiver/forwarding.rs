@@ -1,6 +1,10 @@
 //! What a collector behind `--otlp-forward` gets.
 
-use std::time::{Instant, SystemTime};
+use std::{
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::{Instant, SystemTime},
+};
 
 use axum::{
     body::Bytes,
@@ -8,6 +12,7 @@ use axum::{
 };
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceRequest;
 use prost::Message;
+use tailbound_ingest::Spool;
 use tokio::{
     net::TcpListener,
     sync::{Barrier, mpsc},
@@ -157,4 +162,69 @@ async fn a_collectors_date_to_retry_at_is_kept_and_what_it_rejects_is_not_called
     let arrivals = arrivals.lock();
     assert!(arrivals[1] - arrivals[0] >= Duration::from_secs(2), "{arrivals:?}");
     assert_eq!(task.registration.stats().forwarded_exports, 0);
+}
+
+fn start_in(folder: &Path, forward: Forward, is_full: fn(&Path) -> bool) -> Receiver {
+    let config = Config {
+        listen: ([127, 0, 0, 1], 0).into(),
+        forward: Some(forward),
+        counted: Some(folder.join("counted")),
+        unforwarded: Some(Spool { folder: folder.join("spool"), is_full }),
+    };
+    Receiver::start(config).unwrap()
+}
+
+#[tokio::test]
+async fn what_was_acknowledged_is_on_the_disk_for_nobody_else_until_the_collector_has_it() {
+    let (folder, (away, _never_accepted)) =
+        (tempfile::tempdir().unwrap(), forward_to("100%").await);
+    let files = || Vec::from_iter(folder.path().join("spool").read_dir().unwrap().flatten());
+    let first = start_in(folder.path(), away, |_| false);
+    let task = Task::new(&first);
+    assert_eq!(task.status("logs", JSON, log(&task.token).into()).await, 200);
+    let [file] = &files()[..] else { panic!("{:?}", files()) };
+    assert_eq!(file.metadata().unwrap().mode() & 0o777, 0o600);
+    std::fs::write(folder.path().join("spool/1.partial"), "{").unwrap();
+
+    let (forward, port) = forward_to("100%").await;
+    let (next, mut collector) = (start_in(folder.path(), forward, |_| false), collect(port));
+    assert_eq!(collector.recv().await.unwrap().2, log(&"*".repeat(32)));
+    assert_eq!(Task::new(&next).status("logs", JSON, log("later").into()).await, 200);
+    assert_eq!(collector.recv().await.unwrap().2, log("later"));
+    eventually(|| files().is_empty()).await;
+}
+
+#[tokio::test]
+async fn on_a_full_disk_only_what_the_collector_has_is_acknowledged() {
+    let (folder, (forward, port)) = (tempfile::tempdir().unwrap(), forward_to("100%").await);
+    let receiver = start_in(folder.path(), forward, |_| true);
+    let task = Task::new(&receiver);
+    assert_eq!(task.status("logs", JSON, log("refused").into()).await, 429);
+    let answer = task.grpc().export(task.call(export([span(1)]))).await.unwrap();
+    assert_eq!(answer.into_inner().partial_success.unwrap().rejected_spans, 1);
+    assert_eq!(task.spans.lock().len(), 1);
+
+    let collector = axum::Router::new().fallback(async || ());
+    tokio::spawn(axum::serve(port, collector).into_future());
+    assert_eq!(task.status("logs", JSON, log("taken").into()).await, 200);
+    eventually(|| task.registration.stats().forwarded_exports == 2).await;
+    assert_eq!(folder.path().join("spool").read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn spans_that_an_earlier_agent_counted_and_could_not_keep_are_forwarded_when_retried() {
+    let (folder, (away, _never_accepted)) =
+        (tempfile::tempdir().unwrap(), forward_to("100%").await);
+    let first = start_in(folder.path(), away, |_| true);
+    let (task, body) = (Task::new(&first), export([span(1)]).encode_to_vec());
+    task.status("traces", PROTOBUF, body.clone()).await;
+    first.close();
+
+    let (forward, port) = forward_to("100%").await;
+    let (next, _collector) = (start_in(folder.path(), forward, |_| false), collect(port));
+    let registration = next.register(&task.token, SpanFilter::default(), |_| ());
+    let task = Task { url: format!("http://{}", next.address()), registration, ..task };
+    assert_eq!(task.status("traces", PROTOBUF, body).await, 200);
+    eventually(|| task.registration.stats().forwarded_exports == 1).await;
+    assert_eq!(task.registration.stats().spans, 0);
 }
