@@ -15,7 +15,7 @@ in one short run each of a build from before the last two small changes. [The ma
 
 **Still broken,** in 33 of those 392: mostly services with much trouble of their own, which hides the harm, and quiet ones, for which the first bad window is one too many.
 
-**Cost.** The judge's harvest falls from 0.776 to 0.746, and beside harmless jobs from 0.91 to 0.88. A harmless job can be frozen for up to ten minutes, unless it moves. The digest has a new ground, `budget`.
+**Cost.** The judge's harvest falls from 0.776 to 0.746, and beside harmless jobs from 0.91 to 0.88. A harmless job can be frozen for up to ten minutes at a time ([RTH-2](RTH-2.md)), unless it moves. The digest has a new ground, `budget`.
 
 **Tests.** `tests/host/budget.rs`. Without the curb, its rare stalls broke 335 windows of 3,600, where 36 are allowed. Its writer at a trickle passes without the curb too.
 

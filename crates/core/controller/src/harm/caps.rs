@@ -94,7 +94,7 @@ impl Victim {
         let cap = |cause @ (_, resource): Cause| {
             let (unit, found) = (
                 BOTTOM.of(resource),
-                self.findings.get(&cause).filter(|it| names_culprit(&cause, it)),
+                self.findings.get(&cause).filter(|it| names_culprit(&cause, it, host.now)),
             );
             Cap {
                 rate: if cause == ALL_CPU { policy.crowd * cores } else { 0.0 },

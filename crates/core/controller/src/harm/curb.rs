@@ -26,8 +26,8 @@ const PROBATION: (f64, f64) = (6.0, 40.0);
 /// A service that is allowed fewer bad windows is over at its first, and gives too little evidence to clear
 /// a job that was stopped by mistake. Only culprits on a device that it waits for are curbed.
 const LEAST_ALLOWED: f64 = 1.0;
-/// What is stopped runs for a second after each so many bad seconds in a row.
-const LET_GO_AFTER: u32 = 4;
+/// Nothing is held for longer on the same evidence, though other jobs go on breaking windows.
+const LONGEST: Duration = Duration::from_secs(600);
 /// One window, less the error in the estimate of how many are allowed.
 const ONE: f64 = 0.9;
 /// The incidents that a halt needs to begin, beyond those that chance explains, and to go on.
@@ -40,9 +40,9 @@ pub(super) struct Curb {
     suspects: BTreeSet<Cause>,
     /// Those that are stopped. If that is all work together, it is only cut.
     pub held: BTreeSet<Cause>,
+    /// Since when some have been. After [`LONGEST`] they are free until another window breaks.
+    held_since: Option<Mono>,
     halt: Option<Halt>,
-    /// Whether all of it runs for this second, since it may hold a lock that nobody can see.
-    pub lets_go: bool,
     /// When a suspect last ran, and when any work did that could have been stopped.
     ran: (Mono, Mono),
     /// The second that last broke a window.
@@ -52,8 +52,9 @@ pub(super) struct Curb {
 
 #[derive(Debug, Default)]
 struct Halt {
-    /// The jobs that it is about. Later ones wait only until the first of these has come back.
-    jobs: BTreeSet<JobId>,
+    /// The jobs that it is about, and when each was last stopped. Later ones wait only until the first of
+    /// these has come back.
+    jobs: BTreeMap<JobId, Mono>,
     /// Those that have come back, and when each did.
     back: BTreeMap<JobId, Mono>,
     /// Those whose return broke a window.
@@ -64,7 +65,7 @@ impl Curb {
     /// Whether a halt stops this job.
     pub fn stops(&self, job: JobId) -> bool {
         self.halt.as_ref().is_some_and(|Halt { jobs, back, .. }| {
-            back.is_empty() || (jobs.contains(&job) && !back.contains_key(&job))
+            back.is_empty() || (jobs.contains_key(&job) && !back.contains_key(&job))
         })
     }
 
@@ -74,8 +75,7 @@ impl Curb {
         if !self.account.enter(&service.windows, ran) {
             return;
         }
-        let bad_for = service.windows.bad().trailing_ones();
-        self.lets_go = bad_for > 0 && bad_for.is_multiple_of(LET_GO_AFTER);
+        self.halt.iter_mut().for_each(|halt| halt.end_terms(host.now));
         // It costs far less to be wrong about the suspects, so they have less benefit of the doubt.
         let [suspects, others, all] = [
             (Ran::Suspects..=Ran::Suspects, policy.benefit / 3.0),
@@ -111,7 +111,8 @@ impl Curb {
         let now = host.now;
         let devices = victim.exposed.iter().map(|&it| (None, it));
         let crowd = service.steal.headroom(now).map(|_| ALL_CPU);
-        let found = victim.findings.iter().filter(|it| names_culprit(it.0, it.1)).map(|it| it.0);
+        let found =
+            victim.findings.iter().filter(|it| names_culprit(it.0, it.1, now)).map(|it| it.0);
         let suspects = found.chain(&self.held).copied();
         let suspects = BTreeSet::from_iter(suspects.chain(devices).chain(crowd));
         if !suspects.is_subset(&self.suspects) {
@@ -144,13 +145,18 @@ impl Curb {
     ) {
         // One bad window may be chance, but hardly from a culprit on a device that the service waits for.
         let mut found =
-            Vec::from_iter(victim.findings.iter_mut().filter(|it| names_culprit(it.0, it.1)));
+            Vec::from_iter(victim.findings.iter_mut().filter(|it| names_culprit(it.0, it.1, now)));
         let least = match found.iter().any(|(cause, _)| victim.exposed.contains(&cause.1)) {
             true => 0.5,
             false if allowed >= LEAST_ALLOWED => 1.5,
             false => f64::INFINITY,
         };
         if spent < (policy.wary * allowed).max(least) {
+            self.held_since = None;
+            return self.held.clear();
+        }
+        if self.held_since.is_some_and(|at| now.since(at) >= LONGEST) {
+            self.held_since.take_if(|_| is_hit && self.held.is_empty());
             return self.held.clear();
         }
         // A cap that was not in force yet has not failed.
@@ -158,6 +164,7 @@ impl Curb {
         let has_failed = is_hit && !found.iter().any(|it| is_untried(it.1));
         if (has_failed || allowed - spent < ONE) && self.held != self.suspects {
             (self.held, self.changed) = (self.suspects.clone(), now);
+            self.held_since.get_or_insert(now);
         }
         for (_, finding) in &mut found {
             finding.since = if now < finding.until { finding.since } else { now };
@@ -166,31 +173,59 @@ impl Curb {
     }
 }
 
-/// What other hosts have seen is not enough, and a finding on all CPU together may hide the real cause.
-pub(super) fn names_culprit(cause: &Cause, finding: &Finding) -> bool {
-    finding.strikes > 0.0 && *cause != ALL_CPU
+/// What other hosts have seen is not enough, nor is an old finding, and a finding on all CPU together may hide the real cause.
+pub(super) fn names_culprit(cause: &Cause, finding: &Finding, now: Mono) -> bool {
+    finding.strikes > 0.0 && *cause != ALL_CPU && now.since(finding.made) < LONGEST
 }
 
 impl Halt {
-    /// Stops the jobs that came last, or after a second mistake all of them.
+    /// Stops the jobs that came last, or after a second mistake all of them. None is barred for what a
+    /// newcomer may have done.
     fn stop_latest(&mut self, host: &Host) {
-        self.jobs.extend(host.jobs.keys());
+        let has_newcomer = self.take_in(host);
         let (is_first, latest) = (self.barred.is_empty(), self.back.values().max().copied());
         let stopped = self.back.extract_if(.., |_, at| !is_first || Some(*at) == latest);
-        self.barred.extend(stopped.map(|it| it.0));
+        for (job, _) in stopped {
+            self.jobs.insert(job, host.now);
+            self.barred.extend((!has_newcomer).then_some(job));
+        }
+    }
+
+    /// Extends it to all jobs, and says whether any is new.
+    fn take_in(&mut self, host: &Host) -> bool {
+        let before = self.jobs.len();
+        for &job in host.jobs.keys() {
+            self.jobs.entry(job).or_insert(host.now);
+        }
+        self.jobs.len() > before
+    }
+
+    fn end_terms(&mut self, now: Mono) {
+        for (&job, _) in self.jobs.iter().filter(|it| now.since(*it.1) >= LONGEST) {
+            self.barred.remove(&job);
+            self.back.entry(job).or_insert(now);
+        }
     }
 
     /// Lets the less likely half of the stopped jobs run again.
     fn bring_back(&mut self, policy: &Policy, host: &Host, victim: &Victim) {
+        // A job that has left may have done what those were barred for that came back with it.
+        let left = self.barred.extract_if(.., |it| !host.jobs.contains_key(it));
+        let left = BTreeSet::from_iter(left.map(|it| self.jobs[&it]));
+        self.barred.retain(|it| !left.contains(&self.jobs[it]));
         // The last one is the cause, unless another has done harm or has left.
         let keeps_one =
-            self.barred.is_empty() && self.jobs.iter().all(|it| host.jobs.contains_key(it));
-        self.jobs.extend(host.jobs.keys().filter(|_| self.back.is_empty()));
+            self.barred.is_empty() && self.jobs.keys().all(|it| host.jobs.contains_key(it));
+        if self.back.is_empty() {
+            self.take_in(host);
+        }
         let blames = victim.blames(policy, &host.loads(false, Job::free));
         let blame =
             |job| blames.iter().filter(|it| it.0.0 == Some(job)).map(|it| it.1).sum::<f64>();
         let waits = |job: &JobId| host.jobs.contains_key(job) && !self.back.contains_key(job);
-        let mut waiting = Vec::from_iter(self.jobs.difference(&self.barred).copied().filter(waits));
+        let mut waiting = Vec::from_iter(
+            self.jobs.keys().copied().filter(|it| waits(it) && !self.barred.contains(it)),
+        );
         waiting.sort_by(|&a, &b| blame(a).total_cmp(&blame(b)));
         waiting.truncate((waiting.len() + usize::from(!keeps_one)) / 2);
         self.back.extend(waiting.into_iter().map(|job| (job, host.now)));

@@ -56,11 +56,17 @@ impl Search {
         let (now, policy, mut evictions) = (host.now, &self.policy, Vec::new());
         let all: Vec<_> = host.jobs.iter().map(|(&id, it)| self.restraint(host, id, it)).collect();
         for ((&id, job), restraint) in host.jobs.iter_mut().zip(all) {
+            if self.reprieve.frees(id) {
+                continue;
+            }
             job.restraint = restraint;
             let mut services = host.services.values();
             let victim = restraint.and_then(|cap| services.find(|it| it.spec.job == cap.victim));
             let Some((cap @ Restraint { resource, .. }, victim)) = restraint.zip(victim) else {
-                if self.reports.remove(&id).is_some_and(|(.., told)| told) {
+                let Some((.., told)) = self.reports.remove(&id) else { continue };
+                if told && host.floor_on {
+                    self.reports.insert(id, (now, now, told));
+                } else if told {
                     let text = || "no cap holds it back any more".to_owned();
                     host.notices.post(now, (Topic::Restored, Some(id)), NoticeKind::Restored, text);
                 }

@@ -18,8 +18,9 @@ pub(super) struct Finding {
     /// It is held to this load until then, and is then tried again from below.
     pub ceiling: f64,
     pub until: Mono,
-    /// When that came into force.
+    /// When that came into force, and when it was last found.
     pub since: Mono,
+    pub made: Mono,
     /// How often it has been found, up to three times. Strain counts for half of an alarm.
     pub strikes: f64,
 }
@@ -98,8 +99,10 @@ impl Victim {
         let term = Duration::from_secs_f64(policy.term * policy.backoff.powf(strikes - 1.0));
         let (ceiling, until) = (harmful * cut, now + term);
         let since = if stands { earlier.since } else { now };
-        self.findings
-            .insert(cause, Finding { harmful, confidence, ceiling, until, since, strikes });
+        self.findings.insert(
+            cause,
+            Finding { harmful, confidence, ceiling, until, since, made: now, strikes },
+        );
         // This cause may also have brought the trouble that other jobs were blamed for.
         for (_, other) in self.findings.iter_mut().filter(|it| it.0.0.is_some() && it.0.0 != job) {
             other.strikes /= 2.0;

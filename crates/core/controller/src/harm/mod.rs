@@ -13,6 +13,7 @@ mod curb;
 mod explain;
 mod finding;
 mod policy;
+mod reprieve;
 mod victim;
 mod watch;
 
@@ -26,6 +27,7 @@ use self::{
     belief::{ALL_CPU, Belief, Cause, Loads, of},
     caps::{Basis, Cap},
     finding::{Finding, Trouble},
+    reprieve::Reprieve,
     victim::Victim,
     watch::{Observation, Watch},
 };
@@ -73,15 +75,16 @@ pub(crate) struct Search {
     watches: BTreeMap<TaskId, Watch>,
     victims: BTreeMap<JobId, Victim>,
     caps: BTreeMap<(JobId, Resource), Cap>,
+    reprieve: Reprieve,
     /// For each job that is held: since when, since when it has crawled, and whether it was told of.
     reports: BTreeMap<JobId, (Mono, Mono, bool)>,
 }
 
 impl Search {
     pub fn new(policy: Policy) -> Self {
-        let (cores, watches, victims, caps, reports) = Default::default();
+        let (cores, watches, victims, caps, reprieve, reports) = Default::default();
         let (shaped, credit) = (true, policy.debt / 4.0);
-        Self { shaped, credit, policy, cores, watches, victims, caps, reports }
+        Self { shaped, credit, policy, cores, watches, victims, caps, reprieve, reports }
     }
 
     /// Leaves out the requests that end before `time`.
@@ -143,6 +146,10 @@ impl Search {
                 self.credit = self.credit.max(policy.debt / 4.0);
             }
         }
+        self.reprieve.step(host, |task| self.watches[&task].frozen.is_some());
+        if self.reprieve.is_on {
+            self.watches.values_mut().for_each(|watch| watch.frozen = None);
+        }
         self.set_caps(host);
         self.explain(host)
     }
@@ -181,7 +188,8 @@ impl Search {
                 caps.extend(victim.caps(policy, id, (now, self.credit), &free));
             }
         }
-        for (task, watch) in self.watches.iter().filter(|(_, it)| !it.curb.lets_go) {
+        let is_reprieved = self.reprieve.is_on;
+        for (task, watch) in self.watches.iter().filter(|_| !is_reprieved) {
             let Some(id) = host.services.get(task).map(|it| it.spec.job) else { continue };
             let victim = &self.victims[&id];
             if now.since(victim.observed).as_secs_f64() < policy.spell {
@@ -189,6 +197,9 @@ impl Search {
             }
         }
         self.caps = caps::share_out(host, caps);
+        for (&(_, it), cap) in self.caps.iter_mut().filter(|_| is_reprieved) {
+            cap.rate = cap.rate.max(policy.start * BOTTOM.of(it));
+        }
         let freezing = || self.watches.values().filter(|watch| watch.frozen.is_some());
         let hold = match freezing().next() {
             None => Hold::None,
@@ -199,7 +210,8 @@ impl Search {
             let caps = KNOBS.map(|resource| self.caps.get(&(id, resource)));
             let [cpu, disk, network] = caps.map(|cap| cap.map_or(f64::INFINITY, |cap| cap.rate));
             // A sender that is paced by freezing fills the link's queue at each run.
-            let unpaceable = !self.shaped && network.max(Use::NOTABLE.network) < job.wants.network;
+            let unpaceable = !(self.shaped || is_reprieved)
+                && network.max(Use::NOTABLE.network) < job.wants.network;
             job.set_caps(Use { cpu, disk, network: if unpaceable { 0.0 } else { network } }, hold);
             // Confined jobs all get the same CPUs, so a share of a total is only a quota.
             job.confined = caps[0].is_some_and(|it| it.cause.0.is_some()) && cpu < job.free(Cache);

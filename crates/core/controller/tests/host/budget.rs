@@ -69,8 +69,10 @@ fn stalls_of_the_services_own_are_told_from_those_and_cost_little_in_the_long_ru
 }
 
 /// One job, at the moment that a fourth stall has brought a halt.
-fn halted() -> (World, JobId) {
+pub fn halted() -> (World, JobId) {
     let mut world = World::new(1, 1500.0);
+    world.add_neighbour();
+    world.neighbour = (10, 0);
     let job = world.add(CPU, 0.0);
     for _ in 0..4 {
         world.run(19.9);
@@ -99,4 +101,31 @@ fn a_halt_says_why_and_names_nobody_and_ends() {
     assert!(world.harms().is_empty() && world.evicted.is_empty());
     world.run(600.0);
     assert!(world.run(5.0)[&job] > 0.99);
+}
+
+#[test]
+fn a_stream_of_harmful_newcomers_holds_no_harmless_job_for_good() {
+    for seed in 0..4 {
+        let (mut world, mut random) = (World::new(seed, 1500.0), SmallRng::seed_from_u64(seed));
+        let residents = [0; 2].map(|_| world.add(CPU, 0.0));
+        let (mut stopped, mut longest) = ([0u32; 2], 0);
+        for _ in 0..90 {
+            let newcomer = world.add(CPU, 0.0);
+            for _ in 0..200 {
+                let speeds = world.run(0.1);
+                let stalls = random.random_bool(0.02 * speeds[&newcomer]);
+                world.delay = Duration::from_millis(if stalls { 20 } else { 0 });
+                for (ticks, job) in stopped.iter_mut().zip(residents) {
+                    *ticks = if speeds[&job] > 0.0 { 0 } else { *ticks + 1 };
+                    longest = longest.max(*ticks / 10);
+                }
+            }
+            world.finish(newcomer);
+        }
+        let kept = residents.map(|job| world.finish(job) / 1800.0);
+        assert!(
+            longest <= 600 && kept.iter().all(|&it| it > 0.14),
+            "{seed}: {longest} s, {kept:?}"
+        );
+    }
 }

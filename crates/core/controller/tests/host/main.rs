@@ -3,6 +3,7 @@
 mod budget;
 mod churn;
 mod floor;
+mod locks;
 mod measuring;
 mod search;
 mod slack;

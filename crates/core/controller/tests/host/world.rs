@@ -13,6 +13,8 @@ use tailbound_wire::{Harm, Notice, NoticeKind, Tail};
 pub const TARGET: Target = Target { quantile: Quantile::P99, latency: Duration::from_millis(10) };
 pub const SERVICE: (TaskId, JobId) = (TaskId(100), JobId(100));
 
+const NEIGHBOUR: (TaskId, JobId) = (TaskId(200), JobId(200));
+
 pub const CPU: Use = Use { cpu: 2.0, disk: 0.0, network: 0.0 };
 pub const DISK: Use = Use { cpu: 0.3, disk: 1e9, network: 0.0 };
 pub const NETWORK: Use = Use { cpu: 0.1, disk: 0.0, network: 5e7 };
@@ -51,6 +53,8 @@ pub struct World {
     pub service_use: Use,
     pub waits: Waits,
     pub locks: BTreeMap<JobId, SharedLock>,
+    /// A second service's requests in the next tick: those in time, and the late ones.
+    pub neighbour: (usize, usize),
     /// The cores that the service leaves, if the host says what is idle; and those stolen.
     pub spare: Option<f64>,
     pub stolen: f64,
@@ -80,6 +84,7 @@ impl World {
             service_use: Use { cpu: 1.0, ..Use::default() },
             waits: Waits::default(),
             locks: BTreeMap::new(),
+            neighbour: (0, 0),
             spare: None,
             stolen: 0.0,
             export_every: 1,
@@ -100,6 +105,13 @@ impl World {
         let spec =
             Guaranteed { job: SERVICE.1, name, targets, started: self.now, warmup, promised: true };
         self.controller.add_guaranteed(SERVICE.0, spec);
+    }
+
+    pub fn add_neighbour(&mut self) {
+        let (name, targets, warmup) = ("till".parse().unwrap(), vec![TARGET], Duration::ZERO);
+        let (job, started) = (NEIGHBOUR.1, self.now);
+        let spec = Guaranteed { job, name, targets, started, warmup, promised: true };
+        self.controller.add_guaranteed(NEIGHBOUR.0, spec);
     }
 
     pub fn add(&mut self, appetite: Use, harm: f64) -> JobId {
@@ -176,10 +188,20 @@ impl World {
         let (pieces, used, waits) = (intake.take(), self.service_use, self.waits);
         let service = ServiceReading { pieces, used, waits, sampled: true, unmeasured: false };
         reading.services.insert(SERVICE.0, service);
+        reading.services.insert(NEIGHBOUR.0, self.serve_neighbour());
         let decision = self.controller.tick(self.now, reading);
         self.limits = decision.limits;
         self.notices.extend(decision.notices);
         self.evicted.extend(decision.evictions.into_iter().map(|(task, _)| task));
+    }
+
+    fn serve_neighbour(&self) -> ServiceReading {
+        let (mut intake, wall) = (Intake::new(vec![TARGET]), Duration::from_nanos(self.now.0));
+        let (in_time, late) = self.neighbour;
+        let latencies = [vec![TARGET.latency / 10; in_time], vec![TARGET.latency * 2; late]];
+        let requests = latencies.concat().into_iter().map(|it| (wall - TICK / 2, it, false));
+        intake.record(Clocks { now: self.now, wall, fleet: wall }, requests);
+        ServiceReading { pieces: intake.take(), ..ServiceReading::default() }
     }
 
     /// One tick's requests. Their latency is half fixed and half exponential, so p99 is 3.3 medians.

@@ -1,0 +1,92 @@
+//! A job that is stopped for one service may hold a lock which the kernel does not list, and another needs.
+
+use tailbound_controller::Use;
+use tailbound_model::JobId;
+use tailbound_wire::{NoticeKind, Throttle};
+
+use crate::{
+    budget::halted,
+    world::{CPU, DISK, World},
+};
+
+/// One job that a finding keeps frozen.
+fn convicted(appetite: Use) -> (World, JobId) {
+    let mut world = World::new(1, 1000.0);
+    world.add_neighbour();
+    (world.neighbour, world.service_use.disk) = ((10, 0), if appetite == DISK { 4e6 } else { 0.0 });
+    let job = world.add(appetite, 10_000.0);
+    world.run(120.0);
+    assert!(world.limits[&job].frozen);
+    (world, job)
+}
+
+/// The seconds until the job has done `work`, in which the neighbour has these `requests` a tick.
+fn wait_for(world: &mut World, job: JobId, work: f64, requests: (usize, usize)) -> f64 {
+    let (began, due) = (world.now, world.job(job).work + work);
+    world.neighbour = requests;
+    while world.job(job).work < due && world.now.since(began).as_secs() < 100 {
+        world.run(0.1);
+    }
+    world.now.since(began).as_secs_f64()
+}
+
+#[test]
+fn a_halted_job_soon_lets_go_of_what_another_service_waits_for() {
+    // Its requests are overdue, or its clients wait and nothing is heard of them.
+    for requests in [(0, 10), (0, 0)] {
+        let (mut world, job) = halted();
+        assert!(world.limits[&job].frozen);
+        let waited = wait_for(&mut world, job, 0.1, requests);
+        assert!(waited < 5.0, "{requests:?}: {waited}");
+    }
+}
+
+#[test]
+fn so_does_one_that_a_finding_has_frozen() {
+    for appetite in [CPU, DISK] {
+        let (mut world, job) = convicted(appetite);
+        let waited = wait_for(&mut world, job, 0.001, (0, 10));
+        assert!(waited < 7.0, "{appetite:?}: {waited}");
+    }
+}
+
+#[test]
+fn a_job_that_is_never_stopped_without_the_lock_is_seldom_stopped() {
+    let (mut world, job) = convicted(CPU);
+    // The floor still paces it.
+    let is_stopped = |_: &u32| {
+        let before = world.job(job).work;
+        for _ in 0..10 {
+            world.neighbour = if world.run(0.1)[&job] > 0.0 { (10, 0) } else { (0, 10) };
+        }
+        world.job(job).work == before
+    };
+    let stopped = (0..120).filter(is_stopped).count();
+    assert!(stopped < 20, "{stopped} s of 120");
+}
+
+#[test]
+fn a_neighbours_own_trouble_frees_a_culprit_ever_more_seldom() {
+    let (mut world, _) = convicted(CPU);
+    world.neighbour = (0, 10);
+    let [first, later] = [60.0, 120.0].map(|seconds| world.bad_windows_in(seconds));
+    assert!(first <= 8 && later <= 4, "{first} and {later} bad windows");
+}
+
+#[test]
+fn a_job_is_not_called_restored_while_the_floor_holds_it() {
+    let mut world = World::new(1, 1000.0);
+    world.add_neighbour();
+    let job = world.add(CPU, 5.0);
+    world.run(20.0);
+    assert_eq!(world.harms().pop().unwrap().culprit, job);
+    let is_restored = |world: &World| {
+        world.notices.iter().any(|it| it.kind == NoticeKind::Restored && it.job == Some(job))
+    };
+    (world.job(job).harm, world.neighbour, world.notices) = (0.0, (0, 10), Vec::new());
+    world.run(300.0);
+    assert!(world.controller.throttle() == Throttle::Floor && !is_restored(&world));
+    world.neighbour = (10, 0);
+    world.run(30.0);
+    assert!(world.controller.throttle() == Throttle::None && is_restored(&world));
+}
