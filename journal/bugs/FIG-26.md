@@ -30,3 +30,4 @@ One lookup for each local connection to such a task, and a search of its descrip
 
 A connection that has closed before its packets are read, within about 60 ms, has no socket to ask about, and still counts. Guessing from the port's earlier callers could hide real requests.
 If both hops have SERVER spans, the second counts by its span.
+A script in `tests/known-bugs` shows the first.

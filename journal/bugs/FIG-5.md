@@ -10,4 +10,4 @@
 
 **Tests.** In the requests crate: `http2::a_status_or_a_path_that_was_indexed_before_the_watch_is_not_guessed`, `http2::tables_outlast_idleness_and_a_loss_of_other_connections_packets`. Seen to fail without the fix. The tester's case now gives: no failures in either mode.
 
-**Cost and limits.** The count does not agree with the client's after a restart: 637 of 800 calls were counted, and the rest are unknown until the client reconnects. Handing the tables over would not be sound, since the packets between two agents may change them. One inference is left: after a message, unreadable trailers that lead all others by four calls are taken for success.
+**Cost and limits.** After a restart, 637 of 800 calls were counted and the rest were unknown, until [the tables were handed over](RFG-4.md). One inference is left: after a message, unreadable trailers that lead all others by four calls are taken for success.

@@ -23,9 +23,11 @@ promise is `unmeasured` and not `kept`. A first try took spans that were merely 
 
 ## Cost
 
-A service with streams over TLS can have more rounds than spans, and then reads `unmeasured` ([RWT-1](RWT-1.md)). Only connections with 16 quick answers are looked at ([RWT-3](RWT-3.md)).
+A service whose clients stream over TLS can have more rounds than spans, and then reads `unmeasured` ([RWT-1](RWT-1.md)). Only connections with 16 quick answers are looked at ([RWT-3](RWT-3.md)).
 
 ## What is left
 
-Calls that overlap on one connection share a round, so a busy connection can hide shedding. So can a host that may not read packets. Never saying `holding` in those cases would
+At first all calls that overlapped on a connection shared a round. Now only those within 5 ms do (`shed_calls_are_unknown_although_the_others_overlap_on_their_connection`, seen to fail without that).
+Closer writes may be one call's headers and message, and one record may hold any number of calls, so nothing at the port gives their number. A busy connection can still hide shedding, as the script in
+`tests/known-bugs` shows. So can a host that may not read packets. Never saying `holding` in those cases would
 have taken that state from every such service, healthy or not.

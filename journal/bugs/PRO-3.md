@@ -27,4 +27,5 @@ A service that keeps crashing under traffic holds its host's batch work at the f
 
 ## What is left
 
-An agent that starts while a task is in back-off does not know that it has listened, and counts its refusals only once it has listened again.
+An agent that started while a task was in back-off did not know that it had listened, and missed its refusals. That is now [handed over](RFG-4.md), at a stop and every 5 s.
+The test is `an_agent_that_starts_during_a_back_off_counts_the_refusals`, seen to fail on the program before it.

@@ -1,8 +1,18 @@
-# RWT-1: a healthy gRPC service with streamed replies over TLS reads `unmeasured`
+# RWT-1: a healthy gRPC service with streamed replies over TLS read `unmeasured`
 
-A model tester found this in the fix of [K10](K10.md). It is still open: 11 of 125 calls, and 20 of 1,000, showed as unknown although each had a span.
+**Found by** a model tester, in the fix of [K10](K10.md).
 
-The likely cause is that the client's flow control and probes are answered like calls. Leaving out young connections ([RWT-3](RWT-3.md)) did not help. The sizes of those
-frames have not been looked at, and adding them to the control frames in `protocol/tls.rs` is the next thing to try.
+**How it showed.** 11 of 125 calls, and 20 of 1,000, were unknown although each had a span.
 
-The fix of K10 stays, since this says "unknown" of a healthy service and throttles or blocks nothing, while K10 said `kept` of one that failed a tenth of its calls.
+**Cause.** The client's flow control was taken for calls. A proxy that printed the records' lengths showed grpcio writing a PING and a WINDOW_UPDATE for each open stream in one record: 13 bytes
+times any number, with or without 17. Only pairs were known.
+
+**Fix.** Such lengths are flow control while the service's replies take more than two records each. A call can have the same length, so they count again once the service stops sending.
+A fixed list of sizes was the first idea. It cannot be long enough for concurrent streams without hiding two calls in thirteen of every service.
+
+**Test.** `tls::the_flow_control_of_streamed_replies_is_no_call_but_calls_of_its_size_are_not_lost`, seen to fail without the fix. The tester's script now has no unknown call.
+
+**Cost.** At a service that streams, a shed call of such a length is not noticed.
+
+**Left.** Calls in which the client streams still read as unknown. A message and its answer have the same lengths and times as a call that was shed beside an open one, so no rule
+can call the first good and the second unknown. The script in `tests/known-bugs` now shows that.

@@ -6,8 +6,11 @@
 
 **Cause.** That sampler drops a span whose caller was not sampled, so a missing span does not show that a request is a long poll.
 
-**Fix.** **None.** To leave such requests out would bring FIG-6 back. The changelog says to exclude long polls by path.
+**Fix.** The port reads what the caller asked for. Under that sampler, a plain HTTP/1 request with a sampled `traceparent`, or with no header of any tracing format, would have had a span,
+and so can be a long poll. One whose caller was not sampled still counts, as FIG-6 needs.
 
-**Test.** None.
+**Tests.** `join::under_a_sampler_that_follows_callers_a_long_poll_is_one_that_should_have_had_a_span`, seen to fail without the fix, and
+`connections::a_request_wants_a_span_unless_its_caller_may_have_asked_for_none`. On the program, 40 of 40 long polls were late before the fix, and none after.
 
-**Cost and limits.** Such a promise is `broken` until they are excluded.
+**Cost and limits.** Such a job's headers are looked through once more. Under TLS or HTTP/2, and under a sampler that keeps a share, long polls still count until they are excluded by path.
+`tests/known-bugs` has a script for the last.

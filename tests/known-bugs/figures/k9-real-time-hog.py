@@ -1,6 +1,6 @@
 """K9. nginx serves 4 kB at 200 requests a second with a target of 25 ms, on a host whose one CPU a real-time thread takes for 75 ms of every 100. The client has other CPUs.
 Requests come over a veth pair whose receiving is done by a kernel thread on the host's CPU (threaded NAPI), as ksoftirqd does for a busy NIC.
-Control: the same hog, with the receiving done at once. Needs 3 CPUs, nginx and node."""
+The client sends no TCP timestamps. Control: it does, and late requests are then unknown. Needs 3 CPUs, nginx and node."""
 
 import ctypes
 import fcntl
@@ -60,32 +60,33 @@ def case():
         "ip link add name %s type veth peer name far netns %d; ip addr add 10.9.0.1/24 dev %s; ip link set %s up; %sip addr add 10.9.0.2/24 dev far; %sip link set far up"
         % (name, far.pid, name, name, there, there)
     )
-    if not CONTROL:
-        s = socket.socket()
-        feature(s, name.encode(), 0x2C, 1)  # GRO on, which gives a veth a receive queue.
-        subprocess.run(
-            there.split()
-            + [
-                sys.executable,
-                "-c",
-                "import ctypes, fcntl, socket, struct; v = ctypes.create_string_buffer(struct.pack('II', 0x1f, 0)); s = socket.socket(); fcntl.ioctl(s, 0x8946, struct.pack('16sP16x', b'far', ctypes.addressof(v)))",
-            ],
-            check=True,
-        )  # TSO off.
-        os.mkdir(S.tmp + "/sys")
-        sh("unshare -m sh -c 'mount -t sysfs none %s/sys && echo 1 >%s/sys/class/net/%s/threaded'" % (S.tmp, S.tmp, name))
+    sh("%ssh -c 'echo %d >/proc/sys/net/ipv4/tcp_timestamps'" % (there, CONTROL))
+    s = socket.socket()
+    feature(s, name.encode(), 0x2C, 1)  # GRO on, which gives a veth a receive queue.
+    subprocess.run(
+        there.split()
+        + [
+            sys.executable,
+            "-c",
+            "import ctypes, fcntl, socket, struct; v = ctypes.create_string_buffer(struct.pack('II', 0x1f, 0)); s = socket.socket(); fcntl.ioctl(s, 0x8946, struct.pack('16sP16x', b'far', ctypes.addressof(v)))",
+        ],
+        check=True,
+    )  # TSO off.
+    os.mkdir(S.tmp + "/sys")
+    sh("unshare -m sh -c 'mount -t sysfs none %s/sys && echo 1 >%s/sys/class/net/%s/threaded'" % (S.tmp, S.tmp, name))
 
-        def comm(p):
-            try:
-                return open("/proc/%s/comm" % p).read()
-            except OSError:
-                return ""
+    def comm(p):
+        try:
+            return open("/proc/%s/comm" % p).read()
+        except OSError:
+            return ""
 
-        threads = [int(p) for p in os.listdir("/proc") if p.isdigit() and comm(p).startswith("napi/" + name + "-")]
-        if not threads:
-            raise CannotJudge("no threaded NAPI")
-        for t in threads:
-            os.sched_setaffinity(t, [cpu])
+    threads = [int(p) for p in os.listdir("/proc") if p.isdigit() and comm(p).startswith("napi/" + name + "-")]
+    if not threads:
+        raise CannotJudge("no threaded NAPI")
+    for t in threads:
+        os.sched_setaffinity(t, [cpu])
+    time.sleep(6)  # The agent looks for new receiving threads every 5 s.
     spawn([sys.executable, "-c", HOG % cpu])
     since = next_second()
     states = []
@@ -99,7 +100,7 @@ def case():
     print("/latency:", told, "\nstates:", runs(states), "\n" + "\n".join(why))
     if late < 1000:
         raise CannotJudge("the client saw only %d late" % late)
-    return told["over"] >= 0.7 * late, "late: client %d of 5000, Tailbound %d of %d" % (late, told["over"], told["count"])
+    return told["over"] + told["unread"] >= 0.7 * late, "late: client %d of 5000; Tailbound has %s" % (late, told)
 
 
 main(case)

@@ -108,7 +108,8 @@ impl Doubt {
             Self::Overdue | Self::TooClose => "run the agent as root or with CAP_NET_RAW",
             Self::Shared | Self::RepliesChanged | Self::Unread => READ_THEM,
             Self::Unknown => {
-                "have its clients reconnect, or give every request an OpenTelemetry span, refused ones too"
+                "have its clients reconnect, give every request an OpenTelemetry span, refused ones too, \
+                 or look for a thread that keeps its host from receiving packets"
             }
             Self::LostPackets => "give the agent more CPU, or spread the traffic over more hosts",
             Self::NoPackets => {

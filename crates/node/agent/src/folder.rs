@@ -12,6 +12,7 @@
 //! private/volume-disk          where the volumes' disk was mounted
 //! private/missing/VOLUME       keeps a replica from starting on half a copy of its data
 //! private/handover             which requests have been counted at tasks' ports
+//! private/learned              what the next agent could not learn again at those ports
 //! private/unsent/START         measurements that a server lacks, by the agent's start
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work

@@ -24,7 +24,7 @@ use crate::{
     dependencies::Dependencies,
     freezer::Freezer,
     handle::{Command, Published},
-    handover::Handover,
+    handover::{Handover, LEGACY_SECONDS},
     knobs::Enforcer,
     locks::Locks,
     reporter::Reporter,
@@ -160,6 +160,9 @@ impl Control {
                 if let Some(watch) = self.handover.earlier.remove(&task.key.task) {
                     self.sensors.inherit(task.key.task, watch);
                 }
+                if let Some(legacy) = self.handover.legacies.remove(&task.key.task) {
+                    self.sensors.timing.inherit(task.key.task, legacy);
+                }
                 if task.key.committed {
                     self.committed.insert(task.key.task, (Some(task), on_trial));
                 }
@@ -184,7 +187,9 @@ impl Control {
                 let mut watches = self.sensors.hand_over(self.uplink.clock(), seen);
                 self.reporter.send_last_spans();
                 watches.append(&mut self.handover.earlier);
-                self.handover.save(watches, Some(done));
+                let mut legacies = self.sensors.timing.legacies();
+                legacies.append(&mut self.handover.legacies);
+                self.handover.save(watches, Some(legacies), Some(done));
                 self.saved_in = None;
             }
             Command::Applied(version) => self.reporter.windows.applied(now, version),
@@ -297,7 +302,9 @@ impl Control {
             let second = fleet.second(now);
             if self.saved_in.as_mut().is_some_and(|last| std::mem::replace(last, second) != second)
             {
-                self.handover.save(self.sensors.watches(fleet.start_of(second)), None);
+                let legacies =
+                    second.is_multiple_of(LEGACY_SECONDS).then(|| self.sensors.timing.legacies());
+                self.handover.save(self.sensors.watches(fleet.start_of(second)), legacies, None);
             }
             self.reporter.close_windows(now, fleet, &mut self.controller, &mut self.sensors);
         }

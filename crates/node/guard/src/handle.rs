@@ -46,7 +46,7 @@ pub struct Config {
     /// Whether an earlier agent left tasks running. The floor then holds until two good windows.
     pub adopting: bool,
     /// The file that keeps what best-effort jobs use when they are free, for the keeper and the next agent.
-    /// The guard keeps `handover` and `spikes` beside it.
+    /// The guard keeps `handover`, `learned` and `spikes` beside it.
     pub speeds: PathBuf,
     /// Called on the control thread each time that it has set the limits of every task.
     pub ticked: Ticked,

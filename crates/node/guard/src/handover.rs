@@ -1,25 +1,39 @@
-//! The file that tells the next agent which requests were counted at each task's ports.
+//! The files that tell the next agent which requests were counted at each task's ports, and what was
+//! learned there.
 //!
 //! An exporter keeps its spans for the next agent, which would otherwise count them as requests of a
 //! time when nobody watched the ports.
 
-use std::{collections::BTreeMap, fs, io, ops::Range, path::PathBuf, sync::mpsc, thread};
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::mpsc,
+    thread,
+};
 
 use tailbound_model::{Mono, TaskId};
-use tailbound_requests::Watch;
+use tailbound_requests::{Legacy, Watch};
 use tailbound_transport::clock;
 use tokio::sync::oneshot;
 
 use crate::speeds::write_in_place;
 
+/// What was learned is saved at a stop, and this often in case of a crash.
+pub(crate) const LEGACY_SECONDS: u64 = 5;
+
 pub(crate) type Watches = BTreeMap<TaskId, Watch>;
+pub(crate) type Legacies = BTreeMap<TaskId, Legacy>;
+type Save = (Watches, Option<Legacies>, Option<oneshot::Sender<()>>);
 type Row = (TaskId, Vec<Range<Mono>>, Mono);
 
 /// Writes on a thread of its own, which ends when this is dropped.
 pub(crate) struct Handover {
     /// What the last agent left, for the tasks that are still to be adopted.
     pub earlier: Watches,
-    save: mpsc::Sender<(Watches, Option<oneshot::Sender<()>>)>,
+    pub legacies: Legacies,
+    save: mpsc::Sender<Save>,
 }
 
 /// The file's times count from a boot. One that is still to come is of an earlier boot, and would have
@@ -31,30 +45,45 @@ fn earlier(bytes: &[u8], now: Mono) -> Watches {
     rows.into_iter().map(|(task, gaps, until)| (task, Watch { gaps, until })).collect()
 }
 
+/// If this fails the last file stays, which does no harm.
+fn replace(file: &Path, legacies: &Legacies) -> io::Result<()> {
+    let next = file.with_extension("next");
+    fs::write(&next, postcard::to_stdvec(legacies).map_err(io::Error::other)?)?;
+    fs::rename(next, file)
+}
+
 impl Handover {
     pub fn start(file: PathBuf, adopting: bool) -> io::Result<Self> {
-        let bytes = adopting.then(|| fs::read(&file).ok()).flatten().unwrap_or_default();
-        let earlier = earlier(&bytes, clock::now());
-        let (save, wanted) = mpsc::channel::<(Watches, Option<oneshot::Sender<()>>)>();
+        let read = |file| adopting.then(|| fs::read(file).ok()).flatten().unwrap_or_default();
+        let learned = file.with_file_name("learned");
+        let earlier = earlier(&read(&file), clock::now());
+        let legacies = postcard::from_bytes(&read(&learned)).unwrap_or_default();
+        let (save, wanted) = mpsc::channel::<Save>();
         thread::Builder::new().name("handover".into()).spawn(move || {
             let mut saved = Vec::new();
             while let Ok(first) = wanted.recv() {
-                let (watches, done) = wanted.try_iter().last().unwrap_or(first);
+                let (watches, legacies, done) = wanted.try_iter().last().unwrap_or(first);
                 let rows = watches.into_iter().map(|(task, it)| (task, it.gaps, it.until));
                 let rows: Vec<Row> = rows.collect();
                 let write = || write_in_place(&file, &postcard::to_stdvec(&rows).ok()?).ok();
                 if rows != saved && write().is_some() {
                     saved = rows;
                 }
+                let _harmless = legacies.map(|legacies| replace(&learned, &legacies));
                 done.into_iter().for_each(|done| _ = done.send(()));
             }
         })?;
-        Ok(Self { earlier, save })
+        Ok(Self { earlier, legacies, save })
     }
 
     /// Tells `done` once it has been written, or has failed.
-    pub fn save(&self, watches: Watches, done: Option<oneshot::Sender<()>>) {
-        let _ended = self.save.send((watches, done));
+    pub fn save(
+        &self,
+        watches: Watches,
+        legacies: Option<Legacies>,
+        done: Option<oneshot::Sender<()>>,
+    ) {
+        let _ended = self.save.send((watches, legacies, done));
     }
 }
 

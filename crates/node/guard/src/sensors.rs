@@ -186,7 +186,7 @@ impl Sensors {
         let ports = service.ports();
         if !ports.is_empty() {
             let (id, is_new) = (watched.key.task, now.since(task.started) < YOUNG);
-            self.timing.watch(&task.group, &ports, service.limit(), task.spans.patterns(), is_new);
+            self.timing.watch(&task.group, &ports, service.limit(), &task.spans, is_new);
             self.timing.listens(id, &self.network.listening(ports));
         }
     }
@@ -413,8 +413,13 @@ impl Sensors {
             let own = BTreeSet::from_iter(own.map(|(_, port)| *port));
             open.extend(&own);
             if service.listens_on(own.into_iter().collect()) {
-                let patterns = task.spans.patterns();
-                self.timing.watch(&task.group, &service.ports(), service.limit(), patterns, false);
+                self.timing.watch(
+                    &task.group,
+                    &service.ports(),
+                    service.limit(),
+                    &task.spans,
+                    false,
+                );
             }
             self.timing.listens(id, &open);
         }

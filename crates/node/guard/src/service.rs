@@ -131,7 +131,7 @@ impl Service {
             let first = self.stuck.filter(|(_, last)| clocks.now.since(*last) < STUCK);
             self.stuck = Some((first.map_or(clocks.now, |(first, _)| first), clocks.now));
         }
-        self.join.is_sampled = spans.is_sampled();
+        self.join.sampler = spans.sampler();
         let records = spans.take(|spans| self.join.settle(clocks, traffic, spans));
         self.settled = records.settled;
         records

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tailbound_hierarchy::{FleetTime, Uplink};
 use tailbound_ingest::{Receiver, Registration, Stats};
 use tailbound_model::{Mono, SpanFilter};
-use tailbound_requests::{Clocks, Intake, Patterns, Records, Role, Span};
+use tailbound_requests::{Clocks, Intake, Patterns, Records, Role, Sampler, Span};
 use tailbound_transport::clock;
 
 use crate::Watched;
@@ -42,8 +42,8 @@ pub(crate) struct Spans {
     /// The last review that found an export which had not reached the collector.
     unforwarded: Option<Mono>,
     queue: u64,
-    /// Whether its job names a sampler, or its spans have shown one.
-    is_sampled: bool,
+    /// The sampler that its job names, or its spans have shown.
+    sampler: Sampler,
 }
 
 /// How a task's exports have gone since the last review.
@@ -91,15 +91,8 @@ impl Spans {
         });
         registration.expect_sampling(env);
         let queue = tailbound_ingest::queue_size(env);
-        let is_sampled = tailbound_ingest::names_sampler(env);
-        Self {
-            registration,
-            inbox,
-            reviewed: Stats::default(),
-            unforwarded: None,
-            queue,
-            is_sampled,
-        }
+        let sampler = tailbound_ingest::sampler(env);
+        Self { registration, inbox, reviewed: Stats::default(), unforwarded: None, queue, sampler }
     }
 
     /// Has `join` make records of the spans since the last call.
@@ -113,8 +106,8 @@ impl Spans {
         records
     }
 
-    pub fn is_sampled(&self) -> bool {
-        self.is_sampled
+    pub fn sampler(&self) -> Sampler {
+        self.sampler
     }
 
     pub fn take_callees(&self) -> Vec<(String, u16)> {
@@ -131,7 +124,9 @@ impl Spans {
         let before = std::mem::replace(&mut self.reviewed, now.clone());
         let (seen, hidden) =
             (now.spans - before.spans, now.unsampled_spans - before.unsampled_spans);
-        self.is_sampled |= hidden > 0;
+        if hidden > 0 {
+            self.sampler = Sampler::Any;
+        }
         totals.duplicate_exports += now.duplicate_exports - before.duplicate_exports;
         totals.rejected_exports += now.rejected_exports - before.rejected_exports;
         totals.forwarded_exports += now.forwarded_exports - before.forwarded_exports;

@@ -7,13 +7,13 @@
 use std::{collections::BTreeMap, io, sync::Arc, thread, time::Duration};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tailbound_isolation::{Sockets, Stacked, Tap, TaskGroup};
+use tailbound_isolation::{Receivers, Sockets, Stacked, Tap, TaskGroup};
 use tailbound_model::{Mono, TaskId};
-use tailbound_requests::{Patterns, Ports, Segment, Traffic};
+use tailbound_requests::{Legacy, Ports, Segment, Traffic};
 use tailbound_transport::clock;
 use tokio::sync::oneshot;
 
-use crate::{addresses::Addresses, inner::Inner};
+use crate::{addresses::Addresses, handover::Legacies, inner::Inner, spans::Spans};
 
 /// A ring is to hold the packets of this long, in case the thread waits for a CPU.
 const SLACK: Duration = Duration::from_millis(300);
@@ -25,7 +25,7 @@ const NAP: Duration = Duration::from_millis(500);
 /// Waking for each block costs more than reading it, so the thread rests this long after it has caught
 /// up. It does not while whole packets are copied, as one download could fill the ring meanwhile.
 const REST: Duration = Duration::from_millis(40);
-/// How often it looks whether network devices have been stacked differently.
+/// How often it looks whether network devices have been stacked differently, and which threads receive.
 const RESTACK: Duration = Duration::from_secs(5);
 /// A packet is stamped a little before it is in the ring, and several CPUs' are not quite in order.
 const DISORDER: Duration = Duration::from_millis(2);
@@ -85,6 +85,7 @@ struct State {
     owners: Vec<(u16, Mono, TaskId)>,
     addresses: Addresses,
     sockets: Option<Sockets>,
+    receivers: Receivers,
     /// Launches that wait for a tap, and go ahead when these are dropped.
     launches: Vec<oneshot::Sender<()>>,
     /// Every packet before this has been followed.
@@ -199,9 +200,10 @@ impl Timing {
         task: &TaskGroup,
         ports: &[u16],
         limit: Duration,
-        patterns: &Arc<Patterns>,
+        spans: &Spans,
         is_new: bool,
     ) {
+        let patterns = spans.patterns();
         let mut state = self.0.state.lock();
         let watch = state.tasks.entry(task.key().task).or_insert_with(|| {
             let mut connections = Ports::new(limit, patterns.clone());
@@ -220,7 +222,7 @@ impl Timing {
                 whole: false,
             }
         });
-        watch.connections.renew(limit, patterns.clone());
+        watch.connections.renew(limit, patterns.clone(), spans.sampler());
         watch.ports = ports.into();
         state.set_filter();
         self.0.wanted.notify_one();
@@ -287,11 +289,26 @@ impl Timing {
         }
         (0..blocks).take_while(|_| state.read_block()).for_each(drop);
         let seen = if state.tap.is_some() { state.seen } else { clock::now() };
-        state
-            .tasks
-            .iter_mut()
-            .map(|(&task, watch)| (task, take(&mut watch.connections, seen.min(watch.until))))
-            .collect()
+        let receiving_wait = state.receivers.take_longest_wait();
+        let take = |(&task, watch): (&TaskId, &mut Watch)| {
+            (
+                task,
+                Traffic { receiving_wait, ..take(&mut watch.connections, seen.min(watch.until)) },
+            )
+        };
+        state.tasks.iter_mut().map(take).collect()
+    }
+
+    /// What the next agent should know of each task's ports.
+    pub fn legacies(&self) -> Legacies {
+        self.0.state.lock().tasks.iter().map(|(&id, it)| (id, it.connections.legacy())).collect()
+    }
+
+    /// Takes what the last agent knew of a watched task's.
+    pub fn inherit(&self, task: TaskId, legacy: Legacy) {
+        if let Some(watch) = self.0.state.lock().tasks.get_mut(&task) {
+            watch.connections.inherit(legacy);
+        }
     }
 
     /// Whether packets may not be read.
@@ -314,7 +331,7 @@ impl Drop for Timing {
 
 fn run(Shared { state, wanted }: &Shared) {
     crate::control::raise_priority();
-    let (mut state, mut measured, mut stacked) = (state.lock(), clock::now(), clock::now());
+    let (mut state, mut measured, mut stacked) = (state.lock(), clock::now(), Mono(0));
     while !state.stopped {
         let Some(tap) = state.tap.as_ref().filter(|_| !state.tasks.is_empty() && !state.refused)
         else {
@@ -322,6 +339,7 @@ fn run(Shared { state, wanted }: &Shared) {
                 MutexGuard::unlocked(&mut state, || drop(unwanted));
             } else if state.tasks.is_empty() {
                 state.launches.clear();
+                state.receivers.follow(&[]);
                 wanted.wait(&mut state);
             } else {
                 open(&mut state, Tap::SMALL);
@@ -346,6 +364,8 @@ fn run(Shared { state, wanted }: &Shared) {
             if state.tap.as_mut().is_some_and(|tap| tap.has_changed(devices)) {
                 state.set_filter();
             }
+            let threads = MutexGuard::unlocked(&mut state, Receivers::list);
+            state.receivers.follow(&threads);
             stacked = clock::now();
         }
         let stretch = clock::now().since(measured);

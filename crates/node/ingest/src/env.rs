@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, net::SocketAddr};
 
 use tailbound_model::{HostName, JobName, TaskId};
 
+use tailbound_requests::Sampler;
+
 use crate::request::Signal;
 
 /// The header that names the sending task. `Authorization: Bearer` would need a space, which SDKs
@@ -76,10 +78,14 @@ pub fn queue_size(job_env: &BTreeMap<String, String>) -> u64 {
     env.get(QUEUE_SIZE.0).unwrap_or(QUEUE_SIZE.1).parse().unwrap_or(0)
 }
 
-/// Whether a job's variables name a sampler that may leave a request without a span.
-pub fn names_sampler(job_env: &BTreeMap<String, String>) -> bool {
+/// Which requests the sampler in a job's variables may leave without a span.
+pub fn sampler(job_env: &BTreeMap<String, String>) -> Sampler {
     let env = Overlay { job_env, added: Vec::new() };
-    env.get("OTEL_TRACES_SAMPLER").is_some_and(|it| !it.eq_ignore_ascii_case("always_on"))
+    match env.get("OTEL_TRACES_SAMPLER").map(str::to_lowercase).as_deref() {
+        None | Some("always_on") => Sampler::None,
+        Some("parentbased_always_on") => Sampler::Callers,
+        Some(_) => Sampler::Any,
+    }
 }
 
 /// The share of requests that a job's own sampler records, if its variables name one.

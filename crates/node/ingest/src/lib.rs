@@ -24,7 +24,7 @@ mod task;
 
 pub use batch::{CHECK_AGENT, check_traceparent};
 pub use body::MAX_EXPORT_BYTES;
-pub use env::{TOKEN_HEADER, TaskEnv, names_sampler, new_token, queue_size, task_env};
+pub use env::{TOKEN_HEADER, TaskEnv, new_token, queue_size, sampler, task_env};
 pub use forward::{Forward, ForwardArgs, Spool, TraceShare};
 pub use port::reserve;
 pub use receiver::{Config, Receiver, Registration};

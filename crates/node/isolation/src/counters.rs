@@ -1,6 +1,11 @@
 //! How long a changing set of threads waits for a CPU.
 
-use std::{collections::BTreeMap, fs::File, os::unix::fs::FileExt, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    time::Duration,
+};
 
 use crate::process::threads;
 
@@ -42,6 +47,43 @@ impl Followed {
     }
 }
 
+fn schedstat(thread: u32) -> String {
+    format!("/proc/{thread}/task/{thread}/schedstat")
+}
+
+/// The nanoseconds that a thread has waited, and how often.
+fn waits(schedstat: &str) -> Option<[u64; 2]> {
+    let mut numbers = schedstat.split_whitespace().skip(1).map(|number| number.parse().ok());
+    Some([numbers.next()??, numbers.next()??])
+}
+
+/// The kernel's threads that take packets in when that is not done at once.
+#[derive(Debug, Default)]
+pub struct Receivers(Followed);
+
+impl Receivers {
+    /// Finds them, unless this is a container that cannot see them. It reads a file for each kernel thread.
+    pub fn list() -> Vec<u32> {
+        let receives = |thread: &u32| {
+            let name = fs::read_to_string(format!("/proc/{thread}/comm")).unwrap_or_default();
+            ["ksoftirqd/", "napi/", "backlog_napi/"].iter().any(|it| name.starts_with(it))
+        };
+        let all = fs::read_to_string("/proc/2/task/2/children").unwrap_or_default();
+        all.split_whitespace().filter_map(|id| id.parse().ok()).filter(receives).collect()
+    }
+
+    /// Follows these and no others.
+    pub fn follow(&mut self, threads: &[u32]) {
+        self.0.follow(threads, schedstat);
+    }
+
+    /// The most that any one has waited for a CPU since the last call.
+    pub fn take_longest_wait(&mut self) -> Duration {
+        let waited = self.0.growth(waits).into_iter().map(|(_, [waited, _])| waited);
+        Duration::from_nanos(waited.max().unwrap_or(0))
+    }
+}
+
 /// How long threads that were ready to run waited for a CPU.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RunQueue {
@@ -72,17 +114,13 @@ impl RunQueueCounter {
         others.rotate_left(start);
         chosen.extend(others.into_iter().take(room));
         self.cursor = start + room;
-        self.threads.follow(&chosen, |thread| format!("/proc/{thread}/task/{thread}/schedstat"));
+        self.threads.follow(&chosen, schedstat);
     }
 
     /// The waits since the last call.
     pub fn take(&mut self) -> RunQueue {
-        let parse = |text: &str| {
-            let mut numbers = text.split_whitespace().skip(1).map(|number| number.parse().ok());
-            Some([numbers.next()??, numbers.next()??])
-        };
         let mut total = RunQueue::default();
-        for (thread, [waited, waits]) in self.threads.growth(parse) {
+        for (thread, [waited, waits]) in self.threads.growth(waits) {
             total.waited += Duration::from_nanos(waited);
             total.waits += waits;
             if waits > 0 && !self.active.contains(&thread) {

@@ -33,7 +33,7 @@ mod tap;
 mod topology;
 mod workers;
 
-pub use counters::{RunQueue, RunQueueCounter};
+pub use counters::{Receivers, RunQueue, RunQueueCounter};
 pub use cpuset::CpuSet;
 pub use disk_use::DiskCounter;
 pub use error::{Error, Result};

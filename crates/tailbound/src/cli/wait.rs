@@ -205,7 +205,13 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
         (JobState::Running, None | Some(RolloutState::Complete))
             if !summary.batch && summary.ready >= summary.wanted =>
         {
-            Step::Done(format!("{name} version {version} is rolled out: {progress}"))
+            let doubt = job.notes.iter().find(|note| note.doubt);
+            let doubt =
+                doubt.map(|it| format!("; it is not known to be healthy, since {}", it.cause));
+            Step::Done(format!(
+                "{name} version {version} is rolled out: {progress}{}",
+                doubt.unwrap_or_default()
+            ))
         }
         (JobState::Pending, _) if reason.is_none() && summary.counts.queued > 0 => {
             Step::Going(format!("{progress}; if this lasts, see `tailbound why {name}`"))

@@ -129,6 +129,9 @@ async fn a_promise_whose_answers_cannot_be_read_is_neither_holding_nor_kept() {
     assert_eq!(job.summary.promise_state, Some(PromiseState::Unmeasured));
     let report = cluster.client().report(ReportQuery::default()).await.unwrap().promises.remove(0);
     assert!(report.kept.is_none() && report.unread > 0 && report.unread == report.requests);
+    let said = cluster.command().args(["wait", "oracle"]).output().unwrap();
+    let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+    assert!(said.contains("rolled out") && said.contains("not known to be healthy"), "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

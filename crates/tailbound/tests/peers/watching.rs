@@ -62,6 +62,29 @@ async fn last_answers_resets_and_refusals_count_through_a_crash_and_its_back_off
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_agent_that_starts_during_a_back_off_counts_the_refusals() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let address = serve(&cluster, SERVER, "ready = { tcp = true }").await;
+    let _held = [(); 10].map(|()| {
+        let mut stream = TcpStream::connect(&address).unwrap();
+        stream.write_all(b"GET /wait HTTP/1.0\r\n\r\n").unwrap();
+        stream
+    });
+    common::ready_tasks(&cluster, "web", 0).await;
+    let (before, _) = counted(&cluster, "web", 10).await;
+    cluster.signal("host-1", rustix::process::Signal::TERM).unwrap();
+    while cluster.reap().is_empty() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    cluster.restart("host-1").unwrap();
+    eventually("refusals to count", async || {
+        assert!(!ask(&address, GET));
+        (counted(&cluster, "web", 0).await.1 > before).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_slow_starters_first_requests_count() {
     let cluster = common::start(common::small_config(1)).await;
     let address = serve(&cluster, SERVER, "env = { DELAY = '12' }").await;

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use tailbound_ledger::{HostId, Job};
 use tailbound_model::{JobSpec, Point, Quantile, Target, counted, grouped};
+use tailbound_wire::Doubt;
 
 use super::{FULLNESS, Limit, Losses, Model, Range, even_rate, inherit::at_least, queue::largest};
 use crate::Survey;
@@ -83,7 +84,10 @@ impl<'a> Survey<'a> {
             |limit: &Limit| matches!(limit, Limit::Missed(_)) || each.high <= TOO_WIDE * each.low;
         Some(Capacity {
             each,
-            proven: model.proof(room.low).map(|point| point.rate),
+            proven: model
+                .proof(room.low)
+                .filter(|_| !self.may_fail_unseen(job))
+                .map(|point| point.rate),
             serving: Losses::of(self.ledger, job).survivors(job.current.replicas),
             limit: model.ceiling(room.high).map(|(_, limit)| limit).filter(is_known),
             points: model.points().to_vec(),
@@ -102,11 +106,16 @@ impl<'a> Survey<'a> {
         [high, low.max(seen).min(high)].map(|each| self.replicas_for(job.spec(), rate, each))
     }
 
+    /// Whether the requests that it was seen to serve in time may have been errors.
+    fn may_fail_unseen(&self, job: &'a Job) -> bool {
+        self.replicas(job).iter().any(|it| it.doubt().is_some_and(Doubt::hides_errors))
+    }
+
     /// Says up to what rate the job's promise is proven, as a clause.
     pub(crate) fn proven_so_far(&self, job: &'a Job, cores: f32) -> String {
         let replicas = job.current.replicas as f32;
         let promised = grouped(job.spec().template.promise.as_ref().map_or(0, |it| it.rate));
-        let model = self.model(job);
+        let model = self.model(job).filter(|_| !self.may_fail_unseen(job));
         let Some((model, proof)) = model.and_then(|it| Some((it, it.proof(cores)?))) else {
             return format!(
                 "none of the {promised} requests a second that it promises is proven yet"

@@ -153,6 +153,20 @@ fn the_model_outlives_every_servers_memory() {
 }
 
 #[test]
+fn no_rate_is_called_proven_on_answers_that_cannot_be_read() {
+    for (doubt, is_proven) in [(None, true), (Some(tailbound_wire::Doubt::Unread), false)] {
+        let mut world = World::new(1, 4.0);
+        let waits = Program { cores: 0.02, requests: 50, in_spans: 12.0, doubt, ..HEALTHY };
+        world.programs.insert("web", waits);
+        world.accept(&promising(1000, ""));
+        world.run(60);
+        let (survey, job) = (world.survey(), world.job("web"));
+        assert_eq!(survey.assess(job).reason.contains("proven up to"), is_proven);
+        assert_eq!(survey.capacity(job).unwrap().proven.is_some(), is_proven);
+    }
+}
+
+#[test]
 fn a_changed_program_is_sized_by_the_old_one_but_neither_refused_nor_proven_by_it() {
     let mut world = measured(1, 32.0, NODE);
     world.programs.clear();

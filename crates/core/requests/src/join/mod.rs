@@ -15,6 +15,7 @@ mod regulars;
 mod rounds;
 mod signs;
 mod sizes;
+mod stall;
 mod unknown;
 
 use std::time::Duration;
@@ -29,6 +30,7 @@ use polls::Polls;
 use regulars::Regulars;
 use rounds::Rounds;
 use signs::Signs;
+use stall::Stall;
 use tailbound_model::{Mono, Target};
 use tailbound_wire::{Caveat, Doubt};
 use unknown::Unknown;
@@ -51,6 +53,18 @@ pub enum Role {
     Other,
     /// Served, but left out by the job's filter, or the agent's own health check.
     LeftOut,
+}
+
+/// Which of a task's requests may go without a span.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sampler {
+    /// Every request that is traced has one.
+    #[default]
+    None,
+    /// Those whose callers ask for that.
+    Callers,
+    /// There is no telling.
+    Any,
 }
 
 /// The outermost span of one request.
@@ -108,7 +122,7 @@ struct Found {
     unknown: u64,
     /// How many that were recorded as good earlier have turned out not to be.
     unpaid: u64,
-    /// How many more are unknown, and are known to have no span.
+    /// How many more are unknown, and no span can show what became of them.
     untraced: u64,
     /// Those that get no verdict now: they were told of as overdue, or are set aside.
     alerted: Vec<Record>,
@@ -123,8 +137,8 @@ struct Found {
 /// One task's exchanges and spans that are not records yet.
 #[derive(Debug)]
 pub struct Join {
-    /// Whether a sampler may keep a request's span back, so that a missing one shows nothing.
-    pub is_sampled: bool,
+    /// Which spans may be kept back, so that a missing one shows nothing.
+    pub sampler: Sampler,
     /// The tightest and the loosest of its targets.
     tightest: Duration,
     loosest: Duration,
@@ -142,6 +156,7 @@ pub struct Join {
     regulars: Option<Regulars>,
     signs: Signs,
     gaps: Gaps,
+    stall: Stall,
     found: Found,
 }
 
@@ -163,7 +178,8 @@ impl Join {
             unknown: Unknown::default(),
             rounds: Rounds::default(),
             leavers: Leavers::default(),
-            is_sampled: false,
+            sampler: Sampler::None,
+            stall: Stall::default(),
             polls: Polls::default(),
             regulars: targets.is_empty().then(Regulars::default),
             signs: Signs::new(now, targets),
@@ -179,7 +195,7 @@ impl Join {
         let traffic = traffic.unwrap_or_else(unwatched);
         self.gaps.follow(&traffic);
         self.signs.begin(clocks, &traffic, spans);
-        if self.signs.has_spans(now) && !self.is_sampled {
+        if self.signs.has_spans(now) && self.sampler == Sampler::None {
             let served = spans.iter().filter(|span| span.role != Role::Other);
             let served = served.map(|span| Timed::new(clocks, *span).end);
             self.found.untraced += self.rounds.untraced(now, &traffic.exchanges, served);
@@ -274,6 +290,7 @@ impl Join {
 
     fn take_exchanges(&mut self, now: Mono, traffic: &Traffic) {
         self.found.unknown += traffic.unknown;
+        self.stall.follow(now, traffic.receiving_wait);
         for overdue in &traffic.overdue {
             if self.polls.is_news(now, overdue, traffic.stuck) && !self.sets_aside(overdue) {
                 self.found.overdue.push((overdue.answered, overdue.took, false));
@@ -411,7 +428,12 @@ impl Join {
         if exchange.verdict == Verdict::Excluded {
             self.leavers.add(now, exchange);
         }
-        let pairs = !self.is_sampled && self.signs.spans_pair_surely(now);
+        let is_owed_a_span = match self.sampler {
+            Sampler::None => true,
+            Sampler::Callers => exchange.wants_span,
+            Sampler::Any => false,
+        };
+        let pairs = is_owed_a_span && self.signs.spans_pair_surely(now);
         let counts = exchange.verdict != Verdict::Excluded
             && self.polls.is_request(now, &exchange, self.loosest, pairs)
             && !exchange.counted
@@ -448,6 +470,12 @@ impl Join {
     }
 
     fn record(&mut self, exchange: &Exchange, is_unread: bool) {
+        if !self.is_bad(exchange)
+            && exchange.took + self.stall.may_have_added(exchange) > self.tightest
+        {
+            self.found.untraced += 1;
+            return;
+        }
         self.signs.count_record(exchange, exchange.took > self.tightest);
         let record = (exchange.answered, exchange.took, exchange.outcome != Outcome::Answered);
         let told = exchange.alerted && self.polls.was_news(exchange);

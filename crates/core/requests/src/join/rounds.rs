@@ -1,13 +1,13 @@
 //! Finding requests that have no span, on shared connections that cannot be read.
 //!
-//! Each time that the service answers a client's writes is a round, and holds at least one request. So
-//! rounds in excess of the spans are requests that were never traced, such as those that were shed.
+//! A client's writes that come together, with no answer between them, are a round, and hold at least one
+//! request. So rounds in excess of the spans are requests that were never traced, such as those that were shed.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tailbound_model::Mono;
 
-use crate::{Exchange, Sight, Verdict};
+use crate::{Exchange, Sight, Verdict, protocol::TOGETHER};
 
 /// Spans lag behind their rounds, least so just after an export. That least is taken over this long.
 const STRETCH: Duration = Duration::from_secs(2);
@@ -42,9 +42,11 @@ impl Rounds {
         let shared = |it: &&Exchange| {
             it.regular && it.sight == Sight::Shared && it.verdict != Verdict::Excluded
         };
-        let mut answers = Vec::from_iter(exchanges.iter().filter(shared).map(|it| it.answered));
-        answers.dedup();
-        self.waiting.extend(answers.last().map(|&last| (last, answers.len() as u64)));
+        let mut answers = Vec::from_iter(exchanges.iter().filter(shared));
+        answers.dedup_by(|next, first| {
+            next.answered == first.answered && next.opened.since(first.opened) <= TOGETHER
+        });
+        self.waiting.extend(answers.last().map(|last| (last.answered, answers.len() as u64)));
         if self.waiting.is_empty() && self.count == 0 && self.excess == 0 {
             return 0;
         }

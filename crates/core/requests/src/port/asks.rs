@@ -7,9 +7,10 @@ use tailbound_model::Mono;
 use super::{
     Exchange, Outcome, Shared, Sight,
     ask::{Ask, Expects, Hold, Stage},
+    delay::Delay,
     flow::Flow,
 };
-use crate::{Names, Verdict};
+use crate::{Names, Verdict, protocol::Channel};
 
 /// A handshake delayed the request that follows it within this long, which allows for a round trip.
 const PROMPT: Duration = Duration::from_millis(250);
@@ -36,6 +37,9 @@ pub(crate) struct Asks {
     /// Whether the service's packets may be out of the tap's sight.
     pub(super) may_be_one_sided: bool,
     pub(super) flow: Flow,
+    pub(super) delay: Delay,
+    /// What the last agent knew of this connection.
+    pub(super) inherited: Option<Box<Channel>>,
 }
 
 impl Asks {
@@ -79,6 +83,11 @@ impl Talk<'_> {
         self.asks.used
     }
 
+    /// Gives what the last agent knew of this connection, once.
+    pub fn take_inherited(&mut self) -> Option<Box<Channel>> {
+        self.asks.inherited.take()
+    }
+
     /// How many requests and steps of handshakes this connection has had.
     pub fn opened(&self) -> usize {
         self.asks.opened
@@ -99,6 +108,7 @@ impl Talk<'_> {
             kind: names.map_or(0, |names| names.kind_hash()),
             path: names.map_or(0, |names| names.path_hash()),
             regular: self.asks.quick >= REGULAR.0,
+            delayed: self.asks.delay.latest,
             sight,
             verdict,
             ..Exchange::default()

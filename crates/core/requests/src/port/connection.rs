@@ -12,7 +12,7 @@ use super::{
     flow::{Flow, ROOM},
     stream::{Next, Stream},
 };
-use crate::protocol::Protocol;
+use crate::protocol::{Channel, Protocol};
 
 /// A closed connection is remembered only to recognise its packets on a second interface, a request
 /// that crossed the close, and the reset of a client that had left.
@@ -22,6 +22,9 @@ const FORGET_KNOCKING: Duration = GIVE_UP.saturating_add(Duration::from_secs(2))
 const FORGET_IDLE: Duration = Duration::from_secs(600);
 /// For one that could not be read as well again if it were forgotten.
 const FORGET_KNOWN: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// The most clients whose clocks are remembered between their connections.
+const MAX_CLIENTS: usize = 1024;
 
 /// What one task's connections may hold in waiting requests, unfinished heads, tables of headers and
 /// packets that came early. Each pair is a total, and the most that a connection may grow to beyond it.
@@ -70,6 +73,15 @@ impl Connection {
         connection
     }
 
+    /// What the next agent could not learn from the middle of it.
+    pub fn channel(&self) -> Option<Channel> {
+        self.protocol.channel().filter(|_| !self.closed)
+    }
+
+    pub fn inherit(&mut self, channel: Channel) {
+        self.asks.inherited = Some(channel.into());
+    }
+
     pub fn is_read(&self) -> bool {
         self.protocol.is_read()
     }
@@ -101,6 +113,7 @@ impl Connection {
             return;
         }
         self.asks.flow.follow(at, segment);
+        self.follow_clock(at, segment, port);
         self.follow_handshake(segment, at.since(last_seen), port);
         let client_had_finished = self.streams[0].ended;
         let finishes = !segment.resets && self.follow_data(segment, is_readable, port);
@@ -128,6 +141,20 @@ impl Connection {
             talk.settle_unclaimed(true);
         }
         self.keep_budget(at, port);
+    }
+
+    /// A client's connections often share a clock, which a brief one could not prove by itself.
+    fn follow_clock(&mut self, at: Mono, segment: &Segment<'_>, port: &mut Shared) {
+        let Some(clock) = segment.client_clock.filter(|_| !segment.outgoing) else { return };
+        if !segment.opens {
+            return self.asks.delay.follow(at, clock);
+        }
+        if port.clients.len() >= MAX_CLIENTS {
+            port.clients.clear();
+        }
+        let shared = port.clients.entry(segment.client.ip()).or_default();
+        shared.follow(at, clock);
+        self.asks.delay = *shared;
     }
 
     /// Takes what a packet says of the handshake, after so long a `silence`.

@@ -8,26 +8,35 @@ mod ask;
 mod asks;
 mod connection;
 mod copying;
+mod delay;
 mod endings;
 mod flow;
+mod legacy;
 mod segment;
 mod stream;
 
-use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 pub(crate) use ask::{Ask, End, Expects, Hold};
 pub(crate) use asks::Talk;
 use connection::Connection;
 use copying::Copying;
 pub(crate) use copying::START;
+use delay::Delay;
 pub(crate) use flow::LEAST_PAUSE;
+pub use legacy::Legacy;
 pub use segment::{CHECK_HOP_LIMIT, Segment};
 pub(crate) use stream::Data;
 use tailbound_model::{Mono, WINDOW};
 
 use crate::{
-    Patterns, Verdict,
-    protocol::{OneWay, Tickets},
+    Patterns, Sampler, Verdict,
+    protocol::{Channel, OneWay, Tickets},
 };
 
 /// Past this many at one task's ports, new connections are not followed.
@@ -94,6 +103,10 @@ pub struct Exchange {
     pub nagle: bool,
     /// Whether its connection had been answered quickly many times before, as a pool's is.
     pub regular: bool,
+    /// Whether it was seen that its caller has not asked for it to go without a span.
+    pub wants_span: bool,
+    /// By its client's clock, how many milliseconds longer than usual it took to reach the tap.
+    pub delayed: u16,
     /// Whether it was told of as overdue.
     pub alerted: bool,
     /// Whether it had been given up on, and so counted, before it ended.
@@ -121,6 +134,8 @@ pub struct Traffic {
     pub served: usize,
     /// The client's and the service's end of those that come from this machine.
     pub served_locally: Vec<(SocketAddr, SocketAddr)>,
+    /// The longest that any of the kernel's threads for receiving has waited for a CPU meanwhile.
+    pub receiving_wait: Duration,
     /// No request has been missed since this.
     pub whole_since: Mono,
 }
@@ -146,6 +161,9 @@ pub(crate) struct Shared {
     scale: Option<u8>,
     /// The memory that its connections hold.
     weight: usize,
+    /// The clocks of its clients.
+    clients: HashMap<IpAddr, Delay>,
+    pub sampler: Sampler,
     pub copying: Copying,
     pub one_way: OneWay,
     pub tickets: Tickets,
@@ -193,6 +211,8 @@ pub struct Ports {
     busy: Vec<Key>,
     /// The ports at which a protocol has been recognised.
     readable: Vec<u16>,
+    /// What the last agent knew of connections that have not spoken since.
+    inherited: HashMap<Key, Channel>,
     shared: Shared,
     swept: Mono,
 }
@@ -212,6 +232,8 @@ impl Ports {
             half_closers: None,
             scale: None,
             weight: 0,
+            clients: HashMap::new(),
+            sampler: Sampler::None,
             copying: Copying::default(),
             one_way: OneWay::default(),
             tickets: Tickets::default(),
@@ -220,14 +242,15 @@ impl Ports {
             connections: HashMap::new(),
             busy: Vec::new(),
             readable: Vec::new(),
+            inherited: HashMap::new(),
             shared,
             swept: Mono(0),
         }
     }
 
-    /// Takes a changed promise or filter.
-    pub fn renew(&mut self, limit: Duration, patterns: Arc<Patterns>) {
-        (self.shared.limit, self.shared.patterns) = (limit, patterns);
+    /// Takes a changed promise, filter or sampler.
+    pub fn renew(&mut self, limit: Duration, patterns: Arc<Patterns>, sampler: Sampler) {
+        (self.shared.limit, self.shared.patterns, self.shared.sampler) = (limit, patterns, sampler);
     }
 
     /// Takes the next packet at any of the ports.
@@ -236,7 +259,11 @@ impl Ports {
         self.shared.copying.count(segment.data.seen.len());
         let starts = !segment.outgoing && (segment.opens || segment.data.length > 0);
         let connection = if starts && self.connections.len() < MAX_CONNECTIONS {
-            self.connections.entry(key).or_insert_with(|| Connection::new(segment, &self.shared))
+            self.connections.entry(key).or_insert_with(|| {
+                let mut connection = Connection::new(segment, &self.shared);
+                self.inherited.remove(&key).into_iter().for_each(|it| connection.inherit(it));
+                connection
+            })
         } else if let Some(connection) = self.connections.get_mut(&key) {
             connection
         } else {

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::{
     Framing,
     call::{Call, MESSAGE_PREFIX},
-    hpack::{Decoder, Name},
+    hpack::{Decoder, Name, Table},
     http1::is_event_stream,
     number,
     reader::{NONSENSE, Step},
@@ -147,6 +149,13 @@ pub(super) struct Http2 {
     names: [Vec<u8>; 2],
 }
 
+/// A connection's tables of headers, as they were at some stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Channel {
+    latest_stream: u32,
+    tables: [Option<Table>; 2],
+}
+
 fn place_of(stream: u32, talk: &mut Talk<'_>) -> usize {
     talk.queue().binary_search_by_key(&stream, |ask| ask.id).unwrap_or(usize::MAX)
 }
@@ -194,6 +203,13 @@ impl Http2 {
     }
 
     fn request_headers(&mut self, first: Frame, talk: &mut Talk<'_>) -> Result<(), Step> {
+        // A later connection from the same port would have begun its streams again.
+        let is_same = |it: &Channel| !self.is_whole && it.latest_stream < first.stream;
+        if let Some(channel) = talk.take_inherited().filter(|it| is_same(it)) {
+            for (side, table) in self.sides.iter_mut().zip(channel.tables) {
+                side.decoder.inherit(table);
+            }
+        }
         let ([method, path], mut grpc) = (&mut self.names, None);
         method.clear();
         path.clear();
@@ -401,6 +417,12 @@ impl Framing for Http2 {
 
     fn is_ordered(&self) -> bool {
         false
+    }
+
+    fn channel(&self) -> Option<Channel> {
+        let tables = self.sides.each_ref().map(|side| side.decoder.table());
+        let is_any = tables.iter().any(Option::is_some);
+        is_any.then_some(Channel { latest_stream: self.latest_stream, tables })
     }
 
     fn weight(&self) -> usize {

@@ -21,9 +21,11 @@ mod turns;
 
 use adrift::Adrift;
 pub(crate) use call::Call;
+pub(crate) use http2::Channel;
 pub(crate) use one_way::OneWay;
 use reader::{Lost, Reader, Step};
 pub(crate) use tls::Tickets;
+pub(crate) use turns::TOGETHER;
 use turns::Turns;
 
 use crate::port::{Data, End, START, Sight, Talk};
@@ -41,6 +43,11 @@ trait Framing: std::fmt::Debug + Send {
     /// Whether replies come in the order of their requests.
     fn is_ordered(&self) -> bool {
         true
+    }
+
+    /// What the next agent could not learn from the middle of the connection.
+    fn channel(&self) -> Option<Channel> {
+        None
     }
 
     /// The memory that it takes, beyond its own size.
@@ -127,6 +134,13 @@ impl Protocol {
 
     pub fn is_read(&self) -> bool {
         matches!(self, Self::Framed(Framed { guesses: None, .. }))
+    }
+
+    pub fn channel(&self) -> Option<Channel> {
+        match self {
+            Self::Framed(framed) => framed.framing.channel(),
+            _ => None,
+        }
     }
 
     /// Whether it could not be followed as well from the middle.

@@ -28,6 +28,12 @@ const PADDED_ALERT: usize = 35;
 
 /// HTTP/2's SETTINGS acknowledgement, WINDOW_UPDATE or RST_STREAM, PING, and pairs of those.
 const CONTROL: [usize; 6] = [9, 13, 17, 22, 26, 30];
+/// Replies that stream draw a WINDOW_UPDATE for each stream, perhaps after a PING, in one record.
+const WINDOW_UPDATE: usize = 13;
+const MOST_FLOW_CONTROL: usize = 512;
+/// A reply of more records than this is a stream. So many such records are remembered.
+const PLAIN_REPLY: u8 = 2;
+const MAX_STREAMED: u8 = 16;
 const PINGS: [usize; 2] = [17, 30];
 /// An HTTP/2 server's first words are no longer than this, and an HTTP/1 reply is.
 const GREETING: usize = 60;
@@ -107,6 +113,8 @@ pub(crate) struct Tls {
     speaking: [bool; 2],
     /// Whether the client's latest record may have been a PING.
     pinged: bool,
+    /// The service's latest records, beyond those that plain replies to the client's would take.
+    streamed: u8,
     seen_hello: bool,
     is_12: bool,
     /// Whether the client offered HTTP/2 and the service has not shown its choice yet.
@@ -194,11 +202,24 @@ impl Tls {
                 if self.offered_http2 && plain == CONTROL[0] {
                     self.become_http2();
                 }
-                return length != ALERT && !(self.is_http2 && CONTROL.contains(&plain));
+                return length != ALERT && !(self.is_http2 && self.is_control(plain));
             }
             _ => {}
         }
         false
+    }
+
+    /// Takes the length of a client's record. A call may be as long as flow control, so while the service
+    /// sends nothing to control, such records soon count again.
+    fn is_control(&mut self, plain: usize) -> bool {
+        if CONTROL.contains(&plain) {
+            return true;
+        }
+        let is_updates = |bytes: usize| bytes.is_multiple_of(WINDOW_UPDATE);
+        let fits = is_updates(plain) || plain.checked_sub(PINGS[0]).is_some_and(is_updates);
+        let is_control = fits && plain <= MOST_FLOW_CONTROL && self.streamed > PLAIN_REPLY;
+        self.streamed = self.streamed.saturating_sub(if is_control { 1 } else { PLAIN_REPLY });
+        is_control
     }
 
     pub(super) fn service_sent(&mut self, data: Data<'_>, talk: &mut Talk<'_>) {
@@ -252,6 +273,8 @@ impl Tls {
             self.become_http2();
         }
         self.may_be_http2 = false;
+        let is_reply = !CONTROL.contains(&self.plain_length(length));
+        self.streamed = MAX_STREAMED.min(self.streamed + u8::from(is_reply));
         true
     }
 

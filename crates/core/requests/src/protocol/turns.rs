@@ -10,7 +10,7 @@ use crate::port::{End, Expects, Sight, Talk};
 /// A write of this many bytes is probably part of an upload, and more of it may follow.
 const LARGE: usize = 1000;
 /// A request's head and body, if they are written separately, come this close together.
-const TOGETHER: Duration = Duration::from_millis(5);
+pub(crate) const TOGETHER: Duration = Duration::from_millis(5);
 /// A client shares its connection if it speaks out of turn this many times more than it waits.
 const OUT_OF_TURN: u8 = 3;
 /// One request in this many that speaks out of turn is enough to get there.

@@ -126,3 +126,39 @@ fn a_connection_that_this_machine_opens_from_a_watched_port_carries_no_requests(
     wire.flag(21_000, false, SYN).flag(21_000, true, SYN);
     assert_eq!(wire.ask(21_001, GET).reply(21_003, OK).requests(22_000), "2");
 }
+
+#[test]
+fn a_request_wants_a_span_unless_its_caller_may_have_asked_for_none() {
+    let wants = |header: &str| {
+        let mut wire = Wire::open();
+        let patterns = tailbound_requests::Patterns::new(&Default::default()).into();
+        wire.ports.renew(crate::wire::LIMIT, patterns, tailbound_requests::Sampler::Callers);
+        wire.ask(0, format!("GET / HTTP/1.1\r\n{header}\r\n\r\n")).reply(1, OK);
+        wire.take(9).exchanges[0].wants_span
+    };
+    assert!(["Host: a", "Traceparent: 00-a-b-01", "traceparent: 00-a-b-03"].into_iter().all(wants));
+    assert!(!["traceparent: 00-a-b-00", "b3: 0", "X-Amzn-Trace-Id: a"].into_iter().any(wants));
+}
+
+#[test]
+fn a_clients_clock_shows_that_its_request_was_held_up_once_it_has_kept_time() {
+    let delays = |clocks: [u32; 4], reconnects: bool| {
+        let mut wire = Wire::open();
+        for (at, clock) in [200, 400, 660, 800].into_iter().zip(clocks) {
+            wire.clock = clock;
+            if reconnects {
+                wire.reopen(at);
+            }
+            wire.send(at, false, crate::wire::ACK, GET.as_bytes());
+            wire.sequences[0] = wire.sequences[0].wrapping_add(GET.len() as u32);
+            wire.reply(at + 1, OK);
+        }
+        Vec::from_iter(wire.take(999).exchanges.iter().map(|it| it.delayed))
+    };
+    for reconnects in [false, true] {
+        assert_eq!(delays([200, 400, 600, 800], reconnects), [0, 0, 60, 0]);
+        for other_unit in [[50, 100, 165, 200], [200_000, 400_000, 600_000, 800_000]] {
+            assert_eq!(delays(other_unit, reconnects), [0; 4]);
+        }
+    }
+}

@@ -110,3 +110,21 @@ fn tables_outlast_idleness_and_a_loss_of_other_connections_packets() {
     wire.sequences[0] += 100;
     assert_eq!(again(&mut wire, 7, 3_600_040), "~");
 }
+
+#[test]
+fn the_last_agents_tables_are_used_unless_an_entry_was_added_in_between() {
+    const HEAD: &[u8] = b"\x88\x5f\x10application/grpc";
+    let mut first = called(1);
+    first.reply(1, [frame(1, 4, 1, HEAD), frame(1, 5, 1, b"\x40\x0bgrpc-status\x0214")].concat());
+    let next = |stream, request: &[u8], took, reply: &[u8]| {
+        let mut wire = Wire::excluding(&["c/d"]);
+        wire.ports.inherit(first.ports.legacy());
+        wire.ask(0, call(stream, request, 1)).reply(took, frame(1, 5, stream, reply)).requests(999)
+    };
+    assert_eq!(next(9, CALL_AGAIN, 1, b"\x88\xbf\xbe"), "1!");
+    assert_eq!(next(9, CALL_AGAIN, 400, b"\x88"), "400");
+    // Another status, and another path, have moved the rest. Or it is a later connection.
+    assert_eq!(next(9, CALL_AGAIN, 1, b"\x88\xc0\xbe"), "~");
+    assert_eq!(next(9, b"\x83\xbe\xbf", 400, b"\x88"), "~");
+    assert_eq!(next(1, CALL_AGAIN, 400, b"\x88"), "~");
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_model::{Mono, Quantile, Target};
 use tailbound_requests::{
-    Clocks, Exchange, Join, Outcome, Piece, Role, Sight, Span, Traffic, Watch,
+    Clocks, Exchange, Join, Outcome, Piece, Role, Sampler, Sight, Span, Traffic, Watch,
 };
 use tailbound_sketch::Summary;
 use tailbound_wire::{Caveat, Doubt};
@@ -31,9 +31,11 @@ struct Kind {
     lag: Duration,
     drift: Duration,
     from_second: u32,
-    /// Whether the port sees only that they came, and whether their job names a sampler.
+    /// Whether the port sees only that they came, and which sampler their job names.
     unknown: bool,
-    sampler: bool,
+    sampler: Sampler,
+    /// How long the host's threads for receiving wait in each tick.
+    stall: Duration,
 }
 
 fn plain(rate: u32) -> Kind {
@@ -50,7 +52,8 @@ fn plain(rate: u32) -> Kind {
         drift,
         from_second: 0,
         unknown: false,
-        sampler: false,
+        sampler: Sampler::None,
+        stall: Duration::ZERO,
     }
 }
 
@@ -132,7 +135,7 @@ fn run(kinds: &[Kind]) -> Outcomes {
     exchanges.sort_by_key(|exchange| exchange.answered);
     spans.sort_by_key(|&(comes, _)| comes);
     let (mut join, mut found) = (Join::new(START, START, &[TARGET]), Outcomes::default());
-    join.is_sampled = kinds.iter().any(|kind| kind.sampler);
+    join.sampler = kinds[0].sampler;
     let (mut exchanges, mut spans) = (&exchanges[..], &spans[..]);
     for tick in 1..20 * SECONDS + 50 {
         let now: Mono = START + 100 * MS * tick;
@@ -142,8 +145,9 @@ fn run(kinds: &[Kind]) -> Outcomes {
         let came = spans.split_off(..spans.partition_point(|it| it.0 <= now)).unwrap();
         let overdue = ended.iter().filter(|it| it.alerted).copied().collect();
         let unknown = unknown.extract_if(.., |at| *at <= settled).count() as u64;
+        let (exchanges, receiving_wait) = (ended.into(), kinds[0].stall);
         let traffic =
-            Traffic { exchanges: ended.into(), unknown, overdue, settled, ..Traffic::default() };
+            Traffic { exchanges, unknown, overdue, settled, receiving_wait, ..Traffic::default() };
         let clocks = Clocks { now, wall, fleet: wall };
         let records =
             join.settle(clocks, Some(traffic), &Vec::from_iter(came.iter().map(|it| it.1)));
@@ -226,9 +230,31 @@ fn a_request_whose_client_left_in_time_does_not_count_by_a_late_span() {
 fn under_a_sampler_a_slow_request_with_no_span_is_no_long_poll() {
     let slow = Kind { wait: 700 * MS, traced: 0.0, from_second: 2, ..plain(10) };
     let slow = slow.seen(|it| it.kind = 2);
-    run(&[Kind { sampler: true, ..plain(100) }, slow]).expect([109, 9, 0], 0.0);
+    run(&[Kind { sampler: Sampler::Any, ..plain(100) }, slow]).expect([109, 9, 0], 0.0);
     // One that is chosen in code shows in the quick requests that have no span.
     run(&[Kind { traced: 0.6, ..plain(100) }, slow]).expect([109, 9, 0], 0.0);
+}
+
+#[test]
+fn under_a_sampler_that_follows_callers_a_long_poll_is_one_that_should_have_had_a_span() {
+    let quick = Kind { sampler: Sampler::Callers, ..plain(100) };
+    let unsampled = Kind { wait: 700 * MS, traced: 0.0, from_second: 2, ..plain(10) };
+    let unsampled = unsampled.seen(|it| it.kind = 2);
+    let polls = unsampled.seen(|it| (it.kind, it.wants_span) = (3, true));
+    run(&[quick, unsampled, polls]).expect([109, 9, 0], 0.02);
+}
+
+#[test]
+fn a_request_is_not_good_if_its_client_and_its_host_both_show_a_wait_that_would_make_it_late() {
+    for traced in [0.0, 1.0] {
+        let found = |delayed, stall| {
+            let prompt = Kind { stall: stall * MS, traced, ..plain(100) };
+            let found = run(&[prompt, prompt.seen(|it| it.delayed = delayed)]);
+            (found.requests.count(), found.unknown, found.doubt)
+        };
+        assert_eq!(found(70, 75), (2000, 2000, Some(Doubt::Unknown)));
+        assert_eq!([found(70, 20), found(20, 75)], [(4000, 0, None); 2]);
+    }
 }
 
 #[test]
@@ -304,6 +330,32 @@ fn calls_on_shared_connections_that_are_shed_before_their_spans_are_unknown() {
         assert_eq!(found.doubt, Some(Doubt::Unknown));
         assert!((rate..=2 * rate).contains(&(found.unknown as u32)), "{}", found.unknown);
     }
+}
+
+#[test]
+fn shed_calls_are_unknown_although_the_others_overlap_on_their_connection() {
+    let unknown = |is_shedding: bool| {
+        let (mut join, mut unknown) = (Join::new(START, START, &[TARGET]), 0);
+        for now in (1..=200).map(|tick| START + 100 * MS * tick) {
+            // Five calls come 20 ms apart, before the service next writes.
+            let call = |n: u32| {
+                let (opened, answered) = (now - 90 * MS + 20 * MS * n, now - MS);
+                let (took, sight) = (answered.since(opened).min(LIMIT), Sight::Shared);
+                Exchange { opened, answered, took, sight, regular: true, ..Exchange::default() }
+            };
+            let wall = EPOCH + now.since(START);
+            let (end_unix_nanos, role) = (wall.as_nanos() as u64, Role::Served);
+            let span = Span { end_unix_nanos, duration: 2 * MS, failed: false, role, path: 0 };
+            let exchanges = (0..5).map(call).collect();
+            let traffic = Traffic { exchanges, settled: now, ..Traffic::default() };
+            let spans = &[span; 5][usize::from(is_shedding)..];
+            let records = join.settle(Clocks { now, wall, fleet: wall }, Some(traffic), spans);
+            unknown += records.unknown.iter().map(|(_, count)| count).sum::<u64>();
+        }
+        unknown
+    };
+    assert_eq!(unknown(false), 0);
+    assert!((150..=200).contains(&unknown(true)), "{}", unknown(true));
 }
 
 #[test]

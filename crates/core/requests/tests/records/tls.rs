@@ -116,3 +116,21 @@ fn http2_is_recognised_by_what_is_offered_or_by_its_greeting() {
         assert_eq!(wire.take(999).exchanges.last().unwrap().sight, sight);
     }
 }
+
+#[test]
+fn the_flow_control_of_streamed_replies_is_no_call_but_calls_of_its_size_are_not_lost() {
+    let calls = |call: usize, messages: u32, updates: &[usize]| {
+        let mut wire = Wire::open();
+        play(&mut wire, &handshake(b"\x02h2"));
+        for (at, plain) in (1..=20).map(|n| 1000 * n).zip(updates.iter().cycle()) {
+            wire.ask(at, data(17 + call));
+            (0..messages).for_each(|n| _ = wire.reply(at + 1 + 30 * n, data(17 + 19)));
+            if *plain > 0 {
+                wire.ask(at + 200, data(17 + plain)).reply(at + 201, data(17 + 17));
+            }
+        }
+        wire.take(40_000).exchanges.len()
+    };
+    assert_eq!(calls(45, 5, &[39, 43, 52, 56, 95, 108]), 20);
+    assert_eq!([calls(43, 1, &[0]), calls(52, 2, &[0])], [20; 2]);
+}

@@ -158,3 +158,26 @@ fn a_connection_whose_replies_are_out_of_sight_is_unknown() {
     wire.flag(0, false, SYN).sequences[1] += 1;
     assert_eq!(wire.ask(1, GET).ask(100, GET).flag(200, false, FIN | ACK).requests(20_000), "~ ~");
 }
+
+#[test]
+fn a_truncated_request_that_is_answered_with_an_error_is_never_good() {
+    let error = "HTTP/1.1 500 Oops\r\nContent-Length: 0\r\n\r\n";
+    let upload = "POST / HTTP/1.1\r\nContent-Length: 100\r\n\r\nonly this";
+    assert_eq!(Wire::open().ask(0, upload).reply(3, error).requests(20_000), "3!");
+    let mut wire = Wire::open();
+    wire.ask(0, upload).flag(1, false, FIN).reply(3, error).flag(3, true, FIN);
+    assert_eq!(wire.requests(20_000), "3!");
+
+    // Too little is copied of the request's head, or of the reply's.
+    let padding = format!("X-Padding: {}\r\n\r\n", "x".repeat(3000));
+    let mut wire = Wire::busy();
+    assert_eq!(
+        wire.ask(0, format!("GET / HTTP/1.1\r\n{padding}")).reply(3, error).requests(99),
+        "~"
+    );
+    let mut wire = Wire::busy();
+    assert_eq!(
+        wire.ask(0, GET).reply(3, format!("HTTP/1.1 500 Oops\r\n{padding}")).requests(99),
+        "3!"
+    );
+}
