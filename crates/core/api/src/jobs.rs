@@ -197,7 +197,7 @@ bodies! {
         /// The hosts on which tasks of this run or version have ended.
         #[serde(default)]
         pub hosts: Vec<HostName>,
-        /// One page of tasks, in order of id. Ten minutes after a job's end, only a few are left.
+        /// One page of tasks, in order of id. An hour after a job's end, only a few are left.
         pub tasks: Vec<Task>,
         /// Pass this as `page` for the rest.
         #[serde(default, skip_serializing_if = "Option::is_none")]

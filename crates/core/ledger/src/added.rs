@@ -26,6 +26,7 @@ pub(crate) struct Added {
     pub event_numbers: Numbering,
     pub progress: crate::progress::Progress,
     pub runs: crate::runs::Runs,
+    pub mishaps: crate::history::Mishaps,
     /// Scheduled jobs whose run a new version cut short. It starts again once their tasks have gone.
     pub cut_runs: imbl::OrdSet<tailbound_model::JobId>,
 }

@@ -2,14 +2,20 @@
 
 use std::{collections::BinaryHeap, sync::Arc, time::Duration};
 
-use imbl::Vector;
+use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
-use tailbound_model::{TaskId, TaskState};
+use tailbound_model::{JobId, TaskId, TaskState};
 
 use crate::{HostId, Job, Ledger, Queued, Steady, Task};
 
-/// How long a finished task, and a job with nothing left to do, stay readable.
+/// How long a job with nothing left to do stays among the others, and a finished task at the least.
 pub const FINISHED_RETENTION: Duration = Duration::from_secs(10 * 60 + 5);
+/// How long a finished task is kept if there is room. Its host keeps its log for that long.
+const LOG_RETENTION: Duration = Duration::from_secs(60 * 60 + 5);
+/// That room, which takes under 48 MB.
+const ROOM: usize = 1_000_000;
+/// As many as one answer of logs holds.
+const MISHAPS_PER_JOB: usize = 32;
 /// A job has one chain for each stretch of this many task ids, so that a page of a large job reads
 /// a chain or two and not all its records.
 const IDS_PER_CHAIN: u64 = 4096;
@@ -75,11 +81,18 @@ impl History {
         self.kept.push_back(record);
     }
 
-    pub(crate) fn expire(&mut self, now: Steady) {
-        while self.kept.front().is_some_and(|record| now.since(record.at) > FINISHED_RETENTION) {
+    fn expire(&mut self, now: Steady, room: usize) {
+        while let Some(oldest) = self.kept.front()
+            && now.since(oldest.at)
+                > if self.kept.len() > room { FINISHED_RETENTION } else { LOG_RETENTION }
+        {
             self.kept.pop_front();
             self.dropped += 1;
         }
+    }
+
+    pub(crate) fn has(&self, chains: &Chains, id: TaskId) -> bool {
+        chains.find(id).is_ok_and(|at| self.follow(&chains.0[at..=at]).any(|it| it.id == id))
     }
 
     /// The records of `chains`, newest first.
@@ -107,6 +120,10 @@ impl History {
     }
 }
 
+/// Each job's last tasks that failed or were stopped, oldest first, so that other jobs' tasks cannot
+/// crowd out the way to their logs.
+pub(crate) type Mishaps = OrdMap<JobId, Vec<(TaskId, HostId, Steady)>>;
+
 /// A task at any stage of its life.
 #[derive(Clone, Copy, Debug)]
 pub enum Listed<'a> {
@@ -130,6 +147,28 @@ impl Listed<'_> {
 }
 
 impl Ledger {
+    pub(crate) fn expire_history(&mut self) {
+        self.history.expire(self.stamp.steady, if self.replays_format_2 { 0 } else { ROOM });
+    }
+
+    pub(crate) fn note_mishap(&mut self, task: &Task) {
+        let now = self.stamp.steady;
+        let kept = self.added.mishaps.entry(task.job).or_default();
+        kept.retain(|(.., at)| now.since(*at) <= LOG_RETENTION);
+        kept.push((task.id, task.host, now));
+        kept.drain(..kept.len().saturating_sub(MISHAPS_PER_JOB));
+    }
+
+    /// The job's last tasks that failed or were stopped within the hour, and that a crowded history
+    /// no longer has. The newest is first.
+    pub fn crowded_out(&self, job: &Job) -> impl Iterator<Item = (TaskId, HostId)> {
+        let kept = self.added.mishaps.get(&job.id).into_iter().flatten().rev();
+        kept.filter(|(task, _, at)| {
+            self.stamp.steady.since(*at) <= LOG_RETENTION && !self.history.has(&job.finished, *task)
+        })
+        .map(|&(task, host, _)| (task, host))
+    }
+
     /// The job's recently finished tasks, newest first.
     pub fn finished_of(&self, job: &Job) -> impl Iterator<Item = &Finished> {
         self.history.follow(&job.finished.0)
@@ -172,7 +211,7 @@ mod tests {
             finish(&mut history, &mut chains, id, at);
             finish(&mut history, &mut others, TASKS + id, at);
         }
-        history.expire(Steady(FINISHED_RETENTION.as_millis() as u64 + 100));
+        history.expire(Steady(FINISHED_RETENTION.as_millis() as u64 + 100), 0);
         let mut kept = order[100..].to_vec();
         assert!(history.follow(&chains.0).map(|record| &record.id.0).eq(kept.iter().rev()));
 
@@ -190,7 +229,7 @@ mod tests {
     fn a_long_lived_job_drops_its_expired_chains() {
         let (mut history, mut chains) = (History::default(), Chains::default());
         for minute in 0..100 {
-            history.expire(Steady(minute * 60_000));
+            history.expire(Steady(minute * 60_000), 0);
             finish(&mut history, &mut chains, minute * IDS_PER_CHAIN, minute * 60_000);
         }
         assert_eq!((chains.0.len(), history.follow(&chains.0).count()), (11, 11));

@@ -176,8 +176,8 @@ impl Ledger {
             },
             |earlier| earlier.tasks,
         );
-        let (templates, finished) = (BTreeMap::new(), Chains::default());
-        let job = Job { stable: None, templates, finished, ..job.clone() };
+        let finished = if self.replays_format_2 { Chains::default() } else { job.finished.clone() };
+        let job = Job { stable: None, templates: BTreeMap::new(), finished, ..job.clone() };
         self.records.write(self.stamp.steady, &Record { job, tasks });
     }
 
@@ -194,6 +194,7 @@ impl Ledger {
         job.ended = Some(now);
         tasks.extend_from_slice(&job.run.failures);
         tasks.sort_unstable_by_key(|task| (task.at, task.id));
+        tasks.retain(|task| !self.history.has(&job.finished, task.id));
         for task in tasks {
             self.history.push(Finished { at: now, back: 0, ..task }, &mut job.finished);
         }

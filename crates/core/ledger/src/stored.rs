@@ -105,6 +105,8 @@ fn leave_format_1(then: &format1::Ledger) -> Ledger {
     }
     ledger.first_ids = ledger.job_ids.clone();
     ledger.erased_at = ledger.version.index;
+    ledger.replays_format_2 = true;
     ledger.begin_records();
+    ledger.replays_format_2 = false;
     ledger
 }

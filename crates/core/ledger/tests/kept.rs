@@ -7,7 +7,7 @@ use tailbound_ledger::{
     Outcome, Receipt, Refusal, RequestKey, Stamp, Steady, Transaction,
 };
 use tailbound_model::{
-    Class, Incarnation, JobSpec, Memory, Millicores, Resources, Shape, Template, UnixMillis,
+    Class, Incarnation, JobId, JobSpec, Memory, Millicores, Resources, Shape, Template, UnixMillis,
 };
 use tailbound_wire::{Ending, Hello, Phase, Report, TaskStatus};
 
@@ -70,10 +70,13 @@ impl Cluster {
         let key = Some(RequestKey { id: number.into(), fingerprint: number });
         let receipt =
             self.accept(Command { key, by: None, changes: vec![Change::Declare(declaration)] });
-        let hosts = vec![HOST; tasks as usize];
-        self.accept(Change::Dispatch { job: receipt.job.unwrap(), hosts });
+        self.run_tasks(receipt.job.unwrap(), tasks, Ending::Succeeded);
+    }
 
-        let (host, phase) = (self.ledger.host(HOST), Phase::Ended(Ending::Succeeded));
+    fn run_tasks(&mut self, job: JobId, tasks: u32, ending: Ending) {
+        self.accept(Change::Dispatch { job, hosts: vec![HOST; tasks as usize] });
+        let number = self.ledger.version().index;
+        let (host, phase) = (self.ledger.host(HOST), Phase::Ended(ending));
         let ended = |&task| TaskStatus { task, phase: phase.clone(), restarts: 0 };
         self.accept(Change::Report(Report {
             host: host.name().clone(),
@@ -93,6 +96,16 @@ impl Cluster {
             }
         });
         allocated.bytes_current / seconds as i64
+    }
+
+    fn declare(&mut self, name: &str, tasks: u32) -> JobId {
+        let template = Arc::new(Template::new(vec!["true".into()]));
+        self.accept(Change::Declare(self.declaration(name, &template, batch(tasks)))).job.unwrap()
+    }
+
+    fn skip_to(&mut self, second: u64) {
+        self.second = second;
+        self.accept(Command { key: None, by: None, changes: Vec::new() });
     }
 
     fn stored(&self) -> Vec<u8> {
@@ -132,6 +145,40 @@ fn after_ten_minutes_a_job_adds_only_its_record_its_key_and_its_event() {
     assert_eq!(cluster.ledger.job_count() as u64, RETAINED_SECONDS);
     assert_eq!(cluster.ledger.counts().succeeded, (3600 + SECONDS) * 5);
     cluster.ledger.audit().unwrap();
+}
+
+#[test]
+fn a_tasks_host_is_known_for_the_hour_of_its_log_whether_its_job_goes_on_or_has_ended() {
+    let mut cluster = Cluster::new();
+    for (name, tasks) in [("going", 101), ("ended", 100)] {
+        let job = cluster.declare(name, tasks);
+        cluster.run_tasks(job, 100, Ending::Failed("exit code 3".into()));
+    }
+    let known = |cluster: &Cluster| {
+        let ledger = cluster.ledger.revived("ended").unwrap();
+        ledger.audit().unwrap();
+        ["going", "ended"].map(|name| ledger.finished_of(ledger.job_named(name).unwrap()).count())
+    };
+    cluster.skip_to(3600);
+    assert_eq!(known(&cluster), [100, 100]);
+    cluster.skip_to(3610);
+    assert_eq!(known(&cluster), [0, 64]);
+}
+
+#[test]
+fn a_million_tasks_of_others_do_not_hide_where_a_task_failed() {
+    let mut cluster = Cluster::new();
+    let job = cluster.declare("going", 2);
+    cluster.run_tasks(job, 1, Ending::Failed("exit code 3".into()));
+    let crowded_out = |cluster: &Cluster| {
+        Vec::from_iter(cluster.ledger.crowded_out(cluster.ledger.job(job).unwrap()))
+    };
+    (0..10_000).for_each(|_| cluster.run_job(100));
+    assert_eq!(crowded_out(&cluster), []);
+    cluster.skip_to(3600);
+    assert_eq!(crowded_out(&cluster), [(tailbound_model::TaskId(1), HOST)]);
+    cluster.skip_to(3610);
+    assert_eq!(crowded_out(&cluster), []);
 }
 
 #[test]

@@ -92,6 +92,9 @@ impl Ledger {
         self.reassign(task.host);
         self.counts.tally(state, 1);
         self.note_end(&task);
+        if state != TaskState::Succeeded {
+            self.note_mishap(&task);
+        }
         let record = Finished {
             id: task.id,
             index: task.index,

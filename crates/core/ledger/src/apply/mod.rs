@@ -48,7 +48,7 @@ impl Ledger {
         let now = self.stamp.steady;
         self.keys.expire(now);
         self.added.credentials.expire(now);
-        self.history.expire(now);
+        self.expire_history();
         self.records.expire(now);
         while let Some(&(at, id)) = self.ended.front()
             && now.since(at) > FINISHED_RETENTION
@@ -59,6 +59,7 @@ impl Ledger {
             {
                 self.job_ids.remove(job.name());
                 self.added.runs.forget(id);
+                self.added.mishaps.remove(&id);
                 self.release_user(job.name());
                 self.spec_bytes -= job.spec_bytes();
             }

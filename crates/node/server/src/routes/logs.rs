@@ -55,7 +55,7 @@ pub async fn read(
         }
     };
     let logs = futures::future::join_all(tasks.into_iter().map(ask)).await;
-    let ended_last = BTreeSet::from_iter(ledger.finished_of(job).take(MAX_TASKS).map(|it| it.id));
+    let ended_last = BTreeSet::from_iter(ended(&ledger, job).take(MAX_TASKS).map(|(task, _)| task));
     let may_return = |task| job.live.contains_key(&task) || ended_last.contains(&task);
     let cursor = cursor.unwrap_or_default().advance(&logs, may_return).to_string();
     Ok(Json(Logs { logs, cursor, more_tasks }))
@@ -71,7 +71,7 @@ fn choose(
     match (query.task, &query.tasks) {
         (None, None) => {
             let live = job.live.iter().rev().map(|(task, host)| (*task, *host));
-            let mut all = live.chain(ledger.finished_of(job).map(|task| (task.id, task.host)));
+            let mut all = live.chain(ended(ledger, job));
             let mut chosen: Vec<_> = all.by_ref().take(MAX_TASKS).collect();
             chosen.sort_unstable();
             Ok((chosen, all.next().is_some()))
@@ -91,9 +91,14 @@ fn choose(
     }
 }
 
+/// The tasks whose logs their hosts may still have, newest first.
+fn ended(ledger: &Ledger, job: &Job) -> impl Iterator<Item = (TaskId, HostId)> {
+    ledger.finished_of(job).map(|task| (task.id, task.host)).chain(ledger.crowded_out(job))
+}
+
 /// Those of `wanted` that have or had a host. Neighbours share one search.
 fn find(ledger: &Ledger, job: &Job, mut wanted: BTreeSet<TaskId>) -> Vec<(TaskId, HostId)> {
-    let mut found = Vec::new();
+    let mut found = Vec::from_iter(ledger.crowded_out(job).filter(|(task, _)| wanted.remove(task)));
     while let Some(&first) = wanted.first() {
         for task in ledger.list_tasks(job, TaskId(first.0.saturating_sub(1)), MAX_TASKS) {
             match (wanted.remove(&task.id()), task) {
