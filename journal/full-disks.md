@@ -30,7 +30,7 @@ Taking no work needs a lower threshold than ending tasks. At 4 GiB, a laptop wit
 
 A task that fails on a disk that others filled should keep its retries. But if every such failure were free, a filler would
 visit every host. The keeper therefore reads how much a process wrote before it reaps it, and only a task that wrote and
-holds little is excused. A job that only calls `fallocate` outside its folder gets past this.
+holds little is excused. A job that only calls `fallocate` outside its folder [got past this](bugs/K34.md).
 
 ## Deep folders
 

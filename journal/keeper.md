@@ -50,7 +50,7 @@ forks the task [into its group](joining-cgroups.md). The floor's thread is joine
   | With it, faults twice as frequent | 5,000 | 31 | 91 | 0 |
   | The same again | 5,000 | 28 | 5 | 0 |
 
-  The rest are tasks that ended while no keeper was alive to hold their pidfd. Reading a zombie's code from `/proc`
+  The rest are tasks that ended while no keeper was alive to hold their pidfd, which [the reaper](bugs/K13.md) has since mended. Reading a zombie's code from `/proc`
   would work on older kernels, but that field reads 0 when access is denied, which would turn a failure into a success.
 - **One more run failed 6 of 3,000 tasks,** and their reasons were not kept. The script found the keeper by its command
   line, which a child that is frozen before `exec` shares. Once it checked for the keeper's lock instead, it counted 9 such

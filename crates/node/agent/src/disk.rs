@@ -9,7 +9,7 @@ use std::{
 use rustix::fs::{FileType, Stat};
 use tailbound_model::{JobId, Memory, TaskId, counted};
 
-use crate::tree;
+use crate::{litter::Piece, tree};
 
 /// Each margin is this share of the disk, or the amount below if that is less.
 const SHARE: u64 = 20;
@@ -109,6 +109,12 @@ impl Shortage {
     pub fn spares(&self, holder: &Holder, written: u64) -> bool {
         let little = self.margin(self.unit.least_blamed());
         (self.unit == Unit::Files || written < little) && self.held_by(holder) < little
+    }
+
+    /// Whether the disk would have its reserve without these.
+    pub fn is_due_to<'a>(&self, pieces: impl Iterator<Item = &'a Piece>) -> bool {
+        let amounts = pieces.map(|piece| if self.unit == Unit::Bytes { piece.bytes } else { 1 });
+        amounts.sum::<u64>() >= self.lack()
     }
 
     /// The tasks that must end: the largest of the job that holds the most,

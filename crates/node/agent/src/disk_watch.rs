@@ -5,11 +5,13 @@ use std::{fs, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tailbound_lifecycle::Exit;
 use tailbound_model::{Mono, TaskId};
+use tailbound_transport::clock;
 use tokio::task::JoinHandle;
 
 use crate::{
     disk::{Culprit, Shortage},
     folder::Folder,
+    litter::{self, Piece},
     residents::Residents,
 };
 
@@ -17,6 +19,8 @@ use crate::{
 const AFTERMATH: Duration = Duration::from_secs(2);
 /// How often a disk that takes no writes is tried again.
 const RETEST: Duration = Duration::from_secs(1);
+/// Many tasks may fail at once, and little can change on a full disk, so they share one search.
+const LITTER_LIFE: Duration = Duration::from_secs(10);
 
 pub struct DiskWatch {
     folder: Folder,
@@ -24,6 +28,8 @@ pub struct DiskWatch {
     last_full: Option<(Mono, Shortage)>,
     /// When a trial write last failed, and how, unless one has succeeded since.
     broken: Option<(Mono, String)>,
+    /// What the last search found, and when.
+    litter: Option<(Mono, Vec<Piece>)>,
     /// The search for the tasks that are filling the disk, if one is under way.
     survey: FuturesUnordered<JoinHandle<Vec<Culprit>>>,
 }
@@ -35,6 +41,7 @@ impl DiskWatch {
             shortage: None,
             last_full: None,
             broken: None,
+            litter: None,
             survey: FuturesUnordered::new(),
         }
     }
@@ -47,6 +54,7 @@ impl DiskWatch {
             self.test(now);
         }
         let obstacle = self.obstacle();
+        self.litter.take_if(|_| before.is_none() && obstacle.is_some());
         match (before, &obstacle) {
             (None, Some(obstacle)) => tracing::warn!("taking no new tasks: {obstacle}"),
             (Some(_), None) => tracing::info!("the host's disk can be used again"),
@@ -111,11 +119,25 @@ impl DiskWatch {
         let full = self.last_full.filter(|(seen, _)| now.since(*seen) <= AFTERMATH);
         let is_spared = residents.footprint(task).is_some_and(|(held, seen)| {
             let shortage = seen.full.or(full.map(|(_, shortage)| shortage));
-            shortage.is_some_and(|shortage| shortage.spares(&held, seen.written))
+            shortage.is_some_and(|shortage| {
+                shortage.spares(&held, seen.written)
+                    && !self.has_littered(now, residents.user(task), seen.started, &shortage)
+            })
         });
         match is_spared {
             true => Exit::Hindered(format!("{exit} while the host's disk was full")),
             false => exit,
         }
+    }
+
+    /// Whether the shortage comes from what `user` has written outside the task folder `since` then.
+    fn has_littered(&mut self, now: Mono, user: Option<u32>, since: Mono, of: &Shortage) -> bool {
+        let Some(user) = user else { return false };
+        self.litter.take_if(|(found, _)| now.since(*found) > LITTER_LIFE);
+        let (_, pieces) =
+            self.litter.get_or_insert_with(|| (now, litter::find(self.folder.root())));
+        // Files' times lag by a tick.
+        let since = (clock::wall().seconds() - now.since(since).as_secs_f64()) as i64 - 1;
+        of.is_due_to(pieces.iter().filter(|piece| piece.user == user && piece.changed >= since))
     }
 }

@@ -18,12 +18,14 @@
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
 //! private/tasks/TASK/run       written by the keeper
+//! private/tasks/TASK/exit      left by the reaper if the task outlived its keeper
 //! private/tasks/TASK/overran   left by the keeper if the task outlived its `timeout`
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
 //! private/tasks/TASK/output.bookmark  how far that has been copied
 //! private/tasks/TASK/bundle/   its container's configuration
 //! private/logs/TASK/OFFSET     its output from that byte on
+//! private/logs/TASK/bookmark   moved here at its end, if it counts output that was dropped
 //! ```
 
 use std::{
@@ -249,12 +251,20 @@ impl Folder {
         self.task(task).join("run")
     }
 
+    pub fn exit(&self, task: TaskId) -> PathBuf {
+        self.task(task).join("exit")
+    }
+
     pub fn overran(&self, task: TaskId) -> PathBuf {
         self.task(task).join("overran")
     }
 
     pub fn output(&self, task: TaskId) -> PathBuf {
         self.task(task).join("output")
+    }
+
+    pub fn last_bookmark(&self, task: TaskId) -> PathBuf {
+        self.logs(task).join("bookmark")
     }
 
     pub fn bundle(&self, task: TaskId) -> PathBuf {

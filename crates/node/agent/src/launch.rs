@@ -37,6 +37,10 @@ pub struct Launcher {
     pub ports: PortRange,
 }
 
+pub fn is_jobs_user(user: u32) -> bool {
+    (FIRST_USER..FIRST_USER + USERS).contains(&user)
+}
+
 /// The name of a task's group.
 pub fn key(task: TaskId, assignment: &TaskAssignment) -> TaskKey {
     TaskKey { task, job: assignment.job, committed: assignment.template.class.is_committed() }

@@ -20,6 +20,7 @@ mod folder;
 mod keeper;
 mod latest;
 mod launch;
+mod litter;
 mod load_test;
 mod logs;
 mod metrics;
@@ -72,6 +73,12 @@ pub enum Command {
         /// The host's task folder
         folder: PathBuf,
     },
+    /// Start the keeper, and keep its tasks' exit codes if it dies; started by the agent
+    #[command(hide = true)]
+    AgentReaper {
+        /// The host's task folder
+        folder: PathBuf,
+    },
     /// Be process 1 of a container; started by its keeper
     #[command(hide = true)]
     AgentInit {
@@ -90,6 +97,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             teardown::run(name, data_dir, task_dir.as_deref(), with_volumes)
         }
         Command::AgentInit { bundle, name } => return container::init::run(&bundle, &name),
+        Command::AgentReaper { folder } => return keeper::reaper::run(&Folder::at(folder)),
         Command::AgentKeeper { folder } => keeper::run(Folder::at(folder)),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -138,6 +138,10 @@ impl Residents {
         Some((self.holder(resident), resident.aftermath?))
     }
 
+    pub fn user(&self, task: TaskId) -> Option<u32> {
+        self.launcher.user(&self.residents.get(&task)?.record.memo.assignment)
+    }
+
     fn holder(&self, resident: &Tenant) -> Holder {
         let TaskKey { task, job, .. } = resident.group.key();
         let folders =
@@ -242,8 +246,10 @@ impl Residents {
         if attempt == 1 && logs.exists() {
             // A cluster restored from a backup has given the id out again.
             self.retention.revive(&logs);
-            discard(logs);
+            discard(logs.clone());
         }
+        // Later there may be no room for it, and so none for the count of what was dropped.
+        let _ = fs::create_dir(logs);
         fs::create_dir_all(self.folder.task(task))
             .and_then(|()| resident.record.store(&self.folder.record(task)))
             .context("the host cannot store the task's record")?;
@@ -352,6 +358,7 @@ impl Residents {
             container::remove(&self.folder, task);
         }
         self.residents.remove(&task);
+        keeper::keep_last_bookmark(&self.folder, task);
         self.retention.retire(clock::now(), self.folder.logs(task));
         let _ = tree::remove(&self.folder.task(task));
         discard(self.folder.work(task));

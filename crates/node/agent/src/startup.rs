@@ -292,9 +292,9 @@ async fn address_towards(relays: &[String]) -> anyhow::Result<String> {
 
 async fn answer_log_queries(folder: Folder, mut queries: mpsc::Receiver<LogRequest>) {
     while let Some(LogRequest { query, reply }) = queries.recv().await {
-        let (logs, limit) = (folder.logs(query.task), u64::from(query.limit).min(MAX_LOG_CHUNK));
+        let (folder, limit) = (folder.clone(), u64::from(query.limit).min(MAX_LOG_CHUNK));
         let answer = tokio::task::spawn_blocking(move || {
-            let chunk = logs::read(&logs, query.from, limit);
+            let chunk = logs::answer(&folder, query.task, query.from, limit);
             let _ = reply.send(chunk.map_err(|error| format!("cannot read the log: {error}")));
         });
         let _ = answer.await;

@@ -124,9 +124,11 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     chore_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut is_staying = true;
     while !this.parts.lifecycle.has_shut_down() {
-        this.parts.turns.count();
         // While a stray lives, no task is started or reported gone: it could be that very task.
         let clear = this.parts.residents.clear_strays();
+        if clear {
+            this.parts.turns.count();
+        }
         tokio::select! {
             _ = ticks.tick(), if !(clear && this.parts.lifecycle.is_at_rest()) => {}
             _ = this.parts.shutdown.recv() => {
@@ -369,6 +371,7 @@ impl Supervisor {
                 metrics.count(&status);
                 if matches!(status.phase, tailbound_wire::Phase::Ended(_)) {
                     guard.forget(task);
+                    keeper::keep_last_bookmark(folder, task);
                 }
                 uplink.status(status);
             }

@@ -63,7 +63,8 @@ async fn halt_while_stuck(turns: Turns) {
         still = if turns.so_far() == before { still + CHECK_INTERVAL } else { Duration::ZERO };
         if still >= STUCK {
             tracing::error!(
-                "blocked by the disk, the kernel or the keeper for {STUCK:?}; falling silent"
+                "blocked by the disk, the kernel, the keeper or a process that will not die for \
+                 {STUCK:?}; falling silent"
             );
             while turns.so_far() == before {
                 // This blocks the thread, and with it the uplink.

@@ -5,7 +5,7 @@ use std::{
     time::{Instant, UNIX_EPOCH},
 };
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use tailbound_client::api::{HostState, LatencyQuery, Task};
 use tailbound_devcluster::Cluster;
 use tailbound_model::TaskState;
@@ -75,12 +75,6 @@ async fn an_emptied_data_folder_costs_no_task() {
     assert_eq!(scratch.lines("batch").len(), 1);
 }
 
-fn kernel_version() -> (u32, u32) {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    let mut numbers = release.split(|c: char| !c.is_ascii_digit()).map(|it| it.parse().unwrap());
-    (numbers.next().unwrap(), numbers.next().unwrap())
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn tasks_outlive_their_keeper() {
     let (cluster, scratch, service, batch) = busy_host().await;
@@ -91,10 +85,7 @@ async fn tasks_outlive_their_keeper() {
     scratch.touch("go");
     let ended = task_in(&cluster, "batch", TaskState::Failed).await;
     assert_eq!(ended.reason.as_deref(), Some("exited with code 7"));
-    // The kernel tells an orphan's exit code once init has reaped it. Else it is run as a new task.
-    let told = kernel_version() >= (6, 15) && status(batch.pid.unwrap(), "State").is_none();
-    let expected = if told { (true, 1) } else { (false, 2) };
-    assert_eq!((ended.id == batch.id, scratch.lines("batch").len()), expected);
+    assert_eq!((ended.id, scratch.lines("batch").len()), (batch.id, 1));
     kill(service.pid.unwrap()).await;
     task_where(&cluster, "service", |task| task.ready && task.restarts == 1).await;
 }
@@ -106,6 +97,26 @@ async fn tasks_outlive_agent_and_keeper_together() {
     kill(keeper_of(&service)).await;
     cluster.restart(HOST).unwrap();
     assert_undisturbed(&cluster, &scratch, &service, "after-both").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_ends_with_no_keeper_alive_keeps_its_exit_code_and_its_last_words() {
+    let (mut cluster, scratch, service, batch) = busy_host().await;
+    let keeper = keeper_of(&service);
+    let parent = status(keeper, "PPid").unwrap().parse().unwrap();
+    // In this order neither applies the floor, which would leave the task frozen.
+    rustix::process::kill_process(Pid::from_raw(keeper as i32).unwrap(), Signal::STOP).unwrap();
+    cluster.pause(HOST).unwrap();
+    kill(keeper).await;
+    cluster.kill(HOST).unwrap();
+    scratch.touch("go");
+    until_dead(batch.pid.unwrap()).await;
+    cluster.restart(HOST).unwrap();
+    let ended = task_in(&cluster, "batch", TaskState::Failed).await;
+    assert_eq!((ended.id, ended.reason.unwrap()), (batch.id, "exited with code 7".into()));
+    assert_eq!(logs_with(&cluster, "batch", "").await, "last words\n");
+    cluster.client().stop("service").await.unwrap();
+    until_dead(parent).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -150,6 +150,34 @@ async fn a_host_that_can_start_no_keeper_loses_its_replica_to_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_host_with_a_stray_that_will_not_die_loses_its_replica_to_another() {
+    let mut cluster = common::start(small_config(2)).await;
+    let scratch = Scratch::new();
+    scratch.submit(&cluster, "web", "exec sleep 999", "class = 'reserved'").await;
+    let first = ready_task(&cluster, "web").await;
+    let (host, pid) = (first.host.clone().unwrap(), first.pid.unwrap() as libc::pid_t);
+    let record = work_folder(&first).join(format!("../../private/tasks/{}/record", first.id));
+    // For as long as this thread lives, even SIGKILL only takes the process as far as its exit.
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    let (seized, is_seized) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let options = libc::PTRACE_O_TRACEEXIT as usize;
+        // SAFETY: this request takes no pointers.
+        seized.send(unsafe { libc::ptrace(libc::PTRACE_SEIZE, pid, 0usize, options) }).unwrap();
+        released.recv()
+    });
+    if is_seized.recv().unwrap() != 0 && !is_root() {
+        return println!("skipped: only root may trace the task here");
+    }
+    cluster.kill(host.as_str()).unwrap();
+    fs::remove_file(record).unwrap();
+    cluster.restart(host.as_str()).unwrap();
+    task_where(&cluster, "web", |task| task.ready && task.host != first.host).await;
+    drop(release);
+    settle(&cluster, host.as_str(), "after").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_host_that_is_going_down_gives_up_its_stopped_replicas_and_takes_no_work() {
     let agent_args = vec!["--drain-delay=0s".into()];
     let cluster = common::start(Config { agent_args, ..small_config(2) }).await;

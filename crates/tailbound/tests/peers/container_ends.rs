@@ -23,6 +23,17 @@ async fn it_ends_with_its_command_and_has_one_stream_for_both_outputs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_filter_of_its_output_passes_on_the_last_lines() {
+    let (cluster, image) = (common::start(small_config(1)).await, perl_image(|_| ()));
+    let script = "pipe R, W; if (fork) { print W q(last words); exit 3 } \
+                  close W; @lines = <R>; select undef, undef, undef, 0.1; print uc for @lines";
+    let job = format!("name = 'it'\ntasks = 1\nimage = '{}'", image.0);
+    common::submit(&cluster, &format!("{job}\ncommand = ['perl', '-le', '{script}']")).await;
+    task_in(&cluster, "it", TaskState::Failed).await;
+    assert_eq!(logs_with(&cluster, "it", "").await.trim(), "LAST WORDS");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_images_own_collector_gets_neither_a_promises_traces_nor_the_token() {
     let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
     install("/usr/bin/perl", &scratch.path("root"), "bin/perl");

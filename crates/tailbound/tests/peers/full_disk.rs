@@ -3,10 +3,12 @@
 use std::{
     fs,
     io::Write,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
 use rustix::mount::{self, MountFlags, UnmountFlags};
+use tailbound_client::api::{LogQuery, Task};
 use tailbound_devcluster::Cluster;
 use tailbound_model::TaskState;
 
@@ -95,6 +97,54 @@ async fn on_a_full_disk_exits_are_seen_replicas_restart_and_new_work_waits_at_no
     let all =
         async || Some(cluster.client().cluster().await.ok()?.tasks).filter(|it| it.succeeded == 5);
     assert_eq!(eventually("every task to succeed", all).await.failed, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropped_output_is_noted_for_a_task_that_has_ended_or_fallen_silent() {
+    const NOTE: &str = "\n[up to 5 B of output did not fit on the host's disk]\n";
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let cluster = disk.host().await;
+    let script = "until [ -e $S/go ]; do sleep 0.1; done; echo lost";
+    scratch.submit(&cluster, "ending", &format!("{script}; sleep 1"), "tasks = 1").await;
+    scratch.submit(&cluster, "silent", &format!("{script}; exec sleep 600"), "").await;
+    for job in ["ending", "silent"] {
+        task_in(&cluster, job, TaskState::Running).await;
+    }
+    disk.fill();
+    scratch.touch("go");
+    task_in(&cluster, "ending", TaskState::Succeeded).await;
+    let read = async |cursor| {
+        let query = LogQuery { cursor: Some(cursor), ..LogQuery::default() };
+        cluster.client().logs("ending", query).await.unwrap()
+    };
+    let first = read("start".into()).await;
+    assert_eq!((first.logs[0].text.as_str(), first.logs[0].complete), (NOTE, true));
+    assert_eq!(read(first.cursor).await.logs[0].text, "");
+
+    fs::remove_dir_all(disk.0.join("filler")).unwrap();
+    for job in ["ending", "silent"] {
+        assert_eq!(logs_with(&cluster, job, "did not fit").await, NOTE);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_fills_the_disk_from_outside_its_folder_fails_and_its_victim_does_not() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let cluster = disk.host().await;
+    fs::create_dir_all(disk.0.join("var/tmp")).unwrap();
+    fs::set_permissions(disk.0.join("var/tmp"), PermissionsExt::from_mode(0o1777)).unwrap();
+    let victim = "until [ -e $S/go ]; do sleep 0.1; done; exit 1";
+    scratch.submit(&cluster, "victim", victim, "tasks = 1").await;
+    task_in(&cluster, "victim", TaskState::Running).await;
+    let script = "mkdir $S/disk/var/tmp/own; cd $S/disk/var/tmp/own; \
+                  n=0; while fallocate -l 1M $((n += 1)); do :; done; exit 1";
+    scratch.submit(&cluster, "filler", script, "tasks = 1").await;
+    let has_ended = |task: &Task| matches!(task.state, TaskState::Failed | TaskState::Stopped);
+    assert_eq!(task_where(&cluster, "filler", has_ended).await.state, TaskState::Failed);
+    scratch.touch("go");
+    assert_eq!(task_where(&cluster, "victim", has_ended).await.state, TaskState::Stopped);
 }
 
 /// Empties every spare file, as a power cut does before they have reached the disk.

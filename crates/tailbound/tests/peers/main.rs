@@ -16,6 +16,7 @@ mod knobs;
 mod matrix;
 mod otel;
 mod ports;
+mod power_cut;
 mod python;
 mod queueing;
 mod tap;

@@ -9,6 +9,7 @@ use std::{
     os::unix::process::{CommandExt, ExitStatusExt},
     path::Path,
     process::{Command, ExitCode, ExitStatus},
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -18,6 +19,12 @@ use super::signal;
 
 /// In the bundle: where runc writes the command's process id.
 const PID_FILE: &str = "command";
+
+const POLL: Duration = Duration::from_millis(10);
+/// How long what a command leaves may take to end by itself.
+const POLLS: u32 = 100;
+/// In a stop it may be the server itself, whose SIGTERM waits for this.
+const POLLS_IN_A_STOP: u32 = 10;
 
 /// The program and its hidden subcommand. The link still works after an upgrade has replaced the file.
 pub const COMMAND: [&str; 2] = ["/proc/self/exe", "agent-init"];
@@ -60,6 +67,7 @@ pub fn run(bundle: &Path, name: &str) -> anyhow::Result<ExitCode> {
         match rustix::process::wait(WaitOptions::NOHANG) {
             Ok(Some((pid, status))) if pid.as_raw_pid() == command && code.is_none() => {
                 let own = code_of(ExitStatus::from_raw(status.as_raw()));
+                await_rest(if is_stopping { POLLS_IN_A_STOP } else { POLLS });
                 if !is_stopping {
                     return Ok(own);
                 }
@@ -82,6 +90,19 @@ pub fn run(bundle: &Path, name: &str) -> anyhow::Result<ExitCode> {
     }
 }
 
+/// Gives the other processes a moment to end by themselves, as the filter of `exec > >(filter)` does
+/// once it has passed on the last output. Counted, not timed, since the task may be frozen meanwhile.
+fn await_rest(mut polls: u32) {
+    while polls > 0
+        && let Ok(reaped) = rustix::process::wait(WaitOptions::NOHANG)
+    {
+        if reaped.is_none() {
+            std::thread::sleep(POLL);
+        }
+        polls -= 1;
+    }
+}
+
 fn next_signal(blocked: &libc::sigset_t) -> io::Result<libc::c_int> {
     // SAFETY: the set is initialised, and the other pointer may be null.
     match unsafe { libc::sigwaitinfo(blocked, std::ptr::null_mut()) } {
@@ -92,6 +113,6 @@ fn next_signal(blocked: &libc::sigset_t) -> io::Result<libc::c_int> {
 }
 
 /// As a shell gives it, since process 1 cannot end itself with a signal.
-fn code_of(status: ExitStatus) -> ExitCode {
+pub fn code_of(status: ExitStatus) -> ExitCode {
     ExitCode::from(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8)
 }

@@ -3,7 +3,36 @@
 //! The file is overwritten in place, which a full disk allows. Its first byte says whether the held
 //! bytes can be trusted, and is set only once they are whole.
 
-use std::{fs::File, io::Read, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::{self, File},
+    io::Read,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use tailbound_model::TaskId;
+
+use crate::folder::Folder;
+
+pub fn beside(fifo: &Path) -> PathBuf {
+    fifo.with_extension("bookmark")
+}
+
+/// The bytes that were dropped, and that the log does not mention.
+pub fn lost_output(bookmark: &Path) -> u64 {
+    let bytes = fs::read(bookmark).unwrap_or_default();
+    postcard::from_bytes::<(bool, u64)>(&bytes).map_or(0, |(_, lost)| lost)
+}
+
+/// Moves such a count of an ended task to its log, which needs no room.
+pub fn keep_last(folder: &Folder, task: TaskId) {
+    let bookmark = beside(&folder.output(task));
+    if lost_output(&bookmark) > 0
+        && let Err(error) = fs::rename(bookmark, folder.last_bookmark(task))
+    {
+        tracing::warn!(%task, %error, "cannot note that output was dropped");
+    }
+}
 
 /// A bookmark that cannot be written reads as one that says nothing.
 pub struct Bookmark(Option<File>);

@@ -72,9 +72,7 @@ impl Client {
         };
         let greeted =
             timeout(KEEPER_TIMEOUT, greeting).await.context("the keeper does not answer")?;
-        tokio::spawn(async move {
-            keeper.wait().await.inspect(|status| tracing::warn!("the keeper ended with {status}"))
-        });
+        tokio::spawn(async move { keeper.wait().await });
         greeted
     }
 
@@ -118,10 +116,17 @@ impl Client {
     }
 }
 
-fn start(folder: &Folder) -> io::Result<tokio::process::Child> {
+/// One of this program's hidden subcommands.
+pub fn own_command(name: &str, folder: &Folder) -> Command {
     // The link still works after an upgrade has replaced the file.
     let mut command = Command::new(crate::launch::own_program().unwrap_or("/proc/self/exe".into()));
-    command.arg0("tailbound").arg("agent-keeper").arg(folder.root());
+    command.arg0("tailbound").arg(name).arg(folder.root());
+    command
+}
+
+/// Starts a reaper, which starts the keeper and exits as that does if it fails to start.
+fn start(folder: &Folder) -> io::Result<tokio::process::Child> {
+    let mut command = own_command("agent-reaper", folder);
     command.env_clear().env("NO_COLOR", "1").current_dir("/");
     // Without cgroups, `isolation` keeps its state in the temporary folder.
     command.env("TMPDIR", std::env::temp_dir());

@@ -2,7 +2,7 @@
 //!
 //! It is the parent of every task, so it holds their exit codes, and it copies their output to the
 //! logs. It decides only one thing: when the agent dies or its guard stops, it applies the floor. It
-//! leaves once it has neither an agent nor a task.
+//! leaves once it has neither an agent nor a task. Its own parent is a [`reaper`].
 
 mod bookmark;
 mod client;
@@ -13,12 +13,14 @@ mod namespaces;
 mod output;
 mod process;
 mod protocol;
+pub mod reaper;
 mod runs;
 mod spawn;
 
 use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
 use anyhow::Context;
+pub use bookmark::{keep_last as keep_last_bookmark, lost_output};
 pub use client::{Client, dismiss};
 use data_dir::DataDir;
 pub use floor::lease_renewal;
@@ -55,13 +57,22 @@ pub fn open_files() -> Rlimit {
     Rlimit { current: Some(maximum.map_or(OPEN_FILES, |maximum| maximum.min(OPEN_FILES))), maximum }
 }
 
+/// Lets go of the parent's session and descriptors.
+///
+/// # Safety
+///
+/// Nothing may use or close a descriptor after stderr that is open now.
+unsafe fn detach() -> anyhow::Result<()> {
+    // SAFETY: passed on to the caller.
+    unsafe { spawn::close_from(libc::STDERR_FILENO + 1) };
+    rustix::process::setsid().context("cannot leave the agent's session")?;
+    Ok(rustix::process::setrlimit(Resource::Nofile, open_files())?)
+}
+
 /// Runs the keeper of `folder` until it is no longer needed.
 pub fn run(folder: Folder) -> anyhow::Result<()> {
     // SAFETY: nothing is open yet but what the agent's own parent leaked.
-    unsafe { spawn::close_from(libc::STDERR_FILENO + 1) };
-    rustix::process::setsid().context("cannot leave the agent's session")?;
-    rustix::process::setrlimit(Resource::Nofile, open_files())?;
-
+    unsafe { detach() }?;
     let Some(lock) = folder::try_lock(&folder.keeper_lock())? else { return Ok(()) };
     let identity = Identity::of(rustix::process::getpid())?;
     folder::overwrite(&folder.keeper_lock(), &folder::encode(&identity))?;

@@ -12,12 +12,12 @@ use std::{
 };
 
 use rustix::fs::{CWD, Mode, OFlags};
-use tailbound_model::{Memory, Mono, Secret};
+use tailbound_model::{Mono, Secret};
 use tailbound_transport::clock;
 use tokio::net::unix::pipe;
 
-use super::bookmark::Bookmark;
-use crate::logs::{Redactor, Writer};
+use super::bookmark::{self, Bookmark};
+use crate::logs::{Redactor, Writer, note_of};
 
 const READ_BYTES: usize = 32 << 10;
 /// Room for a service's output while the keeper is away.
@@ -29,6 +29,8 @@ const FULL_READ: Duration = Duration::from_millis(2);
 const SHORT_READ: Duration = Duration::from_micros(500);
 /// However many tasks print, none waits longer for its turn.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// How often the note of dropped output is tried, for a task that has fallen silent.
+const NOTE_RETRY: Duration = Duration::from_secs(1);
 
 /// Makes a fresh FIFO at `path`, and opens the task's end.
 pub fn create(path: &Path, user: Option<u32>, committed: bool) -> io::Result<OwnedFd> {
@@ -88,7 +90,7 @@ impl Copier {
     ) -> io::Result<Self> {
         let source = pipe::OpenOptions::new().open_receiver(fifo)?;
         let mut redactor = Redactor::new(secrets.iter().map(Secret::expose));
-        let (bookmark, lost, held) = Bookmark::open(&fifo.with_extension("bookmark"));
+        let (bookmark, lost, held) = Bookmark::open(&bookmark::beside(fifo));
         if is_adopted {
             redactor.resume(held);
         }
@@ -98,7 +100,19 @@ impl Copier {
 
     /// Copies until every process of the task has closed the FIFO.
     pub async fn run(&self, pace: Option<&Pace>) {
-        while self.source.readable().await.is_ok() {
+        loop {
+            let owes_a_note = self.sink.borrow().lost > 0;
+            tokio::select! {
+                readable = self.source.readable() => if readable.is_err() {
+                    return;
+                },
+                () = tokio::time::sleep(NOTE_RETRY), if owes_a_note => {
+                    let sink = &mut *self.sink.borrow_mut();
+                    sink.append(&[]);
+                    sink.bookmark.set(sink.lost, sink.redactor.held());
+                    continue;
+                }
+            }
             let bytes = match self.source.try_io(|| self.copy()) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
                 Ok(0) | Err(_) => return,
@@ -141,12 +155,8 @@ impl Copier {
 impl Sink {
     /// On a full disk output is dropped: blocking the task would be worse.
     fn append(&mut self, bytes: &[u8]) {
-        if self.lost > 0 {
-            let lost = Memory(self.lost);
-            let note = format!("\n[up to {lost} of output did not fit on the host's disk]\n");
-            if self.log.append(note.as_bytes()).is_ok() {
-                self.lost = 0;
-            }
+        if self.lost > 0 && self.log.append(note_of(self.lost).as_bytes()).is_ok() {
+            self.lost = 0;
         }
         if self.lost > 0 || self.log.append(bytes).is_err() {
             self.lost += bytes.len() as u64;

@@ -19,8 +19,8 @@ use tailbound_lifecycle::Exit;
 use tokio::io::unix::AsyncFd;
 
 /// An init that has not reaped an orphan after this many polls is taken never to.
-const REAP_POLLS: u32 = 100;
-const REAP_POLL: Duration = Duration::from_millis(30);
+pub const REAP_POLLS: u32 = 100;
+pub const REAP_POLL: Duration = Duration::from_millis(30);
 
 /// Names one process for all time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +55,16 @@ impl Identity {
         })
     }
 
+    /// Whether its first thread has ended, or has begun to.
+    pub fn is_going(&self) -> bool {
+        Stat::of(self.pid).is_ok_and(|stat| stat.is_flagged_as_exiting())
+    }
+
+    pub fn is_own_child(&self) -> bool {
+        let parent = Stat::of(self.pid).ok().and_then(|stat| stat.number(4));
+        parent == Some(std::process::id().into()) && self.open().is_some()
+    }
+
     pub fn kill(&self) {
         if let Some(handle) = self.open() {
             let _ = rustix::process::pidfd_send_signal(handle, Signal::KILL);
@@ -85,8 +95,11 @@ impl Stat {
 
     /// A first thread that has ended leaves a zombie, and its process may well go on.
     fn is_exiting(&self) -> bool {
-        let flagged = self.number(9).is_some_and(|flags| flags & libc::PF_EXITING as u64 != 0);
-        flagged && !self.0.starts_with(" Z")
+        self.is_flagged_as_exiting() && !self.0.starts_with(" Z")
+    }
+
+    fn is_flagged_as_exiting(&self) -> bool {
+        self.number(9).is_some_and(|flags| flags & libc::PF_EXITING as u64 != 0)
     }
 }
 
@@ -96,14 +109,25 @@ pub fn written_by(pid: u32) -> Option<u64> {
     counts.lines().find_map(|line| line.strip_prefix("wchar: "))?.parse().ok()
 }
 
+/// A process that has ended. If it is our child, it stays in `/proc` until this is dropped, and
+/// passes to the reaper with its exit code should we die first.
+pub struct Zombie(AsyncFd<OwnedFd>);
+
+impl Drop for Zombie {
+    fn drop(&mut self) {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
+        let _not_ours = rustix::process::waitid(WaitId::PidFd(self.0.as_fd()), options);
+    }
+}
+
 /// Waits for the process to end, and tells how it did if that can be known. `last_look` is called
 /// while it is still in `/proc`.
-pub async fn wait(handle: OwnedFd, last_look: impl FnOnce()) -> io::Result<Exit> {
+pub async fn wait(handle: OwnedFd, last_look: impl FnOnce()) -> io::Result<(Exit, Zombie)> {
     // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
     let handle = unsafe { AsyncFd::register(handle) }?;
     handle.readable().await?.retain_ready();
     last_look();
-    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let (code, signal) = match rustix::process::waitid(WaitId::PidFd(handle.as_fd()), options) {
         Ok(Some(status)) => (status.exit_status(), status.terminating_signal()),
         _ => match orphan_status(handle.get_ref()).await {
@@ -111,10 +135,10 @@ pub async fn wait(handle: OwnedFd, last_look: impl FnOnce()) -> io::Result<Exit>
             None => (None, None),
         },
     };
-    Ok(code.map(Exit::Code).or(signal.map(Exit::Signal)).unwrap_or(Exit::Unseen))
+    Ok((code.map(Exit::Code).or(signal.map(Exit::Signal)).unwrap_or(Exit::Unseen), Zombie(handle)))
 }
 
-/// The status of an earlier keeper's child. Linux 6.15 and later tell it once init has reaped it.
+/// The status of an earlier keeper's child. Linux 6.15 and later tell it once it has been reaped.
 async fn orphan_status(handle: &OwnedFd) -> Option<ExitStatus> {
     let wanted = u64::from(libc::PIDFD_INFO_EXIT);
     for _ in 0..REAP_POLLS {

@@ -83,6 +83,8 @@ pub struct Run {
 pub struct Aftermath {
     /// The bytes that it and the children it awaited wrote.
     pub written: u64,
+    /// When it was launched.
+    pub started: Mono,
     /// How short the disk was, if it had no room for new tasks.
     pub full: Option<Shortage>,
 }

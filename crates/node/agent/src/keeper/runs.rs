@@ -26,7 +26,7 @@ use super::{
     output::{self, Copier, Pace},
     process::{self, Identity},
     protocol::{Aftermath, Launch, Run, RunState, Update},
-    spawn,
+    reaper, spawn,
 };
 use crate::{
     disk::Shortage,
@@ -98,6 +98,13 @@ impl Runs {
                     {
                         tracing::warn!(%task, %error, "cannot reopen a task's output");
                     }
+                } else if let Some(process) = &stored.process {
+                    let folder = &this.0.folder;
+                    let exit = reaper::noted(folder, task, process).unwrap_or(Exit::Unseen);
+                    stored.run.state = RunState::Exited(exit);
+                    let log = Writer::new(folder.logs(task));
+                    let last_words = Copier::open(&folder.output(task), log, &stored.secrets, true);
+                    last_words.iter().for_each(Copier::drain);
                 }
             }
             this.0.runs.borrow_mut().insert(task, stored);
@@ -181,9 +188,14 @@ impl Runs {
                 held.borrow_mut().insert(task, (launch.key, launch.attempt, mounts.hold(pid)));
             }
         };
+        // A replica whose FIFO fills up stops serving.
+        let copy = || {
+            let runs = self.0.runs.borrow();
+            runs.iter().filter(|(_, it)| it.committed).for_each(|(task, _)| self.drain(*task));
+        };
         // SAFETY: passed on to the caller.
         let (pid, failure) =
-            unsafe { spawn::fork(launch, isolation, &folder.work(task), &output, hold) }?;
+            unsafe { spawn::fork(launch, isolation, &folder.work(task), &output, hold, copy) }?;
         let watch = || {
             let process = Identity::of(pid)?;
             let handle = process.open().ok_or_else(io::Error::last_os_error)?;
@@ -229,6 +241,12 @@ impl Runs {
         Ok(())
     }
 
+    fn drain(&self, task: TaskId) {
+        if let Some(copier) = self.0.copiers.borrow().get(&task).and_then(|it| it.0.upgrade()) {
+            copier.drain();
+        }
+    }
+
     fn tell(&self, update: Update) {
         if let Some(agent) = &*self.0.agent.borrow() {
             let _gone = agent.send(update);
@@ -244,23 +262,27 @@ impl Runs {
                 self.update(task, attempt, running);
             }
         }
-        let pid = self.0.runs.borrow().get(&task).and_then(|it| Some(it.process.as_ref()?.pid));
-        let mut written = None;
-        let exit = tokio::select! {
-            exit = process::wait(handle, || written = pid.and_then(process::written_by)) => exit,
+        let main = self.0.runs.borrow().get(&task).and_then(|it| it.process.clone());
+        let (pid, mut written) = (main.as_ref().map(|it| it.pid), None);
+        let ended = tokio::select! {
+            ended = process::wait(handle, || written = pid.and_then(process::written_by)) => ended,
             never = self.witness_timeout(task) => never,
         };
-        let exit = exit.unwrap_or(Exit::Unseen);
-        if let Some(copier) = self.0.copiers.borrow().get(&task).and_then(|it| it.0.upgrade()) {
-            copier.drain();
-        }
-        if let Some(written) = written.filter(|_| self.0.runs.borrow().contains_key(&task)) {
+        let (exit, zombie) = ended.ok().unzip();
+        let exit = match (exit.unwrap_or(Exit::Unseen), &main) {
+            (Exit::Unseen, Some(main)) => reaper::await_note(&self.0.folder, task, main).await,
+            (exit, _) => exit,
+        };
+        self.drain(task);
+        let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
+        if let Some((written, started)) = written.zip(started) {
             let full = Shortage::at(self.0.folder.root()).filter(|it| it.obstacle().is_some());
-            self.0.aftermaths.borrow_mut().insert(task, Aftermath { written, full });
-            self.tell(Update::Ended(task, Aftermath { written, full }));
+            self.0.aftermaths.borrow_mut().insert(task, Aftermath { written, started, full });
+            self.tell(Update::Ended(task, Aftermath { written, started, full }));
         }
         let exit = if reason.is_empty() { exit } else { Exit::NotStarted(reason) };
         self.update(task, attempt, RunState::Exited(exit));
+        drop(zombie);
         self.release_mounts(task, attempt).await;
     }
 
@@ -314,6 +336,14 @@ impl Runs {
 /// Whether the main process of the task's latest launch lives now, if a keeper wrote it down.
 pub fn lives(folder: &Folder, task: TaskId) -> Option<bool> {
     Some(!folder::load::<Stored>(&folder.run(task)).ok()?.process?.has_ended())
+}
+
+/// The main processes whose ends no keeper has written down.
+pub fn unfinished(folder: &Folder) -> impl Iterator<Item = (TaskId, Identity)> {
+    folder::numbered(&folder.tasks()).into_iter().map(TaskId).filter_map(|task| {
+        let stored = folder::load::<Stored>(&folder.run(task)).ok();
+        Some((task, stored.filter(|it| !it.has_exited())?.process?))
+    })
 }
 
 /// Kills the main process of every task that a keeper wrote down.

@@ -34,9 +34,11 @@ const FAILURE_FD: RawFd = 3;
 
 /// A move on a busy host can take a few tenths of a second with no starved process holding it up.
 const MOVE_PATIENCE: Duration = Duration::from_secs(1);
+const MOVE_POLL: Duration = Duration::from_millis(50);
 
 /// Forks the task's process, with `output` as its stdout and stderr. Returns its id and a socket that
-/// yields why it failed to start, or nothing once its command runs. `born` is called before it goes on.
+/// yields why it failed to start, or nothing once its command runs. `born` is called before it goes on,
+/// and `meanwhile` again and again if that takes long.
 ///
 /// # Safety
 ///
@@ -47,6 +49,7 @@ pub unsafe fn fork(
     work: &Path,
     output: &OwnedFd,
     born: impl FnOnce(Pid),
+    meanwhile: impl Fn(),
 ) -> io::Result<(Pid, UnixStream)> {
     let (mut failure, report) = UnixStream::pair()?;
     // SAFETY: no lock is held, so the child may allocate and do I/O.
@@ -76,7 +79,7 @@ pub unsafe fn fork(
         }
         helper => {
             drop(report);
-            let line = await_helper(&failure, isolation);
+            let line = await_helper(&failure, isolation, meanwhile);
             rustix::process::waitpid(Pid::from_raw(helper), WaitOptions::empty())?;
             let line = line?;
             let (pid, refusal) = line.split_once(' ').unwrap_or(("0", "its helper died"));
@@ -113,13 +116,23 @@ unsafe fn fork_task(launch: &Launch, isolation: &Isolation, work: &Path) -> anyh
 }
 
 /// Reads the helper's line. A move that is stuck holds up every fork on the machine, so it is freed.
-fn await_helper(helper: &UnixStream, isolation: &Isolation) -> io::Result<String> {
+fn await_helper(
+    helper: &UnixStream,
+    isolation: &Isolation,
+    meanwhile: impl Fn(),
+) -> io::Result<String> {
     helper.set_read_timeout(Some(MOVE_PATIENCE))?;
     let (mut reader, mut line) = (io::BufReader::new(helper), String::new());
     if reader.read_line(&mut line).is_err() {
-        helper.set_read_timeout(None)?;
+        helper.set_read_timeout(Some(MOVE_POLL))?;
         let lent = isolation.lend_priority(true);
-        let heard = reader.read_line(&mut line);
+        let heard = loop {
+            meanwhile();
+            match reader.read_line(&mut line) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                heard => break heard,
+            }
+        };
         if let Err(error) = lent.and(isolation.lend_priority(false)) {
             tracing::warn!(%error, "cannot change the priority of best-effort work");
         }
@@ -277,4 +290,25 @@ fn head(program: &Path) -> String {
         let _ = fs::File::open(program).and_then(|file| file.take(256).read_to_end(&mut head));
     }
     String::from_utf8_lossy(&head).into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_work_goes_on_while_a_helper_is_stuck() {
+        let key = format!("stuck-helper-{}", std::process::id());
+        let config = tailbound_isolation::Config { key, cpus: None, link: None };
+        let isolation = Isolation::open_without_cgroups(&config).unwrap();
+        let (keeper, helper) = UnixStream::pair().unwrap();
+        let (working, turns) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let wait = || turns.recv_timeout(Duration::from_secs(20)).is_ok();
+            writeln!(&helper, "{} turns", (0..3).take_while(|_| wait()).count())
+        });
+        let line = await_helper(&keeper, &isolation, || working.send(()).unwrap_or(()));
+        isolation.teardown().unwrap();
+        assert_eq!(line.unwrap(), "3 turns\n");
+    }
 }

@@ -3,6 +3,7 @@
 //! A task's output, over all its restarts, is one stream of bytes. It is kept in segments named
 //! after their first byte's offset, so a follower's offset stays good across a rotation.
 
+mod answer;
 mod redact;
 mod retention;
 
@@ -12,15 +13,22 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub use answer::answer;
 pub use redact::Redactor;
 pub use retention::Retention;
 use tailbound_hierarchy::LogChunk;
+use tailbound_model::Memory;
 
 use crate::folder::numbered;
 
 const SEGMENT_BYTES: u64 = 2 << 20;
 /// The newest segments of a task that are kept.
 const SEGMENTS: usize = 5;
+
+/// What stands in the log for output that was dropped.
+pub fn note_of(lost: u64) -> String {
+    format!("\n[up to {} of output did not fit on the host's disk]\n", Memory(lost))
+}
 
 /// Appends to one task's log. A task that prints nothing costs no file.
 pub struct Writer {

@@ -17,9 +17,9 @@ pub struct Retention {
 }
 
 impl Retention {
-    /// Starts the clock on a task's log folder.
+    /// Starts the clock on a task's log folder, or removes it if it is empty.
     pub fn retire(&mut self, now: Mono, folder: PathBuf) {
-        if folder.exists() {
+        if std::fs::remove_dir(&folder).is_err() && folder.exists() {
             let bytes = super::size(&folder);
             self.bytes += bytes;
             self.ended.push_back((now, folder, bytes));

@@ -1,0 +1,99 @@
+//! The keeper's parent, which inherits its tasks when it dies.
+//!
+//! An exit code goes with its process, and what a FIFO holds goes with its last descriptor. The reaper
+//! keeps both for the next keeper. While its keeper lives it only reaps orphans, and it leaves with
+//! the last task that it has inherited.
+
+use std::{
+    collections::BTreeMap, fs::File, io, os::unix::fs::MetadataExt, process::ExitCode,
+    time::Duration,
+};
+
+use rustix::{
+    fs::{Mode, OFlags},
+    process::{Pid, WaitOptions},
+};
+use tailbound_lifecycle::Exit;
+use tailbound_model::TaskId;
+
+use super::{
+    client,
+    process::{Identity, REAP_POLL, REAP_POLLS},
+    runs,
+};
+use crate::folder::{self, Folder};
+
+/// How often it looks whether the last output has been taken.
+const OUTPUT_POLL: Duration = Duration::from_millis(100);
+
+/// Starts a keeper, and stays for as long as it or one of its tasks does.
+pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
+    // SAFETY: nothing is open yet but what the agent's own parent leaked.
+    unsafe { super::detach() }?;
+    rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+    let mut keeper = client::own_command("agent-keeper", folder).spawn()?;
+    let identity = Identity::of(Pid::from_child(&keeper))?;
+    // Its tasks become ours a moment before it can be awaited.
+    while let Some((orphan, _)) = next_zombie()?.filter(|_| !identity.is_going()) {
+        rustix::process::waitpid(Some(orphan), WaitOptions::empty())?;
+    }
+    let status = keeper.wait()?;
+
+    let mut tasks = BTreeMap::from_iter(runs::unfinished(folder).filter(|it| it.1.is_own_child()));
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK;
+    let open = |task: &TaskId| rustix::fs::open(folder.output(*task), flags, Mode::empty()).ok();
+    let mut outputs = Vec::from_iter(tasks.keys().filter_map(open).map(File::from));
+    if !status.success() {
+        tracing::warn!("the keeper ended with {status}");
+    }
+    while let Some((zombie, exit)) = next_zombie()? {
+        let is_it = |_: &_, process: &mut Identity| process.pid == zombie.as_raw_pid() as u32;
+        // A SIGKILL with no keeper about is most likely the host's doing, and so costs no retry.
+        for (task, process) in tasks.extract_if(.., is_it).filter(|_| exit != Exit::Signal(9)) {
+            let note = folder::encode(&(process, &exit));
+            if let Err(error) = folder::overwrite(&folder.exit(task), &note) {
+                tracing::warn!(%task, %error, "cannot note an exit");
+            }
+        }
+        rustix::process::waitpid(Some(zombie), WaitOptions::empty())?;
+        outputs.retain(is_in_use);
+    }
+    let is_unread = |fifo: &File| rustix::io::ioctl_fionread(fifo).is_ok_and(|bytes| bytes > 0);
+    while outputs.iter().any(|fifo| is_in_use(fifo) && is_unread(fifo)) {
+        std::thread::sleep(OUTPUT_POLL);
+    }
+    Ok(crate::container::init::code_of(status))
+}
+
+/// How the task's `process` ended, if a reaper saw that.
+pub fn noted(folder: &Folder, task: TaskId, process: &Identity) -> Option<Exit> {
+    let (ended, exit): (Identity, Exit) = folder::load(&folder.exit(task)).ok()?;
+    (ended == *process).then_some(exit)
+}
+
+/// The same for one that has just ended. A reaper writes its note before it reaps.
+pub async fn await_note(folder: &Folder, task: TaskId, process: &Identity) -> Exit {
+    for _ in (0..REAP_POLLS).take_while(|_| process.open().is_some()) {
+        tokio::time::sleep(REAP_POLL).await;
+    }
+    noted(folder, task, process).unwrap_or(Exit::Unseen)
+}
+
+fn is_in_use(fifo: &File) -> bool {
+    fifo.metadata().is_ok_and(|found| found.nlink() > 0)
+}
+
+/// Waits for a child to end, and leaves it unreaped. `None` means that there is no child.
+fn next_zombie() -> io::Result<Option<(Pid, Exit)>> {
+    // SAFETY: `siginfo_t` is plain data, of which a successful call fills in the fields read here.
+    let (pid, code, status) = unsafe {
+        let mut info: libc::siginfo_t = std::mem::zeroed();
+        if libc::waitid(libc::P_ALL, 0, &mut info, libc::WEXITED | libc::WNOWAIT) != 0 {
+            let error = io::Error::last_os_error();
+            return if error.raw_os_error() == Some(libc::ECHILD) { Ok(None) } else { Err(error) };
+        }
+        (info.si_pid(), info.si_code, info.si_status())
+    };
+    let exit = if code == libc::CLD_EXITED { Exit::Code(status) } else { Exit::Signal(status) };
+    Ok(Pid::from_raw(pid).map(|pid| (pid, exit)))
+}
