@@ -38,14 +38,14 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
         rustix::process::waitpid(Some(orphan), WaitOptions::empty())?;
     }
     let status = keeper.wait()?;
+    if !status.success() {
+        tracing::warn!("the keeper ended with {status}");
+    }
 
     let mut tasks = BTreeMap::from_iter(runs::unfinished(folder).filter(|it| it.1.is_own_child()));
     let flags = OFlags::RDONLY | OFlags::NONBLOCK;
     let open = |task: &TaskId| rustix::fs::open(folder.output(*task), flags, Mode::empty()).ok();
     let mut outputs = Vec::from_iter(tasks.keys().filter_map(open).map(File::from));
-    if !status.success() {
-        tracing::warn!("the keeper ended with {status}");
-    }
     while let Some((zombie, exit)) = next_zombie()? {
         let is_it = |_: &_, process: &mut Identity| process.pid == zombie.as_raw_pid() as u32;
         // A SIGKILL with no keeper about is most likely the host's doing, and so costs no retry.
