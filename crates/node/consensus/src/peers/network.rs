@@ -19,7 +19,7 @@ use tailbound_gate::ServerId;
 use tailbound_transport::Connection;
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::{Link, Request, Response, link::CALL_TIMEOUT};
@@ -32,10 +32,11 @@ use crate::{
 
 /// Batches sent and not yet acknowledged. Entries that arrive beyond this make larger batches.
 const PIPELINE_DEPTH: usize = 8;
-/// How long a follower may take over one batch, or one piece of a snapshot.
+/// How long a follower may take over one piece of a snapshot, or over a batch if the last was quick.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(3);
-const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
-/// Decoding and syncing a snapshot is given a second for each piece, on top of this.
+/// Small, so that even a slow link shows progress in time.
+const SNAPSHOT_PIECE_BYTES: usize = 32 << 10;
+/// Decoding and syncing a snapshot is given a second for each MiB, on top of this.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Network {
@@ -58,12 +59,13 @@ impl RaftNetworkFactory<Types> for Network {
             log: self.log.clone(),
             target,
             patience: BATCH_TIMEOUT,
+            last_wait: Some(Duration::ZERO),
             idle: None,
         }
     }
 
     async fn new_heartbeat_client(&mut self, target: ServerId, member: &Member) -> Channel {
-        Channel { patience: CALL_TIMEOUT, ..self.new_client(target, member).await }
+        Channel { patience: CALL_TIMEOUT, last_wait: None, ..self.new_client(target, member).await }
     }
 }
 
@@ -74,6 +76,8 @@ pub(crate) struct Channel {
     log: Log,
     target: ServerId,
     patience: Duration,
+    /// How long the last batch was waited for, in vain or not. Heartbeats do not keep it.
+    last_wait: Option<Duration>,
     /// A link for appends, with nothing in flight. Its user takes it, so a cancelled call drops it.
     idle: Option<Link>,
 }
@@ -104,13 +108,23 @@ impl Channel {
         // Do not read hundreds of megabytes for a server that is still behind its gate.
         link.call(&self.replica, &Request::SnapshotPiece(bytes::Bytes::new())).await?.accepted()?;
         let snapshots = self.snapshots.clone();
-        let mut rest = spawn_blocking(move || snapshots.read(&data)).await??;
-        let mut limit = INSTALL_TIMEOUT;
-        while !rest.is_empty() {
-            let piece = Request::SnapshotPiece(rest.split_to(rest.len().min(SNAPSHOT_PIECE_BYTES)));
-            link.call_within(&self.replica, &piece, BATCH_TIMEOUT).await?.accepted()?;
-            limit += Duration::from_secs(1);
-        }
+        let whole = spawn_blocking(move || snapshots.read(&data)).await??;
+        let pieces = || whole.chunks(SNAPSHOT_PIECE_BYTES).map(|piece| whole.slice_ref(piece));
+        let Connection { sender, receiver, .. } = &mut link.connection;
+        let sending = async {
+            for piece in pieces() {
+                sender.send(&(self.replica.cluster(), Request::SnapshotPiece(piece))).await?;
+            }
+            io::Result::Ok(())
+        };
+        let hearing = async {
+            for _ in pieces() {
+                timeout(BATCH_TIMEOUT, receiver.recv::<Response>()).await??.accepted()?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(sending, hearing)?;
+        let limit = INSTALL_TIMEOUT + Duration::from_secs(whole.len().div_ceil(1 << 20) as u64);
         match link.call_within(&self.replica, &Request::InstallSnapshot(vote), limit).await? {
             Response::Installed(response) => Ok(response),
             other => Err(other.unexpected()),
@@ -198,7 +212,7 @@ impl NetStreamAppend<Types> for Channel {
                 exhausted: false,
                 in_flight: 0,
                 unflushed: false,
-                deadline: Instant::now(),
+                waiting_since: Instant::now(),
             };
             let results = futures::stream::unfold(Some(pipeline), async |pipeline| {
                 let mut pipeline = pipeline?;
@@ -229,13 +243,15 @@ struct Pipeline<'a, Batches> {
     exhausted: bool,
     in_flight: usize,
     unflushed: bool,
-    deadline: Instant,
+    waiting_since: Instant,
 }
 
 impl<Batches: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, Batches> {
     /// The next acknowledgement, or `None` once every batch has had one.
     async fn next(&mut self) -> io::Result<Option<AppendResult<Types>>> {
-        let Channel { replica, patience, target, .. } = &*self.channel;
+        let Channel { replica, patience, last_wait, target, .. } = &mut *self.channel;
+        // Over a slow link, a batch that is always given the same time may never arrive.
+        let patience = (2 * last_wait.unwrap_or_default()).max(*patience);
         let Connection { sender, receiver, .. } = &mut self.link.connection;
         while !self.exhausted || self.in_flight > 0 || self.unflushed {
             tokio::select! {
@@ -252,7 +268,8 @@ impl<Batches: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, B
                     replica.check_address(*target, &self.link.address)?;
                     let Response::Append(appended) = response else { return Err(response.unexpected()) };
                     self.in_flight = self.in_flight.saturating_sub(1);
-                    self.deadline = Instant::now() + *patience;
+                    *last_wait = last_wait.map(|_| self.waiting_since.elapsed().min(patience));
+                    self.waiting_since = Instant::now();
                     return Ok(Some(appended.into()));
                 }
                 batch = self.batches.next(), if !self.exhausted && self.in_flight < PIPELINE_DEPTH => {
@@ -262,11 +279,12 @@ impl<Batches: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, B
                     };
                     sender.queue(&(replica.cluster(), Request::Append(batch)))?;
                     if self.in_flight == 0 {
-                        self.deadline = Instant::now() + *patience;
+                        self.waiting_since = Instant::now();
                     }
                     (self.in_flight, self.unflushed) = (self.in_flight + 1, true);
                 }
-                () = sleep_until(self.deadline), if self.in_flight > 0 => {
+                () = sleep_until(self.waiting_since + patience), if self.in_flight > 0 => {
+                    *last_wait = last_wait.map(|_| patience);
                     return Err(io::ErrorKind::TimedOut.into());
                 }
             }

@@ -7,4 +7,5 @@ mod members;
 mod namesakes;
 mod replication;
 mod restores;
+mod slow_links;
 mod storm;
