@@ -121,6 +121,10 @@ bodies! {
         pub count: u64,
         /// The failed ones.
         pub errors: u64,
+        /// Those, and the ones that were late for the promise of their own time, also where it changed.
+        /// Of a promise's several targets, the one that most missed counts.
+        #[serde(default)]
+        pub missed: u64,
         /// Requests that may have missed unseen: they count as good although their answers could not
         /// be read, or do not count since nothing showed how they ended.
         #[serde(default)]

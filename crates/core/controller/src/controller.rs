@@ -1,6 +1,9 @@
 //! The controller's public face: tasks come and go, readings go in, limits come out.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Resource, TaskId, WINDOW};
 use tailbound_wire::{BatchUse, Notice, NoticeKind, Prior, Resident, Throttle};
@@ -48,7 +51,8 @@ pub struct Controller {
     grid: Grid,
     floor: Floor,
     /// Whether a notice has told of the floor that is in force.
-    floor_announced: bool,
+    /// The services for whose sake the present floor was said to be.
+    floor_announced: BTreeSet<JobId>,
     search: Search,
     notices: Notices,
     last_tick: Mono,
@@ -78,7 +82,7 @@ impl Controller {
             jobs: BTreeMap::new(),
             grid: Grid::default(),
             floor,
-            floor_announced: false,
+            floor_announced: BTreeSet::new(),
             search: Search::new(policy),
             notices: Notices::default(),
             last_tick: now,
@@ -220,7 +224,7 @@ impl Controller {
         let Self { services, jobs, notices, .. } = self;
         let host = &mut Host { now, floor_on, services, jobs, notices };
         let evictions = self.search.step(host, unused);
-        if !floor_on && std::mem::take(&mut self.floor_announced) {
+        if !floor_on && !std::mem::take(&mut self.floor_announced).is_empty() {
             let text = || "the latest window was within its targets, so the floor is lifted".into();
             self.notices.post(now, (Topic::FloorLifted, None), NoticeKind::Restored, text);
         }
@@ -232,19 +236,19 @@ impl Controller {
     fn judge(&mut self, now: Mono) -> Option<Mono> {
         let closed = self.closed.max(self.grid.window(now - GRACE) - 1);
         let is_new = closed > std::mem::replace(&mut self.closed, closed);
-        let mut breach = None;
+        let mut breaches = Vec::new();
         let departed = self.departed.values_mut().map(|(_, service)| service);
         for service in self.services.values_mut().chain(departed) {
             if service.windows.judge(closed) && service.spec.promised {
                 let requests = service.windows.pooled(2);
                 let text = format!("over two windows in a row, {}", service.describe(&requests));
-                breach = Some((service.spec.job, text));
+                breaches.push((service.spec.job, text));
             }
             if is_new {
                 service.close_window(now);
             }
         }
-        if let Some((job, text)) = breach {
+        for (job, text) in breaches {
             self.start_floor(now, job, text);
         }
         if !is_new || self.grid.start(closed) < self.watching_since {
@@ -260,12 +264,14 @@ impl Controller {
 
     fn start_floor(&mut self, now: Mono, victim: JobId, evidence: String) {
         self.floor.trigger(now);
-        if !self.floor_announced && !self.jobs.is_empty() {
+        if !self.floor_announced.contains(&victim) && !self.jobs.is_empty() {
             let share = floor::SHARE * 100.0;
             let text =
                 || format!("{evidence}; all best-effort work is held to {share:.0}% of its use");
             let kind = NoticeKind::Throttled(Some(victim));
-            self.floor_announced = self.notices.post(now, (Topic::Floor, None), kind, text);
+            if self.notices.post(now, (Topic::Floor, Some(victim)), kind, text) {
+                self.floor_announced.insert(victim);
+            }
         }
     }
 

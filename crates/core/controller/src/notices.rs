@@ -26,7 +26,7 @@ impl Topic {
             Self::Frozen | Self::Capped => 300,
             Self::Harm => 60,
             // It follows only a notice that went out.
-            Self::Restored => 0,
+            Self::Restored | Self::FloorLifted => 0,
             _ => 20,
         })
     }

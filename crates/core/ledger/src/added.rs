@@ -24,6 +24,7 @@ pub(crate) struct Added {
     pub users: crate::users::Users,
     pub vouched: crate::labels::Vouched,
     pub event_numbers: Numbering,
+    pub bystanders: crate::events::Bystanders,
     pub progress: crate::progress::Progress,
     pub runs: crate::runs::Runs,
     pub mishaps: crate::history::Mishaps,

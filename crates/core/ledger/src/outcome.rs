@@ -152,10 +152,12 @@ pub enum Obstacle {
     Stale,
     /// A fixed port is taken.
     Port,
-    /// It is being drained or left.
+    /// It is being drained.
     Draining,
     /// It lacks a required label.
     Labels,
+    /// It declined one of the job's replicas, or one is being moved away from it.
+    Leaving,
 }
 
 impl fmt::Display for Obstacle {
@@ -171,6 +173,7 @@ impl fmt::Display for Obstacle {
             Self::Port => "with the port taken",
             Self::Draining => "being emptied",
             Self::Labels => "without the required labels",
+            Self::Leaving => "that a replica is leaving",
         })
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Job, Standing};
-use tailbound_model::{Promise, PromiseState};
+use tailbound_ledger::{Host, Job, Standing};
+use tailbound_model::{Mono, Promise, PromiseState};
 use tailbound_wire::{BudgetState, Doubt, ErrorBudget, Resident, Tail};
 
 use crate::{
@@ -210,16 +210,18 @@ impl<'a> Survey<'a> {
         }
         let measured = replicas.iter().filter_map(|replica| replica.measured);
         let measured: Vec<_> = measured.filter(|(resident, _)| !is_blind(resident)).collect();
-        let settled = measured.iter().any(|(_, usage)| usage.windows >= PROBATION_WINDOWS);
+        let settled = measured.iter().any(|(_, usage)| usage.windows >= PROBATION_WINDOWS)
+            || replicas.iter().any(|replica| self.is_veteran(job, replica));
         // A replica that has only just become ready is in no digest yet.
         let due =
             replicas.iter().filter(|replica| self.since(replica.task.since).as_secs() >= 3).count();
-        if (measured.len() as f64) < MIN_COVERAGE * due as f64 {
+        let silent = replicas.iter().find(|replica| self.has_fallen_silent(replica.host));
+        if silent.is_none() && (measured.len() as f64) < MIN_COVERAGE * due as f64 {
             let reason =
                 format!("only {} of {count} replicas have fresh measurements", measured.len());
             return (PromiseState::Unmeasured, reason);
         }
-        if let Some(reason) = replicas.iter().find_map(|replica| self.unheard(replica)) {
+        if let Some(reason) = silent.into_iter().chain(replicas).find_map(|it| self.unheard(it)) {
             return (PromiseState::AtRisk, reason);
         }
         if let Some(reason) = self.unreplaced(job, count) {
@@ -232,6 +234,19 @@ impl<'a> Survey<'a> {
             return (PromiseState::Probation, reason);
         }
         self.judge_slack(job, replicas)
+    }
+
+    /// Whether it may have served its probation before this server began to count its windows.
+    fn is_veteran(&self, job: &Job, replica: &Replica) -> bool {
+        let probation = job.spec().template.warmup + Duration::from_secs(PROBATION_WINDOWS.into());
+        job.vouched == Some(job.current.version) && self.since(replica.task.since) > probation
+    }
+
+    /// A server that has only just started has heard no host, and that says nothing of them.
+    fn has_fallen_silent(&self, host: &Host) -> bool {
+        // A digest that echoes none of this server's beacons is dated at boot.
+        let was_heard = self.view(host).is_some_and(|view| view.not_before > Mono(0));
+        was_heard && self.fresh(host).is_none()
     }
 
     /// Says so if nothing is known of the requests that `replica` may be getting.

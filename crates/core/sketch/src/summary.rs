@@ -122,6 +122,20 @@ impl Summary {
         size_of_val(&*self.tallies) + self.histogram.heap_bytes()
     }
 
+    /// The requests that failed, or were late for the target of their own time. Of several targets at
+    /// one time, the one that most missed counts.
+    pub fn missed(&self) -> u64 {
+        let sum = |of: fn(&Tally) -> u64, quantile: Option<Quantile>| {
+            let chosen = |it: &&Tally| quantile.is_none_or(|only| it.target.quantile == only);
+            self.tallies.iter().filter(chosen).map(of).fold(0, u64::saturating_add)
+        };
+        let is_one_at_a_time = sum(|it| it.judged, None) <= self.count;
+        let groups =
+            self.tallies.iter().map(|it| (!is_one_at_a_time).then_some(it.target.quantile));
+        let groups = std::collections::BTreeSet::from_iter(groups).into_iter();
+        groups.map(|group| sum(|it| it.missed, group)).fold(self.errors, u64::max)
+    }
+
     /// Adds the requests of `other`. To merge many, [`crate::Recorder::merge`] is faster.
     pub fn merge(&mut self, other: &Self) {
         self.merge_totals(other);

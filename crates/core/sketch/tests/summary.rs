@@ -121,3 +121,18 @@ fn a_quantile_counts_each_request_once_as_its_target_changes_and_changes_back() 
     }
     assert_eq!(all.tally_of_quantile(p99(25)).over, 2);
 }
+
+#[test]
+fn each_request_is_missed_by_the_promise_of_its_own_time() {
+    let requests = [10, 30, 70].map(|millis| (Duration::from_millis(millis), millis == 10));
+    let p999 = Target { quantile: Quantile::P999, ..p99(60) };
+    let missed = |promises: &[&[Target]]| {
+        let parts = Vec::from_iter(promises.iter().map(|targets| summarise(targets, &requests)));
+        parts.iter().collect::<Summary>().missed()
+    };
+    assert_eq!(missed(&[&[]]), 1);
+    assert_eq!(missed(&[&[p99(20), p999]]), 3);
+    assert_eq!(missed(&[&[p99(20)], &[p99(60)]]), 5);
+    assert_eq!(missed(&[&[p99(20)], &[p999]]), 5);
+    assert_eq!(missed(&[&[p99(20), p999], &[p99(25), p999]]), 6);
+}

@@ -1,7 +1,7 @@
 // The page and its settings live in the address, so that any view can be linked to.
 
 /** @returns {URL} */
-export const here = () => new URL(location.hash.slice(1), location.origin);
+export const here = () => new URL(`${location.origin}/${location.hash.replace(/^#\/?/, "")}`);
 
 /**
  * The address of the present page with some settings changed, or with `null` removed.

@@ -28,8 +28,14 @@ export async function get(segments, query = {}) {
   const body = await response.json().catch(() => null);
   if (response.ok && body) return body;
   const message = body?.error?.message ?? `status ${response.status}`;
-  if (response.status === 401) throw new Unauthorized(message);
-  throw response.status === 404 ? new NotFound(message) : new Error(`The server cannot answer: ${message}.`);
+  if (response.status === 401) {
+    if (sessionStorage.getItem("token") === token) sessionStorage.removeItem("token");
+    throw new Unauthorized(message);
+  }
+  // Names and settings come from the page's address, which can be mistyped.
+  throw [400, 404].includes(response.status)
+    ? new NotFound(message)
+    : new Error(`The server cannot answer: ${message}.`);
 }
 
 /**

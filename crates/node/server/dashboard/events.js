@@ -48,7 +48,7 @@ export function breachSection(incidents) {
         Lasted: (incident) => length(incident.end - incident.start),
         "Bad seconds": (incident) => number(incident.bad_windows),
         Late: (incident) => share(incident.late, incident.requests),
-        Failed: (incident) => share(incident.failed, incident.requests),
+        Failed: (incident) => (incident.failed > 0 ? share(incident.failed, incident.requests) : "none seen"),
       },
     ),
   );

@@ -23,6 +23,13 @@ export const share = (part, whole) =>
     ? `${((100 * part) / whole).toLocaleString("en", { maximumSignificantDigits: part < whole / 10 ? 2 : 4 })}%`
     : "–";
 
+/** Requests whose ends were not seen may have failed too.
+ * @type {(requests: {failed: number, unread: number, count: number}) => string} */
+export function failedShare({ failed, unread, count }) {
+  if (unread === 0) return share(failed, count);
+  return failed > 0 ? `at least ${share(failed, count)}` : "unknown";
+}
+
 /** @type {(seconds: number) => string} */
 export function length(seconds) {
   if (seconds < 120) return `${Math.round(seconds)} s`;

@@ -4,12 +4,12 @@ import { get, NotFound } from "./api.js";
 import { capacitySection } from "./capacity.js";
 import { badge, cautions, html, link, note, section, table, tile } from "./dom.js";
 import { allEvents, breachSection, eventTable } from "./events.js";
-import { counted, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
+import { counted, failedShare, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
 import { latencySection } from "./latency.js";
+import { outputSection } from "./output.js";
 
 // Tasks come oldest first, so those that still run are picked from many more.
 const TASKS_READ = 2000;
-const OUTPUT_SHOWN = 4000;
 
 /** @type {(job: JobSummary) => string} */
 export const jobState = (job) => (job.throttled ? "throttled" : job.state);
@@ -36,7 +36,7 @@ export async function jobPage(name, query) {
   // Only `why` knows of a job that was never admitted.
   if (!job) return [html("h1", {}, name, " ", badge("refused")), explanation, events];
 
-  const [[latency, ...rest], output] = await Promise.all([measurements(job, query), get(["jobs", name, "logs"])]);
+  const [[latency, ...rest], output] = await Promise.all([measurements(job, query), outputSection(name)]);
   const schedule = job.next_run ? [`runs on ${job.spec.schedule} (UTC), next at ${moment(job.next_run)}`] : [];
   const facts = [job.promise ?? job.class, `version ${job.version}`, job.state, ...schedule].join(" · ");
   return [
@@ -53,7 +53,7 @@ export async function jobPage(name, query) {
     ...rest,
     section("Tasks", ...taskTable(job)),
     events,
-    section("Output", ...printed(output)),
+    output,
   ];
 }
 
@@ -71,10 +71,10 @@ async function measurements(job, query) {
 }
 
 /** @type {(job: Job) => HTMLElement[]} */
-function tiles({ measured, throttled }) {
+function tiles({ measured, throttled, promise }) {
   const all = [];
   if (measured) {
-    const { tails, count, seconds, late, failed, source, coverage } = measured;
+    const { tails, count, seconds, late, failed, unread, source, coverage } = measured;
     const partial = coverage < 1 ? `, ${share(coverage, 1)} coverage` : "";
     all.push(
       ...tails.map((tail) =>
@@ -84,8 +84,12 @@ function tiles({ measured, throttled }) {
           tail.target_ms ? `the target is ${milliseconds(tail.target_ms)}` : "nothing is promised",
         ),
       ),
-      tile("Late", share(late, count), `${number(late)} in the last ${seconds} s`),
-      tile("Failed", share(failed, count), `${number(failed)} in the last ${seconds} s`),
+      ...(promise ? [tile("Late", share(late, count), `${number(late)} in the last ${seconds} s`)] : []),
+      tile(
+        "Failed",
+        failedShare(measured),
+        `${number(failed)}${unread > 0 ? `, and ${number(unread)} unread,` : ""} in the last ${seconds} s`,
+      ),
       tile("Requests a second", number(count / seconds), SOURCES[source] + partial),
     );
   }
@@ -123,17 +127,4 @@ function taskTable({ name, tasks, batch, next }) {
   return next
     ? [list, note(`Only its first ${number(TASKS_READ)} were read. \`tailbound status ${name} --all\` lists them all.`)]
     : [list];
-}
-
-/** @type {(output: Logs) => HTMLElement[]} */
-function printed({ logs, more_tasks }) {
-  const shown = logs
-    .filter((log) => log.error ?? log.text)
-    .map((log) =>
-      html("pre", { "data-key": log.task }, `── task ${log.task}\n${log.error ?? log.text.slice(-OUTPUT_SHOWN)}`),
-    );
-  const whose = more_tasks ? "its newest tasks'" : "its tasks'";
-  return shown.length > 0
-    ? [...shown, note(`This is the end of ${whose} output. \`tailbound logs\` prints more.`)]
-    : [note("It has printed nothing.")];
 }

@@ -4,7 +4,7 @@ import { changed } from "./address.js";
 import { eventsOf, get } from "./api.js";
 import { Frame, logAxis, plainAxis, timeAxis } from "./chart.js";
 import { choices, html, legend, note, section } from "./dom.js";
-import { length, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
+import { failedShare, length, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
 
 const RANGES = { 120: "2 min", 900: "15 min", 3600: "1 hour", 86400: "1 day", 604800: "1 week", 2592000: "30 days" };
 const LONGEST = 40 * 86_400;
@@ -14,24 +14,26 @@ const EVENTS_READ = 1000;
 
 /** @typedef {{windows: LatencyWindow[], events: ClusterEvent[], from: number, to: number, what: string}} Period */
 
-/** The most that any of its targets counts as late or failed.
- * @type {(window: LatencyWindow) => number} */
-const missed = (window) => Math.max(window.errors, ...window.targets.map((target) => target.missed));
+/** @type {(window: LatencyWindow) => number} */
+const missed = (window) => window.missed;
 
 /** @type {(window: LatencyWindow) => string} */
 const outcomes = (window) =>
   `${number(window.count)} requests, ${number(missed(window) - window.errors)} late, ${number(window.errors)} failed, coverage ${share(window.coverage, 1)}`;
 
-/** @type {(period: Period, share: number, targetMs: number | null) => Element[]} */
-function tailChart({ windows, events, from, to, what }, ofQuantile, targetMs) {
+/** @type {(period: Period, share: number) => Element[]} */
+function tailChart({ windows, events, from, to, what }, ofQuantile) {
   const tailOf = (/** @type {LatencyWindow} */ window) =>
     window.targets.find((target) => target.quantile === ofQuantile)?.measured_ms ??
     (ofQuantile === 0.99 ? window.p99_ms : null);
+  const targetOf = (/** @type {LatencyWindow} */ window) =>
+    window.targets.find((target) => target.quantile === ofQuantile)?.target_ms ?? null;
   const tails = windows.flatMap((window) => tailOf(window) || []);
+  const targets = new Set(windows.flatMap((window) => targetOf(window) ?? []));
   const values = [
     ...tails,
     ...windows.flatMap((window) => window.p50_ms || []),
-    ...(targetMs ? [targetMs / 4, targetMs * 1.5] : []),
+    ...[...targets].flatMap((target) => [target / 4, target * 1.5]),
   ];
   const frame = new Frame(
     timeAxis(from, to),
@@ -48,12 +50,13 @@ function tailChart({ windows, events, from, to, what }, ofQuantile, targetMs) {
   });
   const name = quantile(ofQuantile);
   const lines = [frame.line("median", windows, (window) => window.p50_ms), frame.line("tail", windows, tailOf)];
-  const target = targetMs ? [frame.level("target", targetMs)] : [];
+  const target = frame.line("target", windows, targetOf);
+  const promised = [...targets].map(milliseconds).join(" or ");
   /** @type {[string, string][]} */
-  const targetKey = targetMs ? [[`target of ${milliseconds(targetMs)}; shaded when missed`, "bad"]] : [];
+  const targetKey = promised ? [[`target of ${promised}; shaded when missed`, "bad"]] : [];
   const extremes = `last ${milliseconds(tails.at(-1) ?? null)}, highest ${milliseconds(tails.length > 0 ? Math.max(...tails) : null)}`;
   return [
-    frame.zoomable(frame.draw(`${name} over time`, ...bands, ...marks, ...target, ...lines)),
+    frame.zoomable(frame.draw(`${name} over time`, ...bands, ...marks, target, ...lines)),
     legend([
       [`${name} of ${what}: ${extremes}`, "accent"],
       ["median", "faint"],
@@ -65,16 +68,16 @@ function tailChart({ windows, events, from, to, what }, ofQuantile, targetMs) {
   ];
 }
 
-/** @type {(period: Period) => Element[]} */
-function missChart({ windows, from, to }) {
+/** @type {(period: Period, job: Job) => Element[]} */
+function missChart({ windows, from, to }, job) {
   const busy = windows.filter((window) => window.count > 0);
   const total = (/** @type {(window: LatencyWindow) => number} */ of) =>
     busy.reduce((sum, window) => sum + of(window), 0);
   const [count, failed, all] = [total((window) => window.count), total((window) => window.errors), total(missed)];
-  const unread = total((window) => window.unread);
-  const doubt = `The answers to ${number(unread)} could not be read, and may have been errors.`;
-  if (all === 0)
-    return [note(unread > 0 ? `None was late. ${doubt}` : `None of these ${number(count)} was late or failed.`)];
+  const unread = windows.reduce((sum, window) => sum + window.unread, 0);
+  const doubt = `How ${number(unread)} ended could not be seen, and they may have failed.`;
+  const faults = job.promise ? "was late or failed" : "failed";
+  if (all === 0) return [note(unread > 0 ? doubt : `None of these ${number(count)} ${faults}.`)];
   const most = Math.max(...busy.map((window) => missed(window) / window.count));
   const frame = new Frame(
     timeAxis(from, to),
@@ -92,7 +95,7 @@ function missChart({ windows, from, to }) {
     frame.zoomable(frame.draw("The share that was late or failed", ...bars)),
     legend([
       [`late: ${share(all - failed, count)} of ${number(count)}`, "warn"],
-      [`failed: ${share(failed, count)}`, "bad"],
+      [`failed: ${failedShare({ failed, unread, count })}`, "bad"],
     ]),
     ...(unread > 0 ? [note(doubt)] : []),
   ];
@@ -130,9 +133,7 @@ export async function latencySection(job, now, query) {
     eventsOf({ job: job.name }, EVENTS_READ),
   ]);
   const newest = windows.findLast((window) => window.count > 0);
-  const targets = windows.findLast((window) => window.targets.length > 0)?.targets ?? [
-    { quantile: 0.99, target_ms: null },
-  ];
+  const quantiles = new Set(windows.flatMap((window) => window.targets.map((target) => target.quantile)));
   const period = { windows, events, from, to, what };
   const sources = new Set(windows.flatMap((window) => window.source ?? []));
   const source = sources.size > 1 ? "mixed" : (newest?.source ?? "spans");
@@ -140,7 +141,10 @@ export async function latencySection(job, now, query) {
   const age =
     newest && end === now ? ` The newest ended ${length(Math.max(0, now - newest.start - newest.seconds))} ago.` : "";
   const charts = newest
-    ? [...targets.flatMap((target) => tailChart(period, target.quantile, target.target_ms)), ...missChart(period)]
+    ? [
+        ...[...(quantiles.size > 0 ? quantiles : [0.99])].flatMap((it) => tailChart(period, it)),
+        ...missChart(period, job),
+      ]
     : [];
   return section(
     "Latency",

@@ -21,10 +21,12 @@ let typing = 0;
 /** @returns {Promise<HTMLElement[]>} */
 async function page() {
   const { pathname, searchParams } = here();
-  const [, kind, name] = pathname.split("/").map(decodeURIComponent);
-  if (kind === "job" && name) return jobPage(name, searchParams);
-  if (kind === "host" && name) return hostPage(name);
-  return kind === "events" ? eventsPage(searchParams) : overviewPage(searchParams);
+  // The names of jobs and hosts need no escaping.
+  const [, kind, name] = pathname.match(/^\/(job|host)\/(\w[\w.-]*)\/?$/) ?? [];
+  if (name) return kind === "job" ? jobPage(name, searchParams) : hostPage(name);
+  if (pathname === "/events") return eventsPage(searchParams);
+  if (pathname === "/") return overviewPage(searchParams);
+  throw new NotFound("There is no such page.");
 }
 
 /** @type {(error: unknown) => HTMLElement[]} */

@@ -1,10 +1,21 @@
 // The first page: totals, promises worst first, breaches, throttles, the fleet, refusals and other jobs.
 // With `find`, it lists the jobs and hosts that match.
 
-import { all, get } from "./api.js";
-import { badge, cautions, html, link, section, table, tile } from "./dom.js";
+import { all, get, LARGEST_PAGE, NotFound } from "./api.js";
+import { badge, cautions, html, link, note, section, table, tile } from "./dom.js";
 import { allEvents, breachSection, eventTable } from "./events.js";
-import { age, counted, milliseconds, moment, number, percent, quantile, share, usageOf } from "./format.js";
+import {
+  age,
+  counted,
+  failedShare,
+  milliseconds,
+  moment,
+  number,
+  percent,
+  quantile,
+  share,
+  usageOf,
+} from "./format.js";
 import { heatMap } from "./heatmap.js";
 import { hostState } from "./host.js";
 import { jobState } from "./job.js";
@@ -19,9 +30,10 @@ export async function overviewPage(query) {
     get(["incidents"]),
   ]);
   const others = jobs.filter((job) => job.class !== "guaranteed");
-  const wanted = query.get("find")?.trim().toLowerCase();
-  if (wanted) return found(wanted, fleet.promises, others, hosts);
-  const trouble = (/** @type {Host} */ host) => (usageOf(host) ? (host.usage?.worst_tail ?? 0) : 1e9);
+  const wanted = query.get("find")?.trim();
+  if (wanted) return found(wanted, fleet, jobs, hosts);
+  // A silent host comes after those that are known to be over a target.
+  const trouble = (/** @type {Host} */ host) => (usageOf(host) ? (host.usage?.worst_tail ?? 0) : 1);
   const urgency = (/** @type {JobSummary} */ job) =>
     Number(job.state === "failed") + 2 * Number(job.throttled !== null);
   return [
@@ -53,8 +65,19 @@ export async function overviewPage(query) {
   ];
 }
 
-/** @type {(wanted: string, promises: PromiseStatus[], others: JobSummary[], hosts: Host[]) => HTMLElement[]} */
-function found(wanted, promises, others, hosts) {
+/** @type {(typed: string, fleet: Fleet, jobs: JobSummary[], hosts: Host[]) => Promise<HTMLElement[]>} */
+async function found(typed, { promises, refusals }, jobs, hosts) {
+  const wanted = typed.toLowerCase();
+  /** @type {[{jobs: JobSummary[], next?: string}, (Why & {job: string}) | null]} */
+  const [ever, exact] = await Promise.all([
+    get(["jobs"], { all: "true", limit: LARGEST_PAGE }),
+    get(["jobs", typed, "why"]).catch((error) => (error instanceof NotFound ? null : Promise.reject(error))),
+  ]);
+  const known = new Map([...ever.jobs, ...jobs].map((job) => [job.name, job]));
+  const unlisted = new Set([exact?.job, ...refusals.map((event) => event.job)].flatMap((name) => name ?? []));
+  for (const name of known.keys()) unlisted.delete(name);
+  for (const { job } of promises) known.delete(job);
+  const cut = `Of the jobs that have ended, only those among the first ${number(LARGEST_PAGE)} names are found by a part of the name.`;
   /** An exact name comes first.
    * @type {<T>(items: T[], names: (item: T) => string[]) => T[]} */
   const matching = (items, names) =>
@@ -78,8 +101,18 @@ function found(wanted, promises, others, hosts) {
     section(
       "Other jobs found",
       jobTable(
-        matching(others, (job) => [job.name]),
+        matching([...known.values()], (job) => [job.name]),
         "None matches.",
+      ),
+      ...(ever.next ? [note(cut)] : []),
+    ),
+    section(
+      "Refused and unlisted jobs found",
+      table(
+        "unlisted",
+        matching([...unlisted], (name) => [name]),
+        { key: (name) => name, empty: "None has this name, and none of the last ten refusals matches." },
+        { Job: (name) => link("job", name) },
       ),
     ),
     section("Hosts found", hostTable(matching(hosts, labelled), "None matches, by name or label.", 15)),
@@ -131,8 +164,7 @@ const promiseTable = (promises, empty) =>
           `${quantile(which)} ${milliseconds(tail_ms)} of ${milliseconds(target_ms)}`,
         ),
       Late: ({ measured }) => (measured?.late ? share(measured.late, measured.count) : ""),
-      Failed: ({ measured }) =>
-        measured?.failed ? share(measured.failed, measured.count) : measured?.unread ? "unknown" : "",
+      Failed: ({ measured }) => (measured?.failed || measured?.unread ? failedShare(measured) : ""),
       Source: ({ measured }) => measured?.source ?? "",
       Rate: (promise) => `${number(promise.rate)} of ${number(promise.promised_rate)}/s`,
       Ready: (promise) => `${promise.ready} of ${promise.wanted}`,

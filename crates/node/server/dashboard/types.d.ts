@@ -136,6 +136,7 @@ type LatencyWindow = {
   seconds: number;
   count: number;
   errors: number;
+  missed: number;
   unread: number;
   source: Source | null;
   p99_ms: number | null;

@@ -24,6 +24,7 @@ pub fn router() -> Router {
         "/ui/overview.js" "overview.js" "text/javascript",
         "/ui/heatmap.js" "heatmap.js" "text/javascript",
         "/ui/job.js" "job.js" "text/javascript",
+        "/ui/output.js" "output.js" "text/javascript",
         "/ui/chart.js" "chart.js" "text/javascript",
         "/ui/address.js" "address.js" "text/javascript",
         "/ui/morph.js" "morph.js" "text/javascript",

@@ -43,8 +43,7 @@ pub fn measured(job: &Job, recent: &Excerpt) -> Option<Measured> {
             .collect(),
         None => tail(Quantile::P99, None).into_iter().collect(),
     };
-    let missed = requests.tallies().iter().map(|tally| tally.missed).max();
-    let late = missed.unwrap_or(0).saturating_sub(failed);
+    let late = requests.missed() - failed;
     let (unread, summary) = (series.unread(), String::new());
     let measured =
         Measured { seconds, count, late, failed, unread, source, coverage, tails, summary };

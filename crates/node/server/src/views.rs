@@ -246,7 +246,8 @@ pub fn host(survey: &Survey, host: &Host) -> api::Host {
         committed: host.committed.into(),
         tasks: host.tasks.len() as u32,
         measurement_age_ms: age.map(|age| millis(age).ceil() as u64),
-        throttled: digest.is_some_and(|digest| digest.throttle != Throttle::None),
+        throttled: fresh_digest(survey, host)
+            .is_some_and(|digest| digest.throttle != Throttle::None),
         blocked: digest.is_some_and(|digest| digest.blocked),
         usage,
         missing_controls: host.hello.missing_controls.clone(),

@@ -59,3 +59,42 @@ async fn a_throttle_is_explained_to_those_whom_it_touched_and_to_no_others() {
     let later = why(&cluster, "later").await;
     assert!(!tells_of_the_floor(&later), "{later:#?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_waited_through_a_throttle_is_not_told_of_it_when_it_has_run() {
+    let cluster = common::start(common::small_config(1)).await;
+    common::submit(&cluster, SLOW).await;
+    let host = cluster.client().hosts().await.unwrap().hosts.remove(0);
+    let most = format!("tasks = 1\ncpu = 0.01\nmemory = {}", host.budget.memory / 5 * 3);
+    let _hog = Hog::start(&cluster, &most).await;
+    task_in(&cluster, "hog", TaskState::Running).await;
+    common::submit(&cluster, &format!("name = 'queued'\ncommand = ['true']\n{most}")).await;
+    let address = ready_task(&cluster, "slow").await.address.unwrap().parse().unwrap();
+    let load = Client::start(Plan::steady(50.0, Vec::new()), vec![address]);
+    eventually("the event", async || Some(why(&cluster, "hog").await).filter(tells_of_the_floor))
+        .await;
+
+    drop(load);
+    cluster.client().stop("slow").await.unwrap();
+    task_in(&cluster, "slow", TaskState::Stopped).await;
+    task_in(&cluster, "queued", TaskState::Queued).await;
+    cluster.client().stop("hog").await.unwrap();
+    task_in(&cluster, "queued", TaskState::Succeeded).await;
+    let queued = why(&cluster, "queued").await;
+    assert!(!tells_of_the_floor(&queued), "{queued:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_is_short_of_cpu_is_told_who_has_it() {
+    let cluster = common::start(common::small_config(1)).await;
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+    let cpu = (0..).find(|cpu| allowed.is_set(*cpu)).unwrap();
+    for (name, priority) in [("low", 0), ("high", 10)] {
+        let command = format!("['taskset', '-c', '{cpu}', 'sh', '-c', 'while :; do :; done']");
+        let job = format!(
+            "name = '{name}'\ncommand = {command}\ntasks = 1\ncpu = 0.01\npriority = {priority}"
+        );
+        common::submit(&cluster, &job).await;
+    }
+    why_finding(&cluster, "low", "best-effort job high, of priority 10, uses").await;
+}

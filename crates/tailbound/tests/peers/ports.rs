@@ -110,7 +110,7 @@ while True:
         while time.process_time() < end: pass
         client.send(b'no')";
 
-async fn start_oracle(cluster: &Cluster, fields: &str) -> String {
+pub async fn start_oracle(cluster: &Cluster, fields: &str) -> String {
     let command = format!("command = ['{PYTHON}', '-c', \"\"\"{ORACLE}\"\"\"]");
     let job = format!("name = 'oracle'\ncpu = 0.1\nready = {{ tcp = true }}\n{command}\n{fields}");
     common::submit(cluster, &job).await;

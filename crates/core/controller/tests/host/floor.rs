@@ -119,3 +119,22 @@ fn a_job_that_starts_its_work_under_it_is_not_held_to_half_of_nothing() {
     let speed = world.run(20.0)[&job];
     assert!((0.3..=0.5).contains(&speed), "{speed}");
 }
+
+#[test]
+fn each_service_in_breach_is_said_to_be_protected_and_each_lift_is_told() {
+    let mut world = busy_host(100.0);
+    let (first, second) = (SERVICE.1, tailbound_model::JobId(99));
+    for seconds in [15, 2] {
+        for _ in 0..seconds {
+            [first, second]
+                .into_iter()
+                .for_each(|job| world.controller.order_floor(world.now, job));
+            world.run(1.0);
+        }
+        world.run(10.0);
+        assert_eq!(world.controller.throttle(), Throttle::None);
+        let told = Vec::from_iter(world.notices.drain(..).map(|notice| notice.kind));
+        let cut = |job| NoticeKind::Throttled(Some(job));
+        assert_eq!(told, [cut(first), cut(second), NoticeKind::Restored]);
+    }
+}

@@ -115,7 +115,7 @@ impl Ledger {
     }
 
     fn notice(&mut self, host: &HostName, notice: &Notice) {
-        let (kind, service) = match &notice.kind {
+        let (kind, victim) = match &notice.kind {
             NoticeKind::Throttled(service) => (EventKind::Throttled, *service),
             NoticeKind::Volumes(found) => return self.take_inventory(self.host_ids[host], found),
             NoticeKind::Holdings(held) => return self.take_holdings(self.host_ids[host], held),
@@ -130,10 +130,16 @@ impl Ledger {
             }
         };
         let name_of = |job: Option<JobId>| Some(self.job(job?)?.name().clone());
-        let subject = name_of(notice.job.filter(|job| Some(*job) != service));
-        let reliance = service.and_then(|id| self.job(id)?.reliance());
-        let (service, dependent) = (name_of(service), name_of(reliance.map(|it| it.dependent)));
+        let subject = name_of(notice.job.filter(|job| Some(*job) != victim));
+        let reliance = victim.and_then(|id| self.job(id)?.reliance());
+        let (service, dependent) = (name_of(victim), name_of(reliance.map(|it| it.dependent)));
         let event = Event::new(kind).host(host).because(&*self.in_context(notice));
+        // A host learns that best-effort work is not to blame by freezing all of it.
+        let is_cut = matches!(kind, EventKind::Throttled | EventKind::Restored);
+        if kind == EventKind::NotBatch || is_cut && notice.job.is_none_or(|job| Some(job) == victim)
+        {
+            self.note_bystanders(self.host_ids[host]);
+        }
         self.record(Event { job: subject.clone(), ..event });
         // The service gets an event of its own, so that its owner's `why` tells of the cut too.
         if let Some(service) = service {

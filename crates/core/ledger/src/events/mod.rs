@@ -1,9 +1,11 @@
 //! The record of decisions, in log order.
 
+mod bystanders;
 mod log;
 mod numbering;
 mod topics;
 
+pub(crate) use bystanders::Bystanders;
 pub(crate) use numbering::Numbering;
 use std::sync::Arc;
 

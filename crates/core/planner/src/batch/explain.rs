@@ -59,7 +59,7 @@ impl<'a> Survey<'a> {
             format!("; it presses on the {it} ({:.0}% likely), and is kept from services that need that", forecast.presses[it] * 100.0)
         });
         Some(format!(
-            "going by its program's runs, a task wants {:.1} cores{}{}",
+            "going by runs of commands like it, a task may want {:.1} cores{}{}",
             forecast.cores,
             length.unwrap_or_default(),
             pressed.collect::<String>()

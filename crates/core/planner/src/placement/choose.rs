@@ -263,10 +263,9 @@ impl<'a> Misses<'a> {
         } else if self.0.is_empty() {
             "add a host"
         } else if !job.spec().require.is_empty()
-            && self
-                .0
-                .keys()
-                .all(|obstacle| matches!(obstacle, Obstacle::Labels | Obstacle::Draining))
+            && self.0.keys().all(|obstacle| {
+                matches!(obstacle, Obstacle::Labels | Obstacle::Draining | Obstacle::Leaving)
+            })
         {
             "change `require`, or add a host with those labels"
         } else {

@@ -59,6 +59,7 @@ pub(crate) struct Fit {
 pub(crate) enum Miss<'a> {
     /// With whether the host claims to have it.
     Label(&'a str, &'a str, bool),
+    Draining,
     Leaving,
     Stale(Option<Duration>),
     Blocked,
@@ -93,7 +94,8 @@ impl Miss<'_> {
     pub(crate) fn obstacle(&self) -> Obstacle {
         match self {
             Self::Label(..) => Obstacle::Labels,
-            Self::Leaving => Obstacle::Draining,
+            Self::Draining => Obstacle::Draining,
+            Self::Leaving => Obstacle::Leaving,
             Self::Stale(_) | Self::Blocked => Obstacle::Stale,
             Self::Cpu { .. } | Self::Overbooked => Obstacle::Cpu,
             Self::Memory { .. } => Obstacle::Memory,
@@ -114,6 +116,7 @@ impl Miss<'_> {
             Self::Link { link, taken, need } => ((taken + need) / link).into(),
             Self::Tail(_, share) | Self::Spike(_, share) => share.into(),
             Self::Label(..)
+            | Self::Draining
             | Self::Leaving
             | Self::Blocked
             | Self::Overbooked
@@ -130,7 +133,7 @@ impl Miss<'_> {
                 "it only claims {key}={value}, and a job with secrets needs a label from the host's \
                  `join-token --label`"
             ),
-            Self::Leaving => "takes no new replica of this job".into(),
+            Self::Draining | Self::Leaving => "takes no new replica of this job".into(),
             Self::Stale(None) => "no measurement yet, and the limit is 3 s".into(),
             Self::Stale(Some(age)) => {
                 format!("measured {:.1} s ago, and the limit is 3 s", age.as_secs_f64())
@@ -185,7 +188,7 @@ impl<'a> Survey<'a> {
             return Err(Miss::Label(key, value, host.hello.labels.get(key) == Some(value)));
         }
         match host.standing {
-            Standing::Present if host.draining => Err(Miss::Leaving),
+            Standing::Present if host.draining => Err(Miss::Draining),
             Standing::Present if self.digest(host).is_some_and(|it| it.blocked) => {
                 Err(Miss::Blocked)
             }

@@ -96,7 +96,7 @@ fn grant_in_place<'a>(
     let extra = job.size() - donor.map_or_else(Resources::default, |donor| donor.charge);
     match survey.suits(host, job) {
         // What cannot leave a host that is being emptied can still be replaced on it.
-        Err(Miss::Leaving) if extra == Resources::default() => {}
+        Err(Miss::Draining) if extra == Resources::default() => {}
         suits => suits?,
     }
     survey.port_room(host, job, here.map(|task| task.id))?;
@@ -117,7 +117,9 @@ fn explain(survey: &Survey, job: &Job, (opening, home, miss): (&Opening, &Host, 
         (Standing::Lost, ..) => ("it is silent".into(), "Bring it back"),
         (Standing::Forgotten, ..) => ("it was forgotten".into(), "Add it again"),
         (_, _, Some(reason)) if opening.replaces.is_some() => (reason.clone(), "Make room there"),
-        (_, Miss::Leaving, _) if home.draining => ("it is being drained".into(), "Undrain it"),
+        (_, Miss::Draining | Miss::Leaving, _) if home.draining => {
+            ("it is being drained".into(), "Undrain it")
+        }
         (_, Miss::Stale(_) | Miss::Blocked, _) => {
             (miss.describe(survey, job.size()), "Wait for it")
         }

@@ -279,5 +279,5 @@ fn a_promise_shows_each_of_its_states() {
     }
     world.silent.insert("h1".into());
     world.run(4);
-    assert_eq!(world.survey().assess(world.job("web")).state, Some(PromiseState::Unmeasured));
+    assert_eq!(world.survey().assess(world.job("web")).state, Some(PromiseState::AtRisk));
 }

@@ -1,8 +1,9 @@
 //! What a promise's state and its reason tell, when several things are wrong at once.
 
+use tailbound_ledger::Change;
 use tailbound_model::PromiseState;
 use tailbound_planner::Assessment;
-use tailbound_wire::{Doubt, ErrorBudget};
+use tailbound_wire::{Doubt, ErrorBudget, Phase, Report, TaskStatus};
 
 use crate::world::{BREACHED, HEALTHY, Program, World};
 
@@ -140,4 +141,37 @@ fn too_many_unknown_requests_leave_it_unmeasured() {
     let found = after(&[(unknown, 10)]);
     assert_eq!(found.state, Some(PromiseState::Unmeasured));
     assert!(!found.reason.contains("in time"), "{found:?}");
+}
+
+#[test]
+fn a_server_that_has_just_started_knows_nothing_and_then_the_true_state() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("web", HEALTHY);
+    world.accept("web web; promise");
+    world.run(30);
+    let state = |world: &World| world.survey().assess(world.job("web")).state.unwrap();
+    assert_eq!(state(&world), PromiseState::Holding);
+    world.fleet = Default::default();
+    assert_eq!(state(&world), PromiseState::Unmeasured);
+    world.run(1);
+    world.run_checking(8, |world| assert_eq!(state(world), PromiseState::Holding));
+}
+
+#[test]
+fn a_host_that_a_replica_is_leaving_is_not_said_to_be_drained() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("web", Program { starts: false, ..HEALTHY });
+    world.accept("web web; promise");
+    let (host, phase) = (world.host("h1"), Phase::Declined { reason: "it is too hot".into() });
+    world.commit(Change::Report(Report {
+        host: host.name().clone(),
+        incarnation: host.hello.incarnation,
+        sequence: host.report_sequence + 1,
+        tasks: vec![TaskStatus { task: world.tasks("web")[0].id, phase, restarts: 0 }],
+        notices: Vec::new(),
+    }));
+    world.programs.insert("web", Program { heard: false, ..HEALTHY });
+    world.run(2);
+    let blocked = world.job("web").blocked.clone().unwrap_or_default();
+    assert!(blocked.contains("1 host that a replica is leaving"), "{blocked}");
 }

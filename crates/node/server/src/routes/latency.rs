@@ -104,6 +104,7 @@ fn window(stored: &tailbound_hierarchy::Window, promised: &[Target]) -> Window {
         seconds: stored.seconds,
         count: sketch.count(),
         errors: sketch.errors(),
+        missed: sketch.missed(),
         unread: stored.unread,
         source: Source::of(stored.at_port, sketch.count()),
         p50_ms: quantile(Quantile::P50),

@@ -1,6 +1,7 @@
 //! The web dashboard, as a user of headless Chromium sees it.
 
 mod browser;
+mod truth;
 
 use browser::Browser;
 use serde_json::json;

@@ -18,6 +18,8 @@ use crate::{
 
 /// About a screenful.
 const MAX_FINDINGS: usize = 20;
+/// Waiting for less than this share of the CPU that a job gets, or of one core, is not worth a mention.
+const NOTABLE_WAIT: f64 = 0.25;
 
 /// How the job stands, in a sentence.
 pub fn summary(survey: &Survey, job: &Job) -> String {
@@ -68,7 +70,13 @@ pub fn of(survey: &Survey, recent: &Excerpt, job: &Job, only: Option<&HostName>)
     let general =
         measured.into_iter().chain(notes.map(|note| format!("{}: {}", note.cause, note.cure)));
     let general = general.chain(of_job(survey, job)).map(|message| Finding { host: None, message });
-    general.chain(by_task).take(MAX_FINDINGS).collect()
+    let mut all = general.chain(by_task);
+    let mut findings: Vec<_> = all.by_ref().take(MAX_FINDINGS).collect();
+    if let left @ 1.. = all.count() {
+        let message = format!("and {} more; `why --host` tells of one host", grouped(left as u64));
+        findings.push(Finding { host: None, message });
+    }
+    findings
 }
 
 fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
@@ -132,7 +140,7 @@ fn of_task(
         return Some(format!("the host's measurements are {:.1} s old", age.as_secs_f64()));
     }
     if task.class == Class::BestEffort {
-        return throttle(survey, job, digest);
+        return throttle(survey, job, digest).or_else(|| crowding(survey, job, digest));
     }
     let resident = digest.residents.iter().find(|resident| resident.task == id)?;
     let (recent, worst) = match resident.tail {
@@ -210,6 +218,27 @@ fn throttle(survey: &Survey, job: &Job, digest: &Digest) -> Option<String> {
         })
     });
     Some(format!("{cut}, {cause}{}", evidence.unwrap_or_default()))
+}
+
+/// Says so if a job that is not throttled waits for a good part of the CPU that it wants.
+fn crowding(survey: &Survey, job: &Job, digest: &Digest) -> Option<String> {
+    let used = digest.batch.iter().find(|batch| batch.job == job.id)?;
+    if used.waiting_cpu.cores() < NOTABLE_WAIT * used.cpu.cores().max(1.0) {
+        return None;
+    }
+    let others = digest.batch.iter().filter(|other| other.job != job.id);
+    let rival = others.max_by_key(|other| other.cpu).and_then(|other| {
+        let (rival, cpu) = (survey.ledger.job(other.job)?, other.cpu);
+        let priority = rival.spec().priority;
+        Some(format!(", and best-effort job {}, of priority {priority}, uses {cpu}", rival.name()))
+    });
+    Some(format!(
+        "it is not throttled, but gets {} and waits for {} more; committed work uses {}{}",
+        used.cpu,
+        used.waiting_cpu,
+        digest.committed_cpu,
+        rival.unwrap_or_default()
+    ))
 }
 
 fn ground(restraint: Restraint, victim: &JobName) -> String {
