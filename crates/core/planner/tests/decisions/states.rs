@@ -160,8 +160,9 @@ fn a_server_that_has_just_started_knows_nothing_and_then_the_true_state() {
 #[test]
 fn a_host_that_a_replica_is_leaving_is_not_said_to_be_drained() {
     let mut world = World::new(1, 4.0);
-    world.programs.insert("web", Program { starts: false, ..HEALTHY });
+    world.programs.insert("web", HEALTHY);
     world.accept("web web; promise");
+    world.run(30);
     let (host, phase) = (world.host("h1"), Phase::Declined { reason: "it is too hot".into() });
     world.commit(Change::Report(Report {
         host: host.name().clone(),
@@ -170,7 +171,7 @@ fn a_host_that_a_replica_is_leaving_is_not_said_to_be_drained() {
         tasks: vec![TaskStatus { task: world.tasks("web")[0].id, phase, restarts: 0 }],
         notices: Vec::new(),
     }));
-    world.programs.insert("web", Program { heard: false, ..HEALTHY });
+    world.silent.insert("h1".into());
     world.run(2);
     let blocked = world.job("web").blocked.clone().unwrap_or_default();
     assert!(blocked.contains("1 host that a replica is leaving"), "{blocked}");
