@@ -172,7 +172,7 @@ fn a_host_that_a_replica_is_leaving_is_not_said_to_be_drained() {
         notices: Vec::new(),
     }));
     world.silent.insert("h1".into());
-    world.run(2);
+    world.run(7);
     let blocked = world.job("web").blocked.clone().unwrap_or_default();
     assert!(blocked.contains("1 host that a replica is leaving"), "{blocked}");
 }
