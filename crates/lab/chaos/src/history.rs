@@ -78,7 +78,7 @@ pub struct Stage {
     pub hosts: Vec<String>,
     /// The best-effort job that computes without pause wherever breaches are staged.
     pub hog_prefix: String,
-    /// The one job that is written many times.
+    /// The job that two clients write at once, many times.
     pub shared_job: String,
     /// What a breach adds to each request, in seconds.
     pub breach_delay: f64,
@@ -98,6 +98,8 @@ pub struct Stage {
     pub write_pace: f64,
     /// A job with a replica on each host, whose endpoints are read.
     pub listed_job: String,
+    /// A reserved job that is deployed again and again, and so is replaced stop-first.
+    pub turning_job: String,
     /// A further host, whose disks may fill and lose power. Without one, the store does not run.
     pub depot: Option<String>,
     /// The job with a volume.

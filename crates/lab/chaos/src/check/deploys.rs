@@ -16,11 +16,12 @@ const READY_SECONDS: f64 = 2.0;
 pub fn check(facts: &Facts, finding: &mut Finding) {
     let versions = check_versions(facts, finding);
     check_replicas(facts, finding);
+    let turned = check_turns(facts, finding);
     let short_lived = check_short_lived(facts, finding);
     let shared = &facts.stage.shared_job;
     let rollouts = facts.log.of_kind("rolled_out").filter(|event| event["job"] == *shared).count();
     finding.evidence = format!(
-        "{versions} versions of one job, {rollouts} rolled out; \
+        "{versions} versions of one job, {rollouts} rolled out; {turned} replicas stopped first; \
          {short_lived} first versions that kept exiting"
     );
 }
@@ -80,6 +81,25 @@ fn check_replicas(facts: &Facts, finding: &mut Finding) {
     {
         finding.fail(at, format!("only {count} of {} replicas ran", spec["replicas"]));
     }
+}
+
+/// By default a reserved job's replicas stop before their successors start, and one at a time. Gives
+/// the number that did.
+fn check_turns(facts: &Facts, finding: &mut Finding) -> usize {
+    let Some((spec, _)) = facts.turns.first() else { return 0 };
+    let wanted = spec["replicas"].as_u64().unwrap_or(0) as usize;
+    let samples = facts.samples.get(text(&spec["require"]["host"])).into_iter().flatten();
+    let mut seen = BTreeSet::new();
+    for (at, tasks) in samples.filter(|(at, _)| *at > facts.began) {
+        let replicas = tasks.iter().filter(|process| process.job == facts.stage.turning_job);
+        let replicas = Vec::from_iter(replicas.map(|process| process.task));
+        if !(replicas.len()..=replicas.len() + 1).contains(&wanted) {
+            finding.fail(*at, format!("tasks {replicas:?} ran, of {wanted} that take turns"));
+            break;
+        }
+        seen.extend(replicas);
+    }
+    seen.len().saturating_sub(wanted)
 }
 
 /// Gives the number of such jobs that the kernel showed.

@@ -112,6 +112,8 @@ pub struct Facts<'a> {
     pub jobs: BTreeMap<&'a str, Job<'a>>,
     /// Each write to the shared job, with what it asked for. That job is not among the others.
     pub deploys: Vec<(&'a Value, Write<'a>)>,
+    /// The same of the job that stops first.
+    pub turns: Vec<(&'a Value, Write<'a>)>,
     pub log: Log<'a>,
     pub faults: Vec<(Time, &'a str)>,
     pub spells: Vec<Spell<'a>>,
@@ -169,10 +171,12 @@ impl<'a> Facts<'a> {
         let is_first =
             |(_, it): &Timed| it.request.method != Method::Put || it.sent < facts.settled;
         facts.jobs = jobs(&Vec::from_iter(facts.exchanges.iter().copied().filter(is_first)));
-        for job in [&facts.stage.shared_job, &facts.stage.store, &facts.stage.listed_job] {
+        let Stage { shared_job, turning_job, store, listed_job, .. } = &facts.stage;
+        for job in [shared_job, turning_job, store, listed_job] {
             facts.jobs.remove(job.as_str());
         }
         facts.deploys = deploys(&facts.exchanges, &facts.stage.shared_job);
+        facts.turns = deploys(&facts.exchanges, &facts.stage.turning_job);
         facts.log = Log::new(facts.answers("/v1/events"), facts.sightings());
         Ok(facts)
     }

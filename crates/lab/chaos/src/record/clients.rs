@@ -112,14 +112,16 @@ impl Clients {
         self.hold(spec, SHORT_LIVED_SECONDS).await;
     }
 
-    /// Sends two new versions of the shared job at once, each marked with a name of its own.
+    /// Sends a new version of a job, marked with a name of its own.
+    pub async fn deploy(self: Arc<Self>, mut spec: Value) {
+        let mark = self.new_name();
+        spec["env"] = json!({ "MARK": mark });
+        self.submit(&Request { key: Some(mark), ..Request::submit(spec) }).await;
+    }
+
+    /// Sends two new versions of the shared job at once.
     pub async fn deploy_shared(self: Arc<Self>, first: Value) {
-        let deploy = async || {
-            let (mark, mut spec) = (self.new_name(), first.clone());
-            spec["env"] = json!({ "MARK": mark });
-            self.submit(&Request { key: Some(mark), ..Request::submit(spec) }).await
-        };
-        tokio::join!(deploy(), deploy());
+        tokio::join!(self.clone().deploy(first.clone()), self.deploy(first));
     }
 
     fn job(&self, on: Option<&Arena>, millicores: u64, replicas: usize, is_promise: bool) -> Value {

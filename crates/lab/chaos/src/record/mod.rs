@@ -88,6 +88,8 @@ impl Recorder {
         recorder.repeat(1.0, 16, &clients, Clients::deploy_short_lived);
         let shared = recorder.residents.shared.clone();
         recorder.repeat(5.0, 4, &clients, move |clients| clients.deploy_shared(shared.clone()));
+        let turning = recorder.residents.turning.clone();
+        recorder.repeat(11.0, 1, &clients, move |clients| clients.deploy(turning.clone()));
         let shared = recorder.residents.stage.shared_job.clone();
         recorder.repeat(0.1, 16, &clients, move |clients| clients.read_version(shared.clone()));
         let reads = LATENCY_READS.map(|read| (&recorder.residents.counter, read));
@@ -168,10 +170,12 @@ impl Recorder {
             self.ask_after_unfinished_jobs().await?;
         }
 
-        let shared = format!("/v1/jobs/{}", self.residents.stage.shared_job);
-        let is_deployed = |job: &Value| (job["state"] == "running").then_some(());
-        // Giving up is logged, and the rest can still be read.
-        let _ = api.poll("the last deploy to end", None, &shared, is_deployed).await;
+        for job in [&self.residents.stage.shared_job, &self.residents.stage.turning_job] {
+            let is_deployed = |job: &Value| (job["state"] == "running").then_some(());
+            // Giving up is logged, and the rest can still be read.
+            let path = format!("/v1/jobs/{job}");
+            let _ = api.poll("the last deploy to end", None, &path, is_deployed).await;
+        }
 
         if let Some(writer) = &self.writer {
             let _ = api.in_time("the store to take a write", writer.next_write()).await;
@@ -183,8 +187,6 @@ impl Recorder {
         let _ = api.poll("the batch jobs to end", None, "/v1/jobs?limit=10000", is_done).await;
 
         let period = format!("from={}&to={ended}", self.began as u64);
-        // Giving up is logged.
-        let _ = api.in_time("the servers' reports to agree", self.agree_on(&period)).await;
 
         let mut measured = vec![self.residents.counter.clone()];
         let (mut requests_served, mut requests_failed) = (0, 0);
@@ -226,23 +228,6 @@ impl Recorder {
             api.in_time(job, api.settle(&Request::stop(job))).await?;
         }
         Ok(())
-    }
-
-    /// A server that missed a dead agent's last seconds gets them from a peer, but not at once.
-    async fn agree_on(&self, period: &str) {
-        let request = Request::get(format!("/v1/report?job={}&{period}", self.residents.counter));
-        loop {
-            let mut counts = Vec::new();
-            for server in self.api.servers() {
-                let outcome = self.api.send_to(&server, &request).await;
-                counts
-                    .push(outcome.success().and_then(|it| it["promises"][0]["requests"].as_u64()));
-            }
-            if counts.iter().all(|count| count.is_some() && *count == counts[0]) {
-                return;
-            }
-            sleep(1.0).await;
-        }
     }
 
     /// Puts the cluster's own explanations in the history, for whoever looks into the failure.

@@ -41,6 +41,8 @@ pub struct Residents {
     pub counter: String,
     /// The first version of the job that is deployed again and again.
     pub shared: Value,
+    /// The same of the job that stops first.
+    pub turning: Value,
     pub stage: Stage,
     /// For each host that has a hog, its service with spans and the one without.
     pub breached: Vec<[Service; 2]>,
@@ -88,6 +90,7 @@ impl Residents {
             pace: paced::BYTES_PER_SECOND,
             writer_prefix: format!("{run}-writer-"),
             write_pace: paced::WRITTEN_PER_SECOND,
+            turning_job: format!("{run}-turning"),
             listed_job: format!("{run}-listed"),
             depot: depots.first().map(name),
             store: format!("{run}-store"),
@@ -104,10 +107,19 @@ impl Residents {
         lossy["command"].as_array_mut().expect("it is a list").push("--lossy".into());
         lossy["env"] = json!({ "OTEL_BSP_MAX_QUEUE_SIZE": LOSSY_QUEUE.to_string() });
         lossy["ports"]["only"] = (COUNTER_PORT - 1).into();
-        let (jobs, shared, breached, contested, load) = Default::default();
+        let (jobs, shared, turning, breached, contested, load) = Default::default();
         let store = stage.depot.as_ref().map(|host| Store::new(&stage.store, host));
-        let mut residents =
-            Self { jobs, counter: name(&counter), shared, stage, breached, contested, load, store };
+        let mut residents = Self {
+            jobs,
+            counter: name(&counter),
+            shared,
+            turning,
+            stage,
+            breached,
+            contested,
+            load,
+            store,
+        };
         for (position, host) in hosts.iter().enumerate() {
             residents.occupy(api, run, options, (position, host)).await?;
         }
@@ -119,6 +131,12 @@ impl Residents {
             "require": { "host": residents.contested.last() },
         });
         residents.start(api, residents.shared.clone()).await?;
+        residents.turning = json!({
+            "name": residents.stage.turning_job, "command": ["sleep", "100000"], "replicas": 3,
+            "class": "reserved", "cpu": 0.001, "memory": "16MiB",
+            "require": { "host": residents.contested.first() },
+        });
+        residents.start(api, residents.turning.clone()).await?;
         let listed = json!({
             "name": residents.stage.listed_job, "command": ["sleep", "100000"],
             "replicas": hosts.len() + depots.len(), "spread": "host",

@@ -66,6 +66,24 @@ fn a_deploy_must_not_leave_too_few_replicas() {
 }
 
 #[test]
+fn replicas_that_stop_first_go_one_at_a_time_and_never_overlap() {
+    let running_for_a_moment = |count: u64| {
+        broken(|story| {
+            let spec = json!({ "name": "turning", "replicas": 3, "require": { "host": HOST } });
+            story.answer(10.0, Request::submit(spec), 200, json!({ "version": 1, "index": 3 }));
+            story.event(3, json!({ "kind": "submitted", "job": "turning" }));
+            story.kernel = Box::new(move |at| {
+                let tasks = 10..10 + if (11.0..11.5).contains(&at) { count } else { 3 };
+                tasks.map(|task| process("turning", task)).chain([process("service", 2)]).collect()
+            });
+        })
+    };
+    assert_eq!(running_for_a_moment(2), NONE);
+    assert_eq!(running_for_a_moment(1), ["deploys"]);
+    assert_eq!(running_for_a_moment(4), ["deploys"]);
+}
+
+#[test]
 fn a_job_that_keeps_exiting_must_not_be_rolled_out() {
     let restarting_every = |seconds: Time| {
         broken(|story| {

@@ -52,6 +52,7 @@ impl Story {
             pace: PACE,
             writer_prefix: "writer".into(),
             write_pace: PACE,
+            turning_job: "turning".into(),
             listed_job: "listed".into(),
             depot: None,
             store: STORE.into(),
