@@ -181,17 +181,5 @@ impl Reporter {
     }
 }
 
-#[test]
-fn after_a_step_of_fleet_time_it_closes_the_seconds_that_it_lives_and_no_others() {
-    for step in [-600, -45, -5, 5, 45, 90] {
-        let (mut reporter, mut closed) = (Reporter::new(Mono(0), 1000), Vec::new());
-        for tenth in 1..=200 {
-            reporter.tick(Mono(tenth * 100_000_000));
-            let open =
-                (1000 + tenth / 10).saturating_add_signed(if tenth > 105 { step } else { 0 });
-            closed.extend(reporter.close(open, Vec::new).into_iter().map(|(second, _)| second));
-        }
-        let after = (1010..1020u64).map(|second| second.saturating_add_signed(step));
-        assert_eq!(closed, Vec::from_iter((1000..1010).chain(after)), "{step} s");
-    }
-}
+#[cfg(test)]
+mod tests;
