@@ -17,7 +17,7 @@ use crate::history::{Condition, Time};
 /// The counter starts on a whole second, after it is ready.
 pub const START_SECONDS: f64 = 2.0;
 /// "An agent's crash loses at most its last 3 s", the first of which may begin inside a window.
-pub const CRASH_SECONDS: f64 = 4.0;
+const CRASH_SECONDS: f64 = 4.0;
 /// Coverage comes back after an agent's pause of up to 5 s. The rest is for a slow wake.
 const BRIEF_SECONDS: f64 = 4.0;
 /// A second waits about this long to be vouched for, and worse trouble meanwhile may end its chance.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use super::{
     Finding,
-    counts::{CRASH_SECONDS, START_SECONDS, VOUCH_SECONDS},
-    facts::{Facts, Spell, list, text},
+    counts::{START_SECONDS, VOUCH_SECONDS},
+    facts::{Facts, list, text},
 };
 use crate::history::{Condition, Time};
 
@@ -26,7 +26,7 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             }
             let (server, coverage) = (&exchange.server, &window["coverage"]);
             let said = format!("{server} ends with {count} for {job} at a coverage of {coverage}");
-            if count < *most && !is_before_crash(facts, job, at) {
+            if count < *most {
                 finding.fail(at, format!("{said}, where {most} had been read"));
             } else if *coverage != 1.0 && !may_be_short(facts, job, at) {
                 finding.fail(at, format!("{said}, though its agents ran"));
@@ -38,19 +38,10 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
     finding.evidence = format!("{read} seconds read again in the end; {covered} at full coverage");
 }
 
-/// What befell the job's hosts.
-fn spells<'a>(facts: &'a Facts, job: &str) -> impl Iterator<Item = &'a Spell<'a>> {
-    let hosts = facts.jobs.get(job).into_iter().flat_map(|job| job.placements());
-    hosts.flat_map(|placed| facts.spells_of(text(&placed["host"])))
-}
-
-fn is_before_crash(facts: &Facts, job: &str, at: Time) -> bool {
-    let mut crashes = spells(facts, job).filter(|spell| spell.condition == Condition::Down);
-    crashes.any(|it| (it.during.start - CRASH_SECONDS..it.during.start).contains(&at))
-}
-
 fn may_be_short(facts: &Facts, job: &str, at: Time) -> bool {
-    let mut failures = spells(facts, job).filter(|spell| spell.condition != Condition::CutOff);
+    let hosts = facts.jobs.get(job).into_iter().flat_map(|job| job.placements());
+    let spells = hosts.flat_map(|placed| facts.spells_of(text(&placed["host"])));
+    let mut failures = spells.filter(|spell| spell.condition != Condition::CutOff);
     at < facts.began + START_SECONDS
         || failures.any(|it| {
             (it.during.start - VOUCH_SECONDS..it.during.end + VOUCH_SECONDS).contains(&at)

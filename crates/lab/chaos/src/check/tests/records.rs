@@ -38,7 +38,7 @@ fn a_second_must_keep_its_count_and_end_covered() {
     assert_eq!(in_the_end(200, 1.0, Condition::CutOff), NONE);
     assert_eq!(in_the_end(150, 0.5, Condition::Down), NONE);
     assert_eq!(in_the_end(150, 0.5, Condition::CutOff), ["history"]);
-    assert_eq!(in_the_end(149, 0.5, Condition::Down), NONE);
+    assert_eq!(in_the_end(149, 0.5, Condition::Down), ["history"]);
     assert_eq!(in_the_end(149, 0.5, Condition::Stopped), ["history"]);
 }
 
