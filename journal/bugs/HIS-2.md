@@ -6,12 +6,13 @@
 
 **Cause.** Every cell over 30 s ahead was taken for the work of a host with a wrong clock.
 
-**Fix.** An agent that has closed a second at this server follows fleet time, so its cells are counted under the dates that it gives.
+**Fix.** A delta says whether its host had learned fleet time, and then its cells are counted under the dates that it gives. The first fix asked only whether this server had heard
+the agent before, and so still dropped a new agent's seconds.
 
 **Test.** `clocks::a_server_whose_clock_is_slow_counts_what_it_confirms`. It was seen to fail without the fix. Both forms of the tester's
-script pass.
+script pass. `a_slow_server_counts_a_new_agents_seconds_if_that_has_learned_fleet_time` is for a new agent.
 
-**Cost.** Deltas that are on their way when fleet time steps back stay under their wrong dates, like those before them.
+**Cost.** Deltas that are on their way when fleet time steps back stay under their wrong dates, like those before them. A bundle has one more number.
 
-**Left.** Such cells of an agent that this server has not heard before are still dropped. Seconds around the slow time keep a
+**Left.** Such cells of a host that had heard no server since it booted are still dropped, since its clock may be the wrong one. Seconds around the slow time keep a
 low coverage, though their counts are whole.

@@ -11,5 +11,5 @@
 **Test.** `a_task_that_ended_in_a_long_outage_is_not_missed_in_the_rest_of_it`.
 It was seen to fail on the released code.
 
-**Cost.** What each host ran is kept in memory only, and for the last gap, so a second restart leaves the rest understated. Not fixed: a
+**Cost.** What each host ran is kept only for the last gap; see [LOAD-7](LOAD-7.md). Not fixed: a
 server that was away when an agent died still gives a short `report` for up to a minute.

@@ -15,7 +15,7 @@ file is synced, and has a format number of its own, so that a new wire format do
 It was seen to fail on the released code.
 
 **Cost.** When servers each lack something, they catch up by resends and not by a copy, which is slower. Where both sides had lost hosts of
-one service, a second holds only the fuller side, and its coverage says so. The file is still not written on a full disk.
+one service, a second holds only the fuller side, and its coverage says so.
 
 **What went wrong on the way.** Waiting 20 s after a refusal, and then a doubling wait, left an emptied server short for too long in the
 test of restarts. It now waits three times as long as the copy took.

@@ -157,6 +157,9 @@ pub struct Bundle {
     pub contributors: Vec<Contributor>,
     /// Their requests, by fleet second and job.
     pub cells: BTreeMap<(u64, JobId), Cell>,
+    /// The latest second in which one of them was made by a host that had learned fleet time, or 0.
+    /// It comes last, since deltas that earlier agents left on the disk lack it.
+    pub dated: u64,
 }
 
 impl Bundle {

@@ -95,6 +95,8 @@ pub struct FleetClock {
     is_hosts: bool,
     /// Whether the clocks of most servers have been heard to give `time`.
     is_agreed: bool,
+    /// Whether `time` has ever been set from the servers' clocks.
+    is_learned: bool,
     /// When to ask next, while beacons say that `time` is ahead.
     ask_at: Option<Mono>,
 }
@@ -108,6 +110,7 @@ impl FleetClock {
             time: own,
             is_hosts: false,
             is_agreed: false,
+            is_learned: false,
             ask_at: None,
         }
     }
@@ -144,10 +147,15 @@ impl FleetClock {
         self.is_agreed.then_some(self.time)
     }
 
+    /// The mapping, unless it is still a guess from this node's own clock.
+    pub(crate) fn learned(&self) -> Option<FleetTime> {
+        self.is_learned.then_some(self.time)
+    }
+
     /// Goes on from an `earlier` process of the same boot, unless a server has been heard already.
     pub(crate) fn resume(&mut self, earlier: FleetTime) {
         if self.servers.is_empty() {
-            self.time = earlier;
+            (self.time, self.is_learned) = (earlier, true);
         }
     }
 
@@ -197,6 +205,7 @@ impl FleetClock {
         if offset.abs_diff(self.time.offset) >= SMALLEST_STEP as u64 {
             self.time = FleetTime { offset };
         }
+        self.is_learned |= !self.servers.is_empty() && self.ask_at.is_none();
         let servers = beacons.iter().map(|beacon| beacon.servers).max().unwrap_or(0);
         let is_near =
             |clock: &&ServerClock| clock.floor().abs_diff(offset) <= NANOS_PER_SECOND as u64;

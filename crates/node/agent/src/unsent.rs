@@ -5,18 +5,20 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::Duration,
 };
 
+use rustix::fs::FallocateFlags;
 use tailbound_hierarchy::{FleetTime, Spill, Unsent, Uplink};
 use tailbound_model::Incarnation;
 
 use crate::folder;
 
-/// Rises with any change to the encoding of a delta.
+/// Rises with any change to the encoding of a delta, other than at its end.
 const FORMAT: u32 = 3;
 /// A receipt takes about half a second. A second is closed 1.25 s after it begins, so with
 /// [`INTERVAL`] each request is with the servers or on the disk within 3 s.
@@ -27,6 +29,8 @@ const STUCK: Duration = Duration::from_secs(2);
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Twice what a host keeps in memory. A longer file is written anew, and older starts' files are dropped.
 const MAX_BYTES: u64 = 32 << 20;
+/// Minutes of a host's deltas. Only so much can be written on a full disk.
+const SPARE_BYTES: u64 = 1 << 20;
 /// An agent that keeps crashing in an outage leaves a file each time.
 const MAX_STARTS: usize = 64;
 
@@ -35,8 +39,8 @@ const MAX_STARTS: usize = 64;
 pub struct Spool {
     uplink: Uplink,
     path: PathBuf,
-    /// The last sequence in the file, or 0.
-    through: Arc<Mutex<u64>>,
+    /// The last sequence in the file and where that ends, or zeros.
+    saved: Arc<Mutex<(u64, u64)>>,
 }
 
 impl Spool {
@@ -48,17 +52,20 @@ impl Spool {
         // It counts from a boot.
         let mut time = kept.filter(|(of, _)| *of == boot).map(|(_, time)| time);
         time.into_iter().for_each(|time| uplink.resume_clock(time));
-        let spool = Self { uplink, path: folder.join(own.0.to_string()), through: Arc::default() };
+        let spool = Self { uplink, path: folder.join(own.0.to_string()), saved: Arc::default() };
         let this = spool.clone();
         let keep = move || {
             loop {
                 this.save(LATE);
-                let present = this.uplink.clock();
-                if time != Some(present) && folder::store(&clock_path, &(&boot, present)).is_ok() {
+                if let Some(present) = this.uplink.learned_clock()
+                    && time != Some(present)
+                    && folder::store(&clock_path, &(&boot, present)).is_ok()
+                {
                     time = Some(present);
                 }
                 let sent = earlier.extract_if(.., |(start, _)| !this.uplink.is_resending(*start));
-                sent.for_each(|(_, path)| drop(fs::remove_file(path)));
+                sent.for_each(|(_, path)| retire(&path));
+                let _no_room = keep_spares(&this.path);
                 std::thread::sleep(INTERVAL);
             }
         };
@@ -74,33 +81,73 @@ impl Spool {
     }
 
     fn save(&self, late: Duration) {
-        let mut through = self.through.lock().expect("no writer panics");
-        let Some(spill) = self.uplink.spill(late, *through) else { return };
+        let mut saved = self.saved.lock().expect("no writer panics");
+        let (through, length) = *saved;
+        let Some(spill) = self.uplink.spill(late, through) else { return };
         // After a write that failed, as on a full disk, the next begins again.
-        *through = match write(&self.path, &spill) {
-            Ok(bytes) if bytes <= MAX_BYTES => spill.through,
-            _ => 0,
+        *saved = match write(&self.path, length, &spill) {
+            Ok(length) if length <= MAX_BYTES => (spill.through, length),
+            _ => (0, 0),
         };
     }
 }
 
-/// Returns the file's length.
-fn write(path: &Path, spill: &Spill) -> io::Result<u64> {
+/// Writes after the first `length` bytes, or afresh, and returns the new length.
+fn write(path: &Path, length: u64, spill: &Spill) -> io::Result<u64> {
     let frame = |bytes, delta| postcard::to_extend(&(FORMAT, delta), bytes);
-    let bytes = spill.deltas.iter().try_fold(Vec::new(), frame).map_err(io::Error::other)?;
-    match spill.afresh {
-        true if bytes.is_empty() => return fs::remove_file(path).map(|()| 0),
-        true => {
-            path.parent().map_or(Ok(()), fs::create_dir_all)?;
-            let draft = path.with_file_name("new");
-            fs::write(&draft, bytes).and_then(|()| fs::rename(draft, path))?;
-        }
-        false => File::options().append(true).open(path)?.write_all(&bytes)?,
+    let mut bytes = spill.deltas.iter().try_fold(Vec::new(), frame).map_err(io::Error::other)?;
+    if spill.afresh && length > 0 {
+        retire(path);
+    }
+    if bytes.is_empty() {
+        return Ok(0);
+    }
+    let start = if spill.afresh { 0 } else { length };
+    let end = start + bytes.len() as u64;
+    // No frame begins with this, so it hides what a spare held before.
+    bytes.push(0);
+    let write_to =
+        |path: &Path| File::options().write(true).open(path)?.write_all_at(&bytes, start);
+    if spill.afresh {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let draft = path.with_file_name("new");
+        let written = match fs::write(&draft, &bytes) {
+            Ok(()) => draft,
+            Err(error) => spares(path).find(|spare| write_to(spare).is_ok()).ok_or(error)?,
+        };
+        fs::rename(written, path)?;
+    } else {
+        write_to(path)?;
     }
     // For a power cut, with the names that lead to a new file.
     let changed = path.ancestors().take(if spill.afresh { 3 } else { 1 });
     changed.into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
-    Ok(path.metadata()?.len())
+    Ok(end)
+}
+
+/// One for this start, and one for the next if that also finds the disk full.
+fn spares(beside: &Path) -> impl Iterator<Item = PathBuf> {
+    ["spare-1", "spare-2"].map(|name| beside.with_file_name(name)).into_iter()
+}
+
+/// Sets room aside for a full disk, unless it is there.
+fn keep_spares(beside: &Path) -> io::Result<()> {
+    let is_short = |spare: &PathBuf| !spare.metadata().is_ok_and(|it| it.len() >= SPARE_BYTES);
+    for spare in spares(beside).filter(is_short) {
+        spare.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let file = File::options().create(true).truncate(false).write(true).open(spare)?;
+        rustix::fs::fallocate(file, FallocateFlags::empty(), 0, SPARE_BYTES)?;
+    }
+    Ok(())
+}
+
+/// Deletes a file that is no longer needed, unless its room must stand in for a spare that was used.
+fn retire(path: &Path) {
+    let length = |path: &Path| path.metadata().map_or(0, |it| it.len());
+    let _gone = match spares(path).find(|spare| length(spare) < length(path).min(SPARE_BYTES)) {
+        Some(spare) => fs::rename(path, spare),
+        None => fs::remove_file(path),
+    };
 }
 
 /// Reads up to the first frame that a crash has cut short.
@@ -168,6 +215,24 @@ mod tests {
         sleep(Duration::from_millis(3000 - 1250) - INTERVAL).await;
         spool.save(LATE);
         assert_eq!(read(&spool.path).len(), 1);
+    }
+
+    #[tokio::test]
+    async fn two_starts_in_a_row_keep_their_seconds_when_no_new_file_finds_room() {
+        let (data, relay) = scratch();
+        let folder = data.path().join("unsent");
+        keep_spares(&folder.join("0")).unwrap();
+        std::os::unix::fs::symlink("/dev/full", folder.join("new")).unwrap();
+        let kept = ["1", "2"].map(|start| {
+            let (uplink, path) = (cut_off(&relay), folder.join(start));
+            let spool = Spool { uplink, path, saved: Arc::default() };
+            for second in 1000..1005 {
+                spool.uplink.sketches(Some(second), vec![JobWindow::empty(JobId(1), second)]);
+                spool.save(Duration::ZERO);
+            }
+            read(&spool.path).len()
+        });
+        assert_eq!(kept, [5, 5]);
     }
 
     #[tokio::test]

@@ -11,7 +11,7 @@ use tailbound_model::JobId;
 
 use crate::Error;
 
-/// Rises with any change to the layout, or to the encoding of a header or a cell.
+/// Rises with any change to the layout, or to the encoding of a cell. A header may grow at its end.
 const FORMAT: u32 = 1;
 
 /// Tier, first second and first job.
@@ -45,7 +45,7 @@ pub(crate) fn header(
     let damaged = || Error::Damaged("its header is unreadable".into());
     let body = unseal(value.value()).and_then(|body| postcard::take_from_bytes(body).ok());
     match body.ok_or_else(damaged)? {
-        (FORMAT, rest) => postcard::from_bytes(rest).map(Some).map_err(|_| damaged()),
+        (FORMAT, rest) => Header::decode(rest).map(Some).ok_or_else(damaged),
         (format, _) => Err(Error::Damaged(format!("it has format {format}, not {FORMAT}"))),
     }
 }
@@ -149,12 +149,14 @@ impl<'a> Tables<'a> {
         self.put(tier, start, &slice)
     }
 
-    /// Stores a peer's slice.
-    pub fn adopt(&mut self, tier: Tier, start: u64, slice: &Slice) -> Result<(), Error> {
+    /// Stores a peer's slice, but for the cells of which ours are fuller.
+    pub fn adopt(&mut self, tier: Tier, start: u64, theirs: &Slice) -> Result<(), Error> {
         if tier != Tier::Second {
             self.adopted.insert(Tier::Hour.start(start), ())?;
         }
-        self.put(tier, start, slice)
+        let ours = slice(&self.pages, tier, start)?;
+        let fuller = ours.and_then(|ours| theirs.with_fuller_cells_of(&ours));
+        self.put(tier, start, fuller.as_ref().unwrap_or(theirs))
     }
 
     /// Writes nothing if the slice is there already, as most of a peer's copy is.

@@ -182,6 +182,11 @@ impl Uplink {
         self.shared.state.lock().feed.spill(clock::now(), late, saved)
     }
 
+    /// See [`HostFeed::learned_time`].
+    pub fn learned_clock(&self) -> Option<FleetTime> {
+        self.shared.state.lock().feed.learned_time()
+    }
+
     /// See [`HostFeed::inherit`].
     pub fn inherit(&self, start: Incarnation, deltas: Vec<Unsent>) {
         self.shared.change(|state| state.feed.inherit(start, deltas));

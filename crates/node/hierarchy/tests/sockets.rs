@@ -2,12 +2,13 @@
 
 use std::{
     collections::BTreeMap,
+    path::Path,
     sync::{Arc, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tailbound_archive::Archive;
-use tailbound_feed::{Channel, Down, FromHost, Opening, Up};
+use tailbound_feed::{Channel, Down, FromHost, History, Opening, Up};
 use tailbound_hierarchy::{
     Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, LogRequest, Member, Request, Uplink,
     WindowQuery,
@@ -34,16 +35,19 @@ struct Server {
     hub: Hub,
     events: HubEvents,
     member: Member,
-    _folder: tempfile::TempDir,
+    folder: tempfile::TempDir,
 }
 
 fn server(authority: &TestAuthority, name: &str) -> Server {
+    server_in(tempfile::tempdir().unwrap(), authority, name)
+}
+
+fn server_in(folder: tempfile::TempDir, authority: &TestAuthority, name: &str) -> Server {
     let identity = authority.identity(Role::Server, name);
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &identity, Hub::CALLERS).unwrap();
     let member = Member { name: name.parse().unwrap(), address: listener.local_addr().to_string() };
-    let folder = tempfile::tempdir().unwrap();
     let (hub, events) = Hub::start(identity, listener, Archive::new(folder.path(), u64::MAX));
-    Server { hub, events, member, _folder: folder }
+    Server { hub, events, member, folder }
 }
 
 fn introduce(servers: &[Server]) {
@@ -382,4 +386,65 @@ async fn readers_of_logs_wait_at_the_server_and_not_in_front_of_a_hosts_measurem
     for (task, reader) in (0..).zip(readers) {
         assert_eq!(reader.await.unwrap().unwrap().from, task);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_window_is_on_the_disk_by_the_time_that_it_is_shown() {
+    let authority = TestAuthority::default();
+    let server = server(&authority, "a");
+    let relay = RelayNode::start(&authority, Above::Servers(vec![server.member.address.clone()]));
+    let identity = authority.identity(Role::Agent, "host");
+    let hosts = [Uplink::start(identity, vec![relay.address.clone()], hello("host")).0];
+    let first = server.hub.now().0 / 1000;
+    // More than one, since a regular checkpoint may happen to fall in between.
+    for seconds in 1..=3 {
+        close(&hosts, first + seconds);
+        eventually("the second", || counted(&server) == 100 * seconds).await;
+        let query = WindowQuery::requests(JOB, first..first + 10, 10);
+        let asked = Instant::now();
+        assert_eq!(server.hub.latency(query).await[0].sketch.count(), 100 * seconds);
+        if asked.elapsed() >= Duration::from_secs(1) {
+            // A disk that slow is not waited for.
+            continue;
+        }
+        let after_crash = tempfile::tempdir().unwrap();
+        let [from, to] = [&server.folder, &after_crash].map(|it| it.path().join("history.redb"));
+        std::fs::write(to, read_at_rest(&from)).unwrap();
+        let kept = Archive::new(after_crash.path(), u64::MAX).load().unwrap();
+        let windows = History::resume(Incarnation(1), first, kept).latency(JOB, 0..first + 10, 1);
+        assert_eq!(windows.iter().map(|it| it.sketch.count()).sum::<u64>(), 100 * seconds);
+    }
+}
+
+/// The file as it was at one moment, though it may be written at any.
+fn read_at_rest(path: &Path) -> Vec<u8> {
+    loop {
+        let [first, second] = [(); 2].map(|()| std::fs::read(path).unwrap());
+        if first == second {
+            return first;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_server_that_has_had_the_history_does_without_its_peers_word() {
+    let authority = TestAuthority::default();
+    let [founder, newcomer, restarted] = ["a", "b", "c"].map(|name| server(&authority, name));
+    founder.hub.set_members(vec![founder.member.clone()]);
+    founder.hub.set_leading(true);
+    restarted.hub.flush().await;
+    let disk = tempfile::tempdir().unwrap();
+    let [from, to] = [&restarted.folder, &disk].map(|it| it.path().join("history.redb"));
+    std::fs::write(to, read_at_rest(&from)).unwrap();
+    let restarted = server_in(disk, &authority, "c");
+
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer =
+        Member { name: "d".parse().unwrap(), address: silent.local_addr().unwrap().to_string() };
+    for server in [&founder, &newcomer, &restarted] {
+        server.hub.set_members(vec![server.member.clone(), peer.clone()]);
+    }
+    eventually("the founder", || !founder.hub.is_copying_history()).await;
+    sleep(Duration::from_secs(4)).await;
+    assert!(newcomer.hub.is_copying_history() && restarted.hub.is_copying_history());
 }

@@ -38,7 +38,9 @@ pub(super) struct Inherited {
 impl Inherited {
     /// Takes the deltas up to the first that is damaged or out of turn.
     pub fn new(incarnation: Incarnation, deltas: Vec<Unsent>) -> Option<Self> {
-        let decoded = deltas.iter().map_while(|it| postcard::from_bytes::<Bundle>(&it.0).ok());
+        // The zero stands for `dated` where an earlier release left that out.
+        let decode = |it: &Unsent| postcard::from_bytes::<Bundle>(&[&it.0[..], &[0]].concat()).ok();
+        let decoded = deltas.iter().map_while(decode);
         let mut next = None;
         let mut bundles = Vec::from_iter(decoded.take_while(|bundle| {
             let [name] = &bundle.contributors[..] else { return false };
@@ -64,4 +66,21 @@ impl Inherited {
         let expired = knows_the_time && second.saturating_sub(self.made) > RETENTION.as_secs();
         self.outbox.len() > 0 && !expired
     }
+}
+
+#[test]
+fn a_delta_that_an_earlier_release_left_is_resent() {
+    let name = crate::Contributor {
+        host: "host".parse().unwrap(),
+        incarnation: Incarnation(1),
+        sequence: 1,
+        kept_from: 0,
+        made: 1000,
+        closes: Some((999, Vec::new())),
+        bad: Vec::new(),
+        vouches: Vec::new(),
+    };
+    let encoded = postcard::to_stdvec(&(vec![name], Bundle::default().cells)).unwrap();
+    let inherited = Inherited::new(Incarnation(1), vec![Unsent(encoded.into())]).unwrap();
+    assert_eq!(inherited.outbox.len(), 1);
 }

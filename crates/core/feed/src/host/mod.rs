@@ -122,9 +122,14 @@ impl HostFeed {
     }
 
     /// How to change the copy for the agent's next start, which has the deltas up to `saved`. It
-    /// grows only while some server lacks a delta that is `late` old.
+    /// grows only while some server lacks a delta that is `late` old. An agent that stops gives no time,
+    /// and then the copy also gets what a server has counted, but could still lose in a crash.
     pub fn spill(&self, now: Mono, late: Duration, saved: u64) -> Option<Spill> {
-        self.outbox.spill(now - late, self.replicas.counted_by_all(), saved)
+        let safe = match late.is_zero() {
+            true => self.replicas.stored_by_all(),
+            false => self.replicas.counted_by_all(),
+        };
+        self.outbox.spill(now - late, safe, saved)
     }
 
     /// Also sends what an earlier start had spilled, to each server that lacks it.
@@ -142,7 +147,12 @@ impl HostFeed {
         self.clock.time()
     }
 
-    /// Takes the last agent's [`HostFeed::time`], which holds until a server is heard.
+    /// The same, once it has been learned from the servers, by this agent or an earlier one.
+    pub fn learned_time(&self) -> Option<FleetTime> {
+        self.clock.learned()
+    }
+
+    /// Takes the last agent's [`HostFeed::learned_time`], which holds until a server is heard.
     pub fn resume_time(&mut self, earlier: FleetTime) {
         self.clock.resume(earlier);
     }
@@ -200,7 +210,7 @@ impl HostFeed {
     /// `windows` lists every measured task; each second is closed once, even if it is empty.
     pub fn push_sketches(&mut self, now: Mono, closed: Option<u64>, windows: Vec<JobWindow>) {
         let sender = (&self.hello.host, self.hello.incarnation);
-        self.outbox.push((now, self.clock.time().second(now)), sender, closed, windows);
+        self.outbox.push((now, &self.clock), sender, closed, windows);
     }
 
     /// Counts an attempt at a batch task that has ended. It goes up with the next sketches.

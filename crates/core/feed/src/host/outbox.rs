@@ -13,7 +13,7 @@ use super::{
     replicas::Replicas,
     resends::{FULL_BURST, RESEND_AFTER},
 };
-use crate::{ALL_BATCH, Attempts, Bundle, Cell, Contributor, JobWindow, Up, Vouch};
+use crate::{ALL_BATCH, Attempts, Bundle, Cell, Contributor, FleetClock, JobWindow, Up, Vouch};
 
 /// How long a host keeps its windows for a server that lacks them: as long as a server would.
 pub(crate) const RETENTION: Duration = Duration::from_secs(24 * 3600);
@@ -107,10 +107,9 @@ impl Outbox {
         self.deltas.len()
     }
 
-    /// `made` is `now` as a fleet second.
     pub fn push(
         &mut self,
-        (now, made): (Mono, u64),
+        (now, clock): (Mono, &FleetClock),
         (host, incarnation): (&HostName, Incarnation),
         closed: Option<u64>,
         windows: Vec<JobWindow>,
@@ -151,12 +150,13 @@ impl Outbox {
             incarnation,
             sequence: self.last_sequence,
             kept_from: 0,
-            made,
+            made: clock.time().second(now),
             closes: closed.map(|second| (second, roster)),
             bad: bad.map(|(key, _)| *key).collect(),
             vouches,
         };
         bundle.contributors.push(name);
+        bundle.dated = clock.learned().map_or(0, |time| time.second(now));
         let delta = Delta::of(&bundle, now, None);
         (self.bytes, self.newest) = (self.bytes + delta.bytes(), Some(bundle));
         self.deltas.push_back(delta);

@@ -16,6 +16,9 @@ const MAX_OUT_OF_ORDER: usize = 32_768;
 /// Replicas compare their counts of the deltas that are one to two such periods old, or more.
 const PERIOD_SECONDS: u64 = 15;
 
+/// One start of one host.
+pub(super) type Sender = (Incarnation, HostName);
+
 /// The deltas of one start of one host that are counted, or never will be.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Seen {
@@ -26,6 +29,9 @@ struct Seen {
     /// The last delta that never came.
     lost: u64,
     last_made: u64,
+    /// The last delta that came with attempts at batch tasks, its own or merged with it.
+    #[serde(skip)]
+    last_attempts: u64,
 }
 
 impl Seen {
@@ -69,7 +75,7 @@ impl Seen {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Dedup {
-    seen: BTreeMap<(Incarnation, HostName), Seen>,
+    seen: BTreeMap<Sender, Seen>,
     pub admitted: u64,
     pub skipped: u64,
     /// How many of those admitted were made in each period from `young_from` on.
@@ -115,6 +121,33 @@ impl Dedup {
         Some(due)
     }
 
+    /// The bundle of these admitted deltas had attempts at batch tasks.
+    pub fn note_attempts(&mut self, contributors: &[Contributor]) {
+        for one in contributors {
+            let seen = self.seen.entry((one.incarnation, one.host.clone())).or_default();
+            seen.last_attempts = seen.last_attempts.max(one.sequence);
+        }
+    }
+
+    /// What [`Self::note_attempts`] has noted, which is encoded apart.
+    pub fn last_attempts(&self) -> Vec<u64> {
+        self.seen.values().map(|seen| seen.last_attempts).collect()
+    }
+
+    pub fn restore_last_attempts(&mut self, each: Vec<u64>) {
+        self.seen.values_mut().zip(each).for_each(|(seen, last)| seen.last_attempts = last);
+    }
+
+    /// Whether it may have counted attempts at batch tasks that `other` lacks, or has given up.
+    pub fn has_attempts_beyond(&self, other: &Self) -> bool {
+        self.seen.iter().filter(|(_, ours)| ours.last_attempts > 0).any(|(sender, ours)| {
+            other.seen.get(sender).is_none_or(|theirs| {
+                theirs.lost > ours.lost
+                    || ours.last_attempts > theirs.through && ours.count_beyond(theirs) > 0
+            })
+        })
+    }
+
     /// The sequence up to which nothing more is wanted from the delta's host.
     pub fn through(&self, one: &Contributor) -> u64 {
         self.seen.get(&(one.incarnation, one.host.clone())).map_or(0, |seen| seen.through)
@@ -136,6 +169,19 @@ impl Dedup {
         seen.is_some_and(|seen| !seen.accepts(one.sequence))
     }
 
+    /// Whether it would still count the delta.
+    pub fn awaits(&self, sender: &Sender, sequence: u64) -> bool {
+        self.seen.get(sender).is_none_or(|seen| seen.accepts(sequence))
+    }
+
+    /// Whether the delta is surely counted.
+    pub fn has_counted(&self, sender: &Sender, sequence: u64) -> bool {
+        self.seen.get(sender).is_some_and(|seen| {
+            (seen.lost + 1..=seen.through).contains(&sequence)
+                || seen.beyond.contains_key(&sequence)
+        })
+    }
+
     /// How many deltas are counted here that `other` lacks, of starts that it cannot have forgotten
     /// by `now_second`.
     pub fn count_beyond(&self, other: &Self, now_second: u64) -> u64 {
@@ -149,7 +195,7 @@ impl Dedup {
 
     /// The hosts of which it has counted a delta that `other` lacks, or has given up.
     pub fn hosts_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a HostName> {
-        let is_beyond = |(sender, ours): &(&(Incarnation, HostName), &Seen)| {
+        let is_beyond = |(sender, ours): &(&Sender, &Seen)| {
             let theirs = other.seen.get(*sender);
             theirs.is_none_or(|theirs| ours.count_beyond(theirs) > 0 || theirs.lost > ours.lost)
         };
@@ -167,6 +213,7 @@ impl Dedup {
             ours.beyond.extend(theirs.beyond.clone());
             ours.beyond.retain(|sequence, _| *sequence > ours.through);
             ours.last_made = ours.last_made.max(theirs.last_made);
+            ours.last_attempts = ours.last_attempts.max(theirs.last_attempts);
         }
     }
 

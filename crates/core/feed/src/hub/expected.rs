@@ -1,9 +1,11 @@
 //! How many tasks a job must have had in seconds whose cells cannot say, so that a hole lowers coverage.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
+
+use super::rosters::Running;
 
 /// Seconds that a replica never settled, since it was stopped or paused, or that its disk lost.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -11,6 +13,14 @@ pub(super) struct Gap {
     pub seconds: Range<u64>,
     /// Each job's tasks when it began.
     pub tasks: BTreeMap<JobId, u64>,
+}
+
+/// The last gap's tasks by host, so that each host's word can correct its own.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct BeforeGap {
+    /// The first second of that gap.
+    pub start: u64,
+    pub listed: Arc<Running>,
 }
 
 pub(super) fn overlap(a: &Range<u64>, b: &Range<u64>) -> u64 {

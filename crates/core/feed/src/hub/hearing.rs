@@ -11,7 +11,7 @@ use crate::{HOST_PATIENCE, LinkId};
 /// A working host is heard at least this often.
 const USUAL_GAP: Duration = Duration::from_millis(1200);
 /// A host whose relay hangs is heard through another within this.
-const SILENT_AFTER: Duration = Duration::from_millis(2200);
+pub(super) const SILENT_AFTER: Duration = Duration::from_millis(2200);
 const _: () = assert!(USUAL_GAP.as_millis() + HOST_PATIENCE.as_millis() < SILENT_AFTER.as_millis());
 /// A relay that was heard this long after a host did not fail with it.
 const OUTLIVED: Duration = Duration::from_millis(1700);

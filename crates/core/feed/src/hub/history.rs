@@ -13,7 +13,7 @@ use super::{
     names::Service,
     reading::{Reading, Window},
     refill::{Books, Comparison, Meanwhile, Snapshot, Standoff},
-    rosters::{Running, beyond},
+    rosters::Running,
     store::{Excerpt, MAX_BYTES, Store},
     stored::Stored,
 };
@@ -73,8 +73,8 @@ pub struct History {
     hosts_at: u64,
     /// The same for the deltas since the last second was settled, if there were any.
     oldest_made: Option<u64>,
-    /// The first second of the last gap that it noted, and what each host ran then.
-    before_gap: (u64, Running),
+    /// The seconds of its last stop or pause, for which the ledger has not said who had tasks.
+    unwatched: Range<u64>,
     meanwhile: Meanwhile,
     /// No copy begins before this.
     next_copy: Mono,
@@ -107,7 +107,7 @@ impl History {
             replica,
             began: Some(now_second),
             state: Snapshot {
-                books: Books { settled, ..Books::default() },
+                books: Books { settled, is_newcomer: true, ..Books::default() },
                 store: Store::new(now_second),
             },
             inherited: false,
@@ -120,7 +120,7 @@ impl History {
             left_at: 0,
             hosts_at: 0,
             oldest_made: None,
-            before_gap: Default::default(),
+            unwatched: 0..0,
             meanwhile: Meanwhile::default(),
             next_copy: Mono(0),
             copy_began: None,
@@ -186,7 +186,10 @@ impl History {
         if self.copying.is_some() {
             self.meanwhile.push(&bundle);
         }
-        let Bundle { contributors, cells } = bundle;
+        let Bundle { contributors, cells, dated } = bundle;
+        if cells.keys().any(|(_, job)| *job == ALL_BATCH) {
+            self.state.books.dedup.note_attempts(&contributors);
+        }
         self.oldest_made = contributors.iter().map(|one| one.made).chain(self.oldest_made).min();
 
         // Hosts were reporting before they heard of this replica, and it cannot tell how much.
@@ -198,7 +201,8 @@ impl History {
         }
         let repeated = contributors.iter().any(|one| self.replaced.knows(one));
         let horizon = now_second + MAX_AHEAD_SECONDS;
-        let last_counted = self.last_counted(now_second, &contributors);
+        // If a host that follows fleet time is ahead, this clock is slow.
+        let last_counted = now_second.max(dated).saturating_add(MAX_AHEAD_SECONDS);
         let Snapshot { books, store } = &mut self.state;
         let mut add = |second, job, more: Stored| match repeated {
             true => drop(store.add_in_memory(second, job, &more)),
@@ -209,15 +213,7 @@ impl History {
             let Some((second, jobs)) = closes.filter(|(second, _)| *second <= horizon) else {
                 continue;
             };
-            for job in books.debts.pay(&host, second).unwrap_or_default() {
-                add(second, job, Stored { excused: 1, ..Stored::default() });
-            }
-            let (gap_start, listed) = &self.before_gap;
-            if let Some(had) = listed.get(&host).filter(|_| books.is_in_gap(*gap_start, second)) {
-                for ended in beyond(had, &jobs) {
-                    add(second, ended, Stored { excused: 1, ..Stored::default() });
-                }
-            }
+            books.correct(&host, (second, &jobs), &mut add);
             if let Some((last, jobs)) =
                 books.rosters.handle_closed((&host, incarnation), second, jobs)
             {
@@ -243,12 +239,6 @@ impl History {
             add(second, job, cell.into());
         }
         receipts
-    }
-
-    /// An agent that has dated seconds rightly follows fleet time. If it is ahead, this clock is slow.
-    fn last_counted(&self, now_second: u64, contributors: &[Contributor]) -> u64 {
-        let proven = contributors.iter().filter(|one| self.state.books.rosters.knows_start(one));
-        proven.map(|one| one.made).fold(now_second, u64::max).saturating_add(MAX_AHEAD_SECONDS)
     }
 
     /// Takes the services that have promises, so that their names outlast them. Call it once a second.
@@ -288,9 +278,7 @@ impl History {
     /// Settles old windows, and yields the floors to order. Call it a few times a second.
     pub fn poll(&mut self, now_second: u64) -> Vec<(HostName, FloorOrder)> {
         if self.copying.is_none() {
-            for bundle in self.meanwhile.take_some() {
-                self.handle_bundle(now_second, bundle);
-            }
+            self.replay(now_second);
         }
         self.settle(now_second);
         let Snapshot { books, store } = &self.state;
@@ -299,6 +287,17 @@ impl History {
             self.add_to_totals(due);
         }
         orders.into_iter().collect()
+    }
+
+    fn replay(&mut self, now_second: u64) {
+        for bundle in self.meanwhile.take_some() {
+            self.handle_bundle(now_second, bundle);
+        }
+    }
+
+    /// Whether it has adopted a copy, and lacks for a moment what it had counted while that was on its way.
+    pub fn is_replaying(&self) -> bool {
+        self.copying.is_none() && !self.meanwhile.is_empty()
     }
 
     fn add_to_totals(&mut self, due: u64) {
@@ -357,6 +356,11 @@ impl History {
         self.state.store.has_unwritten() || admitted != Some(self.state.books.dedup.admitted)
     }
 
+    /// Whether a crash now could take something from these seconds.
+    pub fn has_news_in(&self, seconds: Range<u64>) -> bool {
+        self.state.store.has_unwritten_in(seconds)
+    }
+
     /// What has changed since the last checkpoint that was written.
     pub fn checkpoint(&mut self) -> Checkpoint {
         self.checkpoint_stands = true;
@@ -408,6 +412,16 @@ impl History {
             aged: dedup.aged(),
             filling: self.is_filling(),
         }
+    }
+
+    /// Whether its disk began empty, and [`History::handle_arrived`] has not been called since, by any start.
+    pub fn is_newcomer(&self) -> bool {
+        self.state.books.is_newcomer
+    }
+
+    /// It holds what its peers do, or has none.
+    pub fn handle_arrived(&mut self) {
+        self.state.books.is_newcomer = false;
     }
 
     /// From the choice of a peer until its history has been given all that came meanwhile.
@@ -462,13 +476,17 @@ impl History {
         if copy.is_none() {
             self.copy_began = None;
         }
+        let copy = copy.filter(|copy| self.meanwhile.fits(&copy.books.dedup));
         let ours = &before.books.dedup;
-        let Some(copy) = copy.filter(|copy| self.standoff.accepts(ours, &copy.books)) else {
+        let Some(mut copy) = copy.filter(|copy| self.standoff.accepts(ours, &copy.books)) else {
             self.meanwhile = Meanwhile::default();
             return None;
         };
         self.counts.refills += 1;
-        Some(self.adopt(copy, before))
+        copy.books.is_newcomer = self.is_newcomer();
+        let replaced = self.adopt(copy, before);
+        self.replay(replaced.books.settled.saturating_add(SETTLE_SECONDS));
+        Some(replaced)
     }
 
     /// Goes on from `copy`, with all that is fuller in `before`, a cut of this history. Returns the

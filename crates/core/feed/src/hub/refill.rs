@@ -14,10 +14,16 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobId, Mono};
 
 use super::{
-    checkpoint::Header, debts::Debts, dedup::Dedup, expected::Gap, names::Names, rosters::Rosters,
-    slice::Slice, store::Store,
+    checkpoint::{Added, Header},
+    debts::Debts,
+    dedup::{Dedup, Sender},
+    expected::{BeforeGap, Gap},
+    names::Names,
+    rosters::Rosters,
+    slice::Slice,
+    store::Store,
 };
-use crate::{Bundle, Progress};
+use crate::{ALL_BATCH, Bundle, Contributor, Progress};
 
 /// Longer than one replica normally lags another, even with a resend.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(3);
@@ -117,6 +123,8 @@ impl Standoff {
 #[derive(Debug, Default)]
 pub(super) struct Meanwhile {
     encoded: VecDeque<Vec<u8>>,
+    /// The deltas of each.
+    names: VecDeque<Vec<(Sender, u64)>>,
     bytes: usize,
 }
 
@@ -126,7 +134,18 @@ impl Meanwhile {
             let encoded = postcard::to_stdvec(bundle).expect("a bundle can be encoded");
             self.bytes += encoded.capacity();
             self.encoded.push_back(encoded);
+            let name = |one: &Contributor| ((one.incarnation, one.host.clone()), one.sequence);
+            self.names.push_back(bundle.contributors.iter().map(name).collect());
         }
+    }
+
+    /// Whether a history with the deltas of `copy` will have all of these. A merged bundle of which it
+    /// has only some cannot be added to it.
+    pub fn fits(&self, copy: &Dedup) -> bool {
+        self.names.iter().all(|names| {
+            names.iter().all(|(sender, sequence)| copy.has_counted(sender, *sequence))
+                || names.iter().all(|(sender, sequence)| copy.awaits(sender, *sequence))
+        })
     }
 
     /// The oldest few, or none when all have been taken.
@@ -134,6 +153,7 @@ impl Meanwhile {
         let (mut bundles, until) = (Vec::new(), self.bytes.saturating_sub(REPLAY_BYTES));
         while let Some(encoded) = self.encoded.pop_front_if(|_| self.bytes > until) {
             self.bytes -= encoded.capacity();
+            self.names.pop_front();
             // Its hosts resend one that does not read back.
             bundles.extend(postcard::from_bytes::<Bundle>(&encoded));
         }
@@ -155,6 +175,11 @@ pub(super) struct Books {
     pub names: Arc<Names>,
     /// The last second whose expected tasks have been worked out.
     pub settled: u64,
+    #[serde(skip)]
+    pub before_gap: BeforeGap,
+    /// Whether its disk began empty, and has not yet been seen to hold what its peers do.
+    #[serde(skip)]
+    pub is_newcomer: bool,
 }
 
 impl Books {
@@ -162,7 +187,8 @@ impl Books {
     pub fn overlaps(&self, other: &Self) -> bool {
         let jobs = |of: &Self, beyond: &Self| -> BTreeSet<JobId> {
             let hosts = of.dedup.hosts_beyond(&beyond.dedup);
-            hosts.flat_map(|host| of.rosters.last_jobs(host)).copied().collect()
+            let batch = of.dedup.has_attempts_beyond(&beyond.dedup).then_some(ALL_BATCH);
+            hosts.flat_map(|host| of.rosters.last_jobs(host)).copied().chain(batch).collect()
         };
         !jobs(self, other).is_disjoint(&jobs(other, self))
     }
@@ -194,6 +220,11 @@ impl Snapshot {
             rolled_until,
             blind_until,
             starts: self.store.slices.keys().copied().collect(),
+            added: Added {
+                last_attempts: self.books.dedup.last_attempts(),
+                before_gap: self.books.before_gap.clone(),
+                is_newcomer: self.books.is_newcomer,
+            },
         }
     }
 

@@ -8,8 +8,6 @@ use std::{collections::BTreeMap, mem};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId};
 
-use crate::Contributor;
-
 /// After this much silence only the ledger speaks for a host, since its tasks may be long gone.
 const TRUSTED_SECONDS: u64 = 300;
 /// A sound host's last closed second is at most this far back.
@@ -122,11 +120,6 @@ impl Rosters {
         self.hosts.contains_key(host)
     }
 
-    /// Whether the same start of the delta's agent has closed a second here.
-    pub fn knows_start(&self, delta: &Contributor) -> bool {
-        self.hosts.get(&delta.host).is_some_and(|it| it.incarnation == Some(delta.incarnation))
-    }
-
     /// What the host ran at its last word, however long ago.
     pub fn last_jobs(&self, host: &HostName) -> &[JobId] {
         &self.hosts.get(host).unwrap_or(&STRANGER).jobs
@@ -204,6 +197,11 @@ impl Rosters {
             absent.entry(host.clone()).or_default().push(job);
         }
         absent
+    }
+
+    /// The hosts that have not closed `second`, whatever they are taken to run.
+    pub fn silent(&self, second: u64) -> impl Iterator<Item = &HostName> {
+        self.hosts.iter().filter(move |(_, it)| !it.has_closed(second)).map(|(host, _)| host)
     }
 
     /// The job of each task that [`Self::all_tasks`] counts, by host.

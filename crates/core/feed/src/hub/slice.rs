@@ -117,15 +117,23 @@ impl Slice {
             .merge(more);
     }
 
-    /// Itself with each cell of `other` that is heavier than its own, if there is one.
-    pub(super) fn with_fuller_cells_of(&self, other: &Self) -> Option<Self> {
-        if self.is_packed() && other.is_packed() && self.weight() == other.weight() {
+    /// Itself with each cell of `other` that is fuller than its own, if there is one.
+    pub fn with_fuller_cells_of(&self, other: &Self) -> Option<Self> {
+        if self == other {
             return None;
         }
-        let is_fuller = |(job, stored): &(JobId, Cow<Stored>)| {
-            stored.weight() > self.get(*job).map_or(0, |own| own.weight())
+        // Most cells are the same on both sides, and need not be decoded.
+        let mut own = self.packed.records().peekable();
+        let differs = |record: &Record| {
+            while own.next_if(|own| own.job < record.job).is_some() {}
+            own.peek().is_none_or(|own| (own.job, own.cell) != (record.job, record.cell))
         };
-        let mut fuller = other.cells().filter(is_fuller).peekable();
+        let packed = other.unchanged().filter(differs).map(|it| (it.job, Cow::Owned(it.stored())));
+        let loose = other.loose.iter().map(|(job, stored)| (*job, Cow::Borrowed(stored)));
+        let is_fuller = |(job, stored): &(JobId, Cow<Stored>)| {
+            stored.fullness() > self.get(*job).map_or([0; 4], |own| own.fullness())
+        };
+        let mut fuller = packed.chain(loose).filter(is_fuller).peekable();
         fuller.peek()?;
         let mut merged = self.clone();
         merged.loose.extend(fuller.map(|(job, stored)| (job, stored.into_owned())));

@@ -259,6 +259,16 @@ impl Store {
         self.unwritten.as_ref().is_some_and(any)
     }
 
+    /// Whether the disk may lack something of these seconds.
+    pub fn has_unwritten_in(&self, seconds: Range<u64>) -> bool {
+        let first = self.slice_of(seconds.start);
+        let starts = first..seconds.end.max(first);
+        self.unwritten.as_ref().is_some_and(|it| {
+            [&it.changed, &it.writing].iter().any(|set| set.range(starts.clone()).next().is_some())
+                || seconds.start < self.live_from() && it.retired.len() + it.late.len() > 0
+        })
+    }
+
     fn is_unwritten(&self, start: u64) -> bool {
         let lacks = |it: &Unwritten| it.changed.contains(&start) || it.writing.contains(&start);
         self.unwritten.as_ref().is_some_and(lacks)

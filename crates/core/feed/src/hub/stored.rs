@@ -150,6 +150,13 @@ impl Stored {
         counts.into_iter().chain([*tasks, *measured, *spans_measured]).fold(0, u64::saturating_add)
     }
 
+    /// Orders two replicas' cells that each lack something. Counts come first, since a vouch weighs as
+    /// much as a thousand requests.
+    pub(super) fn fullness(&self) -> [u64; 4] {
+        let Cell { series, attempts, .. } = &self.cell;
+        [series.requests().count(), attempts.count(), series.spans().count(), self.weight()]
+    }
+
     /// Whether it holds a bad second, if it is a second or a rollup.
     pub(super) fn is_bad(&self) -> bool {
         self.cell.is_bad() || !self.verdicts.spells.is_empty()

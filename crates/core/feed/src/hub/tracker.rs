@@ -5,7 +5,7 @@ use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 use tailbound_model::{HostName, Incarnation, Mono, Version};
 use tailbound_wire::{Assignment, Digest, Hello, Report};
 
-use super::hearing::Hearing;
+use super::hearing::{Hearing, SILENT_AFTER};
 use crate::{AssignmentDiff, Down, Echo, FromHost, LinkId, TimeAnswer, ToHost};
 
 /// An assignment sent more recently than this may still be on its way.
@@ -166,6 +166,12 @@ impl Tracker {
         };
         host.sent_at = now;
         self.out.push((link, Down::Host(name.clone(), new.incarnation, message)));
+    }
+
+    /// The start of the host's agent that this replica hears now, if any.
+    pub fn heard_start(&self, now: Mono, name: &HostName) -> Option<Incarnation> {
+        let (_, start, at) = self.hosts.get(name)?.route?;
+        (now.since(at) < SILENT_AFTER).then_some(start)
     }
 
     /// Withdraws a host's assignment. If the host is still there, it is asked for a new Hello.

@@ -1,6 +1,8 @@
 //! Coverage never claims more than a window holds, even of hosts that a replica has not heard.
 
-use tailbound_feed::{JobWindow, Window, WindowQuery};
+use std::time::Duration;
+
+use tailbound_feed::{History, JobWindow, Window, WindowQuery};
 
 use crate::{
     fleet::{EPOCH, Fleet, JOB, requests},
@@ -218,4 +220,45 @@ fn a_host_that_comes_back_empty_is_no_longer_missed() {
     }
     let coverage: Vec<_> = seconds(&fleet, 0, EPOCH + 25).iter().map(|it| it.coverage).collect();
     assert_eq!(coverage[12..], [1.0; 13]);
+}
+
+#[test]
+fn a_task_that_started_just_before_an_outage_is_missed_while_its_agent_is_away() {
+    for outage in [25, 100, 400] {
+        let mut fleet = Fleet::new(1, 2);
+        let idle = |fleet: &mut Fleet| {
+            fleet.run(1000);
+            fleet.close(0, requests(PER_HOST, 0));
+            let second = fleet.second() - 1;
+            fleet.hosts[1].feed.push_sketches(fleet.now, Some(second), Vec::new());
+        };
+        (0..10).for_each(|_| idle(&mut fleet));
+        fleet.run(1000);
+        let kept = fleet.replicas.iter_mut().map(|replica| {
+            replica.reachable = false;
+            replica.history.snapshot()
+        });
+        let kept = Vec::from_iter(kept);
+        steady(&mut fleet, 6);
+        let (old, gone) = (&fleet.hosts[1], fleet.second());
+        let (start, spill) = (old.hello.incarnation, old.feed.spill(fleet.now, Duration::ZERO, 0));
+        for _ in 0..8 {
+            fleet.run(1000);
+            fleet.close(0, requests(PER_HOST, 0));
+        }
+        fleet.hosts[1] = fleet.new_host(1);
+        fleet.hosts[1].feed.inherit(start, spill.unwrap().deltas);
+        steady(&mut fleet, outage - 14);
+        for (index, kept) in kept.into_iter().enumerate() {
+            fleet.replicas[index] = fleet.new_replica();
+            let id = fleet.replicas[index].id;
+            fleet.replicas[index].history = History::resume(id, fleet.second(), Some(kept));
+        }
+        steady(&mut fleet, 120);
+        for replica in &fleet.replicas {
+            let windows = replica.history.latency(JOB, gone..gone + 20, 1);
+            let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
+            assert_eq!(coverage, [&[0.5; 8][..], &[1.0; 12]].concat(), "{outage} s");
+        }
+    }
 }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tailbound_feed::JobWindow;
+use tailbound_feed::{Attempts, JobWindow};
 use tailbound_model::JobId;
 use tailbound_sketch::{Recorder, Summary};
 
 use crate::{
-    fleet::{EPOCH, Fleet, JOB, TARGET},
+    fleet::{EPOCH, Fleet, JOB, TARGET, requests},
     windows::{HOSTS, PER_HOST, assert_exact, seconds, steady},
 };
 
@@ -337,5 +337,40 @@ fn hosts_that_return_after_two_sides_were_joined_make_every_replica_whole() {
         fleet.hosts.iter_mut().for_each(|host| host.reachable = true);
         (0..3).for_each(|_| heal(&mut fleet));
         assert_exact(&fleet, fleet.second() - 2, &format!("{away} s away"));
+    }
+}
+
+#[test]
+fn batch_work_of_both_sides_is_counted_when_their_hosts_return_after_a_join() {
+    let mut fleet = Fleet::new(1, 2);
+    let run = |fleet: &mut Fleet, seconds, attempts: bool| {
+        for _ in 0..seconds {
+            fleet.run(1000);
+            let (now, second) = (fleet.now, fleet.second() - 1);
+            for (job, host) in (1..).zip(&mut fleet.hosts) {
+                if attempts {
+                    host.feed.push_attempt(now, Attempts::one(true, Duration::ZERO));
+                }
+                let window = JobWindow::of_spans(JobId(job), second, requests(PER_HOST, 0));
+                host.feed.push_sketches(now, Some(second), vec![window]);
+            }
+        }
+    };
+    run(&mut fleet, 30, false);
+    split(&mut fleet);
+    run(&mut fleet, 6, true);
+    run(&mut fleet, 6, false);
+    fleet.hosts[0].reachable = false;
+    run(&mut fleet, 3, false);
+    fleet.hosts[1].reachable = false;
+    fleet.cuts.clear();
+    run(&mut fleet, 700, false);
+    assert!(fleet.replicas[0].history.counts().refills > 0, "the sides were not joined");
+    fleet.hosts.iter_mut().for_each(|host| host.reachable = true);
+    run(&mut fleet, 180, false);
+    for replica in &fleet.replicas {
+        let reading = replica.history.read(fleet.second(), 0..u64::MAX, None);
+        let account = reading.account(0..fleet.second(), None, &Default::default(), &());
+        assert_eq!(account.attempts.finished, 12);
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tailbound_feed::{FloorOrder, HostEvent, JobWindow, Window};
+use tailbound_feed::{FloorOrder, History, HostEvent, JobWindow, Up, Window};
 use tailbound_model::Quantile;
 use tailbound_sketch::Series;
 
@@ -249,4 +249,39 @@ fn a_breach_that_hops_floors_both_hosts_once_even_with_no_leader() {
 fn single_bad_windows_that_the_service_absorbs_floor_nobody() {
     let (fleet, _) = hop(20);
     assert!((0..3).all(|host| floors(&fleet, host).is_empty()));
+}
+
+#[test]
+fn a_slow_server_counts_a_new_agents_seconds_if_that_has_learned_fleet_time() {
+    for (learned, counted) in [(true, PER_HOST), (false, 0)] {
+        let mut fleet = Fleet::new(1, 1);
+        fleet.run(2000);
+        let earlier = fleet.hosts[0].feed.learned_time().unwrap();
+        fleet.hosts[0] = fleet.new_host(0);
+        if learned {
+            fleet.hosts[0].feed.resume_time(earlier);
+        }
+        fleet.close(0, requests(PER_HOST, 0));
+        let slow = fleet.second() - 70;
+        let mut history = History::new(fleet.replicas[0].id, slow);
+        for up in fleet.hosts[0].feed.poll(fleet.now) {
+            if let Up::Bundle(bundle) = up {
+                assert_eq!(history.handle_bundle(slow, bundle).len(), 1);
+            }
+        }
+        let windows = history.latency(JOB, EPOCH..EPOCH + 5, 1);
+        assert_eq!(windows.iter().map(|it| it.sketch.count()).sum::<u64>(), counted);
+    }
+}
+
+#[test]
+fn an_agent_that_stops_keeps_what_servers_have_counted_and_not_yet_written() {
+    let mut fleet = Fleet::new(1, 1);
+    for replica in &mut fleet.replicas {
+        replica.history = History::resume(replica.id, EPOCH, None);
+    }
+    steady(&mut fleet, 3);
+    fleet.run(1500);
+    let spill = |late| fleet.hosts[0].feed.spill(fleet.now, late, 0).map(|it| it.deltas.len());
+    assert_eq!([Duration::from_secs(1), Duration::ZERO].map(spill), [None, Some(3)]);
 }

@@ -10,7 +10,8 @@ use std::{fs, ops::Range};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rig::{EPOCH, Rig};
-use tailbound_feed::Tier;
+use tailbound_feed::{History, Snapshot, Tier};
+use tailbound_model::Incarnation;
 
 const DAY: u64 = 24 * 3600;
 
@@ -117,6 +118,35 @@ fn a_task_that_ended_in_a_long_outage_is_not_missed_in_the_rest_of_it() {
     rig.cut_off.clear();
     rig.run(10);
     assert_every_second(&rig, 1, EPOCH..rig.now);
+}
+
+#[test]
+fn a_task_that_ended_in_a_long_outage_is_not_missed_after_a_copy_or_another_restart() {
+    for copies in [true, false] {
+        let mut rig = Rig::new(1, u64::MAX);
+        rig.replicas = 2;
+        rig.run(40);
+        rig.stay_down(10);
+        rig.replicas = 1;
+        rig.stay_down(70);
+        rig.restart();
+        rig.cut_off = vec![0, 1];
+        rig.run(10);
+        if copies {
+            let mut copy = Snapshot::default();
+            assert!(rig.history.snapshot().into_pieces().any(|piece| {
+                copy.push(postcard::from_bytes(&postcard::to_stdvec(&piece).unwrap()).unwrap())
+            }));
+            rig.history = History::resume(Incarnation(9), rig.now, None);
+            rig.history.finish_refill(Some(copy)).unwrap();
+        } else {
+            rig.write();
+            rig.restart();
+        }
+        rig.cut_off.clear();
+        rig.run(10);
+        assert_every_second(&rig, 1, EPOCH..rig.now);
+    }
 }
 
 #[test]

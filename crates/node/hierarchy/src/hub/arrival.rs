@@ -23,7 +23,7 @@ const IN_FLIGHT: Duration = Duration::from_millis(300);
 const ANSWER: Duration = Duration::from_secs(2);
 
 impl Shared {
-    /// A dead peer must not hold this up, or it could never be removed.
+    /// A dead peer must not hold up a replica that has arrived before, or it could never be removed.
     pub(super) async fn arrive(self: Arc<Self>) {
         loop {
             let ask = async |peer: Member| {
@@ -38,14 +38,26 @@ impl Shared {
             if answers.is_empty() {
                 // It goes on asking, and meanwhile has only its own word for what it lacks.
                 let has_waited = clock::now().since(self.started) >= FIRST_COMPARISON;
-                self.arrived.store(has_waited && (self.resumed || ours.skipped == 0), Relaxed);
+                self.arrived.store(has_waited && !self.history.lock().is_newcomer(), Relaxed);
                 continue;
             }
             let arrived = self.comes_to_hold(ours, answers).await;
             self.arrived.store(arrived, Relaxed);
             if arrived {
-                return;
+                self.history.lock().handle_arrived();
+                return self.write(true).await;
             }
+        }
+    }
+
+    /// The only member has nobody to copy from. One that does not lead may be replaying an old log.
+    pub(super) fn arrive_if_alone(&self) {
+        let is_alone = {
+            let urgent = self.urgent.lock();
+            urgent.tracker.is_leading() && urgent.members.len() == 1
+        };
+        if is_alone {
+            self.history.lock().handle_arrived();
         }
     }
 

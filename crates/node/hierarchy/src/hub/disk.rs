@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -11,7 +12,7 @@ use tailbound_feed::{Member, Opening, Slice, Snapshot, Tier};
 use tailbound_transport::{Receiver, Role, Sender, connect};
 use tokio::{
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{Shared, peers::until_hang_up};
@@ -21,6 +22,9 @@ use crate::link::{Broken, every};
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 /// A history in which nothing happens is written only at every so many turns.
 const IDLE_TURNS: u64 = 6;
+/// A write that a reader asked for is followed by a rest this many times as long, for the log's sake.
+const REST_PER_WRITE: u32 = 3;
+const LONGEST_REST: Duration = Duration::from_millis(200);
 const COMPARE_INTERVAL: Duration = Duration::from_secs(600);
 /// Sooner, if a peer could not be asked.
 const COMPARE_RETRY: Duration = Duration::from_secs(20);
@@ -28,6 +32,13 @@ const COMPARE_RETRY: Duration = Duration::from_secs(20);
 const FRAME_TIMEOUT: Duration = Duration::from_secs(20);
 /// A peer's slices are written in transactions of about this size, so that the log's writes fit between.
 const ADOPTED_BYTES: usize = 4 << 20;
+
+/// How many writes readers have asked for.
+#[derive(Debug, Default)]
+pub(super) struct Rounds {
+    begun: u64,
+    ended: u64,
+}
 
 type Fetched = (Tier, u64, Slice);
 
@@ -49,6 +60,29 @@ impl Shared {
             timer.tick().await;
             self.write(turn.is_multiple_of(IDLE_TURNS)).await;
         }
+    }
+
+    pub(super) async fn write_for_readers(self: Arc<Self>) {
+        loop {
+            self.write_now.notified().await;
+            self.rounds.send_modify(|rounds| rounds.begun += 1);
+            let began = Instant::now();
+            self.write(false).await;
+            self.rounds.send_modify(|rounds| rounds.ended += 1);
+            sleep((began.elapsed() * REST_PER_WRITE).min(LONGEST_REST)).await;
+        }
+    }
+
+    /// Returns once no crash can take back what has been read of `seconds`, since their hosts may be
+    /// unable to send it again. A disk that fails, or takes longer than `patience`, is not waited for.
+    pub(super) async fn secure(&self, seconds: Range<u64>, patience: Duration) {
+        if self.unwritten.load(Relaxed) || !self.history.lock().has_news_in(seconds) {
+            return;
+        }
+        let mut rounds = self.rounds.subscribe();
+        let begun = rounds.borrow().begun;
+        self.write_now.notify_one();
+        drop(timeout(patience, rounds.wait_for(|rounds| rounds.ended > begun)).await);
     }
 
     /// Takes a checkpoint and writes it, `even_if_idle`.

@@ -1,7 +1,7 @@
 //! A server's end of the feed.
 //!
 //! Tasks (in `tasks`): one for each channel of each relay, one for beacons, one that settles windows and
-//! orders floors, one that copies a peer's history (`refill`), one for its `arrival`, one for `hearsay`, and two for the `disk`. The two channels share no lock.
+//! orders floors, one that copies a peer's history (`refill`), one for its `arrival`, one for `hearsay`, and three for the `disk`. The two channels share no lock.
 
 mod arrival;
 mod disk;
@@ -44,6 +44,9 @@ use crate::{
 const EVENT_QUEUE: usize = 65_536;
 /// Relays attach to a server that has started within this time.
 const CLOCKS_AWAITED: Duration = Duration::from_secs(4);
+
+/// The most that a stalled disk adds to a query.
+const DISK_AWAITED: Duration = Duration::from_secs(1);
 
 /// What hosts tell the server.
 #[derive(Debug)]
@@ -96,6 +99,8 @@ struct Shared {
     archive: Archive,
     /// Held from the taking of a checkpoint until it is written, so that they reach the disk in order.
     writer: Mutex<()>,
+    write_now: Notify,
+    rounds: watch::Sender<disk::Rounds>,
     unwritten: AtomicBool,
     /// Whether the disk has a history that could not be read yet, and so must not be written over.
     unread: AtomicBool,
@@ -146,6 +151,8 @@ impl Hub {
             history: Mutex::new(History::resume(replica, own.second(now), kept)),
             archive,
             writer: Mutex::default(),
+            write_now: Notify::new(),
+            rounds: watch::Sender::default(),
             unwritten: AtomicBool::new(unread),
             unread: AtomicBool::new(unread),
             arrived: AtomicBool::new(false),
@@ -169,11 +176,13 @@ impl Hub {
     /// After becoming the leader, [`Hub::publish`] every host's assignment.
     pub fn set_leading(&self, leading: bool) {
         self.shared.at_tracker(|tracker| tracker.set_leading(clock::now(), leading));
+        self.shared.arrive_if_alone();
     }
 
     /// Tells relays which servers to attach to, and this replica where its peers are.
     pub fn set_members(&self, members: Vec<Member>) {
         self.shared.urgent.lock().members = members;
+        self.shared.arrive_if_alone();
     }
 
     /// Sets what a host should hold, and sees to it that the host learns it. Only a leader's count.
@@ -213,6 +222,11 @@ impl Hub {
         self.shared.urgent.lock().tracker.hearing.poll(clock::now())
     }
 
+    /// See [`Tracker::heard_start`].
+    pub fn heard_start(&self, host: &HostName) -> Option<Incarnation> {
+        self.shared.urgent.lock().tracker.heard_start(clock::now(), host)
+    }
+
     /// Tells a host that its report is committed. Confirm a repeated report again.
     pub fn confirm(&self, host: &HostName, incarnation: Incarnation, sequence: u64) {
         self.shared.at_tracker(|tracker| {
@@ -229,6 +243,9 @@ impl Hub {
     /// Returns once a server that has just started holds all the history that its peers can give it.
     pub async fn caught_up(&self) {
         drop(self.shared.caught_up.subscribe().wait_for(|caught_up| *caught_up).await);
+        while self.shared.history.lock().is_replaying() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
 
     /// Whether other servers may have history that this one's disk lacks, since it started not long ago.
@@ -247,7 +264,15 @@ impl Hub {
     /// Windows in which the job had no tasks are left out. Where this server lacks some hosts' spans,
     /// it gives the fullest window that any peer in reach has.
     pub async fn latency(&self, query: WindowQuery) -> Vec<Window> {
-        self.shared.fullest_windows(query).await
+        let seconds = query.from..query.to;
+        let windows = self.shared.fullest_windows(query).await;
+        self.secure(seconds).await;
+        windows
+    }
+
+    /// Puts on the disk what has been read of `seconds`. Call it before showing an account.
+    pub async fn secure(&self, seconds: Range<u64>) {
+        self.shared.secure(seconds, DISK_AWAITED).await;
     }
 
     /// Every promise, or `only` one, and all batch work over `seconds`, as this server has them. It waits for the disk.

@@ -63,7 +63,9 @@ impl Shared {
         mut sender: Sender,
         receiver: Receiver,
     ) -> Broken {
+        let seconds = query.from..query.to;
         let (windows, _) = self.own_windows(query).await;
+        self.secure(seconds, PEER_TIMEOUT * 3 / 5).await;
         timeout(PEER_TIMEOUT, sender.send(&windows)).await??;
         until_hang_up(receiver).await
     }

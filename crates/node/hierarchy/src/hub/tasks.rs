@@ -30,6 +30,7 @@ impl Shared {
         tasks.spawn(self.clone().settle());
         tasks.spawn(self.clone().keep_history_whole());
         tasks.spawn(self.clone().keep_writing());
+        tasks.spawn(self.clone().write_for_readers());
         tasks.spawn(self.clone().keep_archive_whole());
         tasks.spawn(self.clone().arrive());
         tasks.spawn(self.clone().ask_after_silent_hosts());

@@ -25,7 +25,8 @@ use crate::{
 };
 
 const COPY_AWAITED: std::time::Duration = std::time::Duration::from_secs(2);
-const COPYING: &str = "is still copying the latency history";
+const COPYING: &str =
+    "is still copying the latency history, which it asks for at its peers' feed ports";
 
 pub async fn read(
     State(replica): State<Arc<Replica>>,

@@ -34,7 +34,8 @@ pub async fn read(
     let (from, to) = period(query.from, query.to)?;
     let to = to.unwrap_or(u64::MAX).min(replica.hub.now().0 / 1000 + 1);
     let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS)).min(to);
-    json_aside(move || {
+    let hub = replica.hub.clone();
+    let answer = json_aside(move || {
         let only = query.job.as_ref();
         let wanted = views::services(&ledger).filter(|job| only.is_none_or(|it| it == job.name()));
         let started = wanted.map(|job| (job.id, expected::started(&ledger, job)));
@@ -51,7 +52,9 @@ pub async fn read(
         let (from, to) = (account.seconds.start, account.seconds.end);
         Ok(Report { from, to, promises, batch: batch(account.attempts) })
     })
-    .await
+    .await?;
+    hub.secure(from..to).await;
+    Ok(answer)
 }
 
 pub async fn incidents(State(replica): State<Arc<Replica>>) -> ApiResult<Response> {

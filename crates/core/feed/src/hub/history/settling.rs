@@ -4,13 +4,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tailbound_model::JobId;
+use tailbound_model::{HostName, JobId};
 
 use super::{History, SETTLE_SECONDS, running_in};
 use crate::hub::{
     dedup::MEMORY_SECONDS,
-    expected::Gap,
+    expected::{BeforeGap, Gap},
     refill::{Books, Snapshot},
+    rosters::beyond,
     slice::Tier,
     stored::Stored,
 };
@@ -27,11 +28,47 @@ const LEAPT_SECONDS: u64 = 70;
 const JITTER_SECONDS: u64 = 2;
 
 impl Books {
-    /// Whether `second` lies in the gap that begins at `start`.
-    pub(super) fn is_in_gap(&self, start: u64, second: u64) -> bool {
-        self.gaps
-            .last()
-            .is_some_and(|gap| gap.seconds.start == start && gap.seconds.contains(&second))
+    /// The host ran `jobs` in `second`. Gives `add` the corrections to what was expected of it, in that
+    /// second and in those after it that it still owes.
+    pub(super) fn correct(
+        &mut self,
+        host: &HostName,
+        (second, jobs): (u64, &[JobId]),
+        add: &mut impl FnMut(u64, JobId, Stored),
+    ) {
+        let excused = || Stored { excused: 1, ..Stored::default() };
+        let paid = self.debts.pay(host, second);
+        paid.iter().flatten().for_each(|job| add(second, *job, excused()));
+        let listed = self.listed_in_gap(host, second);
+        for ended in beyond(listed.unwrap_or_default(), jobs) {
+            add(second, ended, excused());
+        }
+        let Some(presumed) = paid else { return };
+        // A gap expects its tasks by itself, and only the last one says on which hosts.
+        let in_gap = self.gaps.iter().any(|gap| gap.seconds.contains(&second));
+        let listed = match listed {
+            None if in_gap => return,
+            listed => listed.unwrap_or_default(),
+        };
+        let started = beyond(&beyond(jobs, listed), &presumed);
+        let ended = beyond(&presumed, jobs);
+        if started.is_empty() && ended.is_empty() {
+            return;
+        }
+        let owed = [beyond(&presumed, &ended), started.clone()].concat();
+        for later in self.debts.revise(host, second, (&presumed, owed)).unwrap_or_default() {
+            for job in &started {
+                add(later, *job, Stored { presumed: 1, ..Stored::default() });
+            }
+            ended.iter().for_each(|job| add(later, *job, excused()));
+        }
+    }
+
+    /// The job of each task that the last gap expects of the host, if `second` lies in that gap.
+    fn listed_in_gap(&self, host: &HostName, second: u64) -> Option<&[JobId]> {
+        let BeforeGap { start, listed } = &self.before_gap;
+        let gap = self.gaps.iter().rfind(|gap| gap.seconds.start == *start)?;
+        gap.seconds.contains(&second).then(|| listed.get(host).map_or(&[][..], Vec::as_slice))
     }
 
     /// The last settled second, less the gaps that have lately led up to it.
@@ -69,9 +106,16 @@ impl History {
         let Snapshot { books, store } = &mut self.state;
         for second in books.settled.saturating_add(1)..=due {
             let mut absent = BTreeMap::<JobId, u64>::new();
-            for (host, jobs) in books.rosters.absent(second, running_in(&self.running, second)) {
+            let mut owing = books.rosters.absent(second, running_in(&self.running, second));
+            if self.unwatched.contains(&second) {
+                books
+                    .rosters
+                    .silent(second)
+                    .for_each(|host| _ = owing.entry(host.clone()).or_default());
+            }
+            for (host, jobs) in owing {
                 jobs.iter().for_each(|job| *absent.entry(*job).or_default() += 1);
-                books.debts.charge(&host, second, jobs);
+                books.debts.charge(&host, second..second + 1, jobs);
             }
             for (job, presumed) in absent {
                 store.add(second, job, Stored { presumed, ..Stored::default() });
@@ -118,6 +162,7 @@ impl History {
             gap.seconds.end = gap.seconds.end.min(due);
         }
         books.rosters.step_back(now_second);
+        books.debts.step_back(due);
         if self.began.is_some_and(|began| began > now_second) {
             self.began = Some(now_second);
             store.blind_until = store.blind_until.min(now_second + 1);
@@ -131,6 +176,8 @@ impl History {
     /// Passes over the seconds up to `due` that were settled before, or are too many to settle.
     fn leap(&mut self, due: u64) {
         let Snapshot { books, store } = &mut self.state;
+        // The ledger speaks only for coming seconds.
+        self.unwatched = books.settled..due + SETTLE_SECONDS + 2;
         if due > books.settled.saturating_add(MAX_CATCH_UP_SECONDS) {
             store.leap(books.settled..due);
         }
@@ -144,10 +191,13 @@ impl History {
             let first = if is_back { reached } else { books.settled + 1 };
             let gaps = Arc::make_mut(&mut books.gaps);
             gaps.drain(..gaps.len().saturating_sub(MAX_GAPS));
-            // The rosters may be written off by now, and the ledger speaks only for coming seconds.
-            let seconds = first..due + SETTLE_SECONDS + 2;
+            // The rosters may be written off by now.
+            let seconds = first..self.unwatched.end;
             gaps.push(Gap { seconds, tasks: books.rosters.all_tasks() });
-            self.before_gap = (first, books.rosters.listed());
+            books.before_gap = BeforeGap { start: first, listed: books.rosters.listed().into() };
+            for host in books.rosters.silent(due) {
+                books.debts.charge(host, first..due + 1, Vec::new());
+            }
             books.settled = due;
         }
     }
