@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tailbound_ledger::{Host, HostId, Job, Standing, Task};
-use tailbound_model::{JobId, TaskId};
+use tailbound_model::{HostName, Incarnation, JobId, TaskId};
 use tailbound_wire::{Absence, Absences};
 
 use crate::{Survey, capacity::Losses};
@@ -43,6 +43,30 @@ impl<'a> Survey<'a> {
             self.withdraw(job, absences, &mut withdrawals);
         }
         withdrawals
+    }
+
+    /// Prolongs each absence of `before` until the ledger knows what its host now runs, since a host that
+    /// returns may have rebooted. `heard` gives the start of a host's agent that this server hears.
+    pub fn prolong(
+        &self,
+        before: &Absences,
+        absences: &mut Absences,
+        heard: impl Fn(&HostName) -> Option<Incarnation>,
+    ) {
+        for (name, absence) in before.iter().filter(|(_, absence)| **absence != Absence::Over) {
+            if matches!(absences.get(name), None | Some(Absence::Over))
+                && let Some(host) = self.ledger.host_named(name.as_str())
+                && let Some(start) = heard(name)
+                && !(start == host.hello.incarnation && self.has_reported(host))
+            {
+                absences.insert(name.clone(), *absence);
+            }
+        }
+    }
+
+    /// An agent's first report has every task that it found. One that found none may have nothing to report.
+    fn has_reported(&self, host: &Host) -> bool {
+        host.report_sequence > 0 || self.view(host).is_some_and(|it| it.digest.awaited_report == 0)
     }
 
     /// Whether a leader has given up a host that this server hears.

@@ -1,9 +1,8 @@
 //! Which endpoints a silence takes away, and which replicas leave a slow host.
 
 use tailbound_ledger::Change;
-use tailbound_wire::Absence;
-
-use tailbound_wire::ErrorBudget;
+use tailbound_model::Incarnation;
+use tailbound_wire::{Absence, Absences, ErrorBudget, Hello};
 
 use crate::world::{BREACHED, HEALTHY, Program, World};
 
@@ -48,6 +47,26 @@ fn a_needed_endpoint_outlasts_the_loss_of_its_host_only_if_the_relays_may_be_at_
     world.run(20);
     assert_eq!(world.ready("web").len(), 2);
     assert_eq!([Absence::Unclear, Absence::Own].map(|it| listed(&world, 1, it)), [3, 2]);
+}
+
+#[test]
+fn a_host_that_returns_with_a_new_agent_is_listed_only_once_the_ledger_knows_its_tasks() {
+    let mut world = serving(3, 3, LIGHT, "");
+    let Hello { host, incarnation, .. } = Hello::clone(&world.host("h1").hello);
+    let is_absent = |world: &World, heard| {
+        let (before, mut now) = ([(host.clone(), Absence::Own)].into(), Absences::new());
+        world.survey().prolong(&before, &mut now, |_| heard);
+        now == before
+    };
+    let new = Some(Incarnation(incarnation.0 + 1));
+    assert_eq!(
+        [Some(incarnation), None, new].map(|it| is_absent(&world, it)),
+        [false, false, true]
+    );
+    world.register(1, 4.0, incarnation.0 + 1);
+    assert!(is_absent(&world, new));
+    world.hear_from("h1");
+    assert!(!is_absent(&world, new));
 }
 
 fn slow_down(world: &mut World, hosts: &[String], requests: u32) {

@@ -61,19 +61,23 @@ pub async fn subscribe(
 async fn look(replica: &Arc<Replica>) {
     let withdrawn = &replica.measurements.withdrawn;
     let mut before = withdrawn.absences.lock().await;
-    let absences = replica.hub.absences();
+    let (server, earlier) = (replica.clone(), before.clone());
+    let decide = move || {
+        let mut absences = server.hub.absences();
+        let latest = server.measurements.survey(&server.applied(), |survey| {
+            survey.prolong(&earlier, &mut absences, |host| server.hub.heard_start(host));
+            survey.withdrawals(&absences)
+        });
+        (absences, latest)
+    };
+    let Ok((absences, latest)) = tokio::task::spawn_blocking(decide).await else { return };
     for (host, absence) in absences.iter().filter(|(host, it)| before.get(*host) != Some(it)) {
         if *absence == Absence::Own {
             tracing::info!("{host} is silent; its endpoints go, where others can take over");
         }
     }
-    before.clone_from(&absences);
-    let server = replica.clone();
-    let decide =
-        move || server.measurements.survey(&server.applied(), |it| it.withdrawals(&absences));
-    if let Ok(latest) = tokio::task::spawn_blocking(decide).await
-        && **withdrawn.latest.borrow() != latest
-    {
+    *before = absences;
+    if **withdrawn.latest.borrow() != latest {
         withdrawn.latest.send_replace(Arc::new(latest));
     }
 }

@@ -1,0 +1,15 @@
+# CHK-6: a rebooted host's dead replicas were listed again
+
+**Found by** a model-written checker's record of a fault run. The released program has it.
+
+**How it showed.** A host came back from a reboot while nothing of it could commit. Its dead replica was an endpoint again at once, and stayed one until its exit committed.
+
+**Cause.** Any message of the host ended its absence, though the ledger still had what the last agent had said.
+
+**Fix.** A host that returns with a new agent stays absent until the ledger has that agent's first report, which names every task that it found.
+
+**Test.** `silence::a_host_that_returns_with_a_new_agent_is_listed_only_once_the_ledger_knows_its_tasks`.
+
+**Cost.** After an agent's restart of over 2 s, its healthy replicas are listed two commits later than they were.
+
+**Left.** A server that hears of the host only from its peers does not know that the agent is new.
