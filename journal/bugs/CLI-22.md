@@ -8,6 +8,6 @@
 
 **Fix.** It does.
 
-**Test.** Only the tester's script, which takes eleven minutes.
+**Test.** `stored::a_job_of_which_only_a_record_is_left_still_has_its_latency`. It opens a folder that c88506b left eleven minutes after a stop.
 
 **Cost.** None.

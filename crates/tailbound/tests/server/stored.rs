@@ -21,8 +21,15 @@ fn assert_kept(then: &Value, now: &Value, place: &str) {
     }
 }
 
+fn unpack(archive: &Path) -> tempfile::TempDir {
+    let stored = tempfile::tempdir().unwrap();
+    let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&stored).status();
+    assert!(unpacked.unwrap().success());
+    stored
+}
+
 /// `first` holds the flags of a run that prepares the data folder, if one is needed.
-async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
+fn serve(stored: &Path, folder: &str, first: &[&str]) -> (tokio::process::Child, Api) {
     let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let [api, peer, feed] = listeners.map(|port| port.local_addr().unwrap().to_string());
     let server = || {
@@ -47,10 +54,14 @@ async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
                 .success()
         );
     }
-    let _server = tokio::process::Command::from(server()).kill_on_drop(true).spawn().unwrap();
+    let server = tokio::process::Command::from(server()).kill_on_drop(true).spawn().unwrap();
 
     let token = fs::read_to_string(stored.join("token")).unwrap();
-    let api = Api::new(format!("http://{api}"), None, &token);
+    (server, Api::new(format!("http://{api}"), None, &token))
+}
+
+async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
+    let (_server, api) = serve(stored, folder, first);
     let answers: Value =
         serde_json::from_slice(&fs::read(stored.join("answers.json")).unwrap()).unwrap();
     for (path, then) in answers.as_object().unwrap() {
@@ -70,14 +81,30 @@ async fn every_stored_folder_and_backup_opens_whole() {
         fs::read_dir(archives).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!archives.is_empty());
     for archive in archives {
-        let stored = tempfile::tempdir().unwrap();
-        let unpacked = Command::new("tar").arg("-xzf").arg(archive).current_dir(&stored).status();
-        assert!(unpacked.unwrap().success());
+        let stored = unpack(&archive);
         let copy =
             Command::new("cp").args(["-a", "data", "recovered"]).current_dir(&stored).status();
         assert!(copy.unwrap().success());
         assert_opens_whole(stored.path(), "data", &[]).await;
         assert_opens_whole(stored.path(), "recovered", &["--recover"]).await;
         assert_opens_whole(stored.path(), "restored", &["--restore", "backup"]).await;
+    }
+}
+
+/// `scripts/store-stopped-job` makes the archive.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_of_which_only_a_record_is_left_still_has_its_latency() {
+    let stored =
+        unpack(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/server/stopped-job.tar.gz"));
+    let report: Value =
+        serde_json::from_slice(&fs::read(stored.path().join("report.json")).unwrap()).unwrap();
+    let (_server, api) = serve(stored.path(), "data", &[]);
+    api.until(200, "GET /v1/jobs/web", "").await;
+    let line = format!("GET /v1/jobs/web/latency?from={}&to={}", report["from"], report["to"]);
+    let answer = api.until(200, &line, "").await;
+    let counts = answer["windows"].as_array().unwrap().iter().map(|it| it["count"].as_u64());
+    // A server does not show what is dated after its own clock.
+    if report["to"].as_u64() < Some(tailbound_transport::clock::wall().0 / 1000) {
+        assert_eq!(counts.sum::<Option<u64>>(), report["promises"][0]["requests"].as_u64());
     }
 }
