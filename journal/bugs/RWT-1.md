@@ -5,10 +5,10 @@
 **How it showed.** 11 of 125 calls, and 20 of 1,000, were unknown although each had a span.
 
 **Cause.** The client's flow control was taken for calls. A proxy that printed the records' lengths showed grpcio writing a PING and a WINDOW_UPDATE for each open stream in one record: 13 bytes
-times any number, with or without 17. Only pairs were known.
+times any number, and 17 for each of up to two PINGs. Only pairs were known.
 
 **Fix.** Such lengths are flow control while the service's replies take more than two records each. A call can have the same length, so they count again once the service stops sending.
-A fixed list of sizes was the first idea. It cannot be long enough for concurrent streams without hiding two calls in thirteen of every service.
+A fixed list of sizes was the first idea. It cannot be long enough for concurrent streams without hiding three calls in thirteen of every service.
 
 **Test.** `tls::the_flow_control_of_streamed_replies_is_no_call_but_calls_of_its_size_are_not_lost`, seen to fail without the fix. The tester's script now has no unknown call.
 

@@ -1,7 +1,11 @@
 //! Which requests a job's `spans` filter leaves out, by a span's name or by what was asked for.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    borrow::Cow,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
+use percent_encoding::percent_decode;
 use tailbound_model::SpanFilter;
 
 /// What a request is known by. Any part may be empty.
@@ -19,12 +23,16 @@ pub struct Names<'a> {
 
 impl Names<'_> {
     fn bare_path(&self) -> &[u8] {
-        self.path.split(|&byte| byte == b'?').next().unwrap_or_default()
+        let path = self.path.split(|&byte| byte == b'?').next().unwrap_or_default();
+        // A client may name the host too, as it does to a proxy.
+        let absolute = path.strip_prefix(b"http://").or(path.strip_prefix(b"https://"));
+        absolute.map_or(path, |rest| memchr::memchr(b'/', rest).map_or(b"/", |at| &rest[at..]))
     }
 
-    /// A hash of its path, or 0 if it has none. A request and its span have the same.
+    /// A hash of its path, or 0 if it has none. A request and its span have the same, although some
+    /// SDKs undo its escapes.
     pub fn path_hash(&self) -> u32 {
-        hash(0, self.bare_path())
+        hash(0, &Cow::from(percent_decode(self.bare_path())))
     }
 
     /// A hash that is the same for requests that differ only in the identifiers in their paths.
@@ -76,6 +84,18 @@ impl Pattern {
         }
         matches
     }
+
+    /// Whether it is a route, such as `GET /users/:id`, that this request's span may have.
+    fn may_be_route_of(&self, names: &Names<'_>) -> bool {
+        let pattern = self.text.as_bytes();
+        let after_method = pattern.strip_prefix(names.method).and_then(|it| it.strip_prefix(b" "));
+        let mut parts = names.bare_path().split(|&byte| byte == b'/');
+        let mut wanted = after_method.unwrap_or(pattern).split(|&byte| byte == b'/');
+        let is_blank = |part: &[u8]| matches!(part, [b':' | b'<' | b'{', ..]);
+        wanted.clone().any(is_blank)
+            && wanted.all(|it| parts.next().is_some_and(|part| is_blank(it) || fits(it, part)))
+            && (pattern.ends_with(b"*") || parts.next().is_none())
+    }
 }
 
 fn fits(pattern: &[u8], text: &[u8]) -> bool {
@@ -111,6 +131,12 @@ impl Patterns {
             (false, true) => Verdict::Counts,
             (false, false) => Verdict::Unlisted,
         }
+    }
+
+    /// A hash of the first route among them that a request's span may have, or 0.
+    pub(crate) fn route_hash(&self, names: &Names<'_>) -> u32 {
+        let route = self.exclude.iter().chain(&self.include).find(|it| it.may_be_route_of(names));
+        route.map_or(0, |route| hash(hash(1, route.text.as_bytes()), names.method))
     }
 
     /// The patterns that have matched nothing yet.
@@ -162,5 +188,27 @@ mod tests {
         let [one, two, other] = ["/users/1/feed", "/users/22/feed?x", "/users/1/cart"].map(get);
         assert!(one.kind_hash() == two.kind_hash() && one.kind_hash() != other.kind_hash());
         assert_ne!(one.path_hash(), two.path_hash());
+    }
+
+    #[test]
+    fn a_path_is_the_same_with_escapes_or_after_its_host() {
+        for path in ["/ann%20lee", "http://web:80/ann%20lee?a"] {
+            assert_eq!(get(path).path_hash(), get("/ann lee").path_hash());
+        }
+        assert_eq!(patterns(&[], &["/poll"]).verdict(&get("http://web/poll")), Verdict::Excluded);
+    }
+
+    #[test]
+    fn a_request_may_have_a_route_whose_blanks_it_fills() {
+        for route in ["GET /users/<name>", "/users/:id", "/users/{id}", "/:kind/an*"] {
+            let filter = patterns(&["/users/*"], &[route]);
+            let fits =
+                ["/users/ann?a", "/users", "/carts/bob"].map(|it| filter.route_hash(&get(it)) != 0);
+            assert_eq!(fits, [true, false, false], "{route}");
+        }
+        assert_eq!(
+            patterns(&["/users/:id", "POST /:a/b/c"], &[]).route_hash(&get("/users/b/c")),
+            0
+        );
     }
 }

@@ -372,6 +372,9 @@ impl Supervisor {
                 if matches!(status.phase, tailbound_wire::Phase::Ended(_)) {
                     guard.forget(task);
                     keeper::keep_last_bookmark(folder, task);
+                } else if matches!(status.phase, tailbound_wire::Phase::Running { ready: true, .. })
+                {
+                    guard.ready(task);
                 }
                 uplink.status(status);
             }

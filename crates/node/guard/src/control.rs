@@ -171,6 +171,7 @@ impl Control {
             Command::AdoptedAll => (self.adopting, self.earlier_speeds) = (false, Speeds::new()),
             Command::TakeOver => self.undo_keeper(),
             Command::Stopping(task) => self.controller.stopping(task),
+            Command::Ready(task) => self.sensors.timing.publish(task, now),
             Command::WhenTapped(task, done) => self.sensors.timing.when_tapped(task, done),
             Command::Exited(task) if self.committed.contains_key(&task) => {
                 self.locks.forget(task);

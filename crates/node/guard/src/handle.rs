@@ -127,6 +127,7 @@ pub(crate) enum Command {
     AdoptedAll,
     TakeOver,
     Stopping(TaskId),
+    Ready(TaskId),
     WhenTapped(TaskId, tokio::sync::oneshot::Sender<()>),
     Exited(TaskId),
     Forget(TaskId),
@@ -224,6 +225,11 @@ impl Guard {
     /// Undoes what the keeper did to best-effort work, and sets the guard's own limits again.
     pub fn take_over(&self) {
         self.send(Command::TakeOver);
+    }
+
+    /// Notes that a task may get traffic, so that it cannot refuse any unnoticed.
+    pub fn ready(&self, task: TaskId) {
+        self.send(Command::Ready(task));
     }
 
     /// Lets a frozen task run, within the floor, so that it can act on a signal to stop.

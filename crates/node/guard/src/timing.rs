@@ -236,6 +236,13 @@ impl Timing {
         }
     }
 
+    /// Notes that clients are being sent to a task.
+    pub fn publish(&self, task: TaskId, now: Mono) {
+        if let Some(watch) = self.0.state.lock().tasks.get_mut(&task) {
+            watch.connections.publish(now);
+        }
+    }
+
     /// Drops `done` once the task's packets are being copied, or will not be.
     pub fn when_tapped(&self, task: TaskId, done: oneshot::Sender<()>) {
         let mut state = self.0.state.lock();

@@ -94,6 +94,18 @@ async fn a_slow_starters_first_requests_count() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_promise_is_not_kept_by_a_published_task_that_never_listens() {
+    let cluster = common::start(common::small_config(1)).await;
+    let address = serve(&cluster, "import time; time.sleep(600)", "").await;
+    eventually("its refusals to show", async || {
+        assert!(!ask(&address, GET));
+        let report = cluster.client().report(Default::default()).await.ok()?.promises.pop()?;
+        (report.unread > 0 && report.kept != Some(true)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn another_programs_call_from_a_tasks_unused_port_is_no_request() {
     let mut cluster = common::start(common::small_config(1)).await;
     let address = serve(&cluster, "import time; time.sleep(600)", "").await;

@@ -45,7 +45,9 @@ impl Polls {
     }
 
     fn score(&self, exchange: &Exchange) -> i8 {
-        self.kinds.get(&exchange.kind).copied().unwrap_or(0)
+        // Each name in a path makes a new kind, which is like the others of its route.
+        let known = self.kinds.get(&exchange.kind).or_else(|| self.kinds.get(&exchange.route));
+        known.copied().unwrap_or(0)
     }
 
     /// Whether requests of its kind have been found not to count.
@@ -63,8 +65,10 @@ impl Polls {
             let mut kept = 0..MAX_KINDS / 2;
             self.kinds.retain(|_, score| *score < 0 && kept.next().is_some());
         }
-        let score = self.kinds.entry(exchange.kind).or_default();
-        *score = (*score + if counts { 1 } else { -1 }).clamp(-SURE, SURE);
+        for kind in [exchange.kind, exchange.route].into_iter().filter(|&kind| kind != 0) {
+            let score = self.kinds.entry(kind).or_default();
+            *score = (*score + if counts { 1 } else { -1 }).clamp(-SURE, SURE);
+        }
     }
 
     /// Takes an exchange that had a span, which `counts` or is left out.

@@ -105,7 +105,10 @@ impl Talk<'_> {
             opened: self.at,
             took: prelude.map_or(Duration::ZERO, |it| it.took),
             alerted: prelude.is_some_and(|it| it.alerted),
-            kind: names.map_or(0, |names| names.kind_hash()),
+            // What the filter tells apart is of two kinds, even if only by a digit.
+            kind: names
+                .map_or(0, |names| names.kind_hash() ^ u32::from(verdict == Verdict::Unlisted)),
+            route: names.map_or(0, |names| self.port.patterns.route_hash(&names)),
             path: names.map_or(0, |names| names.path_hash()),
             regular: self.asks.quick >= REGULAR.0,
             delayed: self.asks.delay.latest,

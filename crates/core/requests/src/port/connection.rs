@@ -23,6 +23,10 @@ const FORGET_IDLE: Duration = Duration::from_secs(600);
 /// For one that could not be read as well again if it were forgotten.
 const FORGET_KNOWN: Duration = Duration::from_secs(7 * 24 * 3600);
 
+/// A task with no `ready` check is published before it listens. For as long as a rollout would wait for it,
+/// its refusals are unknown, and so fail no slow starter's deploy. Before it is published they are nothing.
+const SLOW_START: Duration = Duration::from_secs(60);
+
 /// The most clients whose clocks are remembered between their connections.
 const MAX_CLIENTS: usize = 1024;
 
@@ -120,8 +124,10 @@ impl Connection {
         let mut talk = Talk { asks: &mut self.asks, port, at };
         follow_windows(segment, &mut talk);
         if (finishes || segment.resets) && !std::mem::replace(&mut self.closed, true) {
-            // Until a task first listens it is still starting, and has not been published.
-            if self.knocking && !talk.port.has_listened {
+            let published = talk.port.published;
+            let is_starting = published.is_none_or(|published| at.since(published) < SLOW_START);
+            if self.knocking && !talk.port.has_listened && is_starting {
+                talk.count_unknown(published.is_some().into());
                 talk.queue().clear();
             }
             // Where requests cannot be told apart, what follows may be the rest of one that was counted.

@@ -95,6 +95,8 @@ pub struct Exchange {
     pub path: u32,
     /// The same for requests of one kind; 0 if nothing is known of it.
     pub kind: u32,
+    /// The same for requests that fit one route in the job's filter; 0 if it fits none.
+    pub route: u32,
     /// The size of its reply.
     pub bytes: u32,
     /// Whether its clock was stopped before the end of its reply, for which the client set the pace.
@@ -152,6 +154,8 @@ pub(crate) struct Shared {
     /// Overdue requests that could be told of again.
     reminders: Vec<Exchange>,
     has_listened: bool,
+    /// When clients were first told of it.
+    published: Option<Mono>,
     /// Whether only the client's side of some connection has been seen.
     has_one_sided: bool,
     /// Of the clients that closed their side early, how many more of the latest took their reply than
@@ -228,6 +232,7 @@ impl Ports {
             last_alert: Mono(0),
             reminders: Vec::new(),
             has_listened: false,
+            published: None,
             has_one_sided: false,
             half_closers: None,
             scale: None,
@@ -251,6 +256,11 @@ impl Ports {
     /// Takes a changed promise, filter or sampler.
     pub fn renew(&mut self, limit: Duration, patterns: Arc<Patterns>, sampler: Sampler) {
         (self.shared.limit, self.shared.patterns, self.shared.sampler) = (limit, patterns, sampler);
+    }
+
+    /// Notes that clients are being sent to the task, whether or not it listens.
+    pub fn publish(&mut self, now: Mono) {
+        self.shared.published.get_or_insert(now);
     }
 
     /// Takes the next packet at any of the ports.

@@ -28,7 +28,7 @@ const PADDED_ALERT: usize = 35;
 
 /// HTTP/2's SETTINGS acknowledgement, WINDOW_UPDATE or RST_STREAM, PING, and pairs of those.
 const CONTROL: [usize; 6] = [9, 13, 17, 22, 26, 30];
-/// Replies that stream draw a WINDOW_UPDATE for each stream, perhaps after a PING, in one record.
+/// Replies that stream draw a WINDOW_UPDATE for each stream, perhaps beside a PING and the answer to one, in one record.
 const WINDOW_UPDATE: usize = 13;
 const MOST_FLOW_CONTROL: usize = 512;
 /// A reply of more records than this is a stream. So many such records are remembered.
@@ -215,8 +215,8 @@ impl Tls {
         if CONTROL.contains(&plain) {
             return true;
         }
-        let is_updates = |bytes: usize| bytes.is_multiple_of(WINDOW_UPDATE);
-        let fits = is_updates(plain) || plain.checked_sub(PINGS[0]).is_some_and(is_updates);
+        let mut updates = (0..=2).filter_map(|pings| plain.checked_sub(pings * PINGS[0]));
+        let fits = updates.any(|bytes| bytes.is_multiple_of(WINDOW_UPDATE));
         let is_control = fits && plain <= MOST_FLOW_CONTROL && self.streamed > PLAIN_REPLY;
         self.streamed = self.streamed.saturating_sub(if is_control { 1 } else { PLAIN_REPLY });
         is_control

@@ -162,3 +162,15 @@ fn a_clients_clock_shows_that_its_request_was_held_up_once_it_has_kept_time() {
         }
     }
 }
+
+#[test]
+fn a_task_that_is_published_and_never_listens_has_refused_its_clients() {
+    let mut wire = Wire::old();
+    let refuse = |wire: &mut Wire, at| {
+        wire.client_port += 1;
+        wire.flag(at, false, SYN).flag(at, true, RST).requests(at + 9)
+    };
+    assert_eq!(refuse(&mut wire, 0), "");
+    wire.ports.publish(crate::wire::START);
+    assert_eq!([refuse(&mut wire, 1000), refuse(&mut wire, 61_000)], ["~", "0!"]);
+}

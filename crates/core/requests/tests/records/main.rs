@@ -6,6 +6,7 @@ mod cuts;
 mod http2;
 mod join;
 mod protocols;
+mod routes;
 mod tls;
 mod unknown;
 mod wire;

@@ -131,6 +131,6 @@ fn the_flow_control_of_streamed_replies_is_no_call_but_calls_of_its_size_are_not
         }
         wire.take(40_000).exchanges.len()
     };
-    assert_eq!(calls(45, 5, &[39, 43, 52, 56, 95, 108]), 20);
+    assert_eq!(calls(45, 5, &[39, 43, 52, 56, 95, 216]), 20);
     assert_eq!([calls(43, 1, &[0]), calls(52, 2, &[0])], [20; 2]);
 }
