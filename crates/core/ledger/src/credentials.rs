@@ -93,6 +93,16 @@ impl Ledger {
 
     /// Applies a change to anything but secrets. Only a restore may call it outside the log.
     pub fn change_credentials(&mut self, change: &AccessChange) -> Result<(), Refusal> {
+        // A restored ledger does not know which names were taken after its backup.
+        if let AccessChange::Enrol { node, key } = change
+            && self.version.epoch > 0
+            && !self.replays_format_2
+            && !self.access.enrolled.contains_key(node)
+            && !node.starts_with("server/")
+        {
+            return self
+                .change_credentials(&AccessChange::Rekey { node: node.clone(), key: key.clone() });
+        }
         if let AccessChange::Rekey { node, .. } = change {
             let ordered = self.join_tokens_void_before(node);
             self.added.credentials.ordered.insert(node.clone(), ordered);

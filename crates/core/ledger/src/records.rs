@@ -198,6 +198,7 @@ impl Ledger {
         for task in tasks {
             self.history.push(Finished { at: now, back: 0, ..task }, &mut job.finished);
         }
+        self.hold_user(job.name());
         self.spec_bytes += job.spec_bytes();
         self.ended.push_back((now, job.id));
         self.job_ids.insert(job.name().clone(), job.id);

@@ -117,3 +117,28 @@ async fn a_server_that_hears_no_peer_learns_a_revocation_from_a_relay() {
     cluster.restart("server-3").unwrap();
     until_refused(&cluster, &relay, "server-3", "--feed").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn taking_a_name_voids_a_holder_that_enrolled_after_the_backup() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let api = Api::of(&cluster, "server-1");
+    back_up(&cluster).await;
+    cluster.wipe("host-1").unwrap();
+    *cluster.argv_mut("host-1").iter_mut().find(|word| *word == "host-1").unwrap() = "late".into();
+    let enrol = async |cluster: &mut Cluster| {
+        cluster.wipe("host-1").unwrap();
+        let issued =
+            api.until(200, "POST /v1/join-tokens", r#"{"role": "agent", "name": "late"}"#).await;
+        fs::write(cluster.dir().join("join-tokens/host-1"), issued["token"].as_str().unwrap())
+            .unwrap();
+        cluster.restart("host-1").unwrap();
+        api.until(200, "GET /v1/hosts/late", "").await;
+    };
+    enrol(&mut cluster).await;
+    let first = copy_identity(&cluster, "host-1", Role::Agent);
+
+    ["host-1", "server-1"].iter().for_each(|node| cluster.kill(node).unwrap());
+    restore(&mut cluster);
+    enrol(&mut cluster).await;
+    until_refused(&cluster, &first, "relay-1", "--listen").await;
+}

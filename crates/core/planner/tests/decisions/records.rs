@@ -103,3 +103,25 @@ fn a_run_that_a_new_version_begins_again_leaves_no_empty_outcome() {
     assert_eq!(world.tasks("nightly").len(), 1);
     assert_eq!(world.ledger.past_runs(world.job("nightly")), []);
 }
+
+#[test]
+fn a_job_that_runs_again_from_its_record_shares_no_user() {
+    // The two names have the same usual user, and either may come first.
+    let (batch, service) = ("job-4251 work; tasks = 1", "job-16880 serve; class = 'reserved'");
+    for is_service_first in [true, false] {
+        let mut world = World::new(1, 4.0);
+        world.programs.insert("work", Program { exit: Some(true), ..IDLE });
+        world.accept(batch);
+        world.run(5);
+        world.skip(DAY);
+        world.programs.insert("work", IDLE);
+        let again = format!("{batch}; env = {{ A = 'b' }}");
+        for job in if is_service_first { [service, &again] } else { [&again, service] } {
+            world.accept(job);
+        }
+        world.run(2);
+        let tasks = world.ledger.assignment(world.host("h1")).tasks;
+        let users = Vec::from_iter(tasks.values().map(|task| task.user));
+        assert!(users.len() == 2 && users[0] != users[1], "{users:?}");
+    }
+}
