@@ -22,7 +22,32 @@ A copy with less counts as missing. The next launch clears the figures, so a bac
 `a_replica_does_not_start_on_a_copy_that_broke_off` in `crates/tailbound/tests/hosts/volume_orders.rs`, seen to fail without the fix, and a unit test in `crates/node/agent/src/volumes/replica.rs`.
 With the comparison taken out, the first failed: the replica was started.
 
+## Large volumes
+
+That count stops at 5,000 entries, since the agent waits for it, so a larger copy that broke off later passed. Now the order to move has the old host count its folder in full, on
+another thread. The ledger passes the result on, and the new host counts the copy before the first launch. If the old host is silent or has lost the folder, a large copy waits for the operator's word.
+
+A full count at each end of a process was weighed. It needs no message, but delays every restart and deploy of a large volume, and leaves [SEC-3](SEC-3.md).
+
+Only a folder on which the replica last ran is counted, since any other may itself be half a copy. And a copy must equal the count, or else hold what the replica left:
+`rsync --remove-source-files` that breaks off can leave more in the copy than in the source.
+
+`a_large_copy_that_lacks_one_file_is_not_started_on`, in the same file, fails on the earlier program.
+
+## A host that joined after the backup
+
+After a restore, `volume resume` went ahead while such a host was down, and its replica could then start empty or on an old copy. The signed list of revocations, which
+servers and relays keep, now names the hosts with volumes too, and the command is refused while one of them is missing.
+
+`after_a_restore_volumes_wait_for_a_host_that_joined_after_the_backup` fails on the earlier program.
+
 ## Cost
 
-A walk of at most 5,000 entries and a synced write at each end of a process with volumes, and another write at the next launch. A larger volume is only checked
-for having that many, so a copy of it that breaks off later is not caught. Nor is one of a folder whose replica last ended under an earlier release, or in a power cut.
+A walk of at most 5,000 entries and a synced write at each end of a process with volumes, and another write at the next launch. A move waits for two full walks, or for a dead host to be marked lost.
+The list is signed and sent again when a host gets its first volume. New fields in disk format 3, wire format 4 and the agent's record 3.
+
+## Left
+
+- If every server's and relay's folder is lost, or the authority is replaced, no list is left. A host that is down then cannot be told from one that never was, and the manual's rule stands: bring every host back first.
+  Giving the list to hosts too would narrow this, and cannot close it. `tests/known-bugs` has the case.
+- With a silent old host, a copy is not checked if its replica last ended under an earlier release, or in a power cut. Nothing says what it should hold.

@@ -16,6 +16,7 @@ pub struct AssignmentDiff {
     removed: Vec<TaskId>,
     /// All of them: they are few, and soon done.
     removals: Vec<VolumeId>,
+    sources: Vec<VolumeId>,
 }
 
 impl AssignmentDiff {
@@ -27,14 +28,15 @@ impl AssignmentDiff {
             changed: changed.map(|(id, task)| (*id, task.clone())).collect(),
             removed: old.tasks.keys().filter(|id| !new.tasks.contains_key(id)).copied().collect(),
             removals: new.removals.clone(),
+            sources: new.sources.clone(),
         }
     }
 
     /// The later assignment, if `held` is the earlier one.
     pub(crate) fn apply(self, held: &Assignment) -> Option<Assignment> {
         (held.version == self.base).then(|| {
-            let mut next =
-                Assignment { version: self.version, removals: self.removals, ..held.clone() };
+            let Self { version, removals, sources, .. } = self;
+            let mut next = Assignment { version, removals, sources, ..held.clone() };
             self.removed.iter().for_each(|id| drop(next.tasks.remove(id)));
             next.tasks.extend(self.changed);
             next

@@ -142,8 +142,13 @@ impl Asker {
     fn dismissal(self, ledger: &Ledger) -> Option<Reply> {
         ledger.access().revocation(&self.host).filter(|revocation| revocation.barred)?;
         let (version, incarnation) = (ledger.version(), self.incarnation);
-        let nothing =
-            Assignment { version, incarnation, tasks: Default::default(), removals: Vec::new() };
+        let nothing = Assignment {
+            version,
+            incarnation,
+            tasks: Default::default(),
+            removals: Vec::new(),
+            sources: Vec::new(),
+        };
         Some(Reply::Dismiss(self.host, nothing))
     }
 }

@@ -25,6 +25,7 @@ impl Ledger {
         let removals = self.volumes.on(host.id).flat_map(|it| self.deletions_of(it));
         Assignment {
             removals: removals.collect(),
+            sources: self.uncounted_on(host.id).map(|(id, _)| id.clone()).collect(),
             version: Version { epoch: self.version.epoch, index: host.assignment_index },
             incarnation: host.hello.incarnation,
             tasks: tasks.collect(),

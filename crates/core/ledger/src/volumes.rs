@@ -3,7 +3,7 @@
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobName};
-use tailbound_wire::{VolumeId, VolumeUse};
+use tailbound_wire::{Source, VolumeId, VolumeUse};
 
 use crate::{Host, HostId, Job, Ledger, Rollout, Standing, Task};
 
@@ -73,6 +73,8 @@ pub(crate) struct Notes {
     /// For a moved folder that its host is not known to have renamed: the serials under which it may
     /// lie, newest first.
     pub moved_from: OrdMap<(VolumeId, HostId), Vec<u64>>,
+    /// For a moved folder on which no task has run yet: the one that it is a copy of.
+    pub sources: OrdMap<(VolumeId, HostId), ((VolumeId, HostId), Source)>,
     /// Copies that are known to be older than a folder of the same name on another host.
     pub outdated: OrdSet<(VolumeId, HostId)>,
     /// The index of the last entry before the latest restore.
@@ -204,13 +206,29 @@ impl Ledger {
             must_exist: volume.is_none_or(|it| it.made),
             moved_from: volume.map(|it| self.moved_from(it).to_vec()).unwrap_or_default(),
             held: volume.is_some_and(|it| self.is_held(it)),
+            source: self.added.volumes.sources.get(&(id.clone(), host)).map(|it| it.1.clone()),
             id,
         }
+    }
+
+    /// The folders on `host` whose count is awaited, each with the entry of its copy.
+    pub(crate) fn uncounted_on(
+        &self,
+        host: HostId,
+    ) -> impl Iterator<Item = (&VolumeId, &(VolumeId, HostId))> {
+        self.added.volumes.sources.iter().filter_map(move |(copy, ((id, on), source))| {
+            (*on == host && *source == Source::Counting).then_some((id, copy))
+        })
     }
 
     /// Whether the cluster was restored, and no operator has said since that every volume is known.
     pub fn awaits_resume(&self) -> bool {
         self.added.volumes.is_searching
+    }
+
+    /// The hosts that have ever had an entry. None leaves the list, so its length tells of a change.
+    pub fn volume_hosts(&self) -> impl ExactSizeIterator<Item = &Host> {
+        self.volumes.by_host.keys().map(|host| self.host(*host))
     }
 
     /// The hosts that have not told of their folders since that restore.

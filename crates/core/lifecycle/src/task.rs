@@ -124,19 +124,23 @@ impl Task {
 
     pub fn is_due(&self, now: Mono) -> bool {
         let is_time = matches!(self.stage, Stage::Waiting { due, .. } if due <= now);
-        self.listed && is_time && !self.is_held()
+        self.listed && is_time && self.hold().is_none()
     }
 
-    fn is_held(&self) -> bool {
-        self.memo.assignment.volume.as_ref().is_some_and(|volume| volume.held)
+    /// Why the servers allow no launch on its volumes.
+    fn hold(&self) -> Option<&'static str> {
+        let volume = self.memo.assignment.volume.as_ref()?;
+        let held = "the cluster was restored, and a newer copy of its volumes may exist; see \
+                    `tailbound volume resume`";
+        let counting = "its old host is counting the files that were moved";
+        let is_counting = volume.source == Some(tailbound_wire::Source::Counting);
+        volume.held.then_some(held).or(is_counting.then_some(counting))
     }
 
     /// What keeps it from a launch for longer than a moment.
     fn hindrance(&self) -> Option<&'static str> {
-        let held = "the cluster was restored, and a newer copy of its volumes may exist; see \
-                    `tailbound volume resume`";
         let rivalled = self.rivalled.then_some("it waits for its earlier copy to end");
-        self.is_held().then_some(held).or(rivalled).or(self.wait.and_then(|(_, reason)| reason))
+        self.hold().or(rivalled).or(self.wait.and_then(|(_, reason)| reason))
     }
 
     /// Whether its first launch is about to come.

@@ -20,6 +20,8 @@ pub struct Assignment {
     pub tasks: BTreeMap<TaskId, TaskAssignment>,
     /// The volumes that an operator wants deleted. No other is, whether or not a task has it.
     pub removals: Vec<crate::VolumeId>,
+    /// The folders that were moved off the host, and that it is to count.
+    pub sources: Vec<crate::VolumeId>,
 }
 
 /// One task on a host.

@@ -23,4 +23,4 @@ pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
 pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};
 pub use timing::{Calls, Caveat, Doubt, Remark};
 pub use user::UserNumber;
-pub use volume::{Holdings, Inventory, VolumeId, VolumeUse};
+pub use volume::{Contents, Count, Holdings, Inventory, Source, VolumeId, VolumeUse};

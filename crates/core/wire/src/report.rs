@@ -132,6 +132,8 @@ pub enum NoticeKind {
     LoadTested(Box<crate::TestResult>),
     /// These are the volumes on its disk now.
     Holdings(Box<crate::Holdings>),
+    /// One of the assignment's `sources` holds this much.
+    Counted(Box<(crate::VolumeId, crate::Count)>),
 }
 
 /// A best-effort job was shown to hurt a service.

@@ -1,6 +1,6 @@
 //! The lasting folders of replicas.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::JobName;
@@ -49,6 +49,30 @@ pub struct VolumeUse {
     /// The cluster was restored, and a newer copy may exist. A process goes on, but none is launched.
     #[serde(default)]
     pub held: bool,
+    /// Set from a move until a task has run on the copy.
+    #[serde(default)]
+    pub source: Option<Source>,
+}
+
+/// What the folder that was moved holds on its old host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    /// That host is finding out, and nothing is launched meanwhile.
+    Counting,
+    /// It lacks the volumes of which that host cannot tell.
+    Counted(Count),
+}
+
+/// How much each volume of one replica holds, by name.
+pub type Count = BTreeMap<String, Contents>;
+
+/// A volume's folders and plain files, which any way of copying keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Contents {
+    /// How many there are, or at least are.
+    pub entries: u64,
+    /// Unknown if not all were counted.
+    pub bytes: Option<u64>,
 }
 
 /// What a host knows of the folders on its disk. One that it does not list may still exist.

@@ -280,7 +280,13 @@ mod tests {
             callers: Vec::new(),
         };
         let (version, tasks) = (Version { epoch: 0, index }, BTreeMap::from([(TaskId(7), task)]));
-        Assignment { version, incarnation: Incarnation(1), tasks, removals: Vec::new() }
+        Assignment {
+            version,
+            incarnation: Incarnation(1),
+            tasks,
+            removals: Vec::new(),
+            sources: Vec::new(),
+        }
     }
 
     fn idle_host() -> Tasks {

@@ -14,7 +14,7 @@ use tailbound_isolation::{Isolation, Signal, TaskGroup, TaskKey};
 use tailbound_lifecycle::{Company, Exit, Memo, Overrun, Ports, Reached};
 use tailbound_model::{JobId, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
-use tailbound_wire::{Assignment, Notice, VolumeId};
+use tailbound_wire::{Assignment, Count, Notice, VolumeId};
 
 use crate::{
     container,
@@ -226,8 +226,17 @@ impl Residents {
         }
     }
 
+    /// The slow work that [`Self::prepare`] needs the result of, if the task's volumes were moved.
+    pub fn count_copy(&self, task: TaskId) -> Option<impl FnOnce() -> Count + use<>> {
+        self.volumes.count_copy(&self.residents.get(&task)?.record.memo.assignment)
+    }
+
     /// Readies everything that the task's next process needs, but for the image that is returned.
-    pub fn prepare(&mut self, task: TaskId) -> anyhow::Result<(Launch, Option<container::Image>)> {
+    pub fn prepare(
+        &mut self,
+        task: TaskId,
+        copy: &Count,
+    ) -> anyhow::Result<(Launch, Option<container::Image>)> {
         let resident = self.residents.get_mut(&task).context("the task has no record")?;
         let (assignment, attempt) =
             (resident.record.memo.assignment.clone(), resident.record.memo.attempt);
@@ -258,7 +267,7 @@ impl Residents {
         (DirBuilder::new().recursive(true).mode(0o700).create(&work))
             .and_then(|()| std::os::unix::fs::chown(&work, user, user))
             .context("the host cannot make the task's working folder")?;
-        let volumes = self.volumes.open(&assignment, user)?;
+        let volumes = self.volumes.open(&assignment, user, copy)?;
         let job_is_new = !resident.group.job_exists();
         resident.group.create(Resources { cpu: assignment.cpu, memory: template.memory })?;
         resident.group.limit_processes(template.max_processes)?;

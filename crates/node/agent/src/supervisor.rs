@@ -17,6 +17,7 @@ use tailbound_hierarchy::Uplink;
 use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
 use tailbound_model::{JobId, Mono, TaskId, Version};
 use tailbound_transport::clock;
+use tailbound_wire::Count;
 use tokio::{signal::unix::Signal, sync::mpsc, time::MissedTickBehavior};
 
 use crate::{
@@ -62,11 +63,13 @@ struct Supervisor {
     applied: Version,
     probes: FuturesUnordered<LocalBoxFuture<'static, (TaskId, u32, Answer)>>,
     pulls: FuturesUnordered<Abortable<LocalBoxFuture<'static, Pulled>>>,
-    /// The launches that wait for their image, and that the keeper has not heard of yet.
+    counts: FuturesUnordered<Abortable<LocalBoxFuture<'static, Counted>>>,
+    /// The launches that wait for either, and that the keeper has not heard of yet.
     pulling: BTreeMap<TaskId, AbortHandle>,
     disk: DiskWatch,
 }
 
+type Counted = (TaskId, u32, Count);
 type Pulled = (TaskId, u32, anyhow::Result<Launch>);
 
 /// The host as the lifecycle sees it.
@@ -106,9 +109,10 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
         parts.lifecycle.adopt(task, memo.clone());
     }
     let (keeper, runs) = Client::connect(&parts.folder).await?;
-    let (chores, applied, probes, pulls, pulling) = Default::default();
+    let (chores, applied, probes, pulls, counts, pulling) = Default::default();
     let disk = DiskWatch::new(parts.folder.clone());
-    let mut this = Supervisor { parts, keeper, chores, applied, probes, pulls, pulling, disk };
+    let mut this =
+        Supervisor { parts, keeper, chores, applied, probes, pulls, counts, pulling, disk };
     this.handle_update(runs);
     this.parts.guard.adopted_all();
     let has_room = this.disk.look(clock::now()).is_none();
@@ -166,6 +170,10 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
             Some(pulled) = this.pulls.next() => if let Ok((task, attempt, launch)) = pulled {
                 this.pulling.remove(&task);
                 this.launch(task, attempt, launch);
+            },
+            Some(counted) = this.counts.next() => if let Ok((task, attempt, copy)) = counted {
+                this.pulling.remove(&task);
+                this.prepare(task, attempt, &copy);
             },
             Some((task, attempt, answer)) = this.probes.next() => {
                 this.parts.lifecycle.handle_answer(clock::now(), task, attempt, answer);
@@ -270,6 +278,32 @@ impl Supervisor {
         }
     }
 
+    /// Returns whether the launch went ahead at once, or failed.
+    fn prepare(&mut self, task: TaskId, attempt: u32, copy: &Count) -> bool {
+        let Parts { residents, guard, folder, .. } = &mut self.parts;
+        match residents.prepare(task, copy) {
+            Ok((launch, image)) if image.is_some() || launch.key.committed => {
+                let (folder, guard) = (folder.clone(), guard.clone());
+                let pull: LocalBoxFuture<Pulled> = Box::pin(async move {
+                    guard.until_tapped(task).await;
+                    let launch = match image {
+                        Some(image) => container::prepare(&folder, &image, launch).await,
+                        None => Ok(launch),
+                    };
+                    (task, attempt, launch)
+                });
+                let (pull, handle) = abortable(pull);
+                self.pulls.push(pull);
+                self.pulling.insert(task, handle);
+                false
+            }
+            prepared => {
+                self.launch(task, attempt, prepared.map(|(launch, _)| launch));
+                true
+            }
+        }
+    }
+
     fn launch(&mut self, task: TaskId, attempt: u32, launch: anyhow::Result<Launch>) {
         match launch {
             Ok(launch) => {
@@ -312,26 +346,17 @@ impl Supervisor {
             &mut self.parts;
         match action {
             Action::Remember(memo) => residents.remember(task, *memo)?,
-            Action::Launch { attempt } => match residents.prepare(task) {
-                Ok((launch, image)) if image.is_some() || launch.key.committed => {
-                    let (folder, guard) = (folder.clone(), guard.clone());
-                    let pull: LocalBoxFuture<Pulled> = Box::pin(async move {
-                        guard.until_tapped(task).await;
-                        let launch = match image {
-                            Some(image) => container::prepare(&folder, &image, launch).await,
-                            None => Ok(launch),
-                        };
-                        (task, attempt, launch)
-                    });
-                    let (pull, handle) = abortable(pull);
-                    self.pulls.push(pull);
-                    self.pulling.insert(task, handle);
-                }
-                prepared => {
-                    self.launch(task, attempt, prepared.map(|(launch, _)| launch));
-                    return Ok(true);
-                }
-            },
+            Action::Launch { attempt } => {
+                let Some(count) = residents.count_copy(task) else {
+                    return Ok(self.prepare(task, attempt, &Count::new()));
+                };
+                let count = tokio::task::spawn_blocking(count);
+                let count: LocalBoxFuture<Counted> =
+                    Box::pin(async move { (task, attempt, count.await.unwrap_or_default()) });
+                let (count, handle) = abortable(count);
+                self.counts.push(count);
+                self.pulling.insert(task, handle);
+            }
             Action::Probe { attempt, purpose, check } => {
                 let ports = residents.ports(task).cloned().unwrap_or_default();
                 let named = check.port.as_ref().and_then(|name| ports.named.get(name));

@@ -124,6 +124,7 @@ impl Uplink {
                 incarnation,
                 tasks: Default::default(),
                 removals: Vec::new(),
+                sources: Vec::new(),
             };
             session.assignments.send_replace(Some(Arc::new(nothing)));
             session.refuse(revocation::advice(identity.peer()));

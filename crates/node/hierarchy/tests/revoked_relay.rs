@@ -42,8 +42,13 @@ async fn is_obeyed(
         panic!("the challenge comes first");
     };
     let version = Version { epoch: 0, index: 9 };
-    let assignment =
-        Assignment { version, incarnation: START, tasks: BTreeMap::new(), removals: Vec::new() };
+    let assignment = Assignment {
+        version,
+        incarnation: START,
+        tasks: BTreeMap::new(),
+        removals: Vec::new(),
+        sources: Vec::new(),
+    };
     sender
         .queue(&to_host(ToHost::Attestation(challenge, signer.attest(challenge).unwrap())))
         .unwrap();

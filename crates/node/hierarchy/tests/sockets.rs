@@ -187,6 +187,7 @@ async fn a_host_hears_its_refusal_then_its_assignment_and_answers_a_follower() {
         incarnation: sent.incarnation,
         tasks: BTreeMap::new(),
         removals: Vec::new(),
+        sources: Vec::new(),
     };
     servers[0].hub.publish(&sent.host, assignment.clone());
     eventually("the assignment", || uplink.assignments().borrow().as_deref() == Some(&assignment))
@@ -348,6 +349,7 @@ fn large_jobs(jobs: u64) -> Assignment {
         incarnation: Incarnation(1),
         tasks: (1..=jobs).map(|job| (TaskId(job), task(job))).collect(),
         removals: Vec::new(),
+        sources: Vec::new(),
     }
 }
 

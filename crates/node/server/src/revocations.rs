@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use tailbound_ledger::{Access, AccessChange, Ledger};
-use tailbound_model::Version;
+use tailbound_model::{HostName, Version};
 use tailbound_planner::Request;
 use tailbound_transport::{Peer, Register, Role};
 use tokio::{task::spawn_blocking, time::sleep};
@@ -30,13 +30,21 @@ pub fn of(node: &Peer) -> AccessChange {
     }
 }
 
-/// Signs a register whenever the ledger's revocations change, and copies its rescue key to the folder.
+/// Signs a register whenever what it lists changes, and copies its rescue key to the folder.
 pub async fn record(replica: Arc<Replica>) {
     let mut applied = replica.consensus.applied();
     let (mut access, mut last_token, mut rescue_key) = (Access::default(), None, String::new());
+    let (mut sizes, mut hosts) = ((0, 0), Vec::new());
     loop {
         let ledger = replica.applied();
-        let is_same = ledger.access().revoked_since(&access).is_empty()
+        // A forgotten host's name may enrol again.
+        let now = (ledger.volume_hosts().len(), ledger.access().enrolled.len());
+        let has_same_hosts = std::mem::replace(&mut sizes, now) == now || {
+            let listed = volume_hosts(&ledger);
+            std::mem::replace(&mut hosts, listed) == hosts
+        };
+        let is_same = has_same_hosts
+            && ledger.access().revoked_since(&access).is_empty()
             && ledger.revoked_tokens().next_back() == last_token
             && ledger.rescue_key() == rescue_key;
         (access, last_token) = (ledger.access().clone(), ledger.revoked_tokens().next_back());
@@ -45,7 +53,7 @@ pub async fn record(replica: Arc<Replica>) {
             let replica = replica.clone();
             if let Ok(Err(error)) = spawn_blocking(move || write_down(&replica, &ledger)).await {
                 tracing::warn!("cannot write down a revocation: {error:#}");
-                (access, rescue_key) = Default::default();
+                (access, rescue_key, sizes, hosts) = Default::default();
                 sleep(Duration::from_secs(5)).await;
                 continue;
             }
@@ -61,8 +69,26 @@ fn write_down(replica: &Replica, ledger: &Ledger) -> anyhow::Result<()> {
         version: ledger.version(),
         nodes: ledger.access().revoked_since(&Access::default()),
         tokens: ledger.revoked_tokens().collect(),
+        volume_hosts: volume_hosts(ledger),
     })?;
     Ok(rescue::store_key(replica.folder.dir.path(), ledger.rescue_key())?)
+}
+
+fn volume_hosts(ledger: &Ledger) -> Vec<HostName> {
+    let is_barred = |host| ledger.access().revocation(host).is_some_and(|it| it.barred);
+    let names = ledger.volume_hosts().map(|host| host.name());
+    names.filter(|name| !is_barred(name)).cloned().collect()
+}
+
+/// The hosts that had volumes before a restore, that `ledger` lacks, and that nobody has written off since.
+pub fn missing_hosts(ledger: &Ledger, registers: &[Arc<Register>]) -> BTreeSet<HostName> {
+    let earlier = registers.iter().filter(|it| it.version.epoch < ledger.version().epoch);
+    let listed = earlier.flat_map(|it| it.volume_hosts.iter().map(|host| (host, it.version)));
+    let is_missing = |(host, then): &(&HostName, Version)| {
+        ledger.host_named(host.as_str()).is_none()
+            && ledger.access().revocation(host).is_none_or(|it| !it.barred || it.at <= *then)
+    };
+    listed.filter(is_missing).map(|(host, _)| host.clone()).collect()
 }
 
 /// Heeds the registers that relays bring. That of its own epoch may be ahead of a server that is cut off

@@ -1,4 +1,4 @@
-//! A server's signed list of all that was revoked in its epoch.
+//! A server's signed list of all that was revoked in its epoch, and of the hosts with volumes.
 //!
 //! Servers and relays pass these to each other and keep them on disk, so that a cluster that is restored
 //! from a backup can learn what the backup lacks.
@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fs, io, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tailbound_model::Version;
+use tailbound_model::{HostName, Version};
 use tokio::sync::watch;
 
 use crate::{DataDir, Identity, Signature, Verifier, write_private};
@@ -29,6 +29,8 @@ pub struct Register {
     pub nodes: Vec<(String, Version)>,
     /// The hashes of API tokens.
     pub tokens: Vec<[u8; 32]>,
+    /// The hosts that had been given a volume.
+    pub volume_hosts: Vec<HostName>,
 }
 
 /// The latest register of each epoch, and how it travels with its signature.
@@ -73,7 +75,9 @@ impl Identity {
     fn add_register(&self, new: Register, signed: Vec<u8>) {
         self.0.registers.send_if_modified(|known| {
             let is_news = known.get(&new.version.epoch).is_none_or(|(old, _)| {
-                old.version < new.version && (&old.nodes, &old.tokens) != (&new.nodes, &new.tokens)
+                old.version < new.version
+                    && (&old.nodes, &old.tokens, &old.volume_hosts)
+                        != (&new.nodes, &new.tokens, &new.volume_hosts)
             });
             if is_news {
                 known.insert(new.version.epoch, (Arc::new(new), signed));
@@ -146,7 +150,12 @@ mod tests {
         let (ours, theirs) = (TestAuthority::default(), TestAuthority::default());
         let signed = async |signer: Identity, index: u8| {
             let version = Version { epoch: 1, index: index.into() };
-            let register = Register { version, nodes: Vec::new(), tokens: vec![[index; 32]] };
+            let register = Register {
+                version,
+                nodes: Vec::new(),
+                tokens: vec![[index; 32]],
+                volume_hosts: Vec::new(),
+            };
             signer.sign_register(register).unwrap();
             signer.register_feed().next().await.remove(0)
         };

@@ -79,11 +79,100 @@ async fn a_replica_does_not_start_on_a_copy_that_broke_off() {
     let copy = Path::new(&parents[1]).join(Path::new(&first).file_name().unwrap());
     fs::remove_file(copy.join("data/starts")).unwrap();
     scratch.submit(&cluster, "db", WRITER, FIELDS).await;
-    task_where(&cluster, "db", |task| {
+    until_refused(&cluster, "are missing").await;
+}
+
+/// A stopped replica with 6,000 files. Returns its folder, its host, and the other with its volume folder.
+async fn with_many_files(
+    cluster: &Cluster,
+    scratch: &Scratch,
+) -> (String, [&'static str; 2], String) {
+    scratch.submit(cluster, "db", WRITER, FIELDS).await;
+    let first = until_starts(cluster, "db", 1).await;
+    let hosts = hosts(cluster).await;
+    (0..6000).for_each(|number| fs::write(format!("{first}/data/{number}"), "row").unwrap());
+    let parent = parents(cluster, scratch, hosts).await.remove(1);
+    stop(cluster, "db").await;
+    (first, hosts, parent)
+}
+
+async fn until_refused(cluster: &Cluster, words: &str) -> String {
+    let refused = task_where(cluster, "db", |task| {
         assert!(!task.ready, "it was started");
-        task.reason.as_ref().is_some_and(|it| it.contains("are missing"))
-    })
-    .await;
+        task.reason.as_ref().is_some_and(|it| it.contains(words))
+    });
+    refused.await.reason.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_copy_that_lacks_one_file_is_not_started_on() {
+    for (source_dies, words) in [(false, "are missing"), (true, "cannot be compared")] {
+        let (mut cluster, scratch) = start(2).await;
+        let (first, hosts, parent) = with_many_files(&cluster, &scratch).await;
+        if source_dies {
+            cluster.kill(hosts[0]).unwrap();
+        }
+        take_along(&cluster, &first, (hosts[1], &parent)).await;
+        let copy = Path::new(&parent).join(Path::new(&first).file_name().unwrap());
+        fs::remove_file(copy.join("data/77")).unwrap();
+        scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+        let reason = until_refused(&cluster, words).await;
+
+        fs::write(copy.join("data/77"), "row").unwrap();
+        let named = reason.rsplit_once("delete ").unwrap().1.split(',').next().unwrap();
+        fs::remove_file(named).unwrap();
+        until_starts(&cluster, "db", 2).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_copy_is_started_on_however_large_and_though_its_source_was_compacted() {
+    for deleted in [0, 3000] {
+        let (cluster, scratch) = start(2).await;
+        let (first, hosts, parent) = with_many_files(&cluster, &scratch).await;
+        (0..deleted).for_each(|number| fs::remove_file(format!("{first}/data/{number}")).unwrap());
+        take_along(&cluster, &first, (hosts[1], &parent)).await;
+        scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+        until_starts(&cluster, "db", 2).await;
+        assert_eq!(ready_task(&cluster, "db").await.restarts, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_restore_volumes_wait_for_a_host_that_joined_after_the_backup() {
+    let (mut cluster, scratch) = start(2).await;
+    order(&cluster, "host forget host-2");
+    let backup = scratch.path("backup");
+    fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
+    cluster.wipe("host-2").unwrap();
+    let name = cluster.argv_mut("host-2").iter_mut().find(|word| *word == "host-2");
+    *name.unwrap() = "late".into();
+    let token = cluster.command().args(["join-token", "agent", "--name", "late"]).output().unwrap();
+    fs::write(cluster.dir().join("join-tokens/host-2"), token.stdout).unwrap();
+    cluster.restart("host-2").unwrap();
+    let file = scratch.path("db.toml");
+    let job = "name = 'db'\ncommand = ['sleep', '600']\nvolumes = ['data']\nrequire.host = 'late'";
+    fs::write(&file, job).unwrap();
+    let apply = format!("apply {} --wait", file.display());
+    eventually("the job", async || (tailbound(&cluster, &apply).0 == 0).then_some(())).await;
+    stop(&cluster, "db").await;
+    let stored = cluster.node("relay-1").data_dir.join("tls/revoked");
+    let is_stored =
+        || String::from_utf8_lossy(&fs::read(&stored).unwrap_or_default()).contains("late");
+    eventually("the relay's list", async || is_stored().then_some(())).await;
+
+    cluster.kill("host-2").unwrap();
+    restore(&mut cluster, &backup);
+    let names_it = async || {
+        let (code, said) = tailbound(&cluster, "volume resume");
+        assert_ne!(code, 0, "{said}");
+        said.contains("not back: late").then_some(())
+    };
+    eventually("the refusal", names_it).await;
+    cluster.restart("host-2").unwrap();
+    let resume = async || (tailbound(&cluster, "volume resume").0 == 0).then_some(());
+    eventually("the host's report", resume).await;
+    assert!(order(&cluster, "volume list db").contains("late"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -27,6 +27,7 @@ impl Ledger {
             incarnation,
             tasks,
             removals: Vec::new(),
+            sources: Vec::new(),
         });
         assignment.version.index = self.published.len() as u64 + 1;
         change(assignment);

@@ -98,6 +98,9 @@ impl Ledger {
         }
         host.standing = standing;
         host.tasks.values().for_each(|task| self.counts.tally(task.state(host), 1));
+        if standing != Standing::Present {
+            self.take_count(id, None);
+        }
     }
 
     /// The host's tasks, newest first, so that an heir comes before its predecessor.

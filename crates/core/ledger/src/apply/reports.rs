@@ -119,6 +119,7 @@ impl Ledger {
             NoticeKind::Throttled(service) => (EventKind::Throttled, *service),
             NoticeKind::Volumes(found) => return self.take_inventory(self.host_ids[host], found),
             NoticeKind::Holdings(held) => return self.take_holdings(self.host_ids[host], held),
+            NoticeKind::Counted(it) => return self.take_count(self.host_ids[host], Some(it)),
             NoticeKind::Restored => (EventKind::Restored, None),
             NoticeKind::NotBatch => (EventKind::NotBatch, None),
             NoticeKind::BadSpans => (EventKind::BadSpans, None),

@@ -213,7 +213,8 @@ impl Ledger {
         let id = self.next_volume_id(job, replica);
         self.reassign_copies(&id);
         there.iter().for_each(|it| self.strike(it));
-        let moved = Volume { id, host, role: VolumeRole::Home, made: true, ..chosen };
+        let moved = Volume { id, host, role: VolumeRole::Home, made: true, ..chosen.clone() };
+        self.ask_source(&chosen, &moved);
         let serials = folders.iter().map(|id| id.serial).collect();
         self.added.volumes.moved_from.insert(moved.key(), serials);
         self.record_volume(&moved, "were moved here");

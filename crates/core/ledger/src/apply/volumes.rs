@@ -1,7 +1,7 @@
 //! The rule that binds a replica to its volumes, and the steps that orders and reports share.
 
 use tailbound_model::{JobName, JobSpec, TaskId, TaskState};
-use tailbound_wire::VolumeId;
+use tailbound_wire::{Count, Source, VolumeId};
 
 use crate::{
     Afterwards, Conflict, Event, EventKind, Host, HostId, Intent, Job, Ledger, Refusal, Standing,
@@ -81,6 +81,35 @@ impl Ledger {
     pub(super) fn note_volumes_used(&mut self, task: &Task) {
         if let Some(id) = self.jobs[&task.job].volume_of(task) {
             self.note_made(&id, task.host);
+            self.drop_source(&(id, task.host));
+        }
+    }
+
+    /// Has the old host of a moved folder count it, if that host can be asked.
+    pub(super) fn ask_source(&mut self, source: &Volume, copy: &Volume) {
+        let can_tell =
+            source.host != copy.host && self.host(source.host).standing == Standing::Present;
+        let state = if can_tell { Source::Counting } else { Source::Counted(Count::new()) };
+        self.added.volumes.sources.insert(copy.key(), (source.key(), state));
+        self.reassign(source.host);
+    }
+
+    /// Passes on what `host` has counted in one folder, or with `None` ceases to wait for any.
+    pub(super) fn take_count(&mut self, host: HostId, counted: Option<&(VolumeId, Count)>) {
+        let awaited =
+            self.uncounted_on(host).filter(|(id, _)| counted.is_none_or(|it| it.0 == **id));
+        for copy in awaited.map(|(_, copy)| copy.clone()).collect::<Vec<_>>() {
+            let count = counted.map(|it| it.1.clone()).unwrap_or_default();
+            self.added.volumes.sources[&copy].1 = Source::Counted(count);
+            self.reassign(host);
+            self.reassign(copy.1);
+        }
+    }
+
+    fn drop_source(&mut self, copy: &(VolumeId, HostId)) {
+        if let Some(((_, host), _)) = self.added.volumes.sources.remove(copy) {
+            self.reassign(host);
+            self.reassign(copy.1);
         }
     }
 
@@ -123,6 +152,7 @@ impl Ledger {
         self.reassign(volume.host);
         self.volumes.remove(&volume.id, volume.host);
         self.added.volumes.moved_from.remove(&volume.key());
+        self.drop_source(&volume.key());
         self.added.volumes.outdated.remove(&volume.key());
         self.added.volumes.unsure.remove(&volume.key());
     }
@@ -138,6 +168,7 @@ impl Ledger {
         }
         self.record_volume(&home, what);
         self.added.volumes.unsure.remove(&home.key());
+        self.drop_source(&home.key());
         if self.added.volumes.moved_from.contains_key(&home.key()) {
             self.reassign_copies(&home.id);
         }

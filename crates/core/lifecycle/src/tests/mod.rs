@@ -125,6 +125,7 @@ impl Host {
         self.version += 1;
         self.life.handle_assignment(Assignment {
             removals: Vec::new(),
+            sources: Vec::new(),
             version: Version { epoch: self.epoch, index: self.version },
             incarnation: Incarnation(1),
             tasks: (1..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
@@ -489,7 +490,8 @@ fn restored_servers_hear_again_of_an_end_that_only_the_old_ones_confirmed() {
 
 fn with_volume(held: bool) -> TaskAssignment {
     let id = "job.0.7".parse().unwrap();
-    let volume = Some(VolumeUse { id, must_exist: true, moved_from: Vec::new(), held });
+    let volume =
+        Some(VolumeUse { id, must_exist: true, moved_from: Vec::new(), held, source: None });
     TaskAssignment { volume, ..task(Class::Reserved, false) }
 }
 

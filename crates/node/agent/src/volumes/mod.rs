@@ -11,6 +11,7 @@ mod contents;
 mod disks;
 mod place;
 mod replica;
+mod sources;
 
 use std::{
     fs::{self, File},
@@ -22,10 +23,11 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use place::write_or_warn;
 pub use place::{Place, default_parent};
-use replica::{Loss, Replica};
+use replica::{Loss, Moved, Replica};
+use sources::Sources;
 use tailbound_model::Mono;
 use tailbound_wire::{
-    Assignment, Holdings, Notice, NoticeKind, TaskAssignment, VolumeId, VolumeUse,
+    Assignment, Count, Holdings, Notice, NoticeKind, Source, TaskAssignment, VolumeId, VolumeUse,
 };
 use tokio::task::JoinHandle;
 
@@ -57,6 +59,7 @@ pub struct Volumes {
     /// What they were last told is.
     reported: Vec<VolumeId>,
     next_look: Mono,
+    sources: Sources,
 }
 
 impl Volumes {
@@ -76,7 +79,17 @@ impl Volumes {
             unreported,
             reported,
             next_look,
+            sources: Sources::default(),
         }
+    }
+
+    /// The slow work that [`Self::open`] needs the result of, if the task is the first on a moved copy.
+    pub fn count_copy(&self, task: &TaskAssignment) -> Option<impl FnOnce() -> Count + use<>> {
+        let volume = task.volume.as_ref().filter(|it| it.source.is_some())?;
+        let parent = self.place.claim().ok()?;
+        let copy = Replica(self.find(parent, volume).ok()?);
+        let is_new = !task.template.volumes.iter().all(|name| copy.is_as_noted(name));
+        is_new.then_some(move || copy.count())
     }
 
     /// Makes whichever of the task's volumes are new, and gives each one's name and path.
@@ -84,12 +97,13 @@ impl Volumes {
         &mut self,
         task: &TaskAssignment,
         user: Option<u32>,
+        copy: &Count,
     ) -> anyhow::Result<Vec<(String, PathBuf)>> {
         let Some(volume) = &task.volume else { return Ok(Vec::new()) };
         let (parent, names) = (self.place.claim()?, &task.template.volumes);
         let folder = parent.join(volume.id.to_string());
         let found = Replica(self.find(parent, volume)?);
-        self.check_whole(&found, volume, names, user)?;
+        self.check_whole((&found, copy), volume, names, user)?;
         found.check_owners(names, user)?;
         if found.0 != folder {
             let (from, to) = (found.0.display(), folder.display());
@@ -119,14 +133,19 @@ impl Volumes {
     /// Fails, with the cure, if data is missing. Only an operator knows when a copy of it is whole.
     fn check_whole(
         &self,
-        found: &Replica,
+        (found, copy): (&Replica, &Count),
         volume: &VolumeUse,
         names: &[String],
         user: Option<u32>,
     ) -> anyhow::Result<()> {
         let (VolumeId { job, replica, .. }, wait) = (&volume.id, self.place.wait_for(&volume.id));
         let awaited = wait.try_exists()?;
-        if let Some(Loss { path, note }) = found.find_loss(volume.must_exist, names, user)? {
+        let moved = match &volume.source {
+            Some(Source::Counted(source)) => Some(Moved { copy, source }),
+            Some(Source::Counting) => bail!("its old host is counting the files that were moved"),
+            None => None,
+        };
+        if let Some(Loss { path, note }) = found.find_loss(volume.must_exist, names, user, moved)? {
             if !awaited {
                 write_or_warn(&wait, b"");
             }
@@ -201,6 +220,7 @@ impl Volumes {
             (self.running, self.unreported) = (running, true);
         }
         self.removals.clone_from(&assignment.removals);
+        self.sources.handle_assignment(&assignment.sources);
     }
 
     pub fn note_lingering(&mut self, lingering: Vec<VolumeId>) {
@@ -210,6 +230,10 @@ impl Volumes {
 
     /// Deletes what is ordered and not `in_use`, and returns what the servers should be told.
     pub fn tend(&mut self, now: Mono, in_use: impl Fn(&VolumeId) -> bool) -> Option<Notice> {
+        if let Some(counted) = self.sources.tend(now, &self.place) {
+            let kind = NoticeKind::Counted(Box::new(counted));
+            return Some(Notice { kind, job: None, evidence: String::new() });
+        }
         self.unreported |= self.deleting.take_if(|work| work.is_finished()).is_some();
         let doomed: Vec<_> = self.removals.iter().filter(|id| !in_use(id)).cloned().collect();
         let (earlier, began) = &self.doomed;

@@ -14,9 +14,10 @@ use std::{
 
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
+use tailbound_wire::{Contents, Count};
 
 use super::{
-    contents::Contents,
+    contents::{QUICK, count, is_short_of, is_whole},
     disks::{Mounts, make},
     place::write_or_warn,
 };
@@ -52,6 +53,12 @@ pub struct Loss {
     pub note: Option<PathBuf>,
 }
 
+/// Both ends of a move, counted in full.
+pub struct Moved<'a> {
+    pub copy: &'a Count,
+    pub source: &'a Count,
+}
+
 /// The folder `JOB.REPLICA.SERIAL`, which may not exist.
 pub struct Replica(pub PathBuf);
 
@@ -62,6 +69,7 @@ impl Replica {
         must_exist: bool,
         names: &[String],
         user: Option<u32>,
+        moved: Option<Moved>,
     ) -> anyhow::Result<Option<Loss>> {
         let is_volume = |path: &PathBuf| !path.ends_with(NOTES) && path.is_dir();
         // An empty one is a mount point without its disk.
@@ -77,9 +85,9 @@ impl Replica {
             let is_empty = entries(&path)?.is_empty();
             let is_lost = match (last, now) {
                 (Some(last), Some(now)) => {
-                    let is_short = |left| Contents::of(&path).is_ok_and(|it| it.is_short_of(left));
                     has_lost_its_data(last, now, is_empty)
-                        || last.folder != now.folder && last.left.is_some_and(is_short)
+                        || last.folder != now.folder
+                            && self.broke_off(name, last, moved.as_ref())?
                 }
                 (Some(_), None) => true,
                 // Last used by a release that kept no notes, and which gave each volume to the job.
@@ -93,6 +101,51 @@ impl Replica {
             }
         }
         Ok(None)
+    }
+
+    /// Whether a volume in a copy of the replica's folder lacks files.
+    fn broke_off(&self, name: &str, last: Note, moved: Option<&Moved>) -> anyhow::Result<bool> {
+        let path = self.0.join(name);
+        // A disk that was taken along is no copy.
+        let is_copy = last.volume.1.is_none() || Inode::of(&path)? != last.volume;
+        let Some(Moved { copy, source }) = moved.filter(|_| is_copy) else {
+            let is_short = |left| count(&path, QUICK).is_ok_and(|it| is_short_of(it, left));
+            return Ok(last.left.is_some_and(is_short));
+        };
+        let whole =
+            copy.get(name).and_then(|it| is_whole(*it, last.left, source.get(name).copied()));
+        whole.map(|whole| !whole).with_context(|| {
+            format!(
+                "the copy in {} cannot be compared with its source; once you are sure that it is \
+                 whole, delete {}",
+                path.display(),
+                self.0.join(NOTES).join(name).display()
+            )
+        })
+    }
+
+    /// Counts each volume that has a note, however long that takes.
+    pub fn count(&self) -> Count {
+        self.count_where(|_| true)
+    }
+
+    /// The same, for those that are where a task last started on them. Any other may itself be half a copy.
+    pub fn count_as_source(&self) -> Count {
+        self.count_where(|name| {
+            let both = self.noted(name).zip(self.look(name).ok());
+            both.is_some_and(|(last, now)| {
+                (last.folder, last.own_disk) == (now.folder, now.own_disk)
+            })
+        })
+    }
+
+    fn count_where(&self, is_wanted: impl Fn(&str) -> bool) -> Count {
+        let notes = fs::read_dir(self.0.join(NOTES)).into_iter().flatten().flatten();
+        let names =
+            notes.filter_map(|it| it.file_name().into_string().ok()).filter(|it| is_wanted(it));
+        names
+            .filter_map(|name| count(&self.0.join(&name), u64::MAX).ok().map(|it| (name, it)))
+            .collect()
     }
 
     /// Whether it exists and is known to hold nothing.
@@ -110,7 +163,7 @@ impl Replica {
     pub fn note_left(&self, names: &[String]) {
         for name in names.iter().filter(|name| self.is_as_noted(name)) {
             let Ok(now) = self.look(name) else { continue };
-            let now = Note { left: Contents::of(&self.0.join(name)).ok(), ..now };
+            let now = Note { left: count(&self.0.join(name), QUICK).ok(), ..now };
             let text = serde_json::to_vec(&now).unwrap_or_default();
             write_or_warn(&self.0.join(NOTES).join(name), &text);
         }
@@ -226,7 +279,7 @@ mod tests {
     }
 
     fn loss(replica: &Replica, names: &[String]) -> Option<PathBuf> {
-        replica.find_loss(true, names, None).unwrap().map(|loss| loss.path)
+        replica.find_loss(true, names, None, None).unwrap().map(|loss| loss.path)
     }
 
     #[test]

@@ -1,17 +1,23 @@
 //! Listing volumes, and operators' orders about them.
 
-use axum::{Extension, Json, response::Response};
+use std::sync::Arc;
+
+use axum::{Extension, Json, extract::State, response::Response};
 use tailbound_api::{
     self as api, Committed, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval,
     VolumeResumption, VolumeState,
 };
-use tailbound_ledger::{HostId, Ledger, Standing, Volume, VolumeOrder, VolumeRole};
+use tailbound_ledger::{HostId, Ledger, Refusal, Standing, Volume, VolumeOrder, VolumeRole};
 use tailbound_model::{JobName, UnixMillis};
 use tailbound_planner::Request;
 use tailbound_wire::VolumeId;
 
 use super::write::Write;
-use crate::http::{ApiError, ApiResult, Cleared, Input, Name, Query, json_aside, paging};
+use crate::{
+    http::{ApiError, ApiResult, Cleared, Input, Name, Query, json_aside, paging},
+    replica::Replica,
+    revocations::missing_hosts,
+};
 
 /// The position of an entry, as `page` holds it.
 struct Position(VolumeId, HostId);
@@ -102,11 +108,22 @@ pub async fn relocate(
 }
 
 pub async fn resume(
+    State(replica): State<Arc<Replica>>,
     write: Write,
     Input(VolumeResumption { force }): Input<VolumeResumption>,
 ) -> ApiResult<Json<Committed>> {
     let force = force == Some(true);
-    write.simply(Request::ResumeVolumes { force }, force).await
+    let ledger = &write.cleared.ledger;
+    let missing = missing_hosts(ledger, &replica.identity.registers());
+    let request = match force || missing.is_empty() || !ledger.awaits_resume() {
+        true => Request::ResumeVolumes { force },
+        false => Request::Refused(Refusal::InUse(format!(
+            "these hosts joined after the backup, have volumes, and are not back: {}. Bring them \
+             back; or make sure that they are off and hold no newer data, and add --force",
+            Vec::from_iter(missing.iter().map(|host| host.as_str())).join(", ")
+        ))),
+    };
+    write.simply(request, force).await
 }
 
 async fn give(write: Write, job: JobName, order: VolumeOrder) -> ApiResult<Json<Committed>> {
