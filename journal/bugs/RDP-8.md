@@ -8,6 +8,6 @@
 
 **Fix.** It compares the beginning.
 
-**Test.** Only the finder's script.
+**Test.** `reports::metrics_tell_an_idle_promise_whose_rate_is_unproven`, seen to fail with the whole reason compared.
 
 **Cost and limits.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The servers advise a recovery on one of the old ones, which begins a later epoch.
 
-**Test.** Only a message changed, and no test in the crates follows it. The tester's script is right once it takes the new steps.
+**Test.** `epochs::the_old_servers_advice_for_undoing_a_restore_takes_back_a_host_that_has_met_it` reads the advice and follows it. The tester's script is right once it takes the new steps.
 
 **Cost.** The other servers have to join again.

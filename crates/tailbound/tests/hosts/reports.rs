@@ -153,3 +153,26 @@ async fn metrics_tell_an_idle_promise_and_count_a_reserved_jobs_replicas() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_tell_an_idle_promise_whose_rate_is_unproven() {
+    let cluster = common::start(common::small_config(1)).await;
+    common::submit(&cluster, &FAILING.replace("0.3", "0").replace("at 100 ", "at 1000 ")).await;
+    let http = tailbound_transport::https::client(None).unwrap().build().unwrap();
+    let url = format!("http://{}/key/1", ready_task(&cluster, "web").await.address.unwrap());
+    let reason = async || cluster.client().job("web").await.ok()?.promise_reason;
+    eventually("enough traffic to be judged", async || {
+        http.get(&url).send().await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        reason().await.filter(|it| it.starts_with("task "))
+    })
+    .await;
+    let idle = async || reason().await.filter(|it| it.starts_with("no requests arrive; "));
+    eventually("an idle promise with a doubt about its rate", idle).await;
+    eventually("the gauge", async || {
+        let scrape = http.get(cluster.node("server-1").metrics.as_ref().unwrap());
+        let answer = scrape.bearer_auth(cluster.target().token.expose()).send().await.ok()?;
+        answer.text().await.ok()?.contains(r#"promise_idle{service="web"} 1"#).then_some(())
+    })
+    .await;
+}

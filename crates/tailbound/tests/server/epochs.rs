@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use tailbound_devcluster::Cluster;
+use tailbound_devcluster::{Cluster, Config};
 
 use crate::{
     common::{self, eventually},
@@ -115,4 +115,26 @@ async fn the_end_of_a_restored_log_sorts_after_that_of_the_log_before_it() {
         ends.push(api.get("/v1/health").await["log_end"].as_str().unwrap().to_owned());
     }
     assert!(ends[0] < ends[1], "{ends:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_old_servers_advice_for_undoing_a_restore_takes_back_a_host_that_has_met_it() {
+    let mut cluster = common::start(Config { servers: 3, ..common::small_config(1) }).await;
+    let old = Api::of(&cluster, "server-2");
+    fs::write(cluster.dir().join("backup"), cluster.client().snapshot().await.unwrap()).unwrap();
+    old.until(200, "PUT /v1/jobs/wanted", JOB).await;
+    old.get("/v1/jobs/wanted").await;
+    ["server-2", "server-3"].iter().for_each(|server| cluster.kill(server).unwrap());
+    restore_afresh(&mut cluster, &[]);
+    start_and_run(&mut cluster, "mistaken").await;
+
+    cluster.restart("server-2").unwrap();
+    health_when(&old, "hold", "stop every server, and run `tailbound server --recover`").await;
+    [SERVER, "server-2"].iter().for_each(|server| cluster.kill(server).unwrap());
+    let recovered = common::run_offline(&cluster, "server-2", &["--recover"]);
+    assert!(recovered.status.success(), "{recovered:?}");
+    cluster.restart("server-2").unwrap();
+    old.until(200, "PUT /v1/jobs/later", JOB).await;
+    common::ready_tasks(&cluster, "later", 1).await;
+    common::ready_tasks(&cluster, "wanted", 1).await;
 }
