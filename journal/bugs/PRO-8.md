@@ -13,3 +13,6 @@ once do not count. No limit is learned from this, since a slow dependency looks 
 The tester's case passes.
 
 **Cost.** A service whose dependency is slow from its start, or at its highest traffic yet, grows to `max_replicas`.
+
+**One that got only some of its replicas** was a lead. On real processes it was shown as blocked for as long as it was overloaded. But the block ended with the breach, though the replicas were known to be too few for the promised rate.
+It now stays. `a_promise_that_got_only_some_of_its_replicas_stays_blocked_when_its_traffic_falls` was seen to fail without that.

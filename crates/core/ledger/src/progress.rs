@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, TaskId};
 use tailbound_wire::Phase;
 
-use crate::{Conflict, Host, HostId, Job, Ledger, Release, Stamp, Steady, Task, TaskRef};
+use crate::{
+    Conflict, Host, HostId, Job, Ledger, Release, Rollout, Stamp, Standing, Steady, Task, TaskRef,
+};
 
 /// A longer time without a leader is an outage, and no mere election.
 const OUTAGE: Duration = Duration::from_secs(5);
@@ -75,6 +77,11 @@ pub enum Bar {
     Breached,
 }
 
+/// Whether `next` only changes how much of the job's program runs, or restarts it.
+fn runs_on(job: &Job, next: &Release) -> bool {
+    next.spec.template == job.spec().template && next.spec.require == job.spec().require
+}
+
 impl Ledger {
     /// What is remembered of a replica.
     pub fn track(&self, task: &Task) -> Track {
@@ -116,8 +123,7 @@ impl Ledger {
 
     /// Keeps the way back from a watched program, if `next` only changes how much of it runs, or restarts it.
     pub(crate) fn keep_fallback(&mut self, job: &Job, next: &Release) {
-        let runs_on =
-            next.spec.template == job.spec().template && next.spec.require == job.spec().require;
+        let runs_on = runs_on(job, next);
         if runs_on && self.fallback(job.id).is_some() {
             return;
         }
@@ -129,6 +135,23 @@ impl Ledger {
         });
         let (fallbacks, now) = (&mut self.added.progress.fallbacks, self.stamp.steady);
         *fallbacks = fallbacks.alter(|_| Some((earlier?, now)), job.id);
+    }
+
+    /// Whether the present version alone serves, with proven replicas, and its rollout only lacks a host.
+    /// If `next` runs the same program, that must be past its watch, or there would be no way back from it.
+    pub(crate) fn has_taken_over(&self, job: &Job, next: &Release) -> bool {
+        let needed = if runs_on(job, next) { WATCH } else { Duration::ZERO };
+        let heard = self.tasks_of(job).filter(|(_, host)| host.standing == Standing::Present);
+        let mut heard = heard.filter(|(task, _)| !task.is_stopping()).peekable();
+        job.rollout == Rollout::Rolling
+            && heard.peek().is_some()
+            && heard.all(|(task, host)| {
+                job.is_current(task)
+                    && self.missing_label(host, job.spec()).is_none()
+                    && task.is_ready(host)
+                    && self.track(task).proven
+                    && self.stamp.steady.since(task.since) >= needed
+            })
     }
 
     /// The version to put back in place of the last good one, now that the present one has failed.

@@ -42,6 +42,8 @@ pub struct Digest {
     pub residents: Vec<Resident>,
     /// Those whose work is done by processes of one thread each, with how many they have.
     pub workers: Vec<(TaskId, u16)>,
+    /// Those that are to serve requests at the ports that they were given, and have yet to listen on one.
+    pub closed: Vec<TaskId>,
     /// The best-effort jobs that use the most, and any that are throttled.
     pub batch: Vec<BatchUse>,
     /// What to know about its jobs' figures. Each is repeated for as long as it is true.
@@ -91,6 +93,7 @@ impl Digest {
             throttle: Throttle::None,
             residents: Vec::new(),
             workers: Vec::new(),
+            closed: Vec::new(),
             batch: Vec::new(),
             remarks: Vec::new(),
             calls: Vec::new(),

@@ -31,6 +31,7 @@ struct Finding {
     doubt: Option<Doubt>,
     /// Whether its requests are known without its spans.
     at_port: bool,
+    is_closed: bool,
     /// If a tail of this share of its target may be over it unseen.
     too_close: Option<f32>,
     /// The doubt if it is busy and sends no spans.
@@ -186,6 +187,12 @@ impl Reporter {
             throttle: controller.throttle(),
             residents,
             workers: sensors.workers(),
+            closed: self
+                .findings
+                .iter()
+                .filter(|(_, it)| it.is_closed)
+                .map(|(task, _)| *task)
+                .collect(),
             batch: controller.batch(),
             remarks: self.remarks.iter().take(MAX_REMARKS).cloned().collect(),
             calls: sensors.callees.take(now),
@@ -227,6 +234,7 @@ impl Finding {
         Self {
             doubt: standing.doubt,
             at_port: standing.port_since.is_some(),
+            is_closed: standing.is_closed,
             too_close: standing.is_untimed.then_some(too_close),
             if_silent: match standing.listens {
                 true if standing.is_unwatched => Doubt::NoPackets,

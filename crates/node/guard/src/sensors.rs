@@ -87,6 +87,7 @@ pub(crate) struct Standing {
     pub is_unwatched: bool,
     /// Whether it listens on any port.
     pub listens: bool,
+    pub is_closed: bool,
     pub tightest: Duration,
 }
 
@@ -461,6 +462,7 @@ impl Sensors {
                 settled: service.settled,
                 may_send_spans: tightest.is_some() || !service.has_listened,
                 listens: service.has_listened,
+                is_closed: service.is_closed(),
                 is_unwatched: is_refused && service.has_listened,
                 is_untimed: is_refused && service.is_active && tightest.is_some(),
                 tightest: tightest.unwrap_or(Duration::MAX),

@@ -96,6 +96,12 @@ impl Service {
         [&self.declared[..], &self.undeclared].concat()
     }
 
+    /// Whether it has a promise for requests at its declared ports, and has never been seen to open one.
+    pub fn is_closed(&self) -> bool {
+        let has_opened = self.has_listened && self.undeclared.is_empty();
+        !has_opened && !self.declared.is_empty() && !self.targets.is_empty()
+    }
+
     /// Takes the ports that it alone listens on, and says whether that changes those that are timed.
     /// Spans alone would leave out the queue in front of a port that nobody declared.
     pub fn listens_on(&mut self, mut ports: Vec<u16>) -> bool {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt::Display, path::Path};
 use tailbound_client::api::{Applied, FieldChange, Placement, Plan};
 use tailbound_model::JobName;
 
-use super::{Reading, Session, Waiting, wait};
+use super::{Reading, Session, Waiting, early_deaths::Lives, wait};
 use crate::{
     failure::{Exit, Failure, Outcome},
     terminal::{
@@ -22,6 +22,7 @@ pub async fn report(
     job: &JobName,
     applied: Applied,
     waiting: Waiting,
+    lives: Option<Lives>,
 ) -> Outcome {
     let version = applied.version;
     let what = match applied.changed {
@@ -33,7 +34,8 @@ pub async fn report(
         say(format!("  {}", placements(&applied.placements)));
     }
     let run = applied.changed.then_some(applied.index);
-    waiting.then(wait::for_version(session, job, Some(version), run)).await
+    let lives = lives.filter(|_| applied.changed);
+    waiting.then(wait::for_version(session, job, Some(version), run, lives)).await
 }
 
 pub async fn report_run(
@@ -46,7 +48,7 @@ pub async fn report_run(
     session
         .confirm(&applied, Text::styled(BOLD, format!("Queued a run of {job} version {version}")));
     let run = Some(applied.index);
-    waiting.then(wait::for_version(session, job, Some(version), run)).await
+    waiting.then(wait::for_version(session, job, Some(version), run, None)).await
 }
 
 pub async fn stop(session: &Session, job: &JobName, waiting: Waiting) -> Outcome {

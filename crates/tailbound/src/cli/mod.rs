@@ -3,6 +3,7 @@
 mod access;
 mod capacity;
 mod changes;
+mod early_deaths;
 mod events;
 mod follow;
 mod hosts;
@@ -156,7 +157,7 @@ pub async fn run(command: Command) -> Outcome {
             let spec = crate::files::read_job(&file)?;
             let session = writing.connect()?;
             let applied = session.client.apply(&spec, if_version).await?;
-            changes::report(&session, &spec.name, applied, waiting).await
+            changes::report(&session, &spec.name, applied, waiting, Some(Default::default())).await
         }
         Command::Run { file, waiting, writing } => {
             let spec = crate::files::read_job(&file)?;
@@ -167,17 +168,17 @@ pub async fn run(command: Command) -> Outcome {
         Command::Scale { job, replicas, waiting, writing } => {
             let session = writing.connect()?;
             let applied = session.client.scale(job.as_str(), replicas).await?;
-            changes::report(&session, &job, applied, waiting).await
+            changes::report(&session, &job, applied, waiting, None).await
         }
         Command::Restart { job, waiting, writing } => {
             let session = writing.connect()?;
             let applied = session.client.restart(job.as_str()).await?;
-            changes::report(&session, &job, applied, waiting).await
+            changes::report(&session, &job, applied, waiting, None).await
         }
         Command::Rollback { job, waiting, writing } => {
             let session = writing.connect()?;
             let applied = session.client.rollback(job.as_str()).await?;
-            changes::report(&session, &job, applied, waiting).await
+            changes::report(&session, &job, applied, waiting, None).await
         }
         Command::Stop { job, waiting, writing } => {
             changes::stop(&writing.connect()?, &job, waiting).await

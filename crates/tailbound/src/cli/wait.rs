@@ -1,6 +1,9 @@
 //! Waits for a rollout, a batch run or a drain, and shows its progress.
 
-use std::time::{Duration, Instant};
+use std::{
+    cell::RefCell,
+    time::{Duration, Instant},
+};
 
 use tailbound_client::{
     Error,
@@ -8,7 +11,7 @@ use tailbound_client::{
 };
 use tailbound_model::{JobName, TaskState, grouped};
 
-use super::{Reading, Session, status::progress};
+use super::{Reading, Session, early_deaths::Lives, status::progress};
 use crate::{
     failure::{Exit, Failure, Outcome, TIMEOUT},
     terminal::{DIM, GOOD, Text, note},
@@ -58,7 +61,7 @@ impl Wait {
         let name = self.job.as_str();
         let first = session.client.job_head(name, 1).await?;
         let run = Some(first.earlier_runs.last().map_or(0, |last| last.until));
-        let outcome = within(self.timeout, for_version(&session, &self.job, None, run)).await;
+        let outcome = within(self.timeout, for_version(&session, &self.job, None, run, None)).await;
         if let (true, Ok(job)) = (session.json, session.client.job_head(name, 1).await) {
             session.show(job.summary, drop);
         }
@@ -116,17 +119,25 @@ pub async fn poll(session: &Session, look: impl AsyncFn() -> Result<Step, Error>
 }
 
 /// Without a `version`, waits for whichever is the latest. `run` is a position in the log: the run
-/// that was going on just after it is awaited, even if another follows at once.
+/// that was going on just after it is awaited, even if another follows at once. `lives` is given
+/// if the version may be a program that has never run.
 pub async fn for_version(
     session: &Session,
     job: &JobName,
     version: Option<u64>,
     run: Option<u64>,
+    lives: Option<Lives>,
 ) -> Outcome {
+    let lives = lives.map(RefCell::new);
     poll(session, async || {
         let job = session.client.job_head(job.as_str(), TASKS_READ).await?;
         let run = run.filter(|_| version.is_none_or(|it| it == job.summary.version));
-        Ok(run.and_then(|run| judge_earlier(&job, run)).unwrap_or_else(|| judge(&job, version)))
+        let step =
+            run.and_then(|run| judge_earlier(&job, run)).unwrap_or_else(|| judge(&job, version));
+        Ok(match &lives {
+            Some(lives) => lives.borrow_mut().review(Instant::now(), &job, step),
+            None => step,
+        })
     })
     .await
 }

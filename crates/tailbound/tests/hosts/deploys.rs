@@ -105,3 +105,38 @@ async fn no_request_fails_during_a_drain() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn apply_waits_out_a_lone_replica_without_a_check_that_dies_seconds_after_its_start() {
+    let (cluster, scratch) = crate::volumes::start(1).await;
+    let file = scratch.path("web.toml");
+    for (script, code) in [("sleep 5; exit 1", 4), ("exec sleep 600", 0), ("sleep 5; exit 1", 4)] {
+        let job = format!("name = 'web'\ncommand = ['sh', '-c', '{script}']\nclass = 'reserved'");
+        std::fs::write(&file, job).unwrap();
+        let apply = cluster.command().arg("apply").arg(&file).arg("--wait").output().unwrap();
+        assert_eq!(apply.status.code(), Some(code), "{apply:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_replica_stays_until_its_successor_has_opened_its_port() {
+    let (cluster, scratch) = crate::volumes::start(1).await;
+    let job = |script: &str| {
+        format!(
+            "name = 'web'\ncommand = ['sh', '-c', '{script}; exec $TAILBOUND lab service']\n\
+             promise = 'p99 under 5 s at 10 rps'\ncpu = 0.1\nwarmup = '1s'"
+        )
+    };
+    common::submit(&cluster, &job("true")).await;
+    let old = common::ready_tasks(&cluster, "web", 1).await[0].id;
+    let gate = scratch.path("open");
+    common::submit(&cluster, &job(&format!("until [ -e {} ]; do sleep 0.5; done", gate.display())))
+        .await;
+    common::ready_tasks(&cluster, "web", 2).await;
+    // Longer than a replica is given to attract traffic.
+    tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+    let tasks = cluster.client().job("web").await.unwrap().tasks;
+    assert!(tasks.iter().any(|task| task.id == old && task.ready), "{tasks:?}");
+    scratch.touch("open");
+    assert_ne!(common::ready_tasks(&cluster, "web", 1).await[0].id, old);
+}

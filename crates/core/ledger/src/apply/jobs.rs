@@ -226,7 +226,10 @@ impl Ledger {
             Some(stable) => !job.current.runs_otherwise_than(stable),
             None => next.runs_otherwise_than(&job.current),
         };
-        cause != Cause::Rollback && (job.rollout == Rollout::Complete || is_up && displaces_nothing)
+        cause != Cause::Rollback
+            && (job.rollout == Rollout::Complete
+                || is_up && displaces_nothing
+                || self.has_taken_over(job, next))
     }
 
     fn stop_tasks(&mut self, id: JobId, chosen: impl Fn(&Task, &Host) -> bool) {

@@ -12,11 +12,16 @@ const LEAST_TELLING: usize = 3;
 /// So many good windows in a row show that a replica can hold where it is, and so few end a breach.
 const HELD_WINDOWS: u8 = 30;
 pub(super) const RECOVERED_WINDOWS: u8 = 4;
+/// Fewer runs of bad windows than this in one breach may be chance.
+const LEAST_FITS: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Breach {
     /// The windows for which it has been in breach without recovering.
     pub(crate) lasted: u8,
+    /// The windows for which it has been in breach or at risk, and the runs of bad ones that were a breach.
+    troubled: u8,
+    fits: u8,
     /// The good windows with traffic since the last bad one, and whether there were ever enough.
     good: u8,
     pub(crate) has_held: bool,
@@ -89,6 +94,11 @@ impl Breach {
         (1..=KEPT_WINDOWS / 2).contains(&self.windows.iter().filter(|(_, bad)| *bad).count())
     }
 
+    /// The windows for which stalls that keep coming have put it in breach.
+    pub(crate) fn fitful_for(&self) -> u8 {
+        if self.fits >= LEAST_FITS { self.troubled } else { 0 }
+    }
+
     pub(super) fn add(&mut self, window: &Resident) {
         window.work.into_iter().for_each(|work| self.outcomes.add(work));
         self.windows.rotate_right(1);
@@ -97,6 +107,14 @@ impl Breach {
         self.bouts.add(budget.bad_for);
         let is_ill = budget.state == BudgetState::Breached && budget.good_for < RECOVERED_WINDOWS;
         self.lasted = if is_ill { self.lasted.saturating_add(1) } else { 0 };
+        (self.troubled, self.fits) = match budget.state {
+            // Between two stalls it may be only at risk.
+            BudgetState::Breached | BudgetState::AtRisk if budget.good_for < HELD_WINDOWS / 2 => {
+                let is_new = is_ill && self.windows[0].1 && !self.windows[1].1;
+                (self.troubled.saturating_add(1), self.fits.saturating_add(is_new.into()))
+            }
+            _ => (0, 0),
+        };
         self.good = self.good.saturating_add((window.requests > 0).into()).min(budget.good_for);
         self.has_held |= self.good >= HELD_WINDOWS;
         if usize::from(self.good) >= 2 * KEPT_WINDOWS {

@@ -6,7 +6,7 @@ mod fleet;
 mod survey;
 mod usage;
 
-pub(crate) use breach::Outcomes;
+pub(crate) use breach::{Breach, Outcomes};
 pub use fleet::Fleet;
 pub(crate) use fleet::HostView;
 pub(crate) use survey::Replica;

@@ -105,7 +105,7 @@ impl Planner {
         self.relieve(survey, transaction, roster, reason.or_else(|| backlog(survey, roster)))
     }
 
-    /// Adds a replica if there is a `reason`. Says so if it cannot, and the promise suffers for it.
+    /// Adds a replica if there is a `reason`. Says so if it cannot.
     fn relieve(
         &mut self,
         survey: &Survey,
@@ -115,9 +115,7 @@ impl Planner {
     ) -> Result<(), String> {
         let job = roster.job;
         let Some(reason) = reason.filter(|_| is_quiet(survey, roster)) else { return Ok(()) };
-        if self.add_replica(survey, transaction, job, job.current.cpu, &reason)
-            || !roster.filled().any(Replica::is_breaching)
-        {
+        if self.add_replica(survey, transaction, job, job.current.cpu, &reason) {
             return Ok(());
         }
         Err(match job.spec().shape {

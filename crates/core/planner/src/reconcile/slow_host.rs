@@ -7,7 +7,7 @@ use super::{roster::Roster, separate::MOVE_INTERVAL};
 use crate::{
     Planner, Survey,
     assess::describe,
-    measured::Replica,
+    measured::{Breach, Replica},
     placement::{Opening, Urgency, grant_openings},
 };
 
@@ -15,6 +15,8 @@ use crate::{
 const SLOW_WINDOWS: u8 = 10;
 /// Stalls that come and go often end by themselves, and are told of after this many.
 const FITFUL_WINDOWS: u8 = 40;
+/// After this many they are the host's, if the replica once held there without them.
+const LASTING_FITS: u8 = 60;
 /// A replica with this many times any traffic that has held may be slow on any host.
 const UNEVEN: f32 = 1.5;
 /// A host that is this sure of a best-effort culprit gets this many windows to deal with it. It has
@@ -51,19 +53,22 @@ impl Planner {
 
 fn is_slow_by_itself(survey: &Survey, replica: &Replica) -> bool {
     let breach = replica.measured.map(|(_, usage)| usage.breach).unwrap_or_default();
-    let lasted =
-        if breach.is_fitful() && breach.lasted < FITFUL_WINDOWS { 0 } else { breach.lasted };
-    let has_suspect = || {
-        let batch = survey.digest(replica.host).into_iter().flat_map(|digest| &digest.batch);
-        batch.filter_map(|job| job.restraint).any(|it| {
-            it.victim == replica.task.job
-                && it.ground != Ground::Experiment
-                && it.confidence >= SUSPECT
-        })
+    let is_slow = match is_steady(breach) {
+        true => breach.lasted >= SUSPECT_WINDOWS || !has_suspect(survey, replica),
+        false => breach.fitful_for() >= FITFUL_WINDOWS,
     };
-    lasted >= SLOW_WINDOWS
-        && (lasted >= SUSPECT_WINDOWS || !has_suspect())
-        && !survey.is_pressed(replica)
+    is_slow && !survey.is_pressed(replica)
+}
+
+fn is_steady(breach: Breach) -> bool {
+    breach.lasted >= SLOW_WINDOWS && !breach.is_fitful()
+}
+
+fn has_suspect(survey: &Survey, replica: &Replica) -> bool {
+    let batch = survey.digest(replica.host).into_iter().flat_map(|digest| &digest.batch);
+    batch.filter_map(|job| job.restraint).any(|it| {
+        it.victim == replica.task.job && it.ground != Ground::Experiment && it.confidence >= SUSPECT
+    })
 }
 
 /// Why a slow replica should not move, if its busiest peer that holds has `peers_rate`.
@@ -79,8 +84,12 @@ fn bar_to_a_move(
     let held = peers_rate.max(breach.held_rate).max(proof.map_or(0.0, |point| point.rate));
     if replica.task.volume.is_some() || job.spec().stops_first() {
         Some("it cannot be replaced while it runs")
-    } else if breach.is_fitful() {
-        Some("it only stalls now and then, which a move seldom mends")
+    } else if !is_steady(breach) && !breach.has_held {
+        Some("it stalls now and then, and always has, which a move seldom mends")
+    } else if !is_steady(breach)
+        && (breach.fitful_for() < LASTING_FITS || !rested || has_suspect(survey, replica))
+    {
+        Some("it only stalls now and then, which may yet end without a move")
     } else if rate(replica) > UNEVEN * held {
         Some("it gets far more traffic than any replica has held; spread the traffic evenly")
     } else if !breach.has_held && !rested {

@@ -122,6 +122,19 @@ impl Roster<'_> {
             && spec.template.memory <= host.spare_memory() + task.size.memory
     }
 
+    /// How many places have no ready replica, so that one which was scaled away must serve for each.
+    /// A place that has found no room is left out, since it may need the room of that very replica.
+    fn unserved(&self, survey: &Survey) -> usize {
+        let job = self.job;
+        let replicas = self.filled().chain(self.outgoing().map(|(it, _)| it));
+        let serving = replicas.filter(|it| it.is_ready() && is_heard(survey, it));
+        let served: BTreeSet<_> = serving.map(|it| it.task.index).collect();
+        let has_queued = job.queued() > 0 && survey.since(job.queued_since) >= QUEUE_PATIENCE;
+        let lacks_room = !job.has_volumes() && (job.blocked.is_some() || has_queued);
+        let places = (0..).zip(&self.holders).filter(|(index, _)| !served.contains(index));
+        places.filter(|(_, holder)| holder.is_some() || !lacks_room).count()
+    }
+
     /// Whether load balancers may still be backing off from an outage, and would miss a withdrawal.
     fn may_go_unnoticed(survey: &Survey) -> bool {
         let (ended, length) = survey.ledger.last_outage();
@@ -143,6 +156,7 @@ impl Roster<'_> {
         let mut make_way =
             !self.awaits_an_end(survey) && self.filled().all(|it| self.is_proven(survey, it));
         let mut turns = self.turns(survey);
+        let mut unserved = self.unserved(survey);
         let is_halted = is_to_be_undone(survey, job);
         for (replica, cause) in &self.surplus {
             let Replica { task, .. } = replica;
@@ -158,6 +172,12 @@ impl Roster<'_> {
             let stop = match (cause, self.holders.get(task.index as usize)) {
                 // It may be serving, and so runs on for as long as its place needs it.
                 (Surplus::Lost, place) => place.is_none_or(proven),
+                (Surplus::ScaledDown, _)
+                    if replica.is_ready() && unserved > 0 && !replica.host.draining =>
+                {
+                    unserved -= 1;
+                    false
+                }
                 (Surplus::ScaledDown, _) => true,
                 // Its host missed the rollout, which is past failing, so no proof would undo it.
                 (Surplus::Outdated, _) if rolled_out => true,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Bar, Change, Intent, Job, Rollout, Track, Transaction};
-use tailbound_model::Class;
+use tailbound_ledger::{Bar, Change, Intent, Job, Release, Rollout, Track, Transaction};
+use tailbound_model::{Class, SpanKind};
 use tailbound_wire::{Doubt, Phase, Tail};
 
 use super::{
@@ -43,6 +43,17 @@ pub(super) fn is_new_program(job: &Job) -> bool {
     job.stable.as_ref().is_none_or(|stable| stable.revision != job.current.revision)
 }
 
+/// Whether its replicas are smaller than the last good version's. The rest may be sold once they are
+/// proven, and a rollback would then lack it.
+fn frees_room(job: &Job) -> bool {
+    let is_larger = |old: &Release| {
+        old.spec.template.class.is_committed()
+            && (old.spec.template.memory > job.spec().template.memory
+                || old.spec.cpu > job.spec().cpu)
+    };
+    job.stable.as_ref().is_some_and(is_larger)
+}
+
 /// Whether the ledger has all that the replica's host had to say when it was last measured.
 fn is_up_to_date(survey: &Survey, replica: &Replica) -> bool {
     let digest = survey.digest(replica.host);
@@ -68,12 +79,14 @@ impl Roster<'_> {
     /// How long `replica` must have been ready.
     fn settling_time(&self, survey: &Survey, replica: &Replica) -> Duration {
         let on_trial = self.job.rollout != Rollout::Complete && is_new_program(self.job);
-        if !on_trial || crashes(survey, replica) == 0 {
+        if !on_trial {
             return SETTLE;
         }
         let Track { stint, proven, .. } = survey.ledger.track(replica.task);
-        let is_short = stint < if proven { USEFUL_LIFE } else { SHORT_LIFE };
-        if is_short { SETTLE.max(stint * 3 / 2) } else { SETTLE }
+        let least = if !proven && frees_room(self.job) { USEFUL_LIFE } else { SETTLE };
+        let is_short =
+            crashes(survey, replica) > 0 && stint < if proven { USEFUL_LIFE } else { SHORT_LIFE };
+        if is_short { least.max(stint * 3 / 2) } else { least }
     }
 
     /// Only the time until its host was last measured counts, or a silent host would prove readiness.
@@ -100,8 +113,27 @@ impl Roster<'_> {
     pub(super) fn is_proven(&self, survey: &Survey, replica: &Replica) -> bool {
         self.stays_ready(survey, replica)
             && (survey.ledger.track(replica.task).proven
-                || self.shows_good_windows(survey, replica)
-                || self.is_good_enough(survey, replica))
+                || (self.shows_good_windows(survey, replica)
+                    || self.is_good_enough(survey, replica))
+                    && !self.leads_nowhere(survey, replica))
+    }
+
+    /// Whether it has not opened its port as the old version did, and has no check to say that it need not.
+    /// No request can reach it, so its good windows show nothing.
+    fn leads_nowhere(&self, survey: &Survey, replica: &Replica) -> bool {
+        let is_closed = |it: &Replica| {
+            survey.digest(it.host).is_some_and(|digest| digest.closed.contains(&it.task.id))
+        };
+        let listened = |(old, cause): &(Replica, Surplus)| {
+            *cause == Surplus::Outdated
+                && self.job.template_of(old.task).spans.kinds.contains(&SpanKind::Server)
+                && old.measured.is_some()
+                && !is_closed(old)
+        };
+        is_closed(replica)
+            && self.job.rollout == Rollout::Rolling
+            && self.job.spec().template.ready.is_none()
+            && self.outgoing().any(listened)
     }
 
     fn shows_good_windows(&self, survey: &Survey, replica: &Replica) -> bool {
@@ -211,7 +243,11 @@ impl Roster<'_> {
         if replica.is_ready() {
             let matters = self.has_to_match_the_old() || self.predecessor(replica).is_some();
             return (matters && is_past(task.since) && self.stays_ready(survey, replica))
-                .then(|| format!("no run of good windows in {seconds} s: {}", describe(replica)));
+                .then(|| match self.leads_nowhere(survey, replica) {
+                    true => format!("task {} on {} has not listened on its port in {seconds} s, as the old version does; \
+                         if it need not, give it a `ready` check", task.id, host.name()),
+                    false => format!("no run of good windows in {seconds} s: {}", describe(replica)),
+                });
         }
         // Moments of readiness do not put off the deadline of one that has yet to prove itself.
         let began = match track.first_ran.filter(|_| !track.proven) {

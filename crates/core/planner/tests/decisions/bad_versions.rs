@@ -43,7 +43,7 @@ fn a_smaller_version_keeps_its_predecessors_room_until_it_is_rolled_out() {
     world.run(5);
     world.refuse("other x; class = 'reserved'; memory = '6GiB'");
     world.programs.insert("told", IDLE);
-    world.run(5);
+    world.run(13);
     assert_eq!(world.host("h1").committed.memory, Memory::mib(1024));
 }
 
@@ -366,4 +366,56 @@ fn a_rollback_of_a_scale_keeps_the_files_max_replicas() {
         world.run(10);
     }
     assert_eq!(world.job("web").spec().shape, Shape::Service { replicas: 2, max_replicas: 4 });
+}
+
+#[test]
+fn a_smaller_version_that_dies_seconds_after_each_start_has_left_room_for_its_rollback() {
+    for way in ["stop-first", "start-first"] {
+        let fields = format!("class = 'reserved'; replace = '{way}'");
+        let mut world = serving(1, &format!("{fields}; memory = '6GiB'"));
+        world.accept(&format!("web told; {fields}; memory = '1GiB'"));
+        world.run(1);
+        let task = newest(&world);
+        for restarts in 0..3 {
+            tell(&mut world, &task, true, restarts);
+            world.run(6);
+            world.refuse("other x; class = 'reserved'; memory = '6GiB'");
+        }
+        assert_eq!(programs(&world), ["v1"]);
+    }
+}
+
+#[test]
+fn a_version_that_has_replaced_every_replica_and_lacks_a_host_is_the_one_to_return_to() {
+    let fields = "replicas = 3; ports = { admin = 9000 }";
+    for is_scaled in [false, true] {
+        let mut world = serving(3, fields);
+        world.silent.insert("h3".into());
+        world.accept(&format!("web v2; {fields}"));
+        world.run(160);
+        assert_eq!(
+            (world.job("web").rollout, programs(&world)),
+            (Rollout::Rolling, vec!["v2".into(); 2])
+        );
+        if is_scaled {
+            scale(&mut world, 4);
+        }
+        world.programs.insert("bad", Program { starts: false, ..IDLE });
+        world.accept(&format!("web bad; {fields}"));
+        world.run(90);
+        assert_eq!(programs(&world), ["v2"; 2]);
+    }
+}
+
+#[test]
+fn a_version_that_never_opens_its_port_replaces_only_one_that_did_not_either() {
+    for (listens, left) in [(true, "v1"), (false, "closed")] {
+        let mut world = serving(2, "promise");
+        let closed = Program { listens: false, ..IDLE };
+        world.programs.extend([("v1", Program { listens, ..HEALTHY }), ("closed", closed)]);
+        world.run(2);
+        world.accept("web closed; promise");
+        world.run(100);
+        assert_eq!(programs(&world), [left]);
+    }
 }

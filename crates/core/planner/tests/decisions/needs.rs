@@ -3,7 +3,7 @@
 use tailbound_model::PromiseState;
 use tailbound_wire::ErrorBudget;
 
-use crate::world::{BREACHED, HEALTHY, Program, World};
+use crate::world::{BREACHED, HEALTHY, Program, SHAKY, World};
 
 /// One worker that waits 20 ms for each request.
 const WAITING: Program = Program { cores: 0.04, requests: 40, in_spans: 20.0, ..HEALTHY };
@@ -202,5 +202,42 @@ fn a_lost_host_fails_no_load_test_of_a_promise_that_was_accepted() {
         let job = world.job("web");
         assert_eq!((job.current.version, &job.failed_version), (2, &None));
         assert_eq!(job.rollout, tailbound_ledger::Rollout::Complete);
+    }
+}
+
+#[test]
+fn a_replica_that_has_begun_to_stall_moves_in_the_end_and_one_that_always_did_stays() {
+    for (calm, period, moves) in [(40, 3, true), (40, 10, true), (0, 3, false)] {
+        let mut world = World::new(3, 8.0);
+        world.programs.insert("web", WAITING);
+        world.accept(&web(100, "replicas = 3"));
+        world.run(calm);
+        for good_for in (0..period).cycle().take(90) {
+            let usual = if good_for < 5 { BREACHED } else { SHAKY };
+            let budget = ErrorBudget { bad_for: (good_for == 0).into(), good_for, ..usual };
+            world.on_host.insert("h1".into(), Program { budget, ..WAITING });
+            world.run(1);
+        }
+        assert_eq!(!world.ready("web").contains(&"h1".into()), moves);
+    }
+}
+
+#[test]
+fn a_promise_that_got_only_some_of_its_replicas_stays_blocked_when_its_traffic_falls() {
+    for (most, is_blocked) in [(2, true), (8, false)] {
+        let mut world = World::new(1, 16.0);
+        world.programs.insert("web", WAITING);
+        world.accept(&web(130, &format!("max_replicas = {most}")));
+        world.run(20);
+        world.programs.insert("web", SWAMPED);
+        world.run(50);
+        world.programs.insert("web", Program { requests: 10, cores: 0.01, ..WAITING });
+        world.run(100);
+        assert_eq!(
+            blocked(&world).contains("raise `max_replicas`"),
+            is_blocked,
+            "{}",
+            blocked(&world)
+        );
     }
 }

@@ -114,6 +114,30 @@ fn a_plan_stands_if_batch_work_has_taken_its_port() {
 }
 
 #[test]
+fn a_plan_is_given_up_if_committed_work_has_taken_its_port() {
+    for (port, stands) in [(9000, false), (9001, true)] {
+        // Only a large plan outlives a change of its host's books.
+        let mut world = World::new(41, 8.0);
+        let job = "web serve; promise; replicas = 41; ports = { admin = 9000 }";
+        let prepared = prepare(&world, &submit(job));
+        world.accept(&format!("other serve; class = 'reserved'; ports = {{ admin = {port} }}"));
+        assert_eq!(prepared.adopt(world.survey()).is_some(), stands);
+    }
+}
+
+#[test]
+fn a_plan_is_given_up_if_its_host_has_chosen_its_port_for_committed_work() {
+    for (port, stands) in [(9000, false), (9001, true)] {
+        let mut world = World::new(1, 8.0);
+        world.port = port;
+        world.accept("other serve; class = 'reserved'");
+        let prepared = prepare(&world, &submit("web serve; promise; ports = { admin = 9000 }"));
+        world.hear_from("h1");
+        assert_eq!(prepared.adopt(world.survey()).is_some(), stands);
+    }
+}
+
+#[test]
 fn batch_entries_are_short_only_while_services_are_being_admitted() {
     let mut world = World::new(20, 32.0);
     world.accept(SMALL);

@@ -458,3 +458,30 @@ fn batch_work_that_comes_while_an_old_replica_stops_does_not_take_its_successors
     world.run(5);
     assert_eq!(programs(&world), ["v2"]);
 }
+
+#[test]
+fn a_scale_down_keeps_a_ready_replica_for_each_place_until_its_own_is_ready() {
+    for fields in ["replicas = 3", "class = 'reserved'; replicas = 3", DB] {
+        let mut world = serving(3, fields);
+        let first = world.tasks("web").into_iter().find(|task| task.index == 0).unwrap();
+        world.crashing.insert(world.ledger.host(first.host).name().to_string());
+        world.run(1);
+        world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 1 });
+        keep(&mut world, 1, 90);
+        assert_eq!(world.tasks("web").len(), 2);
+        world.crashing.clear();
+        keep(&mut world, 1, 10);
+        assert_eq!((world.tasks("web").len(), world.job("web").rollout), (1, Rollout::Complete));
+    }
+}
+
+#[test]
+fn a_replica_that_was_scaled_away_gives_its_room_to_a_place_that_finds_no_other() {
+    let mut world = serving(2, "class = 'reserved'; replicas = 2; memory = '6GiB'");
+    let first = world.tasks("web").into_iter().find(|task| task.index == 0).unwrap();
+    world.silent.insert(world.ledger.host(first.host).name().to_string());
+    world.run(5);
+    world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 1 });
+    world.run(60);
+    assert_eq!((world.ready("web").len(), world.job("web").rollout), (1, Rollout::Complete));
+}

@@ -47,6 +47,8 @@ pub struct Program {
     /// Bytes a second, if it is best-effort.
     pub disk: u64,
     pub starts: bool,
+    /// Whether it opens its port.
+    pub listens: bool,
     /// Whether its host ever reports it running.
     pub heard: bool,
     pub exit: Option<bool>,
@@ -69,6 +71,7 @@ pub const IDLE: Program = Program {
     syncs: false,
     disk: 0,
     starts: true,
+    listens: true,
     heard: true,
     exit: None,
 };
@@ -392,6 +395,7 @@ impl World {
             digest.reserved.extend((task.template.class == Class::Reserved).then_some((id, cpu)));
             let budget = if tail > 1.0 || failed > 0 { BREACHED } else { budget };
             let mean_span_us = (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32;
+            digest.closed.extend((!self.program(&task).listens).then_some(id));
             digest.workers.extend(workers.map(|count| (id, count)));
             let tail = match requests {
                 0 if cores > 0.5 => Tail::Unmeasured,

@@ -202,6 +202,7 @@ impl Guard {
             residents: self.controller.residents(),
             batch: self.controller.batch(),
             workers: Vec::new(),
+            closed: Vec::new(),
             remarks: Vec::new(),
             calls: Vec::new(),
         }

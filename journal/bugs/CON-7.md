@@ -1,0 +1,16 @@
+# CON-7: a version that never listened was rolled out
+
+**Found by** a model tester.
+
+**How it showed.** A promised service had no `ready` check. Its new version hung at its start, or listened on another port. The old replicas were stopped, and every request was refused.
+
+## The rollout
+
+**Cause.** A new replica that got no request in 10 s was taken as proven, though none could reach it.
+
+**Fix.** A digest names the promised tasks that have yet to open a port that they were given. Without a `ready` check, such a replica is not proven while an old one runs that did open its port. It fails at the usual deadline.
+A worker that never had a port is not affected.
+
+**Tests.** `bad_versions::a_version_that_never_opens_its_port_replaces_only_one_that_did_not_either` and `deploys::an_old_replica_stays_until_its_successor_has_opened_its_port`, both seen to fail without the fix.
+
+**Cost and limits.** One field in wire format 4. A version that gives up its port on purpose, or takes over a minute past its `warmup` to open it, needs a `ready` check or a longer `warmup`. A lone stop-first replica has no old one beside it, and a job without a promise is not watched.
