@@ -10,3 +10,7 @@
 **Not fixed.** We read the model and changed nothing, and ran no trial. A lower high end would refuse event loops rates that they hold. A wider margin at the safe end would
 lower estimates that are already too low in most trials. A promise that is accepted in between and then piles requests up now gets replicas, or is shown as
 blocked ([PRO-8](PRO-8.md)).
+
+**A second look** ran the case, which `tests/known-bugs` now has: after 20 s at 20 requests a second, a worker that serves under 50 was promised 300. After one overload the same promise was refused.
+The profile holds rates, CPU and a few quantiles, and a single thread with a long tail fits a queue as well as an event loop whose dependency varies. Telling them apart needs each request's time by how many were in progress when it came,
+which no host measures. A promise is not called `holding` beyond the rate that is proven.

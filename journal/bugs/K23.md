@@ -17,3 +17,5 @@ for up to 16 s after it was shown as `holding`.
 
 **Still open.** Too many idle services are still admitted. The packing trials were not run again, so it is not shown that the debt was the whole cause of the late seconds,
 and the cause of the broken load-tested packings is still unknown.
+
+A second look found no way round the argument above, and changed nothing. `tests/known-bugs` has the case.

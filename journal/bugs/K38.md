@@ -16,4 +16,10 @@ At the upgrade the labels that hosts have count as given, since the old ledger d
 **Cost.** One more write when a labelled host enrols. A host that enrolled after a restored backup must enrol again before such a job is placed on it.
 
 **Left.** A relay still sees the secrets that pass through it, and can pose as an enrolled host. Closing that needs introductions that
-hosts sign, and secrets that are encrypted for one host's key. It was not tried.
+hosts sign, and secrets that are encrypted for one host's key. That is a new design, and was not built:
+
+- The ledger has only a digest of a host's key, and that key signs. Each host would need a second one, so an enrolled host must enrol again or hand it over through a relay that could swap it.
+- A host's assignment is built once and sent as differences. Encrypted values must then be the same each time and on each server, or every assignment would change.
+- A relay also carries tasks' logs, so it would still see whatever a task prints of a secret in a form that is not masked.
+
+Signing introductions alone would gain nothing: a relay that cannot pose as a host can still read what it passes to the real one. `tests/known-bugs` has the case.
