@@ -14,3 +14,15 @@ A worker that never had a port is not affected.
 **Tests.** `bad_versions::a_version_that_never_opens_its_port_replaces_only_one_that_did_not_either` and `deploys::an_old_replica_stays_until_its_successor_has_opened_its_port`, both seen to fail without the fix.
 
 **Cost and limits.** One field in wire format 4. A version that gives up its port on purpose, or takes over a minute past its `warmup` to open it, needs a `ready` check or a longer `warmup`. A lone stop-first replica has no old one beside it, and a job without a promise is not watched.
+
+## The refusals
+
+**Cause.** Refusals were dropped until a task first listened, as if it could not have been published. One with no `ready` check is.
+
+**Fix.** The agent tells the guard when a task is ready. Its refusals are then unknown, so its promise is not `kept`, and after 60 s they fail. Failing them at once would be truer, but would roll back
+every slow starter that has no `ready` check and deploys today.
+
+**Tests.** `watching::a_promise_is_not_kept_by_a_published_task_that_never_listens`, seen to fail on the program before the fix, and
+`connections::a_task_that_is_published_and_never_listens_has_refused_its_clients`.
+
+**Cost.** A promised worker that never listens now fails the connections that anyone makes to its `PORT`.
