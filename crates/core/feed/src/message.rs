@@ -111,7 +111,7 @@ impl Up {
         1 + match self {
             Up::Bundle(bundle) | Up::Resent(_, bundle) => bundle.cells.len(),
             Up::Logs { answer: Ok(chunk), .. } => chunk.bytes.len() / 400,
-            Up::Host(_, _, FromHost::Report(report)) => {
+            Up::Host(_, _, FromHost::Report(report, _)) => {
                 report.tasks.len() / 16 + report.notices.len() / 2
             }
             Up::Host(_, _, FromHost::Digest { digest, .. }) => digest.residents.len() / 16,
@@ -133,7 +133,7 @@ impl Up {
             Up::Host(host, _, message) => {
                 let inner = match message {
                     FromHost::Hello(hello) => &hello.host,
-                    FromHost::Report(report) => &report.host,
+                    FromHost::Report(report, _) => &report.host,
                     FromHost::Digest { digest, .. } => &digest.host,
                     FromHost::Holding { .. }
                     | FromHost::AskTime(_)
@@ -156,8 +156,8 @@ impl Up {
 pub enum FromHost {
     /// Repeated until an assignment names the sender's incarnation.
     Hello(Hello),
-    /// Repeated until [`ToHost::Confirmed`].
-    Report(Report),
+    /// Repeated until [`ToHost::Confirmed`], with the version of the assignment that the host holds.
+    Report(Report, Version),
     /// The latest measurements.
     Digest {
         /// Rises with each digest of this incarnation.

@@ -113,9 +113,16 @@ fn take_requests(
                 continue;
             }
             // A host reports only once it has an assignment, so this start has been fenced since.
-            Request::Report(_) if known.is_none() => continue,
+            Request::Report(..) if known.is_none() => continue,
+            // A delayed hello can register a dead start again. What that start said is outdated.
+            Request::Report(_, held)
+                if held.epoch == committed.version().epoch
+                    && known.is_some_and(|known| held.index < known.registered_index) =>
+            {
+                continue;
+            }
             Request::Hello(hello) => draft.push(Change::Register(hello)),
-            Request::Report(report) => {
+            Request::Report(report, _) => {
                 changes += report.tasks.len() + report.notices.len();
                 draft.push(Change::Report(report))
             }
@@ -129,7 +136,7 @@ impl Asker {
     fn of(request: &Request) -> Self {
         let (host, incarnation, report) = match request {
             Request::Hello(hello) => (&hello.host, hello.incarnation, None),
-            Request::Report(report) => (&report.host, report.incarnation, Some(report.sequence)),
+            Request::Report(report, _) => (&report.host, report.incarnation, Some(report.sequence)),
         };
         Self { host: host.clone(), incarnation, report }
     }

@@ -107,30 +107,54 @@ fn a_write_behind_the_revocation_of_its_token_is_refused_once_that_has_committed
     assert_eq!(turn.replies, [(2, Err(Refusal::Revoked))]);
 }
 
-#[test]
-fn a_report_is_confirmed_once_it_is_committed_and_again_without_an_entry() {
-    let (mut leader, incarnation) = (Leader::default(), Incarnation(7));
-    let mut lane = BatchLane::begin(leader.tenure(), 1, leader.now());
-    let host = || "h1".parse().unwrap();
-    let hello = FromHost::Hello(Hello {
-        host: host(),
-        incarnation,
+fn hello(start: u64) -> FromHost {
+    FromHost::Hello(Hello {
+        host: "h1".parse().unwrap(),
+        incarnation: Incarnation(start),
         address: "127.0.0.1".into(),
         capacity: Resources { cpu: Millicores(1000), memory: Memory::mib(1024) },
         labels: Default::default(),
         threads_per_core: None,
         missing_controls: vec![],
         virtio: false,
-    });
-    let report = Report { host: host(), incarnation, sequence: 1, tasks: vec![], notices: vec![] };
-    let (report, confirmed) = (FromHost::Report(report), [Reply::Confirm(host(), incarnation, 1)]);
-    for (request, expected) in [(hello, &[][..]), (report.clone(), &confirmed)] {
-        let turn = lane.plan(&leader, [request].into_iter());
-        assert_eq!(turn.replies, []);
-        let outcomes = leader.commit(turn.draft);
-        assert_eq!(BatchLane::settle(turn.waiting, &outcomes, &leader.ledger), expected);
-    }
+    })
+}
+
+/// The first report of a start that holds the newest assignment.
+fn report(start: u64, ledger: &Ledger) -> FromHost {
+    let (host, incarnation) = ("h1".parse().unwrap(), Incarnation(start));
+    let report = Report { host, incarnation, sequence: 1, tasks: vec![], notices: vec![] };
+    FromHost::Report(report, ledger.version())
+}
+
+fn serve(leader: &mut Leader, lane: &mut BatchLane, request: FromHost) -> Vec<Reply> {
+    let turn = lane.plan(leader, [request].into_iter());
+    assert_eq!(turn.replies, []);
+    let outcomes = turn.draft.map(|draft| leader.commit(Some(draft))).unwrap_or_default();
+    BatchLane::settle(turn.waiting, &outcomes, &leader.ledger)
+}
+
+#[test]
+fn a_report_is_confirmed_once_it_is_committed_and_again_without_an_entry() {
+    let mut leader = Leader::default();
+    let mut lane = BatchLane::begin(leader.tenure(), 1, leader.now());
+    assert_eq!(serve(&mut leader, &mut lane, hello(7)), []);
+    let report = report(7, &leader.ledger);
+    let confirmed = [Reply::Confirm("h1".parse().unwrap(), Incarnation(7), 1)];
+    assert_eq!(serve(&mut leader, &mut lane, report.clone()), confirmed);
     let repeat = lane.plan(&leader, [report].into_iter());
     assert!(repeat.draft.is_none());
     assert_eq!(repeat.replies, confirmed);
+}
+
+#[test]
+fn a_dead_start_that_is_registered_again_does_not_get_its_old_reports_in() {
+    let mut leader = Leader::default();
+    let mut lane = BatchLane::begin(leader.tenure(), 1, leader.now());
+    serve(&mut leader, &mut lane, hello(7));
+    let delayed = report(7, &leader.ledger);
+    for request in [hello(8), hello(7), delayed] {
+        assert_eq!(serve(&mut leader, &mut lane, request), []);
+    }
+    assert_eq!(leader.ledger.host_named("h1").unwrap().report_sequence, 0);
 }

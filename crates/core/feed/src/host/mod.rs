@@ -320,7 +320,9 @@ impl HostFeed {
                 urgent.push(FromHost::Hello(self.hello.clone()));
             }
             Some(_) => {}
-            None => urgent.extend(self.reports.poll(now, &self.hello).map(FromHost::Report)),
+            None => urgent.extend(self.held.as_ref().and_then(|held| {
+                Some(FromHost::Report(self.reports.poll(now, &self.hello)?, held.version))
+            })),
         }
         if let Some(held) = &self.held
             && (self.interrupted || self.digest_due || now >= self.holding_at)

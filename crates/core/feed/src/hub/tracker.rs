@@ -20,8 +20,9 @@ const HOST_LIFE: Duration = Duration::from_secs(600);
 pub enum Request {
     /// Answer by publishing an assignment that names its incarnation, or with a refusal.
     Hello(Hello),
-    /// Answer with [`ToHost::Confirmed`], also when the ledger already has it.
-    Report(Report),
+    /// Answer with [`ToHost::Confirmed`], also when the ledger already has it. The version is that of
+    /// the assignment which the host held when it sent this.
+    Report(Report, Version),
 }
 
 /// A digest with a bound on its age.
@@ -119,8 +120,8 @@ impl Tracker {
             }
             // The hub answers, since it holds the key and the pieces.
             (FromHost::Challenge(_) | FromHost::Received(_), _) => return None,
-            (FromHost::Report(report), _) => {
-                return leading.then_some(TrackerEvent::Request(Request::Report(report)));
+            (FromHost::Report(report, held), _) => {
+                return leading.then_some(TrackerEvent::Request(Request::Report(report, held)));
             }
             (FromHost::Hello(hello), None) => {
                 return leading.then_some(TrackerEvent::Request(Request::Hello(hello)));

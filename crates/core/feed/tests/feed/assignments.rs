@@ -52,7 +52,7 @@ impl Ledger {
                     {
                         self.change(fleet, |next| next.incarnation = hello.incarnation);
                     }
-                    TrackerEvent::Request(Request::Report(report)) => {
+                    TrackerEvent::Request(Request::Report(report, _)) => {
                         if report.sequence > self.last_report {
                             self.last_report = report.sequence;
                             self.restarts.extend(report.tasks.iter().map(|t| (t.task, t.restarts)));

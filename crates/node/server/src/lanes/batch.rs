@@ -39,6 +39,7 @@ pub async fn run(replica: Arc<Replica>, mut requests: mpsc::Receiver<Request>) {
                 }
             }
         }
+        while requests.try_recv().is_ok() {}
     }
 }
 
