@@ -14,7 +14,7 @@ A bind mount of each pidfd would need no process, but needs Linux 6.15 and root,
 **Test.** `failures::a_task_that_ends_with_no_keeper_alive_keeps_its_exit_code_and_its_last_words`, which fails on the earlier program. The tester's script passes.
 `tasks_outlive_their_keeper` no longer excuses kernels before 6.15.
 
-**Cost.** One more idle process on each host, and one more for each dead keeper whose tasks still run.
+**Cost.** One more idle process on each host, with 8 MiB of private memory in a test build, and one more for each dead keeper whose tasks still run.
 
 **Left.** If the reaper is killed too, nothing is left that the kernel would tell. Tasks that an earlier release started have no reaper. A SIGKILL with no keeper alive
 is on purpose not written down, so that the task runs again with no retry used, as after a reboot. A task that ended while its keeper was hung keeps its code, but may lose its last output.

@@ -8,6 +8,6 @@
 
 **Fix.** The history's folder is synced when the file is opened, and the parent of a new folder of private files.
 
-**Test.** None: no test cuts the power.
+**Test.** The server crate's `durable::a_new_history_and_a_new_folder_of_keys_are_named_durably` watches the calls of `fsync`, and fails without either. A power cut would not show it on ext4.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An agent that adopts a task which was asked to stop tells its guard so.
 
-**Test.** The tester's script is right with the fix. There is none in the crates yet. The task also keeps its CPU cap, which is the open bug TSK-8, and one test should show both.
+**Test.** The tester's script is right with the fix. `floor::the_next_agent_too_spares_a_stopping_task_the_floors_quota` fails without it.
 
 **Cost.** None.

@@ -285,6 +285,31 @@ async fn the_floor_does_not_lapse_when_the_agent_pauses_or_dies() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_next_agent_too_spares_a_stopping_task_the_floors_quota() {
+    let mut rig = Rig::start().await;
+    let saver = "name = 'saver'\ntasks = 1\ncpu = 0.01\nstop_timeout = '10m'\n\
+                 command = ['sh', '-c', 'trap \"\" TERM; while :; do :; done']";
+    common::submit(&rig.cluster, saver).await;
+    let saver = common::ready_tasks(&rig.cluster, "saver", 1).await[0].pid.unwrap();
+    let (client, other) = (rig.cluster.client().clone(), rig.cpu_job().await);
+    let missing = client.host("host-1").await.unwrap().missing_controls;
+    if missing.iter().any(|control| control.contains("CPU quotas")) {
+        return;
+    }
+    set_delay(rig.service, DELAY, None).unwrap();
+    common::eventually("the floor", async || has_quota(saver).then_some(())).await;
+    client.stop("saver").await.unwrap();
+    let is_spared = async || {
+        (share_of_stretch(|| has_quota(other) && !has_quota(saver)).await == 1.0).then_some(())
+    };
+    common::eventually("the stopping task to be spared", is_spared).await;
+
+    rig.cluster.restart("host-1").unwrap();
+    sleep(TWO_WINDOWS + DEADLINE).await;
+    common::eventually("it to be spared again", is_spared).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_quota_outlasts_both_agent_and_keeper_until_the_next_agent_lifts_it() {
     let (mut rig, job) = in_a_breach().await;
     let missing = rig.cluster.client().host("host-1").await.unwrap().missing_controls;
