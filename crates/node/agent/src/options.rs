@@ -49,6 +49,11 @@ pub struct Options {
     #[arg(long, value_name = "PATH", env = "TAILBOUND_BATCH_CGROUP")]
     pub(crate) batch_cgroup: Option<PathBuf>,
 
+    /// A cgroup for guaranteed and reserved work to go beneath, so that a supervisor can always
+    /// start the agent in its own [default: the agent's own cgroup]
+    #[arg(long, value_name = "PATH", env = "TAILBOUND_COMMITTED_CGROUP")]
+    pub(crate) committed_cgroup: Option<PathBuf>,
+
     /// The network interface on which best-effort traffic gives way; its qdisc is replaced
     #[arg(long, value_name = "INTERFACE", env = "TAILBOUND_SHAPE")]
     pub(crate) shape: Option<String>,

@@ -85,6 +85,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let config =
         tailbound_isolation::Config { key: folder.key(), cpus: options.cpus.clone(), link };
     let own = Home::own().with_batch(options.batch_cgroup.as_deref());
+    let own = own.with_committed(options.committed_cgroup.as_deref());
     let stored = earlier.as_ref().map(folder::encode);
     let (isolation, home) = open_groups(&folder, &config, own, earlier)?;
     let data_dir = dir.path().to_owned();
@@ -203,6 +204,11 @@ fn open_groups(
     earlier: Option<Setup>,
 ) -> anyhow::Result<(Isolation, Home)> {
     let Some(earlier) = earlier else { return Ok((Isolation::open_at(config, &own)?, own)) };
+    // Opening the earlier place would enable controllers there, only to leave it.
+    if earlier.home != own && !earlier.home.is_in_use(&config.key) {
+        keeper::dismiss(folder)?;
+        return Ok((Isolation::open_at(config, &own)?, own));
+    }
     let isolation = Isolation::open_at(config, &earlier.home)?;
     let moving = earlier.home != own && isolation.tasks().is_empty();
     if moving || earlier.isolation != *config {

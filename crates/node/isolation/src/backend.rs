@@ -85,6 +85,12 @@ pub(crate) trait Backend: Debug + Send + Sync {
     fn create(&self, task: TaskKey, size: Resources) -> Result<()>;
     fn joiner(&self, task: TaskKey) -> Result<Joiner>;
 
+    /// Makes a class again if it has gone, and says whether it had. systemd removes the empty cgroups
+    /// of a unit that stops.
+    fn restore(&self, _class: Node) -> Result<bool> {
+        Ok(false)
+    }
+
     /// The `cpu.idle` file of the best-effort class, if there is one.
     fn idle_switch(&self) -> Option<std::path::PathBuf> {
         None

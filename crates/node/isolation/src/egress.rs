@@ -19,6 +19,7 @@ use crate::{
     bpf::{self, Instruction, Map},
 };
 
+const ACTION: &str = "watch what best-effort work sends";
 const MAX_JOBS: u32 = 65_536;
 /// How deep the best-effort cgroup may lie. Inside a container, its depth cannot be known.
 const MAX_DEPTH: i32 = 32;
@@ -33,23 +34,29 @@ pub(crate) struct Egress {
 impl Egress {
     /// Needs root and a mounted cgroup v2 tree.
     pub fn open(backend: Arc<dyn Backend>) -> Result<Self> {
-        let action = "watch what best-effort work sends";
         let unified = backend.unified_dir(Node::BATCH);
-        let dir = unified.ok_or_else(|| Error::other(action, "no cgroup v2 tree can be used"))?;
+        let dir = unified.ok_or_else(|| Error::other(ACTION, "no cgroup v2 tree can be used"))?;
         let find_or_attach = || {
             let cgroup = File::open(&dir)?;
             if let Some(table) = Map::of_egress_program(cgroup.as_fd())? {
                 return Ok(table);
             }
             let table = Map::create(MAX_JOBS)?;
-            bpf::attach_to_egress(cgroup.as_fd(), &program(cgroup.metadata()?.ino(), &table))?;
+            attach(&cgroup, &table)?;
             io::Result::Ok(table)
         };
-        let table = find_or_attach().map_err(|cause| Error::other(action, cause))?;
+        let table = find_or_attach().map_err(|cause| Error::other(ACTION, cause))?;
         let egress = Self { table, backend };
         let jobs = egress.backend.tasks(Node::BATCH).into_iter().map(|task| egress.add(task.job));
         crate::error::try_all(jobs)?;
         Ok(egress)
+    }
+
+    /// For a best-effort cgroup that has been made anew.
+    pub fn attach_again(&self) -> Result<()> {
+        let dir = self.backend.unified_dir(Node::BATCH).unwrap_or_default();
+        let attached = File::open(dir).and_then(|cgroup| attach(&cgroup, &self.table));
+        attached.map_err(|cause| Error::new(ACTION, cause))
     }
 
     /// Starts counting for a job whose group exists, unless that is being done.
@@ -87,6 +94,10 @@ impl Egress {
     fn id(&self, job: JobId) -> io::Result<u64> {
         Ok(self.backend.unified_dir(batch_job(job)).unwrap_or_default().metadata()?.ino())
     }
+}
+
+fn attach(cgroup: &File, table: &Map) -> io::Result<()> {
+    bpf::attach_to_egress(cgroup.as_fd(), &program(cgroup.metadata()?.ino(), table))
 }
 
 /// ```text

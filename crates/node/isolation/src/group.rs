@@ -48,8 +48,12 @@ impl TaskGroup {
 
     /// Creates the group if need be, with a CPU weight and a memory limit to match `size`.
     pub fn create(&self, size: Resources) -> Result<()> {
+        let committed = self.key.committed;
+        if self.host.backend.restore(Node::Class { committed })? && !committed {
+            self.host.egress.iter().try_for_each(|egress| egress.attach_again())?;
+        }
         self.host.backend.create(self.key, size)?;
-        if self.key.committed {
+        if committed {
             return Ok(());
         }
         self.host.egress.iter().try_for_each(|egress| egress.add(self.key.job))?;

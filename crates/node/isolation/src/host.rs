@@ -1,13 +1,13 @@
 //! One host's groups as a whole.
 
-use std::{path::Path, sync::Arc, thread, time::Duration};
+use std::{sync::Arc, thread, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, Memory, Millicores};
 
 use crate::{
-    CpuSet, Error, JobGroup, Link, Result, TaskGroup, TaskKey,
+    CpuSet, Error, Home, JobGroup, Link, Result, TaskGroup, TaskKey,
     backend::{Backend, Node},
     cgroup::Cgroups,
     egress::Egress,
@@ -32,30 +32,6 @@ pub struct Config {
     pub cpus: Option<CpuSet>,
     /// The interface to shape, if any.
     pub link: Option<Link>,
-}
-
-/// Starts the one line of a [`Home`] that is not the kernel's.
-const BATCH_LINE: &str = ":batch:";
-
-/// The cgroups that a process was started in, as `/proc/self/cgroup` lists them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Home(pub(crate) String);
-
-impl Home {
-    /// This process's. Keep it for as long as the host has tasks.
-    pub fn own() -> Self {
-        Self(read("/proc/self/cgroup").unwrap_or_default())
-    }
-
-    /// Puts best-effort work beneath another cgroup, such as `/tailbound-batch.service`.
-    pub fn with_batch(self, cgroup: Option<&Path>) -> Self {
-        let line = cgroup.map(|cgroup| format!("{BATCH_LINE}{}\n", cgroup.display()));
-        Self(self.0 + &line.unwrap_or_default())
-    }
-
-    pub(crate) fn batch(&self) -> Option<&Path> {
-        self.0.lines().find_map(|line| line.strip_prefix(BATCH_LINE)).map(Path::new)
-    }
 }
 
 /// The optional knobs that work on a host. Freezing and choosing cores always do.
@@ -91,6 +67,8 @@ impl Isolation {
         let cpus = check(config)?;
         match Cgroups::open(&config.key, &cpus, home) {
             Ok(cgroups) => Self::with(Arc::new(cgroups), cpus, config),
+            // Process controls would lose sight of those tasks, or hide a mistake in a setting.
+            Err(error) if home.names_a_cgroup() || home.has_tasks(&config.key) => Err(error),
             Err(error) => {
                 tracing::debug!(%error, "no cgroups, so using process controls");
                 Self::open_without_cgroups(config)

@@ -3,12 +3,13 @@
 use std::{
     fs,
     os::unix::process::CommandExt,
+    path::{Path, PathBuf},
     process::{Child, Command},
     thread::sleep,
     time::{Duration, Instant},
 };
 
-use tailbound_isolation::{Config, Isolation, Result, TaskGroup, TaskKey};
+use tailbound_isolation::{Config, Home, Isolation, Result, TaskGroup, TaskKey};
 use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
 
 const BATCH: TaskKey = TaskKey { task: TaskId(1), job: JobId(7), committed: false };
@@ -122,6 +123,92 @@ fn a_task_over_its_memory_is_killed_or_the_gap_is_reported() {
     }
     let hog = host.start(SERVICE, "head -c 200000000 /dev/zero | tail");
     eventually("the kernel kills it", || hog.oom_kills() > 0);
+}
+
+/// A cgroup beneath this process's, as a unit's would be elsewhere. It is not made yet.
+struct Holder {
+    dir: PathBuf,
+    name: PathBuf,
+}
+
+impl Holder {
+    /// `None` without a writable v2 tree.
+    fn beside(host: &Host, name: &str) -> Option<Self> {
+        let name = format!("{}-{name}", host.config.key);
+        let dir = host.isolation.task(SERVICE).unified_dir()?.ancestors().nth(3)?.join(&name);
+        let own = fs::read_to_string("/proc/self/cgroup").unwrap();
+        let own = own.lines().find_map(|line| line.strip_prefix("0::")).unwrap();
+        Some(Self { dir, name: Path::new(own.trim_end_matches("tailbound-processes")).join(name) })
+    }
+
+    fn holds(&self, group: &TaskGroup) -> bool {
+        group.unified_dir().is_some_and(|dir| dir.starts_with(&self.dir))
+    }
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir(self.dir.join("tailbound-processes"));
+        let _ = fs::remove_dir(&self.dir);
+    }
+}
+
+fn open_at(home: &Home, name: &str) -> Host {
+    let key = format!("test-{}-{name}", std::process::id());
+    let config = Config { key, cpus: None, link: None };
+    Host { isolation: Isolation::open_at(&config, home).unwrap(), config, children: Vec::new() }
+}
+
+#[test]
+fn named_cgroups_are_used_whether_or_not_they_are_there_and_after_they_were_removed() {
+    let plain = Host::open(Isolation::open, "unnamed");
+    let [Some(batch), Some(committed)] = ["b", "c"].map(|it| Holder::beside(&plain, it)) else {
+        return;
+    };
+    let home = Home::own().with_batch(Some(&batch.name)).with_committed(Some(&committed.name));
+    let mut host = open_at(&home, "named");
+    let gaps = host.isolation.missing_controls();
+    for (holder, key) in [(&batch, BATCH), (&committed, SERVICE)] {
+        let task = host.isolation.task(key).unified_dir().unwrap();
+        let class = task.ancestors().nth(2).unwrap();
+        fs::remove_dir(class).and_then(|()| fs::remove_dir(&holder.dir)).unwrap();
+    }
+    assert!(batch.holds(&host.start(BATCH, "exec sleep 600")));
+    assert!(committed.holds(&host.start(SERVICE, "exec sleep 600")));
+    assert_eq!(host.isolation.missing_controls(), gaps);
+    assert_eq!(Isolation::open_at(&host.config, &home).unwrap().tasks(), [SERVICE, BATCH]);
+}
+
+#[test]
+fn tasks_that_began_without_the_batch_cgroup_are_found_once_it_is_there() {
+    let mut host = Host::open(Isolation::open, "late");
+    let Some(batch) = Holder::beside(&host, "b") else { return };
+    host.start(BATCH, "exec sleep 600");
+    fs::create_dir(&batch.dir).unwrap();
+    let again =
+        Isolation::open_at(&host.config, &Home::own().with_batch(Some(&batch.name))).unwrap();
+    let tasks = again.tasks();
+    again.teardown().unwrap();
+    assert_eq!(tasks, [BATCH]);
+}
+
+#[test]
+fn a_batch_cgroup_that_lacks_a_controller_serves_and_one_that_cannot_be_used_is_an_error() {
+    let plain = Host::open(Isolation::open, "whole");
+    let Some(outer) = Holder::beside(&plain, "b") else { return };
+    let batch = Holder { dir: outer.dir.join("inner"), name: outer.name.join("inner") };
+    fs::create_dir_all(&batch.dir).unwrap();
+    let _on_v1 = fs::write(outer.dir.join("cgroup.subtree_control"), "+cpu +memory +pids");
+    let home = Home::own().with_batch(Some(&batch.name));
+    let mut host = open_at(&home, "lacking");
+    assert!(batch.holds(&host.start(BATCH, "exec sleep 600")));
+    let config = host.config.clone();
+    drop(host);
+
+    fs::write(batch.dir.join("cgroup.max.descendants"), "0").unwrap();
+    let refused = Isolation::open_at(&config, &home).map(|it| it.backend());
+    Isolation::open(&config).and_then(|left| left.teardown()).unwrap();
+    assert!(refused.unwrap_err().to_string().contains("inner"));
 }
 
 #[test]

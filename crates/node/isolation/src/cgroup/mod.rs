@@ -16,6 +16,8 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use mounts::Base;
+pub(crate) use setup::bases_at;
 use tailbound_model::{JobId, Memory, Millicores, Resources};
 
 use crate::{
@@ -199,6 +201,15 @@ impl Backend for Cgroups {
 
     fn exists(&self, node: Node) -> bool {
         self.members(node).exists()
+    }
+
+    fn restore(&self, class: Node) -> Result<bool> {
+        if self.dirs(class).iter().all(|dir| dir.exists()) {
+            return Ok(false);
+        }
+        // One that is left half made would pass for whole.
+        self.make_class(class).inspect_err(|_| drop(self.remove(class)))?;
+        Ok(true)
     }
 
     fn create(&self, task: TaskKey, size: Resources) -> Result<()> {

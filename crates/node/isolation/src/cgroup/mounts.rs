@@ -2,15 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use crate::backend::Node;
+use crate::{Home, backend::Node};
 
 /// Where the processes of the starting cgroup are moved on v2, which allows no controllers beneath
 /// a cgroup that holds processes itself.
 pub(super) const LEAF: &str = "tailbound-processes";
 
-/// The starting cgroup in one hierarchy.
+/// What a host's groups go beneath in one hierarchy.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Base {
+pub(crate) struct Base {
+    /// The starting cgroup, unless the operator has named another.
     pub dir: PathBuf,
     /// What best-effort work goes beneath: `dir`, unless the operator has named another cgroup.
     pub batch: PathBuf,
@@ -29,11 +30,14 @@ impl Base {
 }
 
 /// Finds the starting cgroup of a v1 `controller`, or with `None`, of the v2 tree, from the text of
-/// `/proc/self/mountinfo` and `/proc/self/cgroup`. `batch` is used if this hierarchy has such a cgroup.
+/// `/proc/self/mountinfo` and `/proc/self/cgroup`.
+///
+/// The cgroups that `home` names are used in the v2 tree, and in a v1 hierarchy that has them. But a
+/// class stays where the host with this `key` has it, since tasks or a keeper may be using it.
 pub(super) fn find(
     mountinfo: &str,
     own: &str,
-    batch: Option<&Path>,
+    (home, key): (&Home, &str),
     controller: Option<&str>,
 ) -> Option<Base> {
     let names = |list: &str| list.split(',').any(|name| name == controller.unwrap_or(""));
@@ -52,11 +56,14 @@ pub(super) fn find(
         let mut fields = mount.split(' ').skip(3);
         let (root, point) = (fields.next()?, fields.next()?);
         let below = own.strip_prefix(root).ok().filter(|_| matches)?;
-        let dir = Path::new(point).join(below);
-        let batch =
-            batch.and_then(|batch| Some(Path::new(point).join(batch.strip_prefix(root).ok()?)));
-        let batch = batch.filter(|batch| batch.exists()).unwrap_or_else(|| dir.clone());
-        Some(Base { dir, batch, v2: controller.is_none() })
+        let v2 = controller.is_none();
+        let choose = |class: Node, usual: PathBuf| {
+            let named = home.named(class).and_then(|it| it.strip_prefix(root).ok());
+            let named = named.map(|it| Path::new(point).join(it)).filter(|it| v2 || it.exists());
+            named.filter(|_| !class.path(&usual, key).exists()).unwrap_or(usual)
+        };
+        let dir = choose(Node::COMMITTED, Path::new(point).join(below));
+        Some(Base { batch: choose(Node::BATCH, dir.clone()), dir, v2 })
     })
 }
 
@@ -72,7 +79,8 @@ mod tests {
 
     #[test]
     fn finds_shared_mounts_bind_mounts_and_the_parent_of_its_own_leaf() {
-        let dir = |controller| find(MOUNTS, OWN, None, controller).map(|base| base.dir);
+        let home = Home(OWN.into());
+        let dir = |controller| find(MOUNTS, OWN, (&home, "k"), controller).map(|base| base.dir);
         assert_eq!(dir(Some("cpuacct")), Some("/sys/fs/cgroup/cpu,cpuacct".into()));
         assert_eq!(dir(Some("memory")), Some("/sys/fs/cgroup/memory/b".into()));
         assert_eq!(dir(None), Some("/sys/fs/cgroup/unified/a.service".into()));

@@ -35,16 +35,22 @@ impl Cgroups {
         let (mountinfo, own) = (read("/proc/self/mountinfo")?, Home::own());
         let find = |name| {
             let in_use = |base: &Base| base.path(Node::COMMITTED, key).exists();
-            let earlier = mounts::find(&mountinfo, &home.0, home.batch(), name).filter(in_use);
-            let base = earlier.or_else(|| mounts::find(&mountinfo, &own.0, home.batch(), name));
+            let earlier = mounts::find(&mountinfo, &home.0, (home, key), name).filter(in_use);
+            let base = earlier.or_else(|| mounts::find(&mountinfo, &own.0, (home, key), name));
             base.filter(|base| writable(&base.dir))
         };
         let unified = find(None);
-        let offered = unified.as_ref().map(|base| read(base.dir.join("cgroup.controllers")));
-        let offered = offered.transpose()?.unwrap_or_default();
+        let mut offers = Vec::new();
+        if let Some(base) = &unified {
+            for class in [Node::COMMITTED, Node::BATCH] {
+                make_holder(base, class)?;
+                offers.push(read(base.above(class).join("cgroup.controllers"))?);
+            }
+        }
         let mut bases = BTreeMap::new();
         for controller in Controller::ALL {
-            let in_v2 = controller.v2_name().is_none_or(|name| lists(&offered, name));
+            let in_v2 =
+                controller.v2_name().is_none_or(|name| offers.iter().all(|it| lists(it, name)));
             let base = unified.clone().filter(|_| in_v2);
             bases
                 .extend(base.or_else(|| find(Some(controller.v1_name()))).map(|b| (controller, b)));
@@ -62,20 +68,27 @@ impl Cgroups {
             has_idle: false,
             usage: Default::default(),
         };
-        if let Some(base) = &unified {
-            cgroups.delegate(&base.dir)?;
-            cgroups.delegate(&base.batch)?;
-        }
-        cgroups.make(Node::COMMITTED)?;
-        cgroups.make(Node::BATCH)?;
-        cgroups.set_weight(Node::COMMITTED, cpus.count() as f64)?;
-        let idle = cgroups.file(Controller::Cpu, Node::BATCH, "cpu.idle", "cpu.idle");
-        cgroups.has_idle = idle.is_some_and(|idle| write(idle, 1).is_ok());
-        if !cgroups.has_idle {
-            cgroups.set_weight(Node::BATCH, 0.0)?;
-        }
+        cgroups.make_class(Node::COMMITTED)?;
+        cgroups.has_idle = cgroups.make_class(Node::BATCH)?;
         tracing::debug!(backend = cgroups.name(), "opened the host's cgroups");
         Ok(cgroups)
+    }
+
+    /// Creates a class with its weight, and says whether it is idle.
+    pub(super) fn make_class(&self, class: Node) -> Result<bool> {
+        if let Some(base) = self.bases.values().find(|base| base.v2) {
+            make_holder(base, class)?;
+            self.delegate(base.above(class))?;
+        }
+        self.make(class)?;
+        if class == Node::COMMITTED {
+            return self.set_weight(class, self.cpus.count() as f64).map(|()| false);
+        }
+        let idle = self.file(Controller::Cpu, class, "cpu.idle", "cpu.idle");
+        if idle.is_some_and(|idle| write(idle, 1).is_ok()) {
+            return Ok(true);
+        }
+        self.set_weight(class, 0.0).map(|()| false)
     }
 
     /// Lets the children of a v2 cgroup use the controllers.
@@ -129,8 +142,30 @@ impl Cgroups {
     }
 }
 
+/// What the groups of the host with this key would lie beneath, in each hierarchy.
+pub(crate) fn bases_at(home: &Home, key: &str) -> Vec<Base> {
+    let mountinfo = read("/proc/self/mountinfo").unwrap_or_default();
+    let names = Controller::ALL.map(|it| Some(it.v1_name())).into_iter().chain([None]);
+    names.filter_map(|name| mounts::find(&mountinfo, &home.0, (home, key), name)).collect()
+}
+
+/// Makes the v2 cgroup that was named for a class, if its unit is not running.
+fn make_holder(base: &Base, class: Node) -> Result<()> {
+    let dir = base.above(class);
+    if dir.exists() {
+        return Ok(());
+    }
+    make_dir(dir)?;
+    match class == Node::BATCH {
+        true => unless_gone(write(dir.join("cpu.weight"), 1).and(write(dir.join("cpu.idle"), 1))),
+        false => Ok(()),
+    }
+}
+
+/// Or, if it is missing, whether it can be made.
 fn writable(dir: &Path) -> bool {
-    rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok()
+    let nearest = dir.ancestors().find(|dir| dir.exists());
+    nearest.is_some_and(|dir| rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok())
 }
 
 fn lists(list: &str, name: &str) -> bool {

@@ -1,0 +1,61 @@
+//! Where in the cgroup trees a host's groups go.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{backend::Node, cgroup, error::read};
+
+/// These start the lines of a [`Home`] that are not the kernel's.
+const BATCH_LINE: &str = ":batch:";
+const COMMITTED_LINE: &str = ":committed:";
+
+/// The cgroups that a process was started in, as `/proc/self/cgroup` lists them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home(pub(crate) String);
+
+impl Home {
+    /// This process's. Keep it for as long as the host has tasks.
+    pub fn own() -> Self {
+        Self(read("/proc/self/cgroup").unwrap_or_default())
+    }
+
+    /// Puts best-effort work beneath another cgroup, such as `/tailbound-batch.service`.
+    pub fn with_batch(self, cgroup: Option<&Path>) -> Self {
+        self.with(BATCH_LINE, cgroup)
+    }
+
+    /// Puts all other work beneath another cgroup, and so leaves the process's own without children.
+    pub fn with_committed(self, cgroup: Option<&Path>) -> Self {
+        self.with(COMMITTED_LINE, cgroup)
+    }
+
+    /// Whether the host with this key has anything here. Unlike opening, this changes no cgroup.
+    pub fn is_in_use(&self, key: &str) -> bool {
+        let is_set_up = |base: &cgroup::Base| base.path(Node::COMMITTED, key).exists();
+        cgroup::bases_at(self, key).iter().any(is_set_up) || self.has_tasks(key)
+    }
+
+    pub(crate) fn has_tasks(&self, key: &str) -> bool {
+        cgroup::bases_at(self, key).iter().any(|base| {
+            [Node::COMMITTED, Node::BATCH]
+                .iter()
+                .any(|it| !it.tasks(base.above(*it), key).is_empty())
+        })
+    }
+
+    /// The cgroup that the operator has named for this class.
+    pub(crate) fn named(&self, class: Node) -> Option<&Path> {
+        let start = if class == Node::BATCH { BATCH_LINE } else { COMMITTED_LINE };
+        self.0.lines().find_map(|line| line.strip_prefix(start)).map(Path::new)
+    }
+
+    pub(crate) fn names_a_cgroup(&self) -> bool {
+        self.named(Node::BATCH).or(self.named(Node::COMMITTED)).is_some()
+    }
+
+    fn with(self, start: &str, cgroup: Option<&Path>) -> Self {
+        let line = cgroup.map(|cgroup| format!("{start}{}\n", cgroup.display()));
+        Self(self.0 + &line.unwrap_or_default())
+    }
+}
