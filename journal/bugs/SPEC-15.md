@@ -9,6 +9,6 @@
 **Fix.** It now empties the committed tasks' FIFOs every 50 ms. The wait itself stays: after 20 s the agent replaces the keeper, which [loses nothing](K13.md),
 and a host that can start none [falls silent](HOST-19.md).
 
-**Test.** `spawn::tests::other_work_goes_on_while_a_helper_is_stuck`. It uses the new argument, and fails if that is not called.
+**Test.** `spawn::tests::other_work_goes_on_while_a_helper_is_stuck`. It uses the new argument, so it was not run without the fix.
 
 **Cost.** None. Exits are still told late during such a wait.
