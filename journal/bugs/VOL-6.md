@@ -39,7 +39,7 @@ Only a folder on which the replica last ran is counted, since any other may itse
 After a restore, `volume resume` went ahead while such a host was down, and its replica could then start empty or on an old copy. The signed list of revocations, which
 servers and relays keep, now names the hosts with volumes too, and the command is refused while one of them is missing.
 
-`after_a_restore_volumes_wait_for_a_host_that_joined_after_the_backup` fails on the earlier program.
+`after_a_restore_volumes_wait_for_a_host_that_joined_after_the_backup` fails on the earlier program, which keeps no such list. The known bug's control shows the refusal, and on that program its absence.
 
 ## Cost
 

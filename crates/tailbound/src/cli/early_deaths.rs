@@ -5,8 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tailbound_client::api::{Job, RolloutState};
-use tailbound_model::{TaskId, TaskState};
+use tailbound_client::api::{Host, Job, RolloutState, Task};
+use tailbound_model::{MAX_MEASUREMENT_AGE, TaskId, TaskState};
 
 use super::wait::Step;
 
@@ -26,6 +26,21 @@ struct Life {
 }
 
 impl Lives {
+    /// The replica that lasted last, if any was watched. Its host's silence would have looked the same.
+    pub fn youngest<'a>(&self, job: &'a Job) -> Option<&'a Task> {
+        let watched = job.tasks.iter().filter(|it| it.ready && self.0.contains_key(&it.id));
+        watched.max_by_key(|task| self.0[&task.id].since)
+    }
+
+    /// Begins the watch of `task` again, and says so, if `host` could not have told of its exit.
+    pub fn doubt(&mut self, task: &Task, host: &Host) -> Option<Step> {
+        let age = host.measurement_age_ms.map(Duration::from_millis);
+        (host.blocked || age.is_none_or(|age| age > MAX_MEASUREMENT_AGE)).then(|| {
+            self.0.remove(&task.id);
+            Step::Going(format!("{} has not said how task {} is doing", host.name, task.id))
+        })
+    }
+
     /// Holds back the success in `step` until each replica has lasted.
     pub fn review(&mut self, now: Instant, job: &Job, step: Step) -> Step {
         if job.summary.batch || !job.spec["ready"].is_null() || matches!(step, Step::Failed(_)) {

@@ -134,10 +134,14 @@ pub async fn for_version(
         let run = run.filter(|_| version.is_none_or(|it| it == job.summary.version));
         let step =
             run.and_then(|run| judge_earlier(&job, run)).unwrap_or_else(|| judge(&job, version));
-        Ok(match &lives {
-            Some(lives) => lives.borrow_mut().review(Instant::now(), &job, step),
-            None => step,
-        })
+        let Some(lives) = &lives else { return Ok(step) };
+        let step = lives.borrow_mut().review(Instant::now(), &job, step);
+        let youngest = lives.borrow().youngest(&job).filter(|_| matches!(step, Step::Done(_)));
+        let Some((task, host)) = youngest.and_then(|it| Some((it, it.host.as_ref()?))) else {
+            return Ok(step);
+        };
+        let host = session.client.host(host.as_str()).await?;
+        Ok(lives.borrow_mut().doubt(task, &host).unwrap_or(step))
     })
     .await
 }

@@ -110,11 +110,31 @@ async fn no_request_fails_during_a_drain() {
 async fn apply_waits_out_a_lone_replica_without_a_check_that_dies_seconds_after_its_start() {
     let (cluster, scratch) = crate::volumes::start(1).await;
     let file = scratch.path("web.toml");
-    for (script, code) in [("sleep 5; exit 1", 4), ("exec sleep 600", 0), ("sleep 5; exit 1", 4)] {
+    // A first version that dies, one that lasts, and one that dies while its host is silent.
+    for (version, dies, silence) in [(1, true, 0), (2, false, 0), (3, true, 11)] {
+        let fatal = format!("fatal-{version}");
+        let script =
+            format!("until [ -e {} ]; do sleep 0.1; done; exit 1", scratch.path(&fatal).display());
         let job = format!("name = 'web'\ncommand = ['sh', '-c', '{script}']\nclass = 'reserved'");
         std::fs::write(&file, job).unwrap();
-        let apply = cluster.command().arg("apply").arg(&file).arg("--wait").output().unwrap();
-        assert_eq!(apply.status.code(), Some(code), "{apply:?}");
+        let mut apply = cluster.command().arg("apply").arg(&file).arg("--wait").spawn().unwrap();
+        eventually("the rollout", async || {
+            let rollout = cluster.client().job("web").await.ok()?.rollout?;
+            (rollout.version == version && rollout.state == RolloutState::Complete).then_some(())
+        })
+        .await;
+        if dies {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            cluster.pause("host-1").unwrap();
+            scratch.touch(&fatal);
+            tokio::time::sleep(Duration::from_secs(silence)).await;
+            cluster.resume("host-1").unwrap();
+        }
+        assert_eq!(
+            apply.wait().unwrap().code(),
+            Some(if dies { 4 } else { 0 }),
+            "version {version}"
+        );
     }
 }
 
