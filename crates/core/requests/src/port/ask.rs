@@ -1,6 +1,7 @@
 //! One request that waits, and its clock.
 //!
 //! The clock runs while the client waits for the service. Time is the client's only if that was seen.
+//! Time that may be either's is kept apart as doubt, and a request that it could make late is unknown.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tailbound_model::Mono;
 
 use super::{
     Exchange,
-    flow::{AT_ONCE, Excuse, Excused, Flow, LEAST_PAUSE},
+    flow::{AT_ONCE, Excuse, Excused, Flow, LEAST_PAUSE, PROBED},
 };
 use crate::protocol::Call;
 
@@ -16,8 +17,6 @@ use crate::protocol::Call;
 pub(crate) const QUIET: Duration = Duration::from_millis(250);
 /// Half of the shortest delay to an acknowledgement.
 const LEAST_NAGLE: Duration = Duration::from_millis(20);
-/// Within this long, TCP shows a reader that has stopped, or a way that is cut, by trying again.
-const PROBED: Duration = Duration::from_secs(2);
 
 /// How the end of a reply is known.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -83,6 +82,8 @@ pub(crate) struct Ask {
     pub may_be_excluded: bool,
     /// Whether the client may have given its reply no more room in HTTP/2, though that cannot be seen.
     pub may_starve: bool,
+    /// Whether its reply may pass others. If it waits behind them, it may not have been ready.
+    pub is_interleaved: bool,
     pub end: End,
     /// When its clock last started. What it showed before that is in its record.
     pub since: Mono,
@@ -94,20 +95,26 @@ pub(crate) struct Ask {
     pub(super) left: bool,
     /// Whether its reply may have to wait for the client: it is large, or TCP seems to hold more of it.
     pub(super) filled: bool,
-    /// Whether it is seen to have no more room in HTTP/2.
-    starved: bool,
+    /// Since when it is seen to have no more room in HTTP/2.
+    starved: Option<Mono>,
+    /// Whether it has waited behind other replies, while those waited for the client.
+    was_behind: bool,
     /// Whether such a reply has stopped, though the client would take more.
     stalled: bool,
     /// The pause before the latest of its reply, in microseconds, if that was put down to the service.
     own_pause: u32,
-    /// Its connection's waits for the client, as of then.
+    /// The time off its clock that may have been the service's, in microseconds.
+    unsure: u32,
+    /// Likewise for a wait that has yet to be judged, and is still on its clock.
+    pending: u32,
+    /// Its connection's waits for the client, as of when they were last taken off its clock.
     excused: Excused,
     holds: u8,
 }
 
 impl Ask {
-    pub(super) fn new(since: Mono, record: Exchange) -> Self {
-        Self { complete: true, since, record, ..Self::default() }
+    pub(super) fn new(since: Mono, record: Exchange, flow: &Flow) -> Self {
+        Self { complete: true, since, record, excused: flow.excused, ..Self::default() }
     }
 
     /// Whether its client can do nothing more until the service does.
@@ -127,7 +134,60 @@ impl Ask {
 
     /// Its record, if it ended `at` that time.
     pub(super) fn ending(&self, at: Mono) -> Exchange {
-        Exchange { answered: at, took: self.record.took + at.since(self.since), ..self.record }
+        let took = self.record.took + at.since(self.since + from_micros(self.pending));
+        let cut_short = self.record.cut_short || self.was_behind;
+        Exchange { answered: at, took, cut_short, ..self.record }
+    }
+
+    /// The most that the service may have taken, if it ended `at` that time.
+    pub(super) fn longest(&self, at: Mono) -> Duration {
+        self.record.took + at.since(self.since) + from_micros(self.unsure)
+    }
+
+    /// Takes a wait that ended `at` that time off its clock, though it may have been the service's.
+    fn doubt(&mut self, at: Mono, wait: Duration) {
+        let wait = wait.min(at.since(self.since));
+        self.since = self.since + wait;
+        self.unsure = self.unsure.saturating_add(micros(wait));
+    }
+
+    /// Whether other replies have had the connection since the latest of its own, in the packet that
+    /// was `sent` then.
+    fn is_behind(&self, sent: Mono) -> bool {
+        self.replied.is_none_or(|replied| self.is_interleaved && replied < sent)
+    }
+
+    /// Whether its own reply has used up its room in HTTP/2.
+    fn has_starved_itself(&self) -> bool {
+        self.starved.is_some() && self.replied >= self.starved
+    }
+
+    /// How long it has waited for the client behind other replies, at least and at most. One that
+    /// could have passed them was not ready while TCP had nothing to send.
+    fn backlog(&self, flow: &Flow) -> [Duration; 2] {
+        let idle = if self.is_interleaved { flow.idle_ended } else { Mono(0) };
+        let from = self.since.max(idle).max(self.replied.unwrap_or(idle));
+        flow.excused.backlog_since(self.excused).map(|it| it.min(flow.backlog_ended.since(from)))
+    }
+
+    /// Brings its clock up to `at`, if it is behind other replies. Where they leave in order, it could
+    /// not have left sooner however prompt the service was.
+    pub(super) fn catch_up(&mut self, at: Mono, flow: &Flow) {
+        self.pending = 0;
+        if !self.is_behind(flow.sent) || self.may_be_over() {
+            return;
+        }
+        let [least, mut pending] = self.backlog(flow);
+        if !self.is_interleaved {
+            self.was_behind |= least >= LEAST_PAUSE;
+            (self.since, self.excused) = (self.since + least, flow.excused);
+            self.doubt(at, std::mem::take(&mut pending).saturating_sub(least));
+        }
+        if flow.may_have_backlog(at) {
+            pending += at.since(flow.sent);
+        }
+        let starved = self.starved.map_or(Duration::ZERO, |starved| at.since(starved));
+        self.pending = micros(pending.max(starved).min(at.since(self.since)));
     }
 
     /// More of it has come. The time since the last was the client's, unless the service held it up.
@@ -136,7 +196,7 @@ impl Ask {
             self.record.took += at.since(self.since);
         }
         (self.since, self.complete) = (at, complete);
-        (self.replied, self.filled) = (None, false);
+        (self.replied, self.filled, self.pending) = (None, false, 0);
     }
 
     /// The service begins or ceases to hold the rest of it up.
@@ -154,7 +214,15 @@ impl Ask {
     /// Notes `bytes` of its reply, and takes its wait for the client off its clock. Returns whether
     /// there was one.
     pub(super) fn reply(&mut self, at: Mono, bytes: usize, flow: &Flow) -> bool {
-        let pause = self.replied.map_or(Duration::ZERO, |earlier| at.since(earlier));
+        let is_behind = self.is_behind(flow.sent_before);
+        if is_behind && self.is_interleaved {
+            self.doubt(at, self.backlog(flow)[1]);
+        } else if is_behind {
+            self.catch_up(at, flow);
+        }
+        self.pending = 0;
+        self.record.cut_short |= self.was_behind;
+        let pause = self.replied.filter(|_| !is_behind).map_or(Duration::ZERO, |it| at.since(it));
         let excuse = match self.filled {
             _ if self.record.cut_short => Excuse::Paced,
             true => Excuse::Large,
@@ -162,10 +230,14 @@ impl Ask {
         };
         let earlier = std::mem::replace(&mut self.excused, flow.excused);
         let clients = flow.excused.since(earlier, excuse).min(pause);
-        self.record.cut_short |= !clients.is_zero();
         self.since = at.min(self.since + clients);
+        if self.filled {
+            let most = if self.record.cut_short { Excuse::Brief } else { Excuse::Perhaps };
+            self.doubt(at, flow.excused.since(earlier, most).min(pause).saturating_sub(clients));
+        }
+        self.record.cut_short |= !clients.is_zero();
         let own = if self.filled { pause - clients } else { Duration::ZERO };
-        self.own_pause = own.as_micros().try_into().unwrap_or(u32::MAX);
+        self.own_pause = micros(own);
         self.record.nagle |=
             !self.filled && pause - clients >= LEAST_NAGLE && flow.was_heard_within(at, AT_ONCE);
         self.record.bytes = self.record.bytes.saturating_add(bytes as u32);
@@ -177,41 +249,58 @@ impl Ask {
 
     /// The client begins or ceases to leave its reply no room in HTTP/2.
     pub fn starve(&mut self, at: Mono, starves: bool) {
-        if let Some(replied) =
-            self.replied.filter(|_| self.starved && !starves && !self.may_be_over())
-        {
-            self.record.cut_short |= at.since(replied) >= LEAST_PAUSE;
-            (self.since, self.replied) = (self.since + at.since(replied), Some(at));
+        if let Some(starved) = self.starved.filter(|_| !starves && !self.may_be_over()) {
+            match self.replied.filter(|_| self.has_starved_itself()) {
+                Some(replied) => {
+                    self.record.cut_short |= at.since(replied) >= LEAST_PAUSE;
+                    (self.since, self.replied) = (self.since + at.since(replied), Some(at));
+                }
+                None => self.doubt(at, at.since(starved)),
+            }
         }
-        self.starved = starves;
+        self.starved = self.starved.or(Some(at)).filter(|_| starves);
     }
 
     /// The latest of its reply has shut the client's window. TCP waits before it fills the last of one,
     /// so the pause before that was the client's too.
-    pub(super) fn meet_shut_window(&mut self) {
-        if self.filled {
-            let pause = Duration::from_micros(std::mem::take(&mut self.own_pause).into());
+    pub(super) fn meet_shut_window(&mut self, flow: &Flow) {
+        if self.filled && !self.is_behind(flow.sent) {
+            let pause = from_micros(std::mem::take(&mut self.own_pause));
             (self.since, self.record.cut_short) = (self.since + pause, true);
         }
     }
 
     /// Whether its reply is seen to wait for the client.
     pub(super) fn is_held_back(&self, flow: &Flow) -> bool {
-        self.replied.is_some() && (self.starved || (self.filled && flow.is_blocked))
+        self.has_starved_itself() || (!self.is_behind(flow.sent) && self.filled && flow.is_blocked)
     }
 
     /// Judges whose fault it is that no more of a large reply has left. A client that `gives_up`
     /// shows how much it had taken.
     pub(super) fn judge_silence(&mut self, at: Mono, flow: &Flow, gives_up: bool) {
+        self.catch_up(at, flow);
         let silence = self.replied.map_or(Duration::ZERO, |replied| at.since(replied));
         let is_plain = silence >= PROBED || (gives_up && flow.is_drained);
-        self.filled |= self.starved && self.replied.is_some();
+        self.filled |= self.has_starved_itself();
         self.stalled = is_plain && !self.may_starve && !self.is_held_back(flow);
     }
 
     /// Takes the time since the latest of its reply off its clock.
-    pub(super) fn cut_short(&mut self, at: Mono) {
-        self.since = self.since + at.since(self.replied.unwrap_or(at));
-        self.record.cut_short = true;
+    pub(super) fn cut_short(&mut self, at: Mono, flow: &Flow) {
+        let silence = at.since(self.replied.unwrap_or(at));
+        if self.is_behind(flow.sent) && !self.has_starved_itself() {
+            self.doubt(at, silence);
+        } else {
+            self.since = self.since + silence;
+        }
+        (self.record.cut_short, self.replied) = (true, self.replied.and(Some(at)));
     }
+}
+
+fn micros(time: Duration) -> u32 {
+    time.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
+fn from_micros(micros: u32) -> Duration {
+    Duration::from_micros(micros.into())
 }

@@ -9,8 +9,12 @@ use super::{
     ask::{Ask, Expects, Hold, Stage},
     delay::Delay,
     flow::Flow,
+    half_closers::Closed,
 };
-use crate::{Names, Verdict, protocol::Channel};
+use crate::{
+    Names, Verdict,
+    protocol::{Blame, Channel},
+};
 
 /// A handshake delayed the request that follows it within this long, which allows for a round trip.
 const PROMPT: Duration = Duration::from_millis(250);
@@ -24,6 +28,7 @@ pub(crate) struct Asks {
     pub(super) queue: VecDeque<Ask>,
     /// Those that were answered after their client closed its side. If it has left, it sends a reset.
     pub(super) unclaimed: Vec<Exchange>,
+    pub(super) closed: Closed,
     /// The handshake's last step: when it ended, and what all the steps took.
     prelude: Option<Exchange>,
     /// How many have been opened.
@@ -121,7 +126,7 @@ impl Talk<'_> {
             // Most connections never have two.
             self.asks.queue.reserve_exact(1);
         }
-        self.asks.queue.push_back_mut(Ask::new(self.at, record))
+        self.asks.queue.push_back_mut(Ask::new(self.at, record, &self.asks.flow))
     }
 
     /// What was taken for requests was only the start of one, which keeps its handshake's time.
@@ -146,6 +151,7 @@ impl Talk<'_> {
     /// More of the request at `place` has come.
     pub fn more(&mut self, place: usize, complete: bool) {
         if let Some(ask) = self.asks.queue.get_mut(place) {
+            ask.catch_up(self.at, &self.asks.flow);
             ask.more(self.at, complete);
         }
     }
@@ -166,7 +172,10 @@ impl Talk<'_> {
     pub fn reply(&mut self, place: usize, bytes: usize) {
         let Some(ask) = self.asks.queue.get_mut(place) else { return };
         let has_waited = ask.reply(self.at, bytes, &self.asks.flow);
-        if has_waited && self.at.since(ask.record.opened) >= PACED {
+        let (age, took) = (self.at.since(ask.record.opened), ask.ending(self.at).took);
+        // One whose pace is mostly the service's may yet become late.
+        let is_settled = took > self.port.limit || ask.longest(self.at) <= age / 2;
+        if has_waited && age >= PACED && is_settled {
             self.count(place, self.at);
         }
     }
@@ -174,6 +183,7 @@ impl Talk<'_> {
     /// Counts the request at `place` as answered `at` that time, and leaves it in the queue.
     pub fn count(&mut self, place: usize, at: Mono) {
         let Some(ask) = self.asks.queue.get_mut(place) else { return };
+        ask.catch_up(at, &self.asks.flow);
         let (ending, stage) = (ask.ending(at), std::mem::replace(&mut ask.stage, Stage::Counted));
         let failed = ending.outcome != Outcome::Answered;
         if ask.prelude && !failed {
@@ -184,13 +194,18 @@ impl Talk<'_> {
             }
             self.asks.quick = self.asks.quick.saturating_add((ending.took <= REGULAR.1).into());
             let is_bad = failed || ending.took > self.port.limit;
-            let ending = Exchange { counted: stage == Stage::GivenUp, ..ending };
-            let is_unknown = if is_bad { ask.may_be_excluded } else { ask.may_be_bad };
+            // Doubt is counted in, so that no tighter target is met by it.
+            let ending =
+                Exchange { took: ask.longest(at), counted: stage == Stage::GivenUp, ..ending };
+            let may_be_bad = ask.may_be_bad || ending.took > self.port.limit;
+            let is_unknown = if is_bad { ask.may_be_excluded } else { may_be_bad };
             if is_unknown {
                 self.port.lose(&ending);
             } else if ask.left {
                 self.asks.unclaimed.push(ending);
             } else {
+                self.port.half_closers.are_others_served |=
+                    !is_bad && ending.verdict != Verdict::Excluded;
                 self.port.emit(ending);
             }
         }
@@ -216,6 +231,15 @@ impl Talk<'_> {
         }
     }
 
+    /// Takes the next reply as an error, which is known to be one side's fault or not.
+    pub fn mark_error(&mut self, blame: Option<Blame>) {
+        match (blame, self.asks.queue.front_mut()) {
+            (Some(Blame::Service), _) => self.mark_failed(0),
+            (None, Some(ask)) => ask.may_be_bad = true,
+            _ => {}
+        }
+    }
+
     /// The service has refused or dropped the request at `place`.
     pub fn fail(&mut self, place: usize) {
         self.mark_failed(place);
@@ -238,7 +262,9 @@ impl Talk<'_> {
     /// Nothing more will be seen of the requests that wait. Those that have been seen to fail or to be
     /// late count as that, and the others as unknown.
     pub fn lose_all(&mut self) {
-        while let Some(ask) = self.asks.queue.front() {
+        while let Some(ask) = self.asks.queue.front_mut() {
+            ask.catch_up(self.at, &self.asks.flow);
+            let ask = &self.asks.queue[0];
             let is_late = self.is_awaited(ask) && ask.ending(self.at).took > self.port.limit;
             if is_late || ask.record.outcome == Outcome::Failed {
                 self.finish(0);

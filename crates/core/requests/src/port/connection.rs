@@ -291,10 +291,8 @@ impl Connection {
 fn follow_windows(segment: &Segment<'_>, talk: &mut Talk<'_>) {
     let (at, limit, Asks { queue, flow, .. }) = (talk.at, talk.port.limit, &mut *talk.asks);
     if segment.window == 0 && !segment.outgoing && !segment.resets {
-        queue
-            .iter_mut()
-            .take_while(|ask| ask.replied.is_some())
-            .for_each(|ask| ask.meet_shut_window());
+        let begun = queue.iter_mut().take_while(|ask| ask.replied.is_some() || ask.is_interleaved);
+        begun.for_each(|ask| ask.meet_shut_window(flow));
     }
     if let Some(ask) = queue.back_mut() {
         let may_go_on = !ask.complete || (ask.end == End::Silence && ask.replied.is_none());

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use tailbound_model::Mono;
+
 use super::{
     Exchange, Outcome, Sight, Talk,
     ask::{Ask, End, Expects, QUIET, Stage},
     asks::PACED,
+    flow::LEAST_PAUSE,
+    half_closers::Closed,
 };
 use crate::Verdict;
 
@@ -13,9 +17,6 @@ use crate::Verdict;
 pub(super) const GIVE_UP: Duration = Duration::from_secs(10);
 /// A service may turn away a client that has sent nothing of its request for this long.
 const DAWDLING: Duration = Duration::from_secs(1);
-
-/// So many clients in a row turn the verdict on what a task's clients mean by an early close.
-const SURE: i8 = 16;
 
 /// What ended a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +30,9 @@ impl Talk<'_> {
     fn expects(&self, ask: &Ask) -> Expects {
         match ask.expects {
             _ if self.asks.may_be_one_sided => Expects::Maybe,
-            _ if ask.left && self.port.half_closers <= Some(0) => ask.expects.min(Expects::Maybe),
+            _ if ask.left && self.port.half_closers.lead(self.asks.closed) <= Some(0) => {
+                ask.expects.min(Expects::Maybe)
+            }
             expects => expects,
         }
     }
@@ -49,7 +52,7 @@ impl Talk<'_> {
 
     /// Counts the request at `place` as it stood at the latest packet of its reply.
     fn cut_short(&mut self, place: usize) {
-        self.asks.queue[place].cut_short(self.at);
+        self.asks.queue[place].cut_short(self.at, &self.asks.flow);
         self.count(place, self.at);
     }
 
@@ -60,7 +63,7 @@ impl Talk<'_> {
         }
         let is_let_down = self.is_let_down(place);
         let ask = &mut self.asks.queue[place];
-        let is_late = ask.waits() && ask.ending(self.at).took > self.port.limit;
+        let may_be_late = ask.waits() && ask.longest(self.at) > self.port.limit;
         if ask.may_be_over() {
             return self.finish(place);
         }
@@ -70,12 +73,22 @@ impl Talk<'_> {
             return self.pass_over(place);
         } else if !ask.left && (ask.record.cut_short || ask.is_held_back(&self.asks.flow)) {
             self.cut_short(place);
-        } else if !ask.left && is_late {
+        } else if !ask.left && may_be_late {
             return self.lose(place);
         } else {
             (ask.record.verdict, ask.left) = (Verdict::Excluded, false);
         }
         self.finish(place);
+    }
+
+    /// The service has ended the next request with an error, as its client asked it to `at` that time.
+    pub fn cancel_next(&mut self, at: Mono) {
+        match self.asks.queue.front_mut() {
+            Some(ask) if !ask.waits() || ask.ending(at).took <= self.port.limit => {
+                ask.record.verdict = Verdict::Excluded;
+            }
+            _ => self.mark_failed(0),
+        }
     }
 
     /// The client has gone on without an answer to what is at `place`, which may have needed none.
@@ -90,6 +103,9 @@ impl Talk<'_> {
 
     /// The client has sent its last byte. It may still wait for a reply, unless that is overdue.
     pub(super) fn client_finished(&mut self) {
+        if self.asks.queue.back().is_some_and(|ask| self.at.since(ask.since) >= LEAST_PAUSE) {
+            self.asks.closed = Closed::Later;
+        }
         for place in 0..self.asks.queue.len() {
             let is_let_down = self.is_let_down(place);
             let ask = &mut self.asks.queue[place];
@@ -107,17 +123,15 @@ impl Talk<'_> {
     /// Where clients close their side and wait, one that has left a late reply may have tired of that.
     pub(super) fn settle_unclaimed(&mut self, had_left: bool) {
         for exchange in self.asks.unclaimed.drain(..) {
-            let (is_late, lead) = (exchange.took > self.port.limit, self.port.half_closers);
-            match (had_left, is_late, lead) {
+            let is_late = exchange.took > self.port.limit;
+            match (had_left, is_late, self.port.half_closers.lead(self.asks.closed)) {
                 (false, ..) | (true, true, Some(1..)) => self.port.emit(exchange),
                 (true, true, Some(_)) => self.port.lose(&exchange),
                 _ => self.port.emit(Exchange { verdict: Verdict::Excluded, ..exchange }),
             }
-            self.port.half_closers = match had_left {
-                _ if is_late || exchange.verdict == Verdict::Excluded => lead,
-                true => lead.map(|lead| (lead - 1).max(-SURE)),
-                false => Some((lead.unwrap_or(0) + 1).min(SURE)),
-            };
+            if exchange.verdict != Verdict::Excluded {
+                self.port.half_closers.note(self.asks.closed, had_left, is_late);
+            }
         }
     }
 
@@ -176,6 +190,7 @@ impl Talk<'_> {
         let patience = GIVE_UP.max(2 * limit);
         let expects = self.expects(&self.asks.queue[place]);
         let ask = &mut self.asks.queue[place];
+        ask.judge_silence(now, &self.asks.flow, false);
         let (is_old, ending) = (now.since(ask.since) >= patience, ask.ending(now));
         if let Some(replied) = ask.replied.filter(|_| ask.may_be_over()) {
             // A stream would never fall silent.
@@ -196,16 +211,15 @@ impl Talk<'_> {
             let oldest = self.port.traffic.oldest_waiting.get_or_insert(ending.opened);
             *oldest = ending.opened.min(*oldest);
         }
-        ask.judge_silence(now, &self.asks.flow, false);
         let is_paced = ask.is_held_back(&self.asks.flow) && now.since(ending.opened) >= PACED;
         if is_paced || (is_old && ask.filled && !ask.is_due()) {
             ask.may_be_bad |= ask.may_starve;
             return self.cut_short(place);
         }
-        if !ask.is_due() || ending.took <= limit {
+        if !ask.is_due() || ask.longest(now) <= limit {
             return;
         }
-        if expects != Expects::Yes || ask.may_be_excluded {
+        if expects != Expects::Yes || ask.may_be_excluded || ending.took <= limit {
             if is_old && std::mem::replace(&mut ask.stage, Stage::Counted) == Stage::Waiting {
                 self.port.traffic.unknown +=
                     u64::from(!ask.prelude && ending.verdict != Verdict::Excluded);

@@ -16,6 +16,8 @@ const USUAL_SEGMENT: u16 = 1460;
 /// A packet that is sent again after this long has not just met a delayed acknowledgement.
 const LOST_AFTER: Duration = Duration::from_millis(500);
 
+/// Within this long, TCP shows a reader that has stopped, or a way that is cut, by trying again.
+pub(super) const PROBED: Duration = Duration::from_secs(2);
 /// A shorter gap between two packets is no pause.
 pub(crate) const LEAST_PAUSE: Duration = Duration::from_millis(5);
 /// The client's clock counts in milliseconds, and the network's delay varies.
@@ -33,19 +35,35 @@ const TIMESTAMPS_BYTES: u16 = 12;
 pub(super) enum Excuse {
     Any,
     Large,
-    /// Those that have done so before.
+    /// Those that have done so before. Other large ones may have.
     Paced,
+    /// Large ones may have.
+    Perhaps,
+    /// Those that have done so before may have, or may be written at that pace.
+    Brief,
 }
 
 /// The sums of such gaps for each [`Excuse`], in microseconds that wrap around.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Excused([u32; 3]);
+pub(super) struct Excused {
+    sums: [u32; 5],
+    /// Those of the gaps in which TCP held bytes back, so that no other reply could leave either, and
+    /// of all in which it may have.
+    backlog: [u32; 2],
+}
 
 impl Excused {
     /// The time that has been added since `earlier` for a reply with this `excuse`.
     pub fn since(self, earlier: Self, excuse: Excuse) -> Duration {
         let index = excuse as usize;
-        Duration::from_micros(self.0[index].wrapping_sub(earlier.0[index]).into())
+        Duration::from_micros(self.sums[index].wrapping_sub(earlier.sums[index]).into())
+    }
+
+    /// Likewise for a reply that was behind others.
+    pub fn backlog_since(self, earlier: Self) -> [Duration; 2] {
+        [0, 1].map(|it| {
+            Duration::from_micros(self.backlog[it].wrapping_sub(earlier.backlog[it]).into())
+        })
     }
 }
 
@@ -66,8 +84,19 @@ pub(super) struct Flow {
     clock: Option<(Mono, u32)>,
     /// When the service last sent data, and whether that filled its last packet, as it does while more
     /// waits to be sent.
-    sent: Mono,
+    pub sent: Mono,
     pub was_full: bool,
+    /// When it sent data before that.
+    pub sent_before: Mono,
+    /// When the client was first seen to have all of it, and room for more.
+    drained: Option<Mono>,
+    /// When the latest gap ended in which TCP may have held bytes back, and the latest pause in which it had none.
+    pub backlog_ended: Mono,
+    pub idle_ended: Mono,
+    /// Whether it has surely held any back since that pause.
+    has_waited: bool,
+    /// Whether that pause may yet turn out to be a wait to fill the last of the client's window.
+    may_have_probed: bool,
     /// When the service's latest burst began, and its bytes and packets.
     burst: (Mono, usize, usize),
     /// Whether the client has shut its window since.
@@ -107,9 +136,13 @@ impl Flow {
         let has_all = self.ends[1].is_some_and(|end| !is_after(end, segment.acknowledged));
         // A reset gives no window, and is what a client sends that leaves bytes unread.
         self.is_drained = has_all && segment.window > 0 && !segment.resets;
+        self.drained = self.drained.or(self.is_drained.then_some(at));
         if !segment.resets {
             self.is_blocked = segment.window == 0;
             self.was_shut |= self.is_blocked;
+        }
+        if self.is_blocked && std::mem::take(&mut self.may_have_probed) {
+            self.add_backlog(self.sent, true);
         }
     }
 
@@ -139,37 +172,80 @@ impl Flow {
 
     /// Takes new data from the service, and judges the gap before it.
     fn follow_data(&mut self, at: Mono, segment: &Segment<'_>) {
-        let gap = at.since(std::mem::replace(&mut self.sent, at));
-        if let Some(excuse) = self.excuse(at, gap) {
-            for sum in &mut self.excused.0[excuse as usize..] {
+        self.sent_before = std::mem::replace(&mut self.sent, at);
+        let gap = at.since(self.sent_before);
+        let excuse = self.excuse(at, gap);
+        if let Some(excuse) = excuse {
+            for sum in &mut self.excused.sums[excuse as usize..] {
                 *sum = sum.wrapping_add(gap.as_micros() as u32);
+            }
+        }
+        let drained = self.drained.take().filter(|_| !self.was_shut).unwrap_or(at);
+        let had_room = at.since(drained) > AT_ONCE;
+        self.may_have_probed = false;
+        // A gap that follows the last of what was written, and in which the client speaks, is what
+        // comes before any answer.
+        let may_be_backlog = !had_room && (self.was_full || self.uploaded == 0);
+        match excuse.filter(|_| self.was_shut || may_be_backlog) {
+            Some(Excuse::Any | Excuse::Large) => self.add_backlog(drained, true),
+            Some(Excuse::Paced) => self.add_backlog(drained, self.has_waited || self.was_shut),
+            Some(Excuse::Perhaps) => self.add_backlog(drained, false),
+            _ if gap < LEAST_PAUSE => {}
+            _ => {
+                (self.idle_ended, self.has_waited) = (at, false);
+                self.may_have_probed = !had_room && self.was_limited();
             }
         }
         let (began, bytes, packets) = if gap < LEAST_PAUSE { self.burst } else { (at, 0, 0) };
         self.burst = (began, bytes + segment.data.length, packets + 1);
         let options = if segment.client_clock.is_some() { TIMESTAMPS_BYTES } else { 0 };
-        self.was_full =
-            segment.data.length.is_multiple_of(self.segment.saturating_sub(options).into());
+        self.was_full = !segment.opens
+            && segment.data.length.is_multiple_of(self.segment.saturating_sub(options).into());
         self.was_shut = false;
     }
 
     /// A `gap` is the client's if TCP had more to send, and an acknowledgement let it go on. An
     /// acknowledgement alone shows nothing: a delayed one may fall just before the service's next write.
     fn excuse(&self, at: Mono, gap: Duration) -> Option<Excuse> {
-        let (began, bytes, packets) = self.burst;
+        let (began, was_limited) = (self.burst.0, self.was_limited());
         let follows = |share| self.was_heard_within(at, AT_ONCE.max(gap / share));
-        let was_limited = self.was_shut || bytes >= FLIGHT.0.min(self.room) || packets >= FLIGHT.1;
         match (gap >= LEAST_PAUSE, self.was_full) {
             (true, true) if follows(16) => Some(Excuse::Any),
             (true, true) if follows(4) => Some(Excuse::Large),
             (true, true) => (gap < LONGEST_SPACING).then_some(Excuse::Paced),
+            // A long burst's acknowledgements are spread as long, so any pause may end near one.
+            (true, false) if !self.was_shut && self.sent_before.since(began) > BURST => {
+                (was_limited && follows(16)).then_some(Excuse::Perhaps)
+            }
             (true, false) => (was_limited && follows(16)).then_some(Excuse::Large),
             (false, true) if at.since(began) > BURST && self.was_heard_within(at, BURST) => {
                 Some(Excuse::Large)
             }
             (false, true) => Some(Excuse::Paced),
-            (false, false) => was_limited.then_some(Excuse::Paced),
+            (false, false) if self.was_shut => Some(Excuse::Paced),
+            // The client's clock is too coarse to show that its acknowledgement ended so short a gap.
+            (false, false) => (was_limited && follows(16)).then_some(Excuse::Brief),
         }
+    }
+
+    /// Whether the latest burst may have used up what TCP lets the service send.
+    fn was_limited(&self) -> bool {
+        let (_, bytes, packets) = self.burst;
+        self.was_shut || bytes >= FLIGHT.0.min(self.room) || packets >= FLIGHT.1
+    }
+
+    /// Takes the gap before the latest packet as one in which TCP may have held bytes back `until` then.
+    fn add_backlog(&mut self, until: Mono, is_sure: bool) {
+        let gap = until.since(self.sent_before).as_micros() as u32;
+        for sum in &mut self.excused.backlog[usize::from(!is_sure)..] {
+            *sum = sum.wrapping_add(gap);
+        }
+        (self.backlog_ended, self.has_waited) = (until, self.has_waited || is_sure);
+    }
+
+    /// Whether TCP seems to hold bytes back `at` this time, which only its next packet will show.
+    pub fn may_have_backlog(&self, at: Mono) -> bool {
+        self.is_blocked || (self.was_full && self.drained.is_none() && at.since(self.sent) < PROBED)
     }
 
     /// Whether the service has left the client less room than TCP would send a packet into.

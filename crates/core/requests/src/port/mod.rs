@@ -11,6 +11,7 @@ mod copying;
 mod delay;
 mod endings;
 mod flow;
+mod half_closers;
 mod legacy;
 mod segment;
 mod stream;
@@ -29,6 +30,7 @@ use copying::Copying;
 pub(crate) use copying::START;
 use delay::Delay;
 pub(crate) use flow::LEAST_PAUSE;
+use half_closers::HalfClosers;
 pub use legacy::Legacy;
 pub use segment::{CHECK_HOP_LIMIT, Segment};
 pub(crate) use stream::Data;
@@ -36,7 +38,7 @@ use tailbound_model::{Mono, WINDOW};
 
 use crate::{
     Patterns, Sampler, Verdict,
-    protocol::{Channel, OneWay, Tickets},
+    protocol::{Cancels, Channel, OneWay, Tickets},
 };
 
 /// Past this many at one task's ports, new connections are not followed.
@@ -158,9 +160,7 @@ pub(crate) struct Shared {
     published: Option<Mono>,
     /// Whether only the client's side of some connection has been seen.
     has_one_sided: bool,
-    /// Of the clients that closed their side early, how many more of the latest took their reply than
-    /// had left. `None` until one has taken it.
-    half_closers: Option<i8>,
+    half_closers: HalfClosers,
     /// The unit of the service's windows in the latest handshake.
     scale: Option<u8>,
     /// The memory that its connections hold.
@@ -169,6 +169,7 @@ pub(crate) struct Shared {
     clients: HashMap<IpAddr, Delay>,
     pub sampler: Sampler,
     pub copying: Copying,
+    pub cancels: Cancels,
     pub one_way: OneWay,
     pub tickets: Tickets,
 }
@@ -234,12 +235,13 @@ impl Ports {
             has_listened: false,
             published: None,
             has_one_sided: false,
-            half_closers: None,
+            half_closers: HalfClosers::default(),
             scale: None,
             weight: 0,
             clients: HashMap::new(),
             sampler: Sampler::None,
             copying: Copying::default(),
+            cancels: Cancels::default(),
             one_way: OneWay::default(),
             tickets: Tickets::default(),
         };

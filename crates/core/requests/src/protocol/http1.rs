@@ -275,6 +275,10 @@ impl Framing for Http1 {
         self.upgraded.is_none()
     }
 
+    fn answering(&self, talk: &mut Talk<'_>) -> Option<usize> {
+        self.upgraded.as_ref().map_or(Some(0), |http2| http2.answering(talk))
+    }
+
     fn weight(&self) -> usize {
         self.upgraded.as_ref().map_or(0, |http2| http2.weight())
     }

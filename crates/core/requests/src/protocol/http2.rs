@@ -168,7 +168,7 @@ fn body(frame: Frame, data: Data<'_>) -> Result<&[u8], Step> {
 impl Http2 {
     /// For a connection that began as HTTP/1 with `ask`, which becomes its first stream.
     pub fn upgraded(ask: &mut Ask) -> Self {
-        ask.id = 1;
+        (ask.id, ask.is_interleaved) = (1, true);
         Self { latest_stream: 1, ..Self::default() }
     }
 
@@ -232,6 +232,7 @@ impl Http2 {
         let ask = talk.open(Sight::Plain, names);
         (ask.id, ask.complete) = (first.stream, first.has(END_STREAM));
         (ask.call, ask.may_be_excluded) = (Call::new(grpc), may_be_excluded);
+        ask.is_interleaved = true;
         Ok(())
     }
 
@@ -417,6 +418,10 @@ impl Framing for Http2 {
 
     fn is_ordered(&self) -> bool {
         false
+    }
+
+    fn answering(&self, talk: &mut Talk<'_>) -> Option<usize> {
+        self.sides[SERVICE].passing.map(|frame| place_of(frame.stream, talk))
     }
 
     fn channel(&self) -> Option<Channel> {

@@ -13,6 +13,7 @@ mod memcached;
 mod memcached_binary;
 mod one_way;
 mod postgres;
+mod postgres_errors;
 mod reader;
 mod redis;
 mod redis_errors;
@@ -23,6 +24,7 @@ use adrift::Adrift;
 pub(crate) use call::Call;
 pub(crate) use http2::Channel;
 pub(crate) use one_way::OneWay;
+pub(crate) use postgres::Cancels;
 use reader::{Lost, Reader, Step};
 pub(crate) use tls::Tickets;
 pub(crate) use turns::TOGETHER;
@@ -35,6 +37,13 @@ const MAX_GUESSES: u8 = 8;
 /// So much of a connection's first bytes is kept, in case they come in pieces too small to recognise.
 const MAX_OPENING: usize = 256;
 
+/// Whose fault an error is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Blame {
+    Caller,
+    Service,
+}
+
 /// A protocol whose messages can be told apart. Each method takes the unread bytes of one side.
 trait Framing: std::fmt::Debug + Send {
     fn request(&mut self, data: Data<'_>, talk: &mut Talk<'_>) -> Step;
@@ -43,6 +52,11 @@ trait Framing: std::fmt::Debug + Send {
     /// Whether replies come in the order of their requests.
     fn is_ordered(&self) -> bool {
         true
+    }
+
+    /// The place of the request whose reply the service's next byte is part of, if that is known.
+    fn answering(&self, _: &mut Talk<'_>) -> Option<usize> {
+        Some(0)
     }
 
     /// What the next agent could not learn from the middle of the connection.
@@ -214,8 +228,8 @@ impl Protocol {
                 strange.turns.service_wrote(data.length, talk);
             }
             Self::Framed(framed) => {
-                if framed.framing.is_ordered() {
-                    talk.reply(0, data.length);
+                if let Some(place) = framed.framing.answering(talk) {
+                    talk.reply(place, if framed.framing.is_ordered() { data.length } else { 0 });
                 }
                 match framed.read(1, data, talk) {
                     Ok(()) if framed.readers[1].is_clear() => framed.guesses = None,

@@ -1,7 +1,12 @@
 //! PostgreSQL's protocol. A request is a simple query, or the messages up to a Sync that execute one.
 
+use std::collections::VecDeque;
+
+use tailbound_model::Mono;
+
 use super::{
-    Framing,
+    Blame, Framing,
+    postgres_errors::{CANCELLED, blame},
     reader::{Lost, NONSENSE, Step},
 };
 use crate::port::{Data, Hold, Sight, Talk};
@@ -12,9 +17,8 @@ const SPECIAL: [u8; 2] = [4, 210];
 /// The second half in a request to cancel a query, which is not answered.
 const CANCEL: [u8; 2] = [22, 46];
 
-/// The classes of SQLSTATE that blame the caller, as a 404 does: its data, a constraint, its
-/// transaction's state, its login, its database's name and its syntax.
-const CALLERS_ERRORS: [&[u8]; 6] = [b"22", b"23", b"25", b"28", b"3D", b"42"];
+/// So many of a task's latest requests to cancel are kept for the errors that they cause.
+const MAX_CANCELS: usize = 64;
 /// An error's code is among its first fields.
 const ERROR_START: usize = 48;
 
@@ -41,8 +45,30 @@ pub(super) fn recognises(data: Data<'_>) -> bool {
         || matches!(message(data.seen), Ok((b'P' | b'B', _)) if sync)
 }
 
+/// The number by which the service knows a connection.
+type Process = [u8; 4];
+
+/// The requests to cancel a query, which come on connections of their own.
+#[derive(Debug, Default)]
+pub(crate) struct Cancels(VecDeque<(Process, Mono)>);
+
+impl Cancels {
+    fn add(&mut self, process: Process, at: Mono) {
+        self.0.truncate(MAX_CANCELS - 1);
+        self.0.push_front((process, at));
+    }
+
+    /// When a query that came at `opened` was cancelled. Any request will do if its `process` is unknown.
+    fn take(&mut self, process: Option<Process>, opened: Mono) -> Option<Mono> {
+        let fits =
+            |&(named, at): &(Process, Mono)| at >= opened && process.is_none_or(|it| it == named);
+        self.0.remove(self.0.iter().rposition(fits)?).map(|(_, at)| at)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Postgres {
+    process: Option<Process>,
     /// Whether the next reply is one byte, which says whether TLS follows.
     negotiating: bool,
     /// Whether messages have come since the last Sync.
@@ -62,7 +88,11 @@ impl Framing for Postgres {
             talk.more_of_last(true);
         }
         match opening(data.seen) {
-            Some((_, SPECIAL, CANCEL)) => return Step::Stop(Lost::Mute),
+            Some((_, SPECIAL, CANCEL)) => {
+                let Some(&process) = data.seen[8..].first_chunk() else { return Step::Need };
+                talk.port.cancels.add(process, talk.at);
+                return Step::Stop(Lost::Mute);
+            }
             Some((length, code, _)) => {
                 self.negotiating = code == SPECIAL;
                 talk.open_prelude();
@@ -89,7 +119,12 @@ impl Framing for Postgres {
         match kind {
             b'Q' | b'F' | b'S' => (self.in_batch, self.request_ends) = (false, true),
             // The end of a COPY's data.
-            b'c' | b'f' => self.request_ends = true,
+            b'c' => self.request_ends = true,
+            // Its client gives it up, which the service answers as a cancel.
+            b'f' => {
+                talk.port.cancels.add(self.process.unwrap_or_default(), talk.at);
+                self.request_ends = true;
+            }
             b'p' => talk.open_prelude(),
             b'd' if self.copying => talk.more_of_last(false),
             b'P' | b'B' | b'D' | b'E' | b'C' => {
@@ -139,15 +174,18 @@ impl Framing for Postgres {
             b'E' => {
                 let code =
                     start.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C"));
-                if !CALLERS_ERRORS.iter().any(|class| code.is_some_and(|it| it.starts_with(class)))
-                {
-                    talk.mark_failed(0);
-                } else if talk.queue().front().is_some_and(|ask| ask.prelude)
-                    && start.starts_with(b"SFATAL")
-                {
+                let blame = code.and_then(blame);
+                let Some(ask) = talk.queue().front() else { return Step::Take(length as u64) };
+                if ask.prelude && blame == Some(Blame::Caller) && start.starts_with(b"SFATAL") {
                     return Step::Stop(Lost::Mute);
                 }
+                let opened = Some(ask.record.opened).filter(|_| code == Some(CANCELLED));
+                match opened.and_then(|opened| talk.port.cancels.take(self.process, opened)) {
+                    Some(at) => talk.cancel_next(at),
+                    None => talk.mark_error(blame),
+                }
             }
+            b'K' => self.process = start.try_into().ok(),
             // A COPY waits for the client's data, and replication never ends.
             b'G' => {
                 // The wait for this word was the service's.

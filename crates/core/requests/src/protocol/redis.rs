@@ -1,9 +1,9 @@
 //! Redis's protocol, in versions 2 and 3.
 
 use super::{
-    Framing, line, number,
+    Blame, Framing, line, number,
     reader::{Lost, NONSENSE, Step},
-    redis_errors::{Blame, blame},
+    redis_errors::blame,
     words,
 };
 use crate::{
@@ -193,16 +193,11 @@ impl Redis {
             self.subscribed[usize::from(word == b"smessage")] |= is_version_2;
             return Ok(Reply::Pushed);
         }
-        let blame = match line {
+        talk.mark_error(match line {
             [b'-', error @ ..] => blame(error),
             [b'!', ..] => None,
             _ => Some(Blame::Caller),
-        };
-        match (blame, talk.queue().front_mut()) {
-            (Some(Blame::Service), _) => talk.mark_failed(0),
-            (None, Some(ask)) => ask.may_be_bad = true,
-            _ => {}
-        }
+        });
         if line == b"+RESET" {
             self.subscribed = [false; 2];
         }

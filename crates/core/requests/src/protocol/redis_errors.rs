@@ -1,5 +1,7 @@
 //! Whose fault an error of Redis's is.
 
+use super::Blame;
+
 /// The codes of errors that are the service's.
 const SERVICES: &str = "OOM LOADING BUSY MISCONF READONLY CLUSTERDOWN MASTERDOWN TRYAGAIN NOREPLICAS \
     NOMASTERLINK NOGOODSLAVE IOERR DENIED";
@@ -7,8 +9,9 @@ const SERVICES: &str = "OOM LOADING BUSY MISCONF READONLY CLUSTERDOWN MASTERDOWN
 const CALLERS: &str = "MOVED ASK REDIRECT NOSCRIPT WRONGTYPE NOAUTH WRONGPASS NOPERM NOPROTO BUSYGROUP \
     NOGROUP BUSYKEY NOKEY NOTBUSY CROSSSLOT EXECABORT UNBLOCKED INVALIDOBJ";
 
-/// Either may have the code `ERR`, and then only its words tell.
-const SERVICES_WORDS: [&str; 9] = [
+/// Either may have the code `ERR`, and then only its words tell. Before version 7, so has any
+/// error of a command in a script.
+const SERVICES_WORDS: [&str; 10] = [
     "max number of clients",
     "out of memory",
     "internal",
@@ -17,7 +20,8 @@ const SERVICES_WORDS: [&str; 9] = [
     "upstream",
     "connection refused",
     "script killed",
-    "error running script",
+    "oom command",
+    "read only replica",
 ];
 const CALLERS_WORDS: [&str; 33] = [
     "unknown",
@@ -54,12 +58,6 @@ const CALLERS_WORDS: [&str; 33] = [
     "error compiling",
     "subcommand",
 ];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Blame {
-    Caller,
-    Service,
-}
 
 /// `None` for an error that is not known.
 pub(super) fn blame(error: &[u8]) -> Option<Blame> {

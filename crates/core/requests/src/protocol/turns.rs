@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_model::Mono;
 
-use super::one_way::Shape;
+use super::one_way::Message;
 use crate::port::{End, Expects, Sight, Talk};
 
 /// A write of this many bytes is probably part of an upload, and more of it may follow.
@@ -31,9 +31,9 @@ pub(crate) struct Turns {
     /// Whether its start was not seen, nor any answer since, so that it may carry no requests.
     is_unproven: bool,
     /// The client's latest write since the service's, and when it came.
-    latest: Option<(Shape, Mono)>,
+    latest: Option<(Message, Mono)>,
     /// The write before that, if the client went on without an answer to it.
-    passed_over: Option<Shape>,
+    passed_over: Option<Message>,
 }
 
 impl Turns {
@@ -48,14 +48,14 @@ impl Turns {
             talk.finish(0);
         }
         let uploading = std::mem::replace(&mut self.uploading, bytes >= LARGE);
-        let (now, shape) = (talk.at, Shape::of(bytes, start));
-        let before = self.latest.replace((shape, now)).filter(|_| !uploading && !self.shared);
+        let (now, message) = (talk.at, Message::of(bytes, start));
+        let before = self.latest.replace((message, now)).filter(|_| !uploading && !self.shared);
         self.passed_over = before
-            .filter(|&(shape, at)| {
-                now.since(at) > if shape.is_small() { TOGETHER } else { talk.port.limit }
+            .filter(|&(message, at)| {
+                now.since(at) > if message.is_small() { TOGETHER } else { talk.port.limit }
             })
-            .map(|(shape, _)| shape);
-        let expects = match talk.port.one_way.expects(shape) {
+            .map(|(message, _)| message);
+        let expects = match talk.port.one_way.expects(message) {
             expects if self.is_unproven => expects.min(Expects::Maybe),
             expects => expects,
         };
@@ -85,14 +85,14 @@ impl Turns {
 
     pub(super) fn service_wrote(&mut self, bytes: usize, talk: &mut Talk<'_>) {
         self.has_begun = true;
-        if let Some((shape, at)) = self.latest.take() {
+        if let Some((message, at)) = self.latest.take() {
             self.is_unproven = false;
-            talk.port.one_way.note_answered(shape);
+            talk.port.one_way.note_answered(message);
             // A service that was only slow would not have answered the next so soon.
-            if let Some(shape) =
+            if let Some(message) =
                 self.passed_over.take().filter(|_| talk.at.since(at) <= talk.port.limit)
             {
-                talk.port.one_way.note_passed_over(shape);
+                talk.port.one_way.note_passed_over(message);
             }
         }
         // Which of several it answers cannot be told, so all have taken at least this long.

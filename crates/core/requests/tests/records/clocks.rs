@@ -190,3 +190,29 @@ fn a_stall_is_seen_where_clients_close_their_side_and_wait() {
     assert_eq!(wire.take(1200).overdue.len(), 1);
     assert_eq!(wire.reply(8000, OK).flag(8000, false, RST).requests(9999), "7000");
 }
+
+#[test]
+fn one_client_that_closed_its_side_and_waited_does_not_speak_for_those_that_leave() {
+    let leavers = |after| {
+        let mut wire = Wire::open();
+        assert_eq!(wire.ask(0, GET).flag(0, false, FIN).reply(2, OK).requests(999), "2");
+        Vec::from_iter((1000..40_000).step_by(1000).map(|at| {
+            assert_eq!(wire.reopen(at).ask(at, GET).reply(at, OK).requests(at), "0");
+            wire.reopen(at).ask(at, GET).flag(at + after, false, FIN);
+            wire.reply(at + 300, OK).flag(at + 300, false, RST).requests(at + 999)
+        }))
+    };
+    assert_eq!(leavers(20).concat(), "");
+    // These look like it until more is known.
+    assert_eq!(leavers(0).concat(), format!("300{}", "~".repeat(16)));
+}
+
+#[test]
+fn a_long_stall_is_seen_to_its_end_where_clients_close_their_side_and_wait() {
+    let mut wire = Wire::open();
+    assert_eq!(wire.ask(0, GET).flag(0, false, FIN).reply(2, OK).requests(999), "2");
+    for at in (1000..40_000).step_by(1000) {
+        wire.reopen(at).ask(at, GET).flag(at, false, FIN);
+        assert_eq!(wire.reply(at + 800, OK).flag(at + 800, false, RST).requests(at + 999), "800");
+    }
+}

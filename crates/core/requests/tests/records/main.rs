@@ -1,5 +1,6 @@
 //! What becomes of a task's packets and spans.
 
+mod backlogs;
 mod clocks;
 mod connections;
 mod cuts;

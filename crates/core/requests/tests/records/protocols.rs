@@ -261,3 +261,36 @@ fn a_postgres_query_includes_the_login_or_the_preparation_that_it_waited_for() {
     check(&postgres(), "3 2! 1");
     assert_eq!(play(&mut Wire::old(), &postgres().split_off(4)), "1 2! 1");
 }
+
+/// A connection to PostgreSQL's process 7 with a query that came at 1000 ms.
+fn querying() -> Wire {
+    let mut wire = Wire::open();
+    wire.ask(0, b"\0\0\0\x09\0\x03\0\0\0").reply(0, b"K\0\0\0\x0c\0\0\0\x07wordZ\0\0\0\x05I");
+    wire.ask(1000, b"Q\0\0\0\x05\0");
+    wire
+}
+
+fn postgres_error(code: &str) -> String {
+    format!("E\0\0\0\x13SERROR\0C{code}\0\0Z\0\0\0\x05I")
+}
+
+#[test]
+fn postgres_errors_are_the_callers_or_the_services_or_unknown() {
+    let outcome = |code| querying().reply(1001, postgres_error(code)).requests(1999);
+    assert_eq!(["P0001", "0A000", "21000", "26000", "55000"].map(outcome), ["1"; 5]);
+    assert_eq!(["53100", "55P03", "57014", "XX000"].map(outcome), ["1!"; 4]);
+    assert_eq!(outcome("AB123"), "~");
+}
+
+#[test]
+fn a_query_that_its_caller_cancels_in_time_counts_for_nothing() {
+    let cancelled = |at, process: u8| {
+        let mut wire = querying();
+        let (port, sequences) = (wire.client_port, wire.sequences);
+        let cancel = [&b"\0\0\0\x10\x04\xd2\x16\x2e\0\0\0"[..], &[process], b"word"].concat();
+        wire.reopen(at).ask(at, cancel);
+        (wire.client_port, wire.sequences) = (port, sequences);
+        wire.reply(at + 2, postgres_error("57014")).requests(1999)
+    };
+    assert_eq!([cancelled(1020, 7), cancelled(1200, 7), cancelled(1020, 8)], ["", "202!", "22!"]);
+}

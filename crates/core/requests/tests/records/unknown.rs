@@ -98,11 +98,17 @@ fn redis_errors_are_the_callers_or_the_services_or_unknown() {
         "ERR invalid expire time in 'set' command",
         "ERR hash value is not an integer",
         "ERR unknown command 'internal'",
+        "ERR Error running script (call to f_1): @user_script:1: WRONGTYPE Operation against a key",
         "BUSYKEY Target key name already exists.",
     ] {
         assert_eq!(outcome(error), "1", "{error}");
     }
-    for error in ["ERR max number of clients reached", "BUSY Redis is busy", "LOADING wait"] {
+    for error in [
+        "ERR max number of clients reached",
+        "BUSY Redis is busy",
+        "LOADING wait",
+        "ERR Error running script (call to f_1): @user_script:1: -OOM command not allowed",
+    ] {
         assert_eq!(outcome(error), "1!", "{error}");
     }
     assert_eq!([outcome("ERR oops"), outcome("NOVEL error")], ["~", "~"]);
@@ -180,4 +186,21 @@ fn a_truncated_request_that_is_answered_with_an_error_is_never_good() {
         wire.ask(0, GET).reply(3, format!("HTTP/1.1 500 Oops\r\n{padding}")).requests(99),
         "3!"
     );
+}
+
+#[test]
+fn long_or_numbered_messages_that_need_no_answer_are_no_requests_either() {
+    let query = [&b"ask "[..], &[b'q'; 40]].concat();
+    let long = |n: u32| [&b"tell "[..], &vec![b'x'; 60 + n as usize % 90]].concat();
+    let numbered = |n: u32| [&n.to_be_bytes()[..], b"release"].concat();
+    for message in [long as fn(u32) -> Vec<u8>, numbered] {
+        let mut wire = Wire::open();
+        for n in 0..3000 {
+            let at = 300 * n;
+            wire.ask(at, &query).reply(at + 1, "answer").ask(at + 2, message(n));
+            let requests = wire.requests(at + 299);
+            assert!(n < 3 || requests == "1", "{requests} in round {n}");
+        }
+        assert_eq!(wire.ask(900_000, &query).requests(911_000), "11000?");
+    }
 }

@@ -31,6 +31,7 @@ pub struct Wire {
     pub windows: [u16; 2],
     /// Whether no more than the start of a packet is copied unless its task asks for that.
     pub obeys: bool,
+    untold: Traffic,
 }
 
 impl Wire {
@@ -50,6 +51,7 @@ impl Wire {
             has_timestamps: true,
             windows: [u16::MAX; 2],
             obeys: false,
+            untold: Traffic::default(),
         }
     }
 
@@ -142,7 +144,16 @@ impl Wire {
     }
 
     pub fn take(&mut self, at: u32) -> Traffic {
-        self.ports.take(START + MS * at)
+        let mut traffic = self.ports.take(START + MS * at);
+        traffic.exchanges.splice(..0, std::mem::take(&mut self.untold.exchanges));
+        traffic.unknown += std::mem::take(&mut self.untold.unknown);
+        traffic
+    }
+
+    /// How many requests are found overdue. Those that have ended are left for the next call.
+    pub fn take_overdue(&mut self, at: u32) -> usize {
+        self.untold = self.take(at);
+        self.untold.overdue.len()
     }
 
     /// The requests up to `at`, such as `3 5! 80?`: each one's milliseconds, and whether it failed
