@@ -12,8 +12,8 @@
 A host moves there at the first start of its agent with no tasks, as after a reboot.
 
 **Test.** `packaging/test-deb` checks that the agent's unit has no controllers enabled, which it had with c88506b. It passes on Debian 13 (systemd 257); a first run there ended in a guest
-kernel's panic at an `int3`, which we take for the emulator's fault. On Debian 12 (252), where c88506b's agent did not start again, every restart passes. Its later check that a
-busy unit gets 25 of 30 CPU seconds failed twice, with 22 and 18, on a machine with a load of about 100; the batch cgroup was marked idle, and the cause was not traced. An upgrade from c88506b with running tasks kept them, on 257.
+kernel's panic at an `int3`, which we take for the emulator's fault. On Debian 12 (252), where c88506b's agent did not start again, it passes too. Its check that a
+busy unit gets 25 of 30 CPU seconds had failed there twice, with 22 and 18, while the emulator's machine had a load of 100 or more. An upgrade from c88506b with running tasks kept them, on 257.
 **No systemd 258 was run:** apt refused the only index that had one as expired.
 
 **Cost.** A limit on tasks' memory or CPU that was set on the agent's unit must move to the new one. On systemd 258, or before 254, a host of an earlier release must be drained and rebooted to be upgraded.

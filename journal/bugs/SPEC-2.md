@@ -6,6 +6,7 @@
 
 **Fix.** A launch that finds its class gone sets it up as a start does.
 
-**Tests.** `groups::named_cgroups_are_used_whether_or_not_they_are_there_and_after_they_were_removed`, which also runs on cgroup v2, and a step of `packaging/test-deb`.
+**Tests.** `groups::named_cgroups_are_used_whether_or_not_they_are_there_and_after_they_were_removed`, and a step of `packaging/test-deb`, which fails with the
+earlier package. The first was run without the fix only on a hybrid tree, where it passes, since v2 has no controllers to lose there.
 
 **Cost.** One `stat` for each hierarchy at each launch. A launch at the very moment of the restart can still fail.
