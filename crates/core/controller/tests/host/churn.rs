@@ -8,7 +8,7 @@ use crate::world::{CPU, DISK, World};
 
 /// Starts a job every `gap` seconds for 20 minutes, three at a time, of which one in three does
 /// `harm`. Returns the share of bad windows, and the share of their work that the rest kept.
-fn churn(mut world: World, gap: f64, appetite: Use, harm: f64) -> (f64, f64) {
+pub fn churn(mut world: World, gap: f64, appetite: Use, harm: f64) -> (f64, f64) {
     let (mut running, mut kept) = (VecDeque::new(), Vec::new());
     for count in 0..(1200.0 / gap) as u32 {
         let guilty = count % 3 == 0;
@@ -27,11 +27,13 @@ fn churn(mut world: World, gap: f64, appetite: Use, harm: f64) -> (f64, f64) {
 
 #[test]
 fn a_stream_of_harmful_jobs_breaks_under_one_window_in_a_hundred() {
-    for (seed, gap, harm) in [(4, 4.0, 6.0), (5, 12.0, 20.0), (6, 25.0, 3.0)] {
+    for (seed, gap, harm, least) in
+        [(4, 4.0, 6.0, 0.6), (5, 12.0, 20.0, 0.85), (6, 25.0, 3.0, 0.85)]
+    {
         let mut world = World::new(seed, 1500.0);
         world.service_use.cpu = 1.5;
         let (bad, kept) = churn(world, gap, CPU, harm);
-        assert!(bad < 0.01 && kept > 0.6, "every {gap} s: {bad} bad, {kept} kept");
+        assert!(bad < 0.01 && kept > least, "every {gap} s: {bad} bad, {kept} kept");
     }
 }
 
@@ -45,18 +47,21 @@ fn a_stream_of_harmful_writers_breaks_under_one_window_in_a_thousand() {
     assert!(bad < 0.001 && kept > 0.01, "{bad} bad, {kept} kept");
 }
 
-#[test]
-fn newcomers_start_at_full_speed_until_a_culprit_and_again_long_after() {
-    let mut world = World::new(1, 1000.0);
-    let visit = |world: &mut World, harm| {
+/// Runs jobs that do this `harm` one after another, and says which started at full speed.
+pub fn unhindered<const N: usize>(world: &mut World, harm: [f64; N]) -> [bool; N] {
+    harm.map(|harm| {
         let job = world.add(CPU, harm);
         let speed = world.run(0.1)[&job];
         world.run(15.0);
         world.finish(job);
         speed > 0.99
-    };
-    let unhindered = [0.0, 0.0, 6.0, 6.0, 0.0].map(|harm| visit(&mut world, harm));
-    assert_eq!(unhindered, [true, true, true, false, false]);
+    })
+}
+
+#[test]
+fn newcomers_start_at_full_speed_until_a_culprit_and_again_long_after() {
+    let mut world = World::new(1, 1000.0);
+    assert_eq!(unhindered(&mut world, [0.0, 0.0, 6.0, 6.0, 0.0]), [true, true, true, false, false]);
     world.run(900.0);
-    assert!(visit(&mut world, 0.0));
+    assert_eq!(unhindered(&mut world, [0.0]), [true]);
 }

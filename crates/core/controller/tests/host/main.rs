@@ -5,6 +5,7 @@ mod churn;
 mod floor;
 mod locks;
 mod measuring;
+mod open;
 mod search;
 mod slack;
 mod world;

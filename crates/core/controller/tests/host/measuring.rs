@@ -55,8 +55,23 @@ fn misses_are_pooled_until_they_show_whether_a_target_is_met() {
         };
         // Two stray misses in five seconds are two bad windows of a quiet service.
         assert!(matches!(at(0.002), (..=20, 0)), "{rate}: {:?}", at(0.002));
+        assert!(rate < 100.0 || at(0.002) == (0, 0), "{rate}");
         assert!(at(0.014).0 >= 97, "{rate}: {:?}", at(0.014));
         assert!(at(0.036).1 >= 97, "{rate}: {:?}", at(0.036));
+    }
+}
+
+#[test]
+fn stray_misses_are_never_pooled_into_a_habit() {
+    for (seed, rate) in [(1, 40.0), (2, 40.0), (3, 200.0), (4, 4000.0)] {
+        let mut world = World::new(seed, rate);
+        world.late_share = 0.002;
+        world.run(60.0);
+        for _ in 0..100 {
+            world.run(1.0);
+            // A habit is told over 10 s or more.
+            assert!(world.controller.residents()[0].budget.seconds < 10, "{rate}");
+        }
     }
 }
 

@@ -64,6 +64,17 @@ fn a_quiet_service_is_protected_too() {
     assert!(speeds[&innocent] > 0.95 && speeds[&guilty] < 0.25, "{speeds:?}");
 }
 
+/// The share of their work that jobs keep in ten minutes, beside a service that stalls every 30 s.
+pub fn beside_hiccups(world: &mut World, jobs: [JobId; 2]) -> [f64; 2] {
+    for _ in 0..20 {
+        world.run(29.9);
+        world.delay = Duration::from_millis(20);
+        world.run(0.1);
+        world.delay = Duration::ZERO;
+    }
+    jobs.map(|job| std::mem::take(&mut world.job(job).work) / 600.0)
+}
+
 #[test]
 fn hiccups_and_a_naturally_tight_target_cost_innocent_jobs_little() {
     for (rate, median) in [(8000.0, 1.0), (8000.0, 2.7), (200.0, 1.0), (700.0, 2.4)] {
@@ -71,14 +82,10 @@ fn hiccups_and_a_naturally_tight_target_cost_innocent_jobs_little() {
         world.median = median;
         let jobs = [world.add(CPU, 0.0), world.add(CPU, 0.0)];
         // They break a window in thirty, so it takes one halt to see that they are the service's own.
-        for least in [0.9, 0.95] {
-            for _ in 0..20 {
-                world.run(29.9);
-                world.delay = Duration::from_millis(20);
-                world.run(0.1);
-                world.delay = Duration::ZERO;
-            }
-            let work = jobs.map(|job| std::mem::take(&mut world.job(job).work) / 600.0);
+        for may_halt in [true, false] {
+            let work = beside_hiccups(&mut world, jobs);
+            let halted = world.notices.iter().any(|it| it.evidence.contains("cannot afford more"));
+            let least = if may_halt && halted { 0.92 } else { 0.95 };
             assert!(work.iter().all(|&share| share > least), "{rate} {median}: {work:?}");
         }
         assert_eq!(world.harms(), [], "{rate} {median}");
@@ -196,8 +203,21 @@ fn a_dependency_that_comes_and_goes_convicts_nobody_for_long() {
     assert_eq!(world.harms(), []);
 }
 
+/// The share of its cap that a writer is left with, once it has taken the tail to 86% of the target.
+pub fn tightened_cap() -> f64 {
+    let mut world = World::new(1, 2000.0);
+    world.service_use.disk = 4e6;
+    let writer = world.add(DISK, 8.0);
+    world.run(30.0);
+    let (before, speed) = (world.limits[&writer].disk_rate.unwrap(), world.run(1.0)[&writer]);
+    world.job(writer).harm = 1.6 / speed;
+    assert_eq!(world.bad_windows_in(10.0), 0);
+    world.limits[&writer].disk_rate.unwrap() as f64 / before as f64
+}
+
 #[test]
 fn a_disk_cap_that_leaves_too_little_slack_is_tightened_without_an_alarm() {
+    assert!(tightened_cap() < 0.7);
     let mut world = World::new(1, 2000.0);
     world.service_use.disk = 4e6;
     world.run(3.0);
@@ -409,21 +429,30 @@ fn innocent_writers_keep_their_speed_beside_a_service_that_is_near_its_target_by
     assert!(mean > 0.8, "{mean:.2} of {shares:.2?}");
 }
 
+/// A harmless job, a minute after a second culprit arrived during its trial.
+pub fn innocent_beside_two_culprits(seed: u64, rate: f64) -> (World, JobId) {
+    let mut world = World::new(seed, rate);
+    let (innocent, _) = (world.add(CPU, 0.0), world.add(CPU, 20.0));
+    while world.limits[&innocent].cpu_quota.is_none() {
+        world.run(0.1);
+    }
+    let second = world.add(CPU, 20.0);
+    assert!(world.run(0.4)[&second] < 0.05, "at {rate} a second");
+    world.run(60.0);
+    (world, innocent)
+}
+
 #[test]
 fn a_job_on_trial_is_not_blamed_for_one_that_arrives_meanwhile() {
     // Each trial of a culprit costs it a moment, and a quiet service's one late request brings the floor.
     for (seed, rate, least) in [(1, 50.0, 0.85), (2, 400.0, 0.97), (3, 2000.0, 0.97)] {
-        let mut world = World::new(seed, rate);
-        let (innocent, first) = (world.add(CPU, 0.0), world.add(CPU, 20.0));
-        while world.limits[&innocent].cpu_quota.is_none() {
-            world.run(0.1);
-        }
-        let second = world.add(CPU, 20.0);
-        world.run(60.0);
-        let speed = world.run(100.0)[&innocent];
-        assert!(speed > least, "{speed} at {rate} a second");
+        let (mut world, innocent) = innocent_beside_two_culprits(seed, rate);
+        let (soon, later) = (world.run(10.0)[&innocent], world.run(90.0)[&innocent]);
+        assert!(soon > 0.99 || rate == 50.0, "{soon} at {rate} a second");
+        assert!(0.1 * soon + 0.9 * later > least, "{soon} and {later} at {rate} a second");
         let culprits: BTreeSet<_> = world.harms().iter().map(|harm| harm.culprit).collect();
-        assert_eq!(culprits, [first, second].into(), "at {rate} a second");
+        let others = world.jobs.keys().copied().filter(|&it| it != innocent);
+        assert_eq!(culprits, others.collect(), "at {rate} a second");
     }
 }
 

@@ -1,0 +1,62 @@
+//! What release 0.1.0 met, at its limits. Each is expected to fail: harmless work now pays more (K26).
+
+use crate::{
+    churn::{churn, unhindered},
+    search::{beside_hiccups, innocent_beside_two_culprits, tightened_cap},
+    world::{CPU, DISK, World},
+};
+
+#[test]
+#[should_panic = "K26"]
+fn harmless_jobs_in_a_quick_stream_of_harmful_ones_keep_most_of_their_work() {
+    let mut world = World::new(4, 1500.0);
+    world.service_use.cpu = 1.5;
+    assert!(churn(world, 4.0, CPU, 6.0).1 > 0.85, "K26");
+}
+
+#[test]
+#[should_panic = "K26"]
+fn a_harmless_writer_is_not_blamed_for_a_capped_one_beside_it() {
+    let mut world = World::new(4, 1500.0);
+    world.service_use.disk = 6e6;
+    world.run(3.0);
+    assert!(churn(world, 12.0, DISK, 40.0).1 > 0.7, "K26");
+}
+
+#[test]
+#[should_panic = "K26"]
+fn newcomers_start_at_full_speed_until_a_third_culprit() {
+    let started = unhindered(&mut World::new(1, 1000.0), [6.0, 6.0, 0.0, 6.0, 0.0]);
+    assert_eq!(started, [true, true, true, true, false], "K26");
+}
+
+#[test]
+#[should_panic = "K26"]
+fn hiccups_cost_innocent_jobs_little_from_the_start() {
+    let mut world = World::new(1, 8000.0);
+    let jobs = [world.add(CPU, 0.0), world.add(CPU, 0.0)];
+    assert!(beside_hiccups(&mut world, jobs).iter().all(|&share| share > 0.95), "K26");
+}
+
+#[test]
+#[should_panic = "K26"]
+fn the_neighbour_of_a_writer_that_starts_with_the_service_is_never_stopped() {
+    let mut world = World::new(1, 1000.0);
+    world.service_use.disk = 4e6;
+    let (hog, _) = (world.add(CPU, 0.0), world.add(DISK, 60.0));
+    assert!(world.run(60.0)[&hog] > 0.99, "K26");
+}
+
+#[test]
+#[should_panic = "K26"]
+fn a_job_on_trial_beside_a_quiet_service_is_soon_at_full_speed() {
+    let (mut world, innocent) = innocent_beside_two_culprits(1, 50.0);
+    assert!(world.run(10.0)[&innocent] > 0.99, "K26");
+}
+
+/// This one leaves the service closer to its target.
+#[test]
+#[should_panic = "K20"]
+fn a_disk_cap_that_leaves_too_little_slack_is_halved() {
+    assert!(tightened_cap() <= 0.5, "K20");
+}
