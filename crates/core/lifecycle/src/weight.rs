@@ -15,8 +15,8 @@ const MAX_DEBT: f64 = 2.0;
 /// Reserved work overruns from this share of its reservation on. The agent and other processes take
 /// some of a full host, so even a job that wants every CPU may get a little less than it reserved.
 const RESERVED_SHARE: f64 = 0.9;
-/// No weight at all marks a task as idle, which is for one that has no reservation, or the next.
-const LEAST: Millicores = Millicores(1);
+/// The most that a task weighs which has no reservation. On any host that is enough against best-effort work.
+const UNRESERVED: u32 = 100;
 /// The kernel shares a class's weight among CPUs by the weights on each. A CPU that has less than this
 /// part of the neighbours' would give best-effort work a real share.
 const OF_NEIGHBOURS: u32 = 16;
@@ -83,25 +83,26 @@ impl Overrun {
         let before = std::mem::replace(&mut self.reserved, reserved);
         self.debt = if reserved > before { 0.0 } else { self.debt };
         self.yielding = self.debt > if self.yielding { 0.0 } else { grace };
-        if self.yielding {
-            let neighbours = company.reserved.0.saturating_sub(reserved.0);
-            let cut = (neighbours / OF_NEIGHBOURS)
-                .clamp(reserved.0 / divisor, reserved.0 / LEAST_DIVISOR);
-            Millicores(cut).max(LEAST).min(reserved)
-        } else {
-            reserved
+        let least = company.reserved.0.saturating_sub(reserved.0) / OF_NEIGHBOURS;
+        match reserved.0 {
+            0 => Millicores(least.min(UNRESERVED)),
+            all if self.yielding => {
+                Millicores(least.clamp(all / divisor, all / LEAST_DIVISOR).max(1))
+            }
+            _ => reserved,
         }
     }
 
-    /// Whether to mark it idle in place of that weight. However little a task that never sleeps weighs,
+    /// Whether to mark it idle, besides that weight. However little a task that never sleeps weighs,
     /// the kernel leaves it a whole CPU, and queues a service's threads on the others. What a promise
     /// waits for is never marked, since services would then be woken on its CPU.
     ///
-    /// A marked task shares its CPU with best-effort work. So it is marked only for a promise's sake, and
-    /// only while it has had more than all of its reservation.
+    /// It is marked only for a promise's sake, and only while it has had more than all of its reservation.
+    /// A task that was set aside has none.
     pub fn comes_last(&self, class: Class, is_waited_for: bool, company: Company) -> bool {
         let hogs = self.yielding && self.hogged >= HOG_TIME && self.excess > 0.0;
-        class == Class::Reserved && !is_waited_for && company.serves_a_promise && hogs
+        self.reserved == Millicores(0)
+            || (class == Class::Reserved && !is_waited_for && company.serves_a_promise && hogs)
     }
 }
 
@@ -195,6 +196,7 @@ mod tests {
         assert_eq!(after_a_busy_minute(300, plain), (75, false));
         assert_eq!(after_a_busy_minute(1_000, promised), (100, false));
         assert_eq!(after_a_busy_minute(300, promised), (75, true));
+        assert_eq!(after_a_busy_minute(0, promised), (100, true));
     }
 
     #[test]

@@ -19,8 +19,8 @@ pub type Time = f64;
 /// What a replica runs that is never to stay ready for the 2 s that a rollout needs.
 pub const SHORT_LIVED: [&str; 2] = ["sleep", "1"];
 
-/// The restraint of a task that only has its own job marked idle, and not its whole class.
-pub const LAST_OF_ITS_CLASS: &str = "cpu.idle=1 on its job";
+/// The restraint of a task that only has its own group marked idle. Its job keeps a weight against batch work.
+pub const LAST_OF_ITS_CLASS: &str = "cpu.idle=1 on its task";
 
 /// A batch job of two tasks. Both need room on the disk, and the second then fails.
 pub const HALF_FAILING: [&str; 3] =

@@ -107,9 +107,9 @@ fn cgroup_restraint(memberships: &str) -> Option<String> {
     let files = made.flat_map(|group| UNRESTRAINED.map(|(name, free)| (group, name, free)));
     let restraints = files.filter_map(|(group, name, free)| {
         let setting = fs::read_to_string(group.join(name)).ok()?;
-        let is_job = group.file_name()?.to_str()?.starts_with("job-");
+        let is_task = group.file_name()?.to_str()?.starts_with("task-");
         (setting.split_whitespace().next() != free).then(|| match name {
-            "cpu.idle" if is_job => LAST_OF_ITS_CLASS.to_owned(),
+            "cpu.idle" if is_task => LAST_OF_ITS_CLASS.to_owned(),
             _ => format!("{name}={}", setting.trim()),
         })
     });

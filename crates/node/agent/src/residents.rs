@@ -38,8 +38,8 @@ struct Tenant {
     claims: Vec<Claim>,
     watched: bool,
     overrun: Overrun,
-    /// The CPU weight that its group is known to have.
-    weight: Option<Millicores>,
+    /// The CPU weight that its group is known to have, and whether it comes last.
+    weight: Option<(Millicores, bool)>,
     weight_failing: bool,
     /// Of its latest launch, if its keeper saw that end.
     aftermath: Option<Aftermath>,
@@ -201,11 +201,11 @@ impl Residents {
             let class = assignment.template.class;
             let weighs = overrun.weigh(now, used, class, assignment.cpu, company);
             let is_last = overrun.comes_last(class, assignment.reliance.is_some(), company);
-            let wanted = if is_last { Millicores(0) } else { weighs };
+            let wanted = (weighs, is_last);
             if *weight == Some(wanted) {
                 continue;
             }
-            let error = group.resize(wanted).err();
+            let error = group.resize(weighs, is_last).err();
             if let Some(error) = error.as_ref().filter(|_| !*weight_failing) {
                 tracing::warn!(task = %group.key().task, %error, "cannot set a CPU weight; retrying");
             }

@@ -115,7 +115,7 @@ pub(crate) trait Backend: Debug + Send + Sync {
         Ok(())
     }
 
-    fn resize(&self, _task: TaskKey, _cpu: Millicores) -> Result<()> {
+    fn resize(&self, _task: TaskKey, _cpu: Millicores, _last: bool) -> Result<()> {
         Ok(())
     }
 

@@ -60,9 +60,11 @@ impl TaskGroup {
         self.host.shaper.iter().try_for_each(|shaper| shaper.add(self.key.job))
     }
 
-    /// Changes a committed task's CPU weight to match a new reservation.
-    pub fn resize(&self, cpu: Millicores) -> Result<()> {
-        self.host.backend.resize(self.key, cpu)
+    /// Changes a committed task's CPU weight to match a new reservation. One that is to come `last`
+    /// among committed work is marked too: with a low weight alone it would keep whole CPUs while
+    /// others queue on the rest.
+    pub fn resize(&self, cpu: Millicores, last: bool) -> Result<()> {
+        self.host.backend.resize(self.key, cpu, last)
     }
 
     /// Prepares for one process to join.

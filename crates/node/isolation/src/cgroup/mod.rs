@@ -17,6 +17,7 @@ use std::{
 };
 
 pub(crate) use mounts::Base;
+use parking_lot::Mutex;
 pub(crate) use setup::bases_at;
 use tailbound_model::{JobId, Memory, Millicores, Resources};
 
@@ -77,6 +78,8 @@ pub(crate) struct Cgroups {
     cpus: CpuSet,
     bases: BTreeMap<Controller, mounts::Base>,
     has_idle: bool,
+    /// The weights of the tasks that are marked idle, which the kernel does not keep.
+    marked: Mutex<BTreeMap<TaskKey, Millicores>>,
     usage: usage::Usage,
 }
 
@@ -115,28 +118,26 @@ impl Cgroups {
         }
     }
 
-    /// Makes a committed job weigh what its tasks, which may differ in size, do together. One that
-    /// is to come `last` among committed work is marked idle too, unless another of its tasks has
-    /// weight. With a low weight alone it would keep whole CPUs while others queue on the rest.
-    fn weigh_job(&self, job: Node, last: bool) -> Result<()> {
+    /// Marks a group idle, or not. An idle one takes no weight.
+    fn set_idle(&self, node: Node, idle: bool) -> Result<()> {
+        let file = self.file(Controller::Cpu, node, "cpu.idle", "cpu.idle");
+        file.filter(|_| self.has_idle).map_or(Ok(()), |file| write(file, u8::from(idle)))
+    }
+
+    /// Makes a committed job weigh what its tasks, which may differ in size, do together.
+    fn weigh_job(&self, job: Node) -> Result<()> {
         let base = &self.bases[&Controller::Cpu];
         let (file, per_core) = if base.v2 { ("cpu.weight", 100.0) } else { ("cpu.shares", 1024.0) };
-        let weight = |task| {
-            let text = read(base.path(Node::Task(task), &self.key).join(file)).ok()?;
-            text.trim().parse::<f64>().ok()
+        let cores = |task| {
+            let marked = self.marked.lock().get(&task).map(|cpu| cpu.cores());
+            marked.or_else(|| {
+                let text = read(base.path(Node::Task(task), &self.key).join(file)).ok()?;
+                Some(text.trim().parse::<f64>().ok()? / per_core)
+            })
         };
-        let weights: Vec<_> = self.tasks(job).into_iter().filter_map(weight).collect();
-        let idle = base.path(job, &self.key).join("cpu.idle");
-        if self.has_idle {
-            // An idle group takes no weight.
-            write(&idle, 0)?;
-        }
-        self.set_weight(job, weights.iter().sum::<f64>() / per_core)?;
-        let least = if base.v2 { 1.0 } else { 2.0 };
-        if self.has_idle && last && weights.iter().all(|weight| *weight <= least) {
-            write(&idle, 1)?;
-        }
-        Ok(())
+        // An earlier release marked jobs.
+        self.set_idle(job, false)?;
+        self.set_weight(job, self.tasks(job).into_iter().filter_map(cores).sum())
     }
 
     /// Whether best-effort work yields to everything on the machine. `cpu.idle` counts only among
@@ -216,15 +217,23 @@ impl Backend for Cgroups {
         self.make(Node::Job { committed: task.committed, job: task.job })?;
         self.make(Node::Task(task))?;
         self.limit_memory(Node::Task(task), size.memory)?;
-        self.resize(task, size.cpu)
+        self.resize(task, size.cpu, false)
     }
 
-    fn resize(&self, task: TaskKey, cpu: Millicores) -> Result<()> {
+    /// The mark has the kernel wake other work on the task's CPU. It is on the task's group, so that
+    /// the job keeps a weight: the class weighs on each CPU what its jobs there do.
+    fn resize(&self, task: TaskKey, cpu: Millicores, last: bool) -> Result<()> {
         if !task.committed {
             return Ok(());
         }
+        self.set_idle(Node::Task(task), false)?;
+        self.marked.lock().remove(&task);
         self.set_weight(Node::Task(task), cpu.cores())?;
-        self.weigh_job(Node::Job { committed: true, job: task.job }, cpu == Millicores(0))
+        if last {
+            self.marked.lock().insert(task, cpu);
+            self.set_idle(Node::Task(task), true)?;
+        }
+        self.weigh_job(Node::Job { committed: true, job: task.job })
     }
 
     fn joiner(&self, task: TaskKey) -> Result<Joiner> {
@@ -280,10 +289,9 @@ impl Backend for Cgroups {
             unless_gone(fs::remove_dir(&dir).map_err(failed))?;
         }
         self.usage.close(node);
+        self.marked.lock().retain(|&task, _| Node::Task(task) != node);
         match node.parent() {
-            Some(job @ Node::Job { committed: true, .. }) => {
-                unless_gone(self.weigh_job(job, false))
-            }
+            Some(job @ Node::Job { committed: true, .. }) => unless_gone(self.weigh_job(job)),
             _ => Ok(()),
         }
     }

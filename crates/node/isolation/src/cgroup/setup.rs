@@ -66,6 +66,7 @@ impl Cgroups {
             cpus: cpus.clone(),
             bases,
             has_idle: false,
+            marked: Default::default(),
             usage: Default::default(),
         };
         cgroups.make_class(Node::COMMITTED)?;

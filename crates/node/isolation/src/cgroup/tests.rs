@@ -16,7 +16,7 @@ fn a_quota_is_read_in_both_layouts_and_none_is_no_limit() {
 }
 
 #[test]
-fn a_job_weighs_what_its_replicas_do_together_and_is_idle_only_if_all_are_cut_to_nothing() {
+fn a_job_weighs_what_its_replicas_do_together_even_if_one_is_marked_idle() {
     let dir = tempfile::tempdir().unwrap();
     let base = mounts::Base { dir: dir.path().into(), batch: dir.path().into(), v2: true };
     let bases = [Controller::Members, Controller::Cpu].map(|it| (it, base.clone())).into();
@@ -25,6 +25,7 @@ fn a_job_weighs_what_its_replicas_do_together_and_is_idle_only_if_all_are_cut_to
         cpus: "0".parse().unwrap(),
         bases,
         has_idle: true,
+        marked: Default::default(),
         usage: Default::default(),
     };
     let tasks = [1, 2].map(|id| TaskKey { task: TaskId(id), job: JobId(1), committed: true });
@@ -33,15 +34,20 @@ fn a_job_weighs_what_its_replicas_do_together_and_is_idle_only_if_all_are_cut_to
         fs::create_dir_all(cgroups.members(node)).unwrap();
         fs::write(cgroups.members(node).join("cpu.weight"), "").unwrap();
     }
-    let file = |name: &str| cgroups.members(job).join(name);
-    for (task, cpu, weight, idle) in
-        [(0, 1, "1", "0"), (0, 0, "1", "1"), (1, 3000, "301", "0"), (0, 0, "301", "0")]
+    for (task, cpu, last, weight) in
+        [(0, 1, false, "1"), (0, 250, true, "25"), (1, 3000, false, "325"), (0, 500, false, "350")]
     {
-        ["cpu.weight", "cpu.idle"].iter().for_each(|name| fs::write(file(name), "").unwrap());
-        cgroups.resize(tasks[task], Millicores(cpu)).unwrap();
-        assert_eq!(
-            ["cpu.weight", "cpu.idle"].map(|name| read(file(name)).unwrap()),
-            [weight, idle]
-        );
+        let own = Node::Task(tasks[task]);
+        let files =
+            [(job, "cpu.weight"), (job, "cpu.idle"), (own, "cpu.idle"), (own, "cpu.weight")]
+                .map(|(node, name)| cgroups.members(node).join(name));
+        files.iter().for_each(|file| fs::write(file, "").unwrap());
+        cgroups.resize(tasks[task], Millicores(cpu), last).unwrap();
+        let held = [0, 1, 2].map(|it| read(&files[it]).unwrap());
+        assert_eq!(held, [weight, "0", if last { "1" } else { "0" }]);
+        if last {
+            // As the kernel has it.
+            fs::write(&files[3], "0").unwrap();
+        }
     }
 }
