@@ -1,6 +1,7 @@
-//! What release 0.1.0 met, at its limits. Each is expected to fail: harmless work now pays more (K26).
+//! Open bugs, each expected to fail. Those of harmless work (K26) have the limits that release 0.1.0 met.
 
 use crate::{
+    budget::halted,
     churn::{churn, unhindered},
     search::{beside_hiccups, innocent_beside_two_culprits, tightened_cap},
     world::{CPU, DISK, World},
@@ -59,4 +60,13 @@ fn a_job_on_trial_beside_a_quiet_service_is_soon_at_full_speed() {
 #[should_panic = "K20"]
 fn a_disk_cap_that_leaves_too_little_slack_is_halved() {
     assert!(tightened_cap() <= 0.5, "K20");
+}
+
+/// A service on another host may be waiting for a lock that it holds.
+#[test]
+#[should_panic = "K29"]
+fn a_frozen_job_runs_now_and_then_though_no_service_here_waits() {
+    let (mut world, job) = halted();
+    assert!(world.limits[&job].frozen);
+    assert!(world.run(30.0)[&job] > 0.0, "K29");
 }
