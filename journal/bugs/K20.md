@@ -28,12 +28,27 @@ in one short run each of a build from before the last two small changes. [The ma
 
 ## The tests that had been removed
 
-`slack.rs` is back with its limits unchanged. `churn.rs` is back with its limits on bad windows, but asks for less work than in 0.1.0: harmless jobs in a stream keep 0.6 and not 0.85, harmless writers
-among culprits next to nothing and not 0.7, and newcomers start slowly after one culprit and not three. The writer at a trickle is a new test, since the old one's misses were the service's own.
-The four tests that had been loosened still are.
+`slack.rs` is back with its limits unchanged. The writer at a trickle is a new test, since the old one's misses were the service's own.
 
-Two tests changed with the curb. Hiccups that break one window in thirty may cost a tenth of the work in the first ten minutes, and then a twentieth, as before.
+`churn.rs` and the four loosened tests have their old limits wherever the controller meets them. The seven checks that it does not are in `tests/host/open.rs`, at their old limits, and are expected to fail:
+
+| Check | 0.1.0's limit | Now |
+|---|--:|--:|
+| Work kept by harmless jobs, with a new job every 4 s | 0.85 | 0.67 |
+| By harmless writers among harmful ones | 0.7 | 0.03 |
+| Beside hiccups, in the first ten minutes, in which all four cases halt | 0.95 | 0.93 |
+| By the neighbour of a writer that starts with the service | 0.99 | 0.97 |
+| By a job on trial beside a quiet service, a minute later | 0.99 | 0.66 |
+| Culprits before newcomers start slowly | 3 | 1 |
+| A disk cap's share after the tail reaches 86% of the target | 0.5 | 0.59 |
+
+A second culprit is no longer frozen within 0.4 s, but starts capped, and does under a twentieth of its work in that time.
 The time to cut severe harm is counted from when the job is next let run.
+
+## `fsync` for 600 s
+
+One run with seed 811, after [RTH-1](RTH-1.md) and [RTH-2](RTH-2.md), on four CPUs of a machine whose disk several compilers shared. The promise broke in 71 of 406 windows, with a harvest of 0.46: the writer got nothing, and the CPU hog 0.93.
+With no batch work it broke in 42 of 86, so the run **shows nothing either way**. The `real-kept-*` scenarios need five CPUs and `spike` two hosts, and they were not run.
 
 ## A paced writer at the floor
 

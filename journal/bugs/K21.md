@@ -14,3 +14,4 @@ The keeper stops jobs with the agent's code (`guard/src/brake.rs`), in which `SI
 **Cost.** Such a job gets nothing under the keeper, where one that ran flat out got 1%.
 
 **Not fixed.** With agent and keeper both dead no process is left to throttle or thaw. The packaged unit restarts the agent in 1 s.
+Never freezing was [tried and dropped](RTH-1.md#need-anything-be-frozen).
