@@ -43,4 +43,12 @@ async fn together_they_may_have_half_of_the_machines_process_ids_at_most() {
     let class = number(&format!("/sys/fs/cgroup/{task}/../../pids.max"));
     assert!((1..=number("/proc/sys/kernel/pid_max") / 2).contains(&class), "{class}");
     assert!(number(&format!("/sys/fs/cgroup/{task}/pids.max")) < class, "one may take all");
+
+    // As if far more ids had been free when it started.
+    let limits = ["pids.max", "../pids.max"].map(|file| format!("/sys/fs/cgroup/{task}/{file}"));
+    limits.iter().for_each(|file| fs::write(file, "4194304").unwrap());
+    scratch.submit(&cluster, "later", "exec sleep 600", "").await;
+    ready_task(&cluster, "later").await;
+    let class = number(&format!("/sys/fs/cgroup/{task}/../../pids.max"));
+    assert!(limits.iter().any(|file| number(file) < class), "the older one may take all");
 }

@@ -1,17 +1,17 @@
 //! Keeps best-effort work from using up the process ids that everything else needs.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
 use super::{Cgroups, Controller};
 use crate::{
     Result,
     backend::Node,
-    error::{read, write},
+    error::{read, unless_gone, write},
 };
 
 impl Cgroups {
     /// Limits the whole class to half of what the rest leave, under the tightest limit that they share.
-    /// Returns the most that one task may have, which leaves the others a quarter.
+    /// Limits each job to what leaves the others a quarter, and returns that.
     pub(super) fn limit_batch_processes(&self) -> Result<u64> {
         let Some(base) = self.bases.get(&Controller::Pids) else { return Ok(u64::MAX) };
         let class = base.path(Node::BATCH, &self.key);
@@ -20,7 +20,13 @@ impl Cgroups {
         let Some(free) = free else { return Ok(u64::MAX) };
         let share = (free + number(class.join("pids.current")).unwrap_or(0)) / 2;
         write(class.join("pids.max"), share)?;
-        Ok(share - share / 4)
+        let most = share - share / 4;
+        // A task's own limit cannot follow the class's, as its `max_processes` would be lost.
+        let entries = fs::read_dir(&class).into_iter().flatten().flatten();
+        for job in entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())) {
+            unless_gone(write(job.path().join("pids.max"), most))?;
+        }
+        Ok(most)
     }
 }
 
