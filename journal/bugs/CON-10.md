@@ -1,12 +1,18 @@
-# CON-10: requests that a NAT rule redirects to a task are unseen, at a coverage of 1
+# CON-10: requests that a NAT rule redirects to a task were unseen, at a coverage of 1
 
-**Found by** a model tester. **Not fixed.**
+**Found by** a model tester.
 
 **How it showed.** Port 80 was redirected to the task. 600 of 660 requests failed, and Tailbound had 0 of 60, `holding` and `kept`.
 
 **Cause.** The tap sees packets before they are translated on the way in, and after that on the way out, so neither has the task's port.
 
-**What was considered.** Nothing was built. Comparing the listener's sockets with the connections that the tap knows would miss brief ones, such as the tester's. The kernel's table of tracked connections
-keeps them, and names the outer port, which could then be tapped too. That needs a netlink reader, and a way to bound the cost of a large table.
+**Fix.** A thread searches the kernel's table of tracked connections for outer ports that lead to watched ones, and those are tapped too. The kernel is asked where each connection
+at such a port went, since rules may share it among tasks. Connections that came before the port was found count as one unknown request each.
+Comparing the listener's sockets with the tap's connections was weighed, and would miss brief ones.
 
-**Test.** A script in `tests/known-bugs`. The manual said that such requests are unknown, which is so only for callers on the same machine.
+**Test.** `requests_that_a_rule_redirects_count_for_the_task_that_gets_them`, in `crates/tailbound/tests/peers/tap.rs`. It fails on the program before the fix.
+
+**Cost.** Nothing where no connection is tracked. Elsewhere the table is walked at most once a second, for about 2% of a core, and each connection at an outer port takes two lookups.
+
+**What is left.** Lasting connections may have had more than one request before their port was found. An agent without `CAP_NET_ADMIN` finds nothing, and nor does one where
+BPF or IPVS translates, or in a conntrack zone.

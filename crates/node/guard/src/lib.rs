@@ -30,6 +30,7 @@ mod listing;
 mod locks;
 mod meters;
 mod network;
+mod redirects;
 mod reporter;
 mod sensors;
 mod service;

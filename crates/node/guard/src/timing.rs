@@ -4,16 +4,28 @@
 //! Its ring grows with the traffic. Opening and closing one wait for every CPU, which is why the
 //! control thread does neither.
 
-use std::{collections::BTreeMap, io, sync::Arc, thread, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tailbound_isolation::{Receivers, Sockets, Stacked, Tap, TaskGroup};
+use tailbound_isolation::{Nat, Receivers, Sockets, Stacked, Tap, TaskGroup};
 use tailbound_model::{Mono, TaskId};
 use tailbound_requests::{Legacy, Ports, Segment, Traffic};
 use tailbound_transport::clock;
 use tokio::sync::oneshot;
 
-use crate::{addresses::Addresses, handover::Legacies, inner::Inner, spans::Spans};
+use crate::{
+    addresses::Addresses,
+    handover::Legacies,
+    inner::Inner,
+    redirects::{Door, Redirects, find_doors},
+    spans::Spans,
+};
 
 /// A ring is to hold the packets of this long, in case the thread waits for a CPU.
 const SLACK: Duration = Duration::from_millis(300);
@@ -37,6 +49,12 @@ const BLOCKS_IN_A_TICK: usize = 16;
 const RETRY: Duration = Duration::from_secs(2);
 /// A task's call to itself may pass on a request that came to its main port within this long.
 const PASSING_ON: Duration = Duration::from_secs(1);
+/// How often it looks for ports that are redirected to tasks'. After a slow look it rests longer, so
+/// that looks take one part in `THRIFT` of the time.
+const DOOR_SEARCH: Duration = Duration::from_secs(1);
+const THRIFT: u32 = 50;
+/// The kernel keeps a connection for this long after a reset, and longer after a close.
+const LONGEST_REST: Duration = Duration::from_secs(10);
 /// The end of a task that has not ended.
 const NEVER: Mono = Mono(u64::MAX);
 
@@ -85,6 +103,7 @@ struct State {
     owners: Vec<(u16, Mono, TaskId)>,
     addresses: Addresses,
     sockets: Option<Sockets>,
+    redirects: Redirects,
     receivers: Receivers,
     /// Launches that wait for a tap, and go ahead when these are dropped.
     launches: Vec<oneshot::Sender<()>>,
@@ -99,13 +118,34 @@ struct State {
 
 impl State {
     fn filter(&mut self) -> Vec<(u16, u32)> {
-        let mut ports = Vec::new();
+        let mut ports = BTreeMap::<u16, u32>::new();
         for watch in self.tasks.values_mut() {
             watch.whole = watch.connections.wants_whole_packets();
             let copied = if watch.whole { Tap::WHOLE } else { Tap::START };
-            ports.extend(watch.ports.iter().map(|&port| (port, copied)));
+            let doors = self.redirects.doors.iter().filter(|door| watch.ports.contains(&door.1));
+            for &port in watch.ports.iter().chain(doors.map(|door| &door.0)) {
+                ports.entry(port).and_modify(|most| *most = copied.max(*most)).or_insert(copied);
+            }
         }
-        ports
+        Vec::from_iter(ports)
+    }
+
+    /// Taps the doors that are new. Each connection that has come through one since the last search, which
+    /// was for the ports `searched`, had a request. At other ports they may be an earlier task's or agent's.
+    fn add_doors(&mut self, mut found: BTreeMap<Door, u64>, searched: &BTreeSet<u16>) {
+        found.retain(|door, _| self.redirects.doors.insert(*door));
+        for watch in self.tasks.values_mut().filter(|watch| watch.until == NEVER) {
+            for ((_, port), &count) in found.iter().filter(|it| watch.ports.contains(&it.0.1)) {
+                if searched.contains(port) {
+                    watch.connections.miss(count);
+                } else {
+                    watch.connections.lose_packets(clock::now());
+                }
+            }
+        }
+        if !found.is_empty() {
+            self.set_filter();
+        }
     }
 
     fn set_filter(&mut self) {
@@ -136,9 +176,11 @@ impl State {
         let bytes = tap.read_block(|packet| {
             let at = (now - kernel_now.saturating_sub(packet.at)).max(earliest);
             latest = latest.max(at - DISORDER);
-            let Some(segment) = Segment::parse(packet.bytes, packet.length, packet.outgoing) else {
+            let Some(mut segment) = Segment::parse(packet.bytes, packet.length, packet.outgoing)
+            else {
                 return;
             };
+            self.redirects.translate(&mut segment);
             let (address, port) = (segment.service.ip(), segment.service.port());
             let place = self.owners.partition_point(|it| (it.0, it.1) < (port, at));
             if let Some((.., task)) = self.owners.get(place).filter(|it| it.0 == port)
@@ -177,19 +219,25 @@ impl State {
 #[derive(Default)]
 struct Shared {
     state: Mutex<State>,
+    /// Both threads wait on it.
     wanted: Condvar,
 }
 
-/// The ports that are watched. Dropping it ends its thread.
+/// The ports that are watched. Dropping it ends its threads.
 pub(crate) struct Timing(Arc<Shared>);
 
 impl Timing {
-    /// Starts the thread, which has nothing to do yet.
+    /// Starts the threads, which have nothing to do yet.
     pub fn start() -> io::Result<Self> {
         let shared = Arc::<Shared>::default();
         shared.state.lock().sockets = Sockets::open().ok();
         let theirs = shared.clone();
         thread::Builder::new().name("tap".into()).spawn(move || run(&theirs))?;
+        if let (Ok(one), Ok(all)) = (Nat::open(), Nat::open()) {
+            shared.state.lock().redirects.nat = Some(one);
+            let theirs = shared.clone();
+            thread::Builder::new().name("nat".into()).spawn(move || search_doors(&theirs, all))?;
+        }
         Ok(Self(shared))
     }
 
@@ -225,7 +273,7 @@ impl Timing {
         watch.connections.renew(limit, patterns.clone(), spans.sampler());
         watch.ports = ports.into();
         state.set_filter();
-        self.0.wanted.notify_one();
+        self.0.wanted.notify_all();
     }
 
     /// Notes that something listens on these of a task's ports.
@@ -332,7 +380,7 @@ impl Timing {
 impl Drop for Timing {
     fn drop(&mut self) {
         self.0.state.lock().stopped = true;
-        self.0.wanted.notify_one();
+        self.0.wanted.notify_all();
     }
 }
 
@@ -384,6 +432,29 @@ fn run(Shared { state, wanted }: &Shared) {
                 (state.bytes, measured) = (0, clock::now());
             }
         }
+    }
+}
+
+/// A large table takes long to walk, which the thread that reads packets cannot wait for.
+fn search_doors(Shared { state, wanted }: &Shared, mut nat: Nat) {
+    let (mut state, mut searched) = (state.lock(), BTreeSet::new());
+    while !state.stopped {
+        let ports = BTreeSet::from_iter(state.owners.iter().map(|owner| owner.0));
+        state.redirects.doors.retain(|door| ports.contains(&door.1));
+        if ports.is_empty() {
+            searched.clear();
+            wanted.wait(&mut state);
+            continue;
+        }
+        let cpu = clock::thread_cpu();
+        let found = MutexGuard::unlocked(&mut state, || find_doors(&mut nat, &ports));
+        let rest = DOOR_SEARCH.max((clock::thread_cpu() - cpu) * THRIFT);
+        state.add_doors(found, &std::mem::replace(&mut searched, ports));
+        // A task that is taken over may have doors already.
+        let is_idle = |state: &mut State| {
+            !state.stopped && state.owners.iter().all(|owner| searched.contains(&owner.0))
+        };
+        wanted.wait_while_for(&mut state, is_idle, rest.min(LONGEST_REST));
     }
 }
 

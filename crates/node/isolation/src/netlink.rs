@@ -1,4 +1,4 @@
-//! Blocking netlink requests, for the two read-only queries that run ten times a second.
+//! Blocking netlink requests, for read-only queries that run many times a second.
 
 use std::os::fd::OwnedFd;
 

@@ -1,11 +1,20 @@
-//! The tap copies a packet once, however many devices it passes. Needs root and `ip`.
+//! The tap copies a packet once, however many devices it passes, and follows redirected connections.
+//! Needs root, `ip`, `nft` and Python.
 
 use std::{
     io::{Read, Write},
     net::{TcpListener, TcpStream},
+    process::Command,
+    thread,
 };
 
 use tailbound_isolation::Tap;
+
+use crate::{
+    common::{self, eventually},
+    ports::{ask, counted},
+    python::PYTHON,
+};
 
 #[path = "../../benches/requests/network.rs"]
 mod network;
@@ -32,4 +41,69 @@ fn a_packet_is_copied_once_on_its_way_through_three_devices() {
     }
     // A slow machine may send a few again.
     assert!(seen.iter().all(|count| (20..30).contains(count)), "{seen:?}");
+}
+
+/// Answers with the status that the path names.
+const SERVER: &str = "
+import os, socket
+server = socket.create_server(('', int(os.environ['PORT'])))
+while True:
+    with server.accept()[0] as link:
+        if request := link.recv(99): link.send(b'HTTP/1.0 ' + request[5:8] + b' X' + bytes([13, 10] * 2))";
+
+#[test]
+fn requests_that_a_rule_redirects_count_for_the_task_that_gets_them() {
+    let outside = network::build().unwrap();
+    let call = |port: u16, status: u16, times| {
+        let (address, request) =
+            (format!("{}:{port}", network::HOST), format!("GET /{status} HTTP/1.0\r\n\r\n"));
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                network::enter(&outside).unwrap();
+                assert!((0..times).all(|_| ask(&address, &request)));
+            });
+        });
+    };
+    // Its threads must start in the new namespace.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let cluster = common::start(common::small_config(1)).await;
+        let mut ports = Vec::new();
+        for job in ["even", "odd"] {
+            let command = format!("command = ['{PYTHON}', '-c', \"\"\"{SERVER}\"\"\"]");
+            let fields = "cpu = 0.1\npromise = 'p99 under 30 s at 10 rps'\nready = { tcp = true }";
+            common::submit(&cluster, &format!("name = '{job}'\n{fields}\n{command}")).await;
+            let address = common::ready_tasks(&cluster, job, 1).await.remove(0).address.unwrap();
+            let port: u16 = address.rsplit(':').next().unwrap().parse().unwrap();
+            call(port, 200, 1);
+            counted(&cluster, job, 1).await;
+            ports.push(port);
+        }
+        let host = network::HOST;
+        let rules = format!(
+            "add table ip nat; add chain ip nat pre {{ type nat hook prerouting priority -100; }};
+             add rule ip nat pre tcp dport 80 tcp sport & 2 == 0 dnat to {host}:{}
+             add rule ip nat pre tcp dport 80 dnat to {host}:{}",
+            ports[0], ports[1]
+        );
+        assert!(Command::new("nft").arg(rules).status().unwrap().success());
+        eventually("the rules to be found", async || {
+            call(80, 200, 4);
+            (counted(&cluster, "even", 0).await.0 > 1 && counted(&cluster, "odd", 0).await.0 > 1)
+                .then_some(())
+        })
+        .await;
+        eventually("the first to be unknown", async || {
+            let promises = cluster.client().report(Default::default()).await.ok()?.promises;
+            promises.iter().any(|it| it.unread > 0).then_some(())
+        })
+        .await;
+        call(80, 500, 60);
+        let failed = eventually("the later ones to count", async || {
+            let failed =
+                [counted(&cluster, "even", 0).await.1, counted(&cluster, "odd", 0).await.1];
+            (failed[0] + failed[1] >= 60).then_some(failed)
+        })
+        .await;
+        assert!(failed[0] + failed[1] == 60 && !failed.contains(&0), "{failed:?}");
+    });
 }

@@ -304,6 +304,11 @@ impl Ports {
         self.shared.traffic.whole_since = at;
     }
 
+    /// So many requests came by a way that was not watched.
+    pub fn miss(&mut self, requests: u64) {
+        self.shared.traffic.unknown += requests;
+    }
+
     /// Whether its packets should be copied whole, and not just their starts.
     pub fn wants_whole_packets(&self) -> bool {
         self.shared.copying.is_whole()
