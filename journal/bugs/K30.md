@@ -9,7 +9,7 @@ A second finding stands for 231 s, and the simulator waits for 120. The ends of 
 
 **Test.** `a_job_that_was_blamed_twice_beside_the_real_culprit_is_free_within_two_minutes`, seen to fail without the fix.
 
-The six seeds are in `seeds.rs`, but prove little: any change to a core gives every seed a new course, and all six passed before this fix. Only a few hundred other seeds were run, so the new rate is not known.
+The six seeds are in `seeds.rs`, but prove little: any change to a core gives every seed a new course, and all six passed before this fix. After [RTH-2](RTH-2.md), none of 5,000 seeds failed (0 to 1,499 and 200,000 to 203,499). The old rate would give 0.3 failures, so the new rate is still not known.
 
 **Cost.** Two real culprits are each tried again sooner, until [the curb](K20.md) stops that.
 

@@ -10,7 +10,7 @@
 Reprieves grow longer while they help, and rarer while they do not.
 
 **Test.** `controller/tests/host/locks.rs`. Three of its tests were seen to fail without the fix: the job had not run after 100 s.
-The tester's script was lost. In one run each of a new one, with a lock folder, the second service was silent for 9.7 s before and 1.9 s after.
+The tester's script was lost. In a new one the job computes for 0.1 s at a time under a lock folder. In one run each, the second service was silent for 39 s before, until the run ended, and for 3.2 s after.
 
 **Cost.** A service that keeps missing its target by itself now lets a neighbour's frozen culprit run: at most 8 bad windows in the first minute of the test, and ever fewer.
 The judge holds 177 of 196, as before.
