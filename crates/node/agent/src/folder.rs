@@ -14,7 +14,7 @@
 //! private/handover             which requests have been counted at tasks' ports
 //! private/learned              what the next agent could not learn again at those ports
 //! private/unsent/START         measurements that a server lacks, by the agent's start
-//! private/unsent/spare-N       room for them on a full disk
+//! private/unsent.spare-N       room for them on a full disk
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent

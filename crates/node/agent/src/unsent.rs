@@ -126,15 +126,16 @@ fn write(path: &Path, length: u64, spill: &Spill) -> io::Result<u64> {
 }
 
 /// One for this start, and one for the next if that also finds the disk full.
-fn spares(beside: &Path) -> impl Iterator<Item = PathBuf> {
-    ["spare-1", "spare-2"].map(|name| beside.with_file_name(name)).into_iter()
+fn spares(of: &Path) -> impl Iterator<Item = PathBuf> {
+    let folder = of.parent().unwrap_or(of);
+    ["spare-1", "spare-2"].map(|name| folder.with_extension(name)).into_iter()
 }
 
 /// Sets room aside for a full disk, unless it is there.
-fn keep_spares(beside: &Path) -> io::Result<()> {
+fn keep_spares(of: &Path) -> io::Result<()> {
     let is_short = |spare: &PathBuf| !spare.metadata().is_ok_and(|it| it.len() >= SPARE_BYTES);
-    for spare in spares(beside).filter(is_short) {
-        spare.parent().map_or(Ok(()), fs::create_dir_all)?;
+    for spare in spares(of).filter(is_short) {
+        of.parent().map_or(Ok(()), fs::create_dir_all)?;
         let file = File::options().create(true).truncate(false).write(true).open(spare)?;
         rustix::fs::fallocate(file, FallocateFlags::empty(), 0, SPARE_BYTES)?;
     }
