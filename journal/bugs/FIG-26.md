@@ -29,5 +29,6 @@ One lookup for each local connection to such a task, and a search of its descrip
 ## What is left
 
 A connection that has closed before its packets are read, within about 60 ms, has no socket to ask about, and still counts. Guessing from the port's earlier callers could hide real requests.
+A BPF program on committed work's cgroup could record who opened each connection, which would be exact. It was not built: it would run for every promised task's packets, and needs root and cgroup v2.
 If both hops have SERVER spans, the second counts by its span.
 A script in `tests/known-bugs` shows the first.

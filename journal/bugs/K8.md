@@ -11,9 +11,18 @@ on different sides of that moment. After a crash on a stalled or full disk, the 
 
 ## Fix
 
-None, and none was built. The first needs each request's identity to be handed over, which a port does not know. For the second, an agent could hold its windows back until the
-moment is on disk, but a stalled disk would then silence a healthy host.
+Partly fixed. A span starts after its request came in, so its start can settle what its end cannot.
+
+- An agent that stops also writes down when its oldest open request came in. A span that started before that was counted. The time follows the file's rows, where older agents ignore it.
+- A span that started while no packets were seen, and before the first request that was, counts although it ends later.
 
 ## Test
 
-A script in `tests/known-bugs`: where spans end 100 ms after their replies, 510 of 500 requests count. If the load goes on, as many are missed when the next agent starts, so a cure for one side alone would make the total worse.
+`a_request_whose_span_outlasts_its_reply_counts_once_at_either_end_of_an_absence`, in `crates/core/requests/tests/records/join.rs`. Without the first half it counts 510 of 500, and without the second 890 of 900.
+
+## What is left
+
+Requests that came in after one that is still open count twice if their spans outlast the handover, and so do all such requests after a crash. Under steady load, as many used to be missed at the other end, which hid this in the total.
+A script in `tests/known-bugs` shows the first. The cure is to hand over each open request's arrival, and to pair spans with those.
+
+For a crash on a stalled disk, an agent could hold its windows back until the moment is on disk, but that disk would then silence a healthy host.

@@ -27,6 +27,8 @@ pub(crate) type Watches = BTreeMap<TaskId, Watch>;
 pub(crate) type Legacies = BTreeMap<TaskId, Legacy>;
 type Save = (Watches, Option<Legacies>, Option<oneshot::Sender<()>>);
 type Row = (TaskId, Vec<Range<Mono>>, Mono);
+/// A row's `until` and `cleared`. These follow the rows, where an older agent neither reads nor writes.
+type Cleared = (Mono, Mono);
 
 /// Writes on a thread of its own, which ends when this is dropped.
 pub(crate) struct Handover {
@@ -39,10 +41,15 @@ pub(crate) struct Handover {
 /// The file's times count from a boot. One that is still to come is of an earlier boot, and would have
 /// the task's spans taken as counted. One that has passed is before any span of this boot's processes.
 fn earlier(bytes: &[u8], now: Mono) -> Watches {
-    let mut rows: Vec<Row> = postcard::from_bytes(bytes).unwrap_or_default();
+    let (mut rows, rest): (Vec<Row>, _) = postcard::take_from_bytes(bytes).unwrap_or_default();
+    let more: BTreeMap<TaskId, Cleared> = postcard::from_bytes(rest).unwrap_or_default();
     rows.retain(|(_, _, until)| *until <= now);
     rows.iter_mut().for_each(|(_, gaps, _)| gaps.retain(|gap| gap.start <= now));
-    rows.into_iter().map(|(task, gaps, until)| (task, Watch { gaps, until })).collect()
+    let watch = |(task, gaps, until)| {
+        let cleared = more.get(&task).filter(|it| it.0 == until).map_or(Mono(0), |it| it.1);
+        (task, Watch { gaps, until, cleared })
+    };
+    rows.into_iter().map(watch).collect()
 }
 
 /// If this fails the last file stays, which does no harm.
@@ -60,11 +67,13 @@ impl Handover {
         let legacies = postcard::from_bytes(&read(&learned)).unwrap_or_default();
         let (save, wanted) = mpsc::channel::<Save>();
         thread::Builder::new().name("handover".into()).spawn(move || {
-            let mut saved = Vec::new();
+            let mut saved = Default::default();
             while let Ok(first) = wanted.recv() {
                 let (watches, legacies, done) = wanted.try_iter().last().unwrap_or(first);
+                let more = watches.iter().map(|(&task, it)| (task, (it.until, it.cleared)));
+                let more: BTreeMap<TaskId, Cleared> = more.collect();
                 let rows = watches.into_iter().map(|(task, it)| (task, it.gaps, it.until));
-                let rows: Vec<Row> = rows.collect();
+                let rows: (Vec<Row>, _) = (rows.collect(), more);
                 let write = || write_in_place(&file, &postcard::to_stdvec(&rows).ok()?).ok();
                 if rows != saved && write().is_some() {
                     saved = rows;
@@ -93,5 +102,8 @@ fn times_from_before_a_reboot_are_not_taken_for_the_future() {
     let rows: Vec<Row> =
         vec![(TaskId(1), vec![past.clone(), future], Mono(50)), (TaskId(2), vec![], Mono(1000))];
     let watches = earlier(&postcard::to_stdvec(&rows).unwrap(), Mono(100));
-    assert_eq!(watches, [(TaskId(1), Watch { gaps: vec![past], until: Mono(50) })].into());
+    assert_eq!(
+        watches,
+        [(TaskId(1), Watch { gaps: vec![past], until: Mono(50), cleared: Mono(0) })].into()
+    );
 }

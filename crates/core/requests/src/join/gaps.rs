@@ -4,6 +4,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use tailbound_model::Mono;
 
+use super::pairing::Timed;
 use crate::Traffic;
 
 /// Packets are seen again up to this long before the port is said to be whole.
@@ -19,6 +20,8 @@ pub struct Watch {
     pub gaps: Vec<Range<Mono>>,
     /// it counted all that ended before this.
     pub until: Mono,
+    /// So had all that came in before this, though their spans may end later.
+    pub cleared: Mono,
 }
 
 /// The last moment for `traffic` to count. It is far from any answer, so that each request and its span
@@ -41,6 +44,9 @@ pub(super) struct Gaps {
     last_answer: Mono,
     /// Until when earlier agents watched.
     pub inherited: Mono,
+    cleared: Mono,
+    /// When the first request that was seen after the last gap came in.
+    resumed: Mono,
 }
 
 impl Gaps {
@@ -50,31 +56,44 @@ impl Gaps {
             whole_since: Mono(0),
             last_answer: started,
             inherited: Mono(0),
+            cleared: Mono(0),
+            resumed: Mono(0),
         }
     }
 
-    pub fn inherit(&mut self, Watch { gaps, until }: Watch) {
-        (self.gaps, self.inherited) = (gaps.into(), until);
+    pub fn inherit(&mut self, Watch { gaps, until, cleared }: Watch) {
+        (self.gaps, self.inherited, self.cleared) = (gaps.into(), until, cleared);
         self.last_answer = self.last_answer.max(until);
     }
 
     pub fn watch(&self, until: Mono) -> Watch {
-        Watch { gaps: self.gaps.clone().into(), until }
+        Watch { gaps: self.gaps.clone().into(), until, cleared: self.cleared }
     }
 
-    /// Nothing that ends from this moment on lies in a gap, or was counted by an earlier agent.
+    /// Nothing that starts from this moment on lies in a gap, or was counted by an earlier agent.
     pub fn horizon(&self) -> Mono {
         self.inherited.max(self.whole_since)
     }
 
-    /// Whether an earlier agent has counted the request that ended `at` that time.
-    pub fn was_counted(&self, at: Mono) -> bool {
-        at < self.inherited && !self.contain(at)
+    /// Whether an earlier agent has counted this span's request.
+    pub fn was_counted(&self, span: &Timed) -> bool {
+        if span.end < self.inherited {
+            return !self.contain(span.end);
+        }
+        let mut earlier = self.gaps.iter().filter(|gap| gap.start < self.cleared);
+        !span.may_follow(self.cleared) && earlier.all(|gap| gap.end <= span.start)
+    }
+
+    /// Whether the request of a span that has found no exchange came while no packets were seen.
+    pub fn hide(&self, span: &Timed) -> bool {
+        let began_in = |gap: &Range<Mono>| gap.contains(&span.start);
+        self.contain(span.end)
+            || self.gaps.back().is_some_and(began_in) && !span.may_follow(self.resumed)
     }
 
     pub fn follow(&mut self, traffic: &Traffic) {
         if traffic.whole_since > self.whole_since {
-            self.whole_since = traffic.whole_since;
+            (self.whole_since, self.resumed) = (traffic.whole_since, Mono(u64::MAX));
             self.gaps.push_back(self.last_answer..traffic.whole_since);
             self.gaps.drain(..self.gaps.len().saturating_sub(MAX_GAPS));
         }
@@ -89,6 +108,8 @@ impl Gaps {
                 }
             }
         }
+        let after = traffic.exchanges.iter().filter(|it| it.answered >= self.whole_since - EARLY);
+        self.resumed = after.map(|exchange| exchange.opened).fold(self.resumed, Mono::min);
         let answers = traffic.exchanges.iter().map(|exchange| exchange.answered);
         self.last_answer = answers.fold(self.last_answer, Mono::max);
     }

@@ -239,10 +239,16 @@ impl Join {
         spans: &[Span],
     ) -> (Records, Option<Watch>) {
         traffic.iter().for_each(|traffic| self.gaps.follow(traffic));
-        let watch = self.watch(traffic.as_ref().map_or(Mono(0), quiet_end));
-        let cut = watch.as_ref().filter(|it| it.until > self.gaps.inherited);
+        let mut watch = self.watch(traffic.as_ref().map_or(Mono(0), quiet_end));
+        let cut = watch.as_mut().filter(|it| it.until > self.gaps.inherited);
         if let Some((traffic, watch)) = traffic.as_mut().zip(cut) {
-            traffic.exchanges.retain(|exchange| exchange.answered < watch.until);
+            let later = traffic.exchanges.extract_if(.., |it| it.answered >= watch.until);
+            let open = later.map(|exchange| exchange.opened).chain(traffic.oldest_waiting);
+            let cleared = open.fold(watch.until, Mono::min);
+            // Work that passes no port is not known to have been counted.
+            if !self.signs.needs_spans(clocks.now) {
+                watch.cleared = cleared;
+            }
         }
         (self.finish(clocks, traffic, spans), watch)
     }
@@ -330,16 +336,17 @@ impl Join {
             |span: &Span| is_idle && (!is_watched || span.end_unix_nanos < seen_until);
         let horizon = clocks.wall.saturating_sub(now.since(self.gaps.horizon())).as_nanos() as u64;
         for span in spans {
-            let early = (span.end_unix_nanos < horizon).then(|| Timed::new(clocks, *span).end);
+            let start = span.end_unix_nanos.saturating_sub(span.duration.as_nanos() as u64);
+            let early = (start < horizon).then(|| Timed::new(clocks, *span));
             match span.role {
-                Role::Served if early.is_some_and(|end| self.gaps.was_counted(end)) => {
+                Role::Served if early.is_some_and(|it| self.gaps.was_counted(&it)) => {
                     self.found.other_spans.push(*span);
                 }
                 Role::Other => self.found.by_span.push(*span),
                 Role::LeftOut if is_portless(span) => {}
                 Role::Served if is_portless(span) => {
                     self.found.in_gaps +=
-                        usize::from(early.is_some_and(|end| self.gaps.contain(end)));
+                        usize::from(early.is_some_and(|it| self.gaps.contain(it.end)));
                     self.found.by_span.push(*span);
                 }
                 _ => waiting.push(Timed::new(clocks, *span)),
@@ -356,7 +363,7 @@ impl Join {
                 self.found.other_spans.push(timed.span);
             } else if patient && traffic.oldest_waiting.is_some_and(|at| timed.may_follow(at)) {
                 return true;
-            } else if timed.span.role == Role::Served && self.gaps.contain(timed.end) {
+            } else if timed.span.role == Role::Served && self.gaps.hide(timed) {
                 // It must not use up the credit of a later request, whose own span would then count too.
                 self.found.by_span.push(timed.span);
                 self.found.in_gaps += 1;

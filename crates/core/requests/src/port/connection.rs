@@ -257,6 +257,12 @@ impl Connection {
         self.protocol.needs_its_start() && !self.closed
     }
 
+    /// When the oldest request that has not ended came in.
+    pub fn oldest_open(&self) -> Option<Mono> {
+        let records = self.asks.queue.iter().map(|ask| &ask.record).chain(&self.asks.unclaimed);
+        records.filter(|record| !record.counted).map(|record| record.opened).min()
+    }
+
     pub fn has_requests(&self) -> bool {
         !self.asks.is_empty()
     }

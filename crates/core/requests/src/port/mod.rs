@@ -319,10 +319,13 @@ impl Ports {
         self.shared.weight
     }
 
-    /// Takes what has happened for the last time, with the replies that may be over.
+    /// Takes what has happened for the last time, with the replies that may be over. Every request that
+    /// is left then counts as waiting.
     pub fn take_last(&mut self, now: Mono) -> Traffic {
         self.connections.values_mut().for_each(|it| it.finish_replies(now, &mut self.shared));
-        self.take(now)
+        let traffic = self.take(now);
+        let oldest_waiting = self.connections.values().filter_map(Connection::oldest_open).min();
+        Traffic { oldest_waiting, ..traffic }
     }
 
     /// Takes what has happened, given that every packet up to `now` has been followed.

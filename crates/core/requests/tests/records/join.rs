@@ -440,7 +440,18 @@ fn each_request_counts_once_in_its_own_second_although_its_exporter_outwaits_the
 /// A request ends each 10 ms for 10 s, and its exporter is `lag` behind. Each agent runs from and to
 /// these milliseconds, and is then stopped or killed. Gives the count that is sent for each second.
 fn through_agents(agents: &[(u32, u32)], lag: u32, killed: bool) -> Vec<u64> {
-    let (at, ends) = (|millis: u32| START + millis * MS, || (0..1000).map(|n| 10 * n + 3));
+    with_spans_that_outlast(0, 1000, agents, lag, killed)
+}
+
+/// The same for so many `requests`, whose spans end `tail` milliseconds after their replies.
+fn with_spans_that_outlast(
+    tail: u32,
+    requests: u32,
+    agents: &[(u32, u32)],
+    lag: u32,
+    killed: bool,
+) -> Vec<u64> {
+    let (at, ends) = (|millis: u32| START + millis * MS, || (0..requests).map(|n| 10 * n + 3));
     let (mut counts, mut left, mut exported) = (vec![0; 10], None::<Watch>, 0);
     for &(from, to) in agents {
         let (mut join, mut records) = (Join::new(at(from), START, &[TARGET]), Vec::new());
@@ -451,8 +462,8 @@ fn through_agents(agents: &[(u32, u32)], lag: u32, killed: bool) -> Vec<u64> {
                 Exchange { opened, answered, took, kind: 1, ..Exchange::default() }
             };
             let span = |end: u32| Span {
-                end_unix_nanos: (EPOCH + end * MS).as_nanos() as u64,
-                duration: 2 * MS,
+                end_unix_nanos: (EPOCH + (end + tail) * MS).as_nanos() as u64,
+                duration: (2 + tail) * MS,
                 failed: false,
                 role: Role::Served,
                 path: 0,
@@ -463,7 +474,7 @@ fn through_agents(agents: &[(u32, u32)], lag: u32, killed: bool) -> Vec<u64> {
             let traffic =
                 Some(Traffic { exchanges, settled: at(now), whole_since, ..Traffic::default() });
             let due = std::mem::replace(&mut exported, now.saturating_sub(lag))..exported;
-            let spans = Vec::from_iter(ends().filter(|end| due.contains(end)).map(span));
+            let spans = Vec::from_iter(ends().filter(|end| due.contains(&(end + tail))).map(span));
             let clocks = Clocks { now: at(now), wall: EPOCH + now * MS, fleet: EPOCH + now * MS };
             let (some, watch) = match now == to && !killed {
                 true => join.hand_over(clocks, traffic, &spans),
@@ -489,5 +500,15 @@ fn what_one_agent_counted_at_the_port_the_next_does_not_count_by_its_span() {
         let crashed = through_agents(&agents, lag, true);
         assert!(crashed.iter().all(|count| *count <= 100), "{lag}: {crashed:?}");
         assert_eq!((&crashed[..3], &crashed[6..]), (&[100; 3][..], &[100; 4][..]), "{lag}");
+    }
+}
+
+#[test]
+fn a_request_whose_span_outlasts_its_reply_counts_once_at_either_end_of_an_absence() {
+    let agents = [(0, 4500), (6000, 15_000)];
+    for (requests, lag) in [500, 900].into_iter().flat_map(|it| [(it, 100), (it, 700), (it, 3000)])
+    {
+        let counts = with_spans_that_outlast(100, requests, &agents, lag, false);
+        assert_eq!(counts.iter().sum::<u64>(), u64::from(requests), "{lag}: {counts:?}");
     }
 }
