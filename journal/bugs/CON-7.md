@@ -26,3 +26,7 @@ every slow starter that has no `ready` check and deploys today.
 `connections::a_task_that_is_published_and_never_listens_has_refused_its_clients`.
 
 **Cost.** A promised worker that never listens now fails the connections that anyone makes to its `PORT`.
+
+**A new bug from the counting of refusals.** A fault run then found 998 of 1,000 spans at a coverage of 1, every 5 s. The counter declares a port and never listens. After its first 60 s
+the agent's own refused check of that port became a request that does not count, and took a span with it. A refused check now leaves nothing:
+`a_refused_check_leaves_nothing_that_a_span_could_be_paired_with`.

@@ -1,6 +1,10 @@
 //! The supervisor's watch over the disk that holds the task folder.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tailbound_lifecycle::Exit;
@@ -30,6 +34,8 @@ pub struct DiskWatch {
     broken: Option<(Mono, String)>,
     /// What the last search found, and when.
     litter: Option<(Mono, Vec<Piece>)>,
+    /// What a search found as the disk last filled up. A task may remove its files before it fails.
+    first_litter: Arc<OnceLock<Vec<Piece>>>,
     /// The search for the tasks that are filling the disk, if one is under way.
     survey: FuturesUnordered<JoinHandle<Vec<Culprit>>>,
 }
@@ -42,6 +48,7 @@ impl DiskWatch {
             last_full: None,
             broken: None,
             litter: None,
+            first_litter: Arc::default(),
             survey: FuturesUnordered::new(),
         }
     }
@@ -54,7 +61,11 @@ impl DiskWatch {
             self.test(now);
         }
         let obstacle = self.obstacle();
-        self.litter.take_if(|_| before.is_none() && obstacle.is_some());
+        if before.is_none() && obstacle.is_some() {
+            (self.litter, self.first_litter) = (None, Arc::default());
+            let (found, root) = (self.first_litter.clone(), self.folder.root().to_owned());
+            tokio::task::spawn_blocking(move || found.set(litter::find(&root)));
+        }
         match (before, &obstacle) {
             (None, Some(obstacle)) => tracing::warn!("taking no new tasks: {obstacle}"),
             (Some(_), None) => tracing::info!("the host's disk can be used again"),
@@ -138,6 +149,8 @@ impl DiskWatch {
             self.litter.get_or_insert_with(|| (now, litter::find(self.folder.root())));
         // Files' times lag by a tick.
         let since = (clock::wall().seconds() - now.since(since).as_secs_f64()) as i64 - 1;
-        of.is_due_to(pieces.iter().filter(|piece| piece.user == user && piece.changed >= since))
+        let is_its = |piece: &&Piece| piece.user == user && piece.made >= since;
+        let mut searches = self.first_litter.get().into_iter().chain([&*pieces]);
+        searches.any(|pieces| of.is_due_to(pieces.iter().filter(is_its)))
     }
 }

@@ -20,7 +20,7 @@
 //! private/tasks/TASK/record    written by the agent
 //! private/tasks/TASK/run       written by the keeper
 //! private/tasks/TASK/exit      left by the reaper if the task outlived its keeper
-//! private/tasks/TASK/overran   left by the keeper if the task outlived its `timeout`
+//! private/tasks/TASK/overran   left by the keeper or its reaper if the task outlived its `timeout`
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
 //! private/tasks/TASK/output.bookmark  how far that has been copied

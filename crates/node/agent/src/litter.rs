@@ -20,8 +20,8 @@ const SEARCH_LIMIT: Duration = Duration::from_secs(1);
 /// A file or folder that a job's user owns.
 pub struct Piece {
     pub user: u32,
-    /// In seconds since 1970.
-    pub changed: i64,
+    /// In seconds since 1970. Where the file system does not keep that, its last change stands in.
+    pub made: i64,
     pub bytes: u64,
 }
 
@@ -42,8 +42,9 @@ pub fn find(task_folder: &Path) -> Vec<Piece> {
             let matters = (is_folder || is_open(&folder)) && path != task_folder;
             let Some(found) = matters.then(|| on_disk(&path)).flatten() else { continue };
             if is_jobs_user(found.stx_uid) {
-                let (changed, bytes) = (found.stx_ctime.tv_sec, found.stx_blocks * 512);
-                pieces.push(Piece { user: found.stx_uid, changed, bytes });
+                let has_birth = found.stx_mask & StatxFlags::BTIME.bits() != 0;
+                let made = if has_birth { found.stx_btime } else { found.stx_ctime }.tv_sec;
+                pieces.push(Piece { user: found.stx_uid, made, bytes: found.stx_blocks * 512 });
             }
             match (is_folder, is_open(&found)) {
                 (true, true) => folders.push_front((path, found)),
@@ -63,5 +64,5 @@ fn is_open(folder: &Statx) -> bool {
 /// Asks no file server, which may be dead.
 fn look_at(path: &Path) -> Option<Statx> {
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
-    rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS).ok()
+    rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME).ok()
 }

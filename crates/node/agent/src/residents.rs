@@ -276,13 +276,14 @@ impl Residents {
         let (image, mounts) =
             (template.image.clone(), volumes.iter().map(|it| it.1.clone()).collect());
         let (launcher, guard) = (self.launcher.clone(), self.guard.clone());
+        let timeout = assignment.timeout;
         let launch_over = Box::new(move |inherited: &_| {
             let tracing = guard.variables(&watched, inherited);
             launcher.launch((task, attempt), &assignment, &ports, (&work, &volumes), tracing)
         });
         let launch = launch_over(&BTreeMap::new());
         ensure!(image.is_some() || !launch.command.is_empty(), "the job has no command");
-        Ok((launch, image.map(|name| container::Image { name, mounts, launch_over })))
+        Ok((launch, image.map(|name| container::Image { name, mounts, timeout, launch_over })))
     }
 
     /// Call it before any task is stopped for this assignment.

@@ -80,6 +80,28 @@ async fn a_shutdown_lets_every_task_save_and_they_run_again_after_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_timeout_fails_the_task_that_outlived_it_with_no_keeper_alive() {
+    const LIMIT: Duration = Duration::from_secs(10);
+    let (mut cluster, scratch) = start().await;
+    let fields = format!("tasks = 1\nretries = 0\ntimeout = '{LIMIT:?}'");
+    scratch.submit(&cluster, "slow", WAITER, &fields).await;
+    let running = task_in(&cluster, "slow", TaskState::Running).await;
+    let keeper = keeper_of(&running);
+    // In this order neither applies the floor, which would leave the task frozen.
+    let pid = rustix::process::Pid::from_raw(keeper as i32).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::STOP).unwrap();
+    cluster.pause("host-1").unwrap();
+    kill(keeper).await;
+    cluster.kill("host-1").unwrap();
+    sleep(LIMIT + Duration::from_secs(2)).await;
+    scratch.touch("go");
+    until_dead(running.pid.unwrap()).await;
+    cluster.restart("host-1").unwrap();
+    let reason = task_in(&cluster, "slow", TaskState::Failed).await.reason.unwrap();
+    assert!(reason.contains("timed out"), "{reason}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_timeout_fails_the_task_that_outlived_it_while_the_agent_was_paused_and_no_other() {
     const LIMIT: Duration = Duration::from_secs(10);
     let (cluster, quick) = start().await;

@@ -141,10 +141,51 @@ async fn a_task_that_fills_the_disk_from_outside_its_folder_fails_and_its_victim
     let script = "mkdir $S/disk/var/tmp/own; cd $S/disk/var/tmp/own; \
                   n=0; while fallocate -l 1M $((n += 1)); do :; done; exit 1";
     scratch.submit(&cluster, "filler", script, "tasks = 1").await;
-    let has_ended = |task: &Task| matches!(task.state, TaskState::Failed | TaskState::Stopped);
     assert_eq!(task_where(&cluster, "filler", has_ended).await.state, TaskState::Failed);
     scratch.touch("go");
     assert_eq!(task_where(&cluster, "victim", has_ended).await.state, TaskState::Stopped);
+}
+
+/// A host whose disk has a folder that every job may write in.
+async fn host_with_shared_folder(disk: &Disk) -> Cluster {
+    fs::create_dir(disk.0.join("shared")).unwrap();
+    fs::set_permissions(disk.0.join("shared"), PermissionsExt::from_mode(0o1777)).unwrap();
+    disk.host().await
+}
+
+fn has_ended(task: &Task) -> bool {
+    matches!(task.state, TaskState::Failed | TaskState::Stopped)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_removes_its_files_before_it_fails_is_not_excused() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let cluster = host_with_shared_folder(&disk).await;
+    let script = "cd $S/disk/shared; n=0; while fallocate -l 1M $((n += 1)); do :; done; \
+                  until [ -e $S/go ]; do sleep 0.1; done; rm ./*; exit 1";
+    scratch.submit(&cluster, "filler", script, "tasks = 1").await;
+    let is_blocked = async || cluster.client().host("host-1").await.ok()?.blocked.then_some(());
+    eventually("a full disk", is_blocked).await;
+    scratch.touch("go");
+    assert_eq!(task_where(&cluster, "filler", has_ended).await.state, TaskState::Failed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_adds_a_line_to_its_jobs_large_file_has_not_filled_the_disk() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let cluster = host_with_shared_folder(&disk).await;
+    let first = "fallocate -l 20M $S/disk/shared/results; sleep 3";
+    scratch.submit(&cluster, "etl", first, "tasks = 1").await;
+    task_in(&cluster, "etl", TaskState::Succeeded).await;
+    let second = "echo more >> $S/disk/shared/results; echo added; \
+                  until [ -e $S/go ]; do sleep 0.1; done; exit 1";
+    scratch.submit(&cluster, "etl", second, "tasks = 1").await;
+    logs_with(&cluster, "etl", "added").await;
+    fs::write(disk.0.join("others"), vec![1; 64 << 20]).unwrap_err();
+    scratch.touch("go");
+    assert_eq!(task_where(&cluster, "etl", has_ended).await.state, TaskState::Stopped);
 }
 
 /// Empties every spare file, as a power cut does before they have reached the disk.

@@ -126,7 +126,8 @@ impl Connection {
         if (finishes || segment.resets) && !std::mem::replace(&mut self.closed, true) {
             let published = talk.port.published;
             let is_starting = published.is_none_or(|published| at.since(published) < SLOW_START);
-            if self.knocking && !talk.port.has_listened && is_starting {
+            // A check that was refused has no span, and must not be taken for another request's.
+            if self.knocking && (talk.asks.is_check || !talk.port.has_listened && is_starting) {
                 talk.count_unknown(published.is_some().into());
                 talk.queue().clear();
             }

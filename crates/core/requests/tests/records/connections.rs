@@ -174,3 +174,12 @@ fn a_task_that_is_published_and_never_listens_has_refused_its_clients() {
     wire.ports.publish(crate::wire::START);
     assert_eq!([refuse(&mut wire, 1000), refuse(&mut wire, 61_000)], ["~", "0!"]);
 }
+
+#[test]
+fn a_refused_check_leaves_nothing_that_a_span_could_be_paired_with() {
+    let mut wire = Wire::old();
+    wire.ports.publish(crate::wire::START);
+    wire.hop_limit = tailbound_requests::CHECK_HOP_LIMIT;
+    let traffic = wire.flag(61_000, false, SYN).flag(61_000, true, RST).take(61_009);
+    assert_eq!((traffic.exchanges.len(), traffic.unknown), (0, 0));
+}

@@ -9,7 +9,7 @@ use std::{
     os::unix::process::{CommandExt, ExitStatusExt},
     path::Path,
     process::{Command, ExitCode, ExitStatus},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -19,6 +19,8 @@ use super::signal;
 
 /// In the bundle: where runc writes the command's process id.
 const PID_FILE: &str = "command";
+/// In the bundle: the task's `timeout` in milliseconds, if it has one.
+const TIMEOUT_FILE: &str = "timeout";
 
 const POLL: Duration = Duration::from_millis(10);
 /// How long what a command leaves may take to end by itself.
@@ -40,13 +42,25 @@ pub fn mask_signals(how: libc::c_int) -> libc::sigset_t {
     }
 }
 
+/// Tells process 1 of the task's `timeout`, which its wait for other processes must not use up.
+pub fn remember_timeout(bundle: &Path, timeout: Option<Duration>) -> io::Result<()> {
+    timeout.map_or(Ok(()), |it| fs::write(bundle.join(TIMEOUT_FILE), it.as_millis().to_string()))
+}
+
+/// How long what a command leaves may take, if that has run for this long: half of the time left at most.
+fn polls_after(ran: Duration, bundle: &Path) -> u32 {
+    let timeout = fs::read_to_string(bundle.join(TIMEOUT_FILE)).ok().and_then(|it| it.parse().ok());
+    let left = timeout.map_or(Duration::MAX, Duration::from_millis).saturating_sub(ran);
+    POLLS.min((left / 2).div_duration_f64(POLL) as u32)
+}
+
 /// Starts the container in `bundle`, passes signals on to its command, and exits as that does.
 ///
 /// What a command leaves after its stop signal gets SIGTERM and is waited for, as with no image.
 pub fn run(bundle: &Path, name: &str) -> anyhow::Result<ExitCode> {
     // Elsewhere its signal to all would reach the whole machine.
     anyhow::ensure!(std::process::id() == 1, "only a keeper may run this");
-    let signals = mask_signals(libc::SIG_BLOCK);
+    let (signals, began) = (mask_signals(libc::SIG_BLOCK), Instant::now());
     let mut runc = Command::new("runc");
     runc.arg("--root").arg(bundle.join("state")).arg("--log").arg(bundle.join("runc.log"));
     // Being rootless makes it carry on when it may not create cgroups.
@@ -67,7 +81,8 @@ pub fn run(bundle: &Path, name: &str) -> anyhow::Result<ExitCode> {
         match rustix::process::wait(WaitOptions::NOHANG) {
             Ok(Some((pid, status))) if pid.as_raw_pid() == command && code.is_none() => {
                 let own = code_of(ExitStatus::from_raw(status.as_raw()));
-                await_rest(if is_stopping { POLLS_IN_A_STOP } else { POLLS });
+                let polls = polls_after(began.elapsed(), bundle);
+                await_rest(if is_stopping { POLLS_IN_A_STOP } else { polls });
                 if !is_stopping {
                     return Ok(own);
                 }
@@ -115,4 +130,18 @@ fn next_signal(blocked: &libc::sigset_t) -> io::Result<libc::c_int> {
 /// As a shell gives it, since process 1 cannot end itself with a signal.
 pub fn code_of(status: ExitStatus) -> ExitCode {
     ExitCode::from(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_wait_for_what_a_command_leaves_ends_before_the_tasks_timeout() {
+        let bundle = tempfile::tempdir().unwrap();
+        let wait = |millis| POLL * polls_after(Duration::from_millis(millis), bundle.path());
+        assert_eq!(wait(3200), Duration::from_secs(1));
+        remember_timeout(bundle.path(), Some(Duration::from_secs(4))).unwrap();
+        assert_eq!([0, 3200, 4100].map(|ran| wait(ran).as_millis()), [1000, 400, 0]);
+    }
 }

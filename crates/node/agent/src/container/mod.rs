@@ -68,6 +68,8 @@ pub struct Image {
     pub name: String,
     /// The host's folders that it sees, at the same paths.
     pub mounts: Vec<PathBuf>,
+    /// How long its command may run.
+    pub timeout: Option<std::time::Duration>,
     /// Gives the task's launch again, with the `OTEL_*` variables weighed against these of the image too.
     pub launch_over: Box<dyn Fn(&Variables) -> Launch>,
 }
@@ -76,7 +78,7 @@ type Variables = BTreeMap<String, String>;
 
 /// Readies a fresh copy of `image`, and turns `launch` into the command that runs it there.
 pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::Result<Launch> {
-    let Image { name: image, mounts, launch_over } = image;
+    let Image { name: image, mounts, timeout, launch_over } = image;
     let user = launch.user.context("containers need an agent that runs as root")?;
     ensure!(
         !LOCAL_TRANSPORTS.iter().any(|prefix| image.starts_with(prefix)),
@@ -125,6 +127,7 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     tree::remove(&bundle)?;
     fs::create_dir(&bundle)?;
     signal::remember(&bundle, config.stop_signal.as_deref())?;
+    init::remember_timeout(&bundle, *timeout)?;
     bundle::write_accounts(&bundle, &root, &launch, user)?;
     let spec = bundle::spec(&bundle, &root, config, &launch, user, (&folder.work(task), mounts))?;
     std::os::unix::fs::symlink(layer, bundle.join(LAYER))?;

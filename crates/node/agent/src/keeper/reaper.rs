@@ -43,6 +43,9 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     }
 
     let mut tasks = BTreeMap::from_iter(runs::unfinished(folder).filter(|it| it.1.is_own_child()));
+    let (watched, inherited) = (folder.clone(), Vec::from_iter(tasks.keys().copied()));
+    // Exits are still worth noting on a machine that has no thread to spare.
+    let _ = std::thread::Builder::new().spawn(move || runs::witness_timeouts(&watched, inherited));
     let flags = OFlags::RDONLY | OFlags::NONBLOCK;
     let open = |task: &TaskId| rustix::fs::open(folder.output(*task), flags, Mode::empty()).ok();
     let mut outputs = Vec::from_iter(tasks.keys().filter_map(open).map(File::from));

@@ -2,7 +2,7 @@
 
 use std::{
     cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     os::fd::OwnedFd,
     rc::{Rc, Weak},
@@ -290,17 +290,10 @@ impl Runs {
     /// The time of its exit would not do, since the keeper may see that late.
     async fn witness_timeout<T>(&self, task: TaskId) -> T {
         let folder = &self.0.folder;
-        let record = Record::load(&folder.record(task)).ok().flatten();
         let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
-        if let Some((limit, started)) =
-            record.and_then(|it| it.memo.assignment.timeout).zip(started)
-        {
-            tokio::time::sleep((started + limit).since(clock::now())).await;
-            if lives(folder, task) == Some(true)
-                && let Err(error) = std::fs::File::create(folder.overran(task))
-            {
-                tracing::warn!(%task, %error, "cannot note a timeout");
-            }
+        if let Some(deadline) = started.and_then(|started| deadline(folder, task, started)) {
+            tokio::time::sleep(deadline.since(clock::now())).await;
+            note_overrun(folder, task);
         }
         std::future::pending().await
     }
@@ -330,6 +323,28 @@ impl Runs {
             tracing::warn!(%task, %error, "cannot store an exit");
         }
         self.tell(Update::Run(task, stored.run.clone()));
+    }
+}
+
+fn deadline(folder: &Folder, task: TaskId, started: Mono) -> Option<Mono> {
+    Some(started + Record::load(&folder.record(task)).ok()??.memo.assignment.timeout?)
+}
+
+fn note_overrun(folder: &Folder, task: TaskId) {
+    if lives(folder, task) == Some(true)
+        && let Err(error) = std::fs::File::create(folder.overran(task))
+    {
+        tracing::warn!(%task, %error, "cannot note a timeout");
+    }
+}
+
+/// Does for the `tasks` of a dead keeper what that did at their timeouts. It returns after the last.
+pub fn witness_timeouts(folder: &Folder, tasks: Vec<TaskId>) {
+    let started = |task| Some(folder::load::<Stored>(&folder.run(task)).ok()?.started);
+    let due = tasks.into_iter().filter_map(|it| Some((deadline(folder, it, started(it)?)?, it)));
+    for (deadline, task) in BTreeSet::from_iter(due) {
+        std::thread::sleep(deadline.since(clock::now()));
+        note_overrun(folder, task);
     }
 }
 
