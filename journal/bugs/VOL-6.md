@@ -29,8 +29,7 @@ another thread. The ledger passes the result on, and the new host counts the cop
 
 A full count at each end of a process was weighed. It needs no message, but delays every restart and deploy of a large volume, and leaves [SEC-3](SEC-3.md).
 
-Only a folder on which the replica last ran is counted, since any other may itself be half a copy. And a copy must equal the count, or else hold what the replica left:
-`rsync --remove-source-files` that breaks off can leave more in the copy than in the source.
+A folder that is known to be a copy is not counted, since it may itself be half of one. The new copy must equal the count ([RDE-1](RDE-1.md)).
 
 `a_large_copy_that_lacks_one_file_is_not_started_on`, in the same file, fails on the earlier program.
 

@@ -139,6 +139,32 @@ async fn a_whole_copy_is_started_on_however_large_and_though_its_source_was_comp
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_differs_from_its_source_needs_an_operators_word_whatever_its_notes_say() {
+    // Each is run in the copy, with the source in `$1`.
+    let faults = [
+        "rm .made/data data/starts",
+        "rm -r .made $1/.made data/starts",
+        "echo deleted since > data/stale",
+    ];
+    for fault in faults {
+        let (cluster, scratch) = start(2).await;
+        scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+        let first = until_starts(&cluster, "db", 1).await;
+        let hosts = hosts(&cluster).await;
+        let parent = parents(&cluster, &scratch, hosts).await.remove(1);
+        stop(&cluster, "db").await;
+        let copy = Path::new(&parent).join(Path::new(&first).file_name().unwrap());
+        let script = format!("cp -a $1 {parent} && cd {} && {fault}", copy.display());
+        assert!(Command::new("sh").args(["-c", &script, "sh", &first]).status().unwrap().success());
+        order(&cluster, &format!("volume move db --replica 0 --to {}", hosts[1]));
+        scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+        let reason = until_refused(&cluster, "on its old host").await;
+        fs::write(reason.split_once("create ").unwrap().1.split_once(')').unwrap().0, "").unwrap();
+        ready_task(&cluster, "db").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn after_a_restore_volumes_wait_for_a_host_that_joined_after_the_backup() {
     let (mut cluster, scratch) = start(2).await;
     order(&cluster, "host forget host-2");

@@ -3,7 +3,7 @@
 use tailbound_ledger::{Afterwards, Change, Intent, Job, Release, Rollout, Transaction};
 
 use super::{
-    roster::Roster,
+    roster::{Roster, Surplus},
     step,
     verdict::{DEADLINE, Verdict, deadline, is_heard, is_new_program},
 };
@@ -34,8 +34,17 @@ impl Planner {
             }
             Rollout::Failed => None,
         };
-        if failure.is_some() {
-            step(transaction, settle(failure));
+        if let Some(evidence) = failure {
+            let mut outgoing = roster.outgoing();
+            let kept = outgoing.find(|(it, cause)| *cause == Surplus::ScaledDown && it.is_ready());
+            let advice = kept.map(|(Replica { task, host, .. }, _)| {
+                format!(
+                    "; task {} serves in its stead, and if that must end first, drain {}",
+                    task.id,
+                    host.name()
+                )
+            });
+            step(transaction, settle(Some(evidence + &advice.unwrap_or_default())));
         }
     }
 

@@ -175,7 +175,7 @@ impl Roster<'_> {
                 (Surplus::ScaledDown, _)
                     if replica.is_ready() && unserved > 0 && !replica.host.draining =>
                 {
-                    unserved -= 1;
+                    unserved -= usize::from(is_heard(survey, replica));
                     false
                 }
                 (Surplus::ScaledDown, _) => true,

@@ -124,16 +124,21 @@ impl Roster<'_> {
         let is_closed = |it: &Replica| {
             survey.digest(it.host).is_some_and(|digest| digest.closed.contains(&it.task.id))
         };
-        let listened = |(old, cause): &(Replica, Surplus)| {
+        // Only an agent that is heard, and has had the time to look, can say that an old one does not.
+        let may_listen = |(old, cause): &(Replica, Surplus)| {
+            let template = self.job.template_of(old.task);
+            let is_known =
+                is_heard(survey, old) && survey.since(old.host.registered) >= TRAFFIC_PATIENCE;
             *cause == Surplus::Outdated
-                && self.job.template_of(old.task).spans.kinds.contains(&SpanKind::Server)
-                && old.measured.is_some()
-                && !is_closed(old)
+                && old.is_ready()
+                && template.promise.is_some()
+                && template.spans.kinds.contains(&SpanKind::Server)
+                && !(is_known && is_closed(old))
         };
         is_closed(replica)
             && self.job.rollout == Rollout::Rolling
             && self.job.spec().template.ready.is_none()
-            && self.outgoing().any(listened)
+            && self.outgoing().any(may_listen)
     }
 
     fn shows_good_windows(&self, survey: &Survey, replica: &Replica) -> bool {

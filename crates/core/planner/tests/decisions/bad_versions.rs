@@ -419,3 +419,26 @@ fn a_version_that_never_opens_its_port_replaces_only_one_that_did_not_either() {
         assert_eq!(programs(&world), [left]);
     }
 }
+
+#[test]
+fn a_version_that_never_opens_its_port_gains_nothing_from_a_lapse_of_the_old_ones_agent() {
+    for restarts in [false, true] {
+        let mut world = serving(2, "promise");
+        world.programs.insert("closed", Program { listens: false, ..IDLE });
+        let old = world.ready("web").remove(0);
+        world.accept("web closed; promise");
+        world.run(20);
+        if restarts {
+            // Its new agent has yet to see the port.
+            world.register(old[1..].parse().unwrap(), 4.0, 2);
+            world.programs.insert("v1", Program { listens: false, ..HEALTHY });
+        } else {
+            world.silent.insert(old);
+        }
+        world.run(6);
+        world.silent.clear();
+        world.programs.insert("v1", HEALTHY);
+        world.run(80);
+        assert_eq!(programs(&world), ["v1"]);
+    }
+}

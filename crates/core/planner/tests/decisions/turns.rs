@@ -485,3 +485,33 @@ fn a_replica_that_was_scaled_away_gives_its_room_to_a_place_that_finds_no_other(
     world.run(60);
     assert_eq!((world.ready("web").len(), world.job("web").rollout), (1, Rollout::Complete));
 }
+
+#[test]
+fn a_scale_down_counts_on_no_replica_whose_host_is_silent() {
+    let mut world = serving(3, "class = 'reserved'; replicas = 3");
+    let tasks = world.tasks("web");
+    let (dead, live): (Vec<_>, Vec<_>) = tasks.iter().partition(|task| task.index < 2);
+    for task in dead {
+        world.silent.insert(world.ledger.host(task.host).name().to_string());
+    }
+    world.run(4);
+    world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 1 });
+    let host = world.ledger.host(live[0].host).name().to_string();
+    world.run_checking(40, |world| assert!(world.ready("web").contains(&host)));
+}
+
+#[test]
+fn a_scale_down_that_waits_for_a_standby_says_how_to_end_the_active_replica() {
+    let mut world = World::new(2, 4.0);
+    world.programs.insert("told", TOLD);
+    world.accept("web told; class = 'reserved'; replicas = 2");
+    let tasks = world.tasks("web");
+    tasks.iter().for_each(|task| tell(&mut world, task, task.index == 1, 0));
+    world.run(5);
+    world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 1 });
+    world.run(70);
+    let reason = world.job("web").failed_version.clone().unwrap().reason;
+    drain(&mut world, reason.split_once("drain ").unwrap().1);
+    world.run(5);
+    assert_eq!(Vec::from_iter(world.tasks("web").iter().map(|task| task.index)), [0]);
+}

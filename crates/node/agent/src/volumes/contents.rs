@@ -33,29 +33,3 @@ pub fn is_short_of(copy: Contents, source: Contents) -> bool {
     copy.entries < source.entries
         || copy.bytes.zip(source.bytes).is_some_and(|(copied, all)| copied < all)
 }
-
-/// Whether a moved copy is whole, by what its replica `left` and what its `source` holds now, unless
-/// neither tells. A source with less than was left may have been compacted, or emptied by the copying.
-pub fn is_whole(copy: Contents, left: Option<Contents>, source: Option<Contents>) -> Option<bool> {
-    if source == Some(copy) {
-        Some(true)
-    } else if source.into_iter().chain(left).any(|it| is_short_of(copy, it)) {
-        Some(false)
-    } else {
-        left.is_none_or(|left| left.bytes.is_some()).then_some(true)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_copy_that_took_files_off_its_source_is_not_whole_for_having_more_than_that() {
-        let all = |entries| Contents { entries, bytes: Some(entries) };
-        assert_eq!(is_whole(all(60), Some(all(100)), Some(all(40))), Some(false));
-        assert_eq!(is_whole(all(100), Some(all(100)), Some(all(0))), Some(true));
-        let many = Some(Contents { entries: QUICK, bytes: None });
-        assert_eq!(is_whole(all(6000), many, Some(all(4000))), None);
-    }
-}

@@ -145,6 +145,27 @@ impl Volumes {
             Some(Source::Counting) => bail!("its old host is counting the files that were moved"),
             None => None,
         };
+        let is_new = found.0.is_dir() && !names.iter().all(|name| found.is_as_noted(name));
+        if let Some(difference) = moved.as_ref().filter(|_| is_new).and_then(Moved::difference) {
+            // A note that is gone is no word of an operator's here: the copying may have left it out.
+            let word = wait.with_added_extension("accepted");
+            if word.try_exists()? {
+                if awaited {
+                    fs::remove_file(wait)?;
+                }
+                return Ok(());
+            }
+            if !awaited {
+                write_or_warn(&wait, b"");
+            }
+            bail!(
+                "its volumes are missing from {}; {difference}. Copy them again (to take them as they are, \
+                 create {}) and then delete {}, or start it empty with `tailbound volume abandon {job} --replica {replica}`",
+                found.0.display(),
+                word.display(),
+                wait.display(),
+            );
+        }
         if let Some(Loss { path, note }) = found.find_loss(volume.must_exist, names, user, moved)? {
             if !awaited {
                 write_or_warn(&wait, b"");

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_wire::{Contents, Count};
 
 use super::{
-    contents::{QUICK, count, is_short_of, is_whole},
+    contents::{QUICK, count, is_short_of},
     disks::{Mounts, make},
     place::write_or_warn,
 };
@@ -59,6 +59,23 @@ pub struct Moved<'a> {
     pub source: &'a Count,
 }
 
+impl Moved<'_> {
+    /// Says how the copy differs from its source. One with more is as wrong: it may be from before the stop.
+    pub fn difference(&self) -> Option<String> {
+        let (name, source) =
+            self.source.iter().find(|(name, it)| self.copy.get(*name) != Some(it))?;
+        let told = |it: Option<&Contents>| {
+            let (entries, bytes) = it.map_or((0, None), |it| (it.entries, it.bytes));
+            format!("{entries} files and folders of {} bytes", bytes.unwrap_or(0))
+        };
+        Some(format!(
+            "{name} holds {} here, and {} on its old host",
+            told(self.copy.get(name)),
+            told(Some(source))
+        ))
+    }
+}
+
 /// The folder `JOB.REPLICA.SERIAL`, which may not exist.
 pub struct Replica(pub PathBuf);
 
@@ -71,9 +88,8 @@ impl Replica {
         user: Option<u32>,
         moved: Option<Moved>,
     ) -> anyhow::Result<Option<Loss>> {
-        let is_volume = |path: &PathBuf| !path.ends_with(NOTES) && path.is_dir();
         // An empty one is a mount point without its disk.
-        if must_exist && !entries(&self.0)?.iter().any(is_volume) {
+        if must_exist && !entries(&self.0)?.iter().any(|it| is_volume(it)) {
             return Ok(Some(Loss { path: self.0.clone(), note: None }));
         }
         for name in names {
@@ -103,7 +119,7 @@ impl Replica {
         Ok(None)
     }
 
-    /// Whether a volume in a copy of the replica's folder lacks files.
+    /// Whether a copy of a volume lacks files that its replica left. A count of its source overrules that.
     fn broke_off(&self, name: &str, last: Note, moved: Option<&Moved>) -> anyhow::Result<bool> {
         let path = self.0.join(name);
         // A disk that was taken along is no copy.
@@ -112,9 +128,9 @@ impl Replica {
             let is_short = |left| count(&path, QUICK).is_ok_and(|it| is_short_of(it, left));
             return Ok(last.left.is_some_and(is_short));
         };
-        let whole =
-            copy.get(name).and_then(|it| is_whole(*it, last.left, source.get(name).copied()));
-        whole.map(|whole| !whole).with_context(|| {
+        let Some(left) = last.left.filter(|_| !source.contains_key(name)) else { return Ok(false) };
+        let is_short = copy.get(name).map(|it| is_short_of(*it, left));
+        is_short.filter(|is_short| *is_short || left.bytes.is_some()).with_context(|| {
             format!(
                 "the copy in {} cannot be compared with its source; once you are sure that it is \
                  whole, delete {}",
@@ -124,25 +140,26 @@ impl Replica {
         })
     }
 
-    /// Counts each volume that has a note, however long that takes.
+    /// Counts each volume, however long that takes.
     pub fn count(&self) -> Count {
         self.count_where(|_| true)
     }
 
-    /// The same, for those that are where a task last started on them. Any other may itself be half a copy.
+    /// The same, but for those that are known not to be where a task last started on them, and may be half a copy.
     pub fn count_as_source(&self) -> Count {
         self.count_where(|name| {
-            let both = self.noted(name).zip(self.look(name).ok());
-            both.is_some_and(|(last, now)| {
-                (last.folder, last.own_disk) == (now.folder, now.own_disk)
+            self.noted(name).is_none_or(|last| {
+                self.look(name)
+                    .is_ok_and(|now| (last.folder, last.own_disk) == (now.folder, now.own_disk))
             })
         })
     }
 
     fn count_where(&self, is_wanted: impl Fn(&str) -> bool) -> Count {
-        let notes = fs::read_dir(self.0.join(NOTES)).into_iter().flatten().flatten();
-        let names =
-            notes.filter_map(|it| it.file_name().into_string().ok()).filter(|it| is_wanted(it));
+        let volumes = entries(&self.0).unwrap_or_default().into_iter().filter(|it| is_volume(it));
+        let names = volumes
+            .filter_map(|it| Some(it.file_name()?.to_str()?.to_owned()))
+            .filter(|it| is_wanted(it));
         names
             .filter_map(|name| count(&self.0.join(&name), u64::MAX).ok().map(|it| (name, it)))
             .collect()
@@ -224,6 +241,10 @@ impl Replica {
         let own_disk = mounts.holding(&path)? != mounts.holding(&self.0)?;
         Ok(Note { folder: Inode::of(&self.0)?, volume: Inode::of(&path)?, own_disk, left: None })
     }
+}
+
+fn is_volume(path: &Path) -> bool {
+    !path.ends_with(NOTES) && path.is_dir()
 }
 
 fn has_lost_its_data(last: Note, now: Note, is_empty: bool) -> bool {

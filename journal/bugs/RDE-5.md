@@ -1,0 +1,1 @@
+See [RDE-1](RDE-1.md).
