@@ -317,6 +317,10 @@ impl Residents {
         }
     }
 
+    pub fn has_processes(&self, task: TaskId) -> bool {
+        self.group(task).is_ok_and(|group| group.is_empty().is_ok_and(|is_empty| !is_empty))
+    }
+
     /// Tells a container that could not start from one that exited.
     pub fn explain(&self, task: TaskId, exit: Exit) -> Exit {
         let suspect = exit == Exit::Code(1) && self.is_container(task);

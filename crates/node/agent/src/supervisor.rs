@@ -267,6 +267,10 @@ impl Supervisor {
                 lifecycle.handle_running(clock::now(), task, attempt, process);
             }
             RunState::Exited(exit) => {
+                // What is left of it may be saving its work, and only the guard thaws a job.
+                if residents.has_processes(task) {
+                    residents.ensure_watched(task, clock::now());
+                }
                 let (now, exit) = (clock::now(), residents.explain(task, exit));
                 let exit = self.disk.excuse(now, residents, task, exit);
                 lifecycle.handle_limits(now, task, residents.reached(task));

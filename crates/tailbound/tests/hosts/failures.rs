@@ -331,3 +331,25 @@ async fn a_teardown_leaves_nothing_even_with_the_agent_dead() {
     let left = find.args(["/sys/fs/cgroup", "-name", &groups]).output().unwrap().stdout;
     assert_eq!(String::from_utf8_lossy(&left), "");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_task_that_saves_after_its_shell_has_gone_is_thawed_by_the_next_agent() {
+    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let script = "(trap 'echo > $S/saving; until [ -e $S/go ]; do sleep 0.1; done; echo > $S/saved; exit' TERM; \
+        echo > $S/up; while :; do sleep 0.1; done); exit";
+    scratch.submit(&cluster, "work", script, "tasks = 1\nstop_timeout = '10m'").await;
+    let until =
+        async |name| eventually(name, async || scratch.path(name).exists().then_some(())).await;
+    until("up").await;
+    cluster.client().stop("work").await.unwrap();
+    until("saving").await;
+    // The keeper freezes it for most of each cycle, and leaves it as the next agent finds it.
+    for _ in 0..4 {
+        cluster.kill(HOST).unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        cluster.restart(HOST).unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+    scratch.touch("go");
+    until("saved").await;
+}
