@@ -9,6 +9,9 @@ use crate::{backend::Node, cgroup, error::read};
 /// These start the lines of a [`Home`] that are not the kernel's.
 const BATCH_LINE: &str = ":batch:";
 const COMMITTED_LINE: &str = ":committed:";
+/// Whether a v1 hierarchy had a named cgroup. Every process of a host must go by the same answer.
+const PRESENT_LINE: &str = ":present:";
+const ABSENT_LINE: &str = ":absent:";
 
 /// The cgroups that a process was started in, as `/proc/self/cgroup` lists them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,8 +57,21 @@ impl Home {
         self.named(Node::BATCH).or(self.named(Node::COMMITTED)).is_some()
     }
 
+    /// Whether this folder of a v1 hierarchy was there when its cgroup was named.
+    pub(crate) fn had(&self, dir: &Path) -> bool {
+        let says =
+            |start| self.0.lines().any(|it| it.strip_prefix(start).map(Path::new) == Some(dir));
+        // An earlier release noted neither.
+        says(PRESENT_LINE) || (!says(ABSENT_LINE) && dir.exists())
+    }
+
     fn with(self, start: &str, cgroup: Option<&Path>) -> Self {
-        let line = cgroup.map(|cgroup| format!("{start}{}\n", cgroup.display()));
-        Self(self.0 + &line.unwrap_or_default())
+        let Some(cgroup) = cgroup else { return self };
+        let mut dirs = cgroup::in_v1(&read("/proc/self/mountinfo").unwrap_or_default(), cgroup);
+        dirs.sort();
+        let notes = dirs.iter().map(|dir| {
+            format!("{}{}\n", if dir.exists() { PRESENT_LINE } else { ABSENT_LINE }, dir.display())
+        });
+        Self(format!("{}{start}{}\n{}", self.0, cgroup.display(), String::from_iter(notes)))
     }
 }

@@ -224,3 +224,43 @@ fn a_teardown_leaves_nothing_in_the_temporary_folder() {
     drop(host);
     assert!(!has_folder());
 }
+
+/// The v1 trees of these controllers get a cgroup with the holder's name, if that is beneath this process's.
+fn in_v1_trees(holder: &Holder, controllers: [&str; 2]) -> Vec<Holder> {
+    let own = fs::read_to_string("/proc/self/cgroup").unwrap();
+    let make = |line: &str| {
+        let (list, path) = line.split_once(':')?.1.split_once(':')?;
+        let wanted = list.split(',').any(|it| controllers.contains(&it));
+        let dir = PathBuf::from(format!("/sys/fs/cgroup/{list}{}", holder.name.display()));
+        (wanted && holder.name.parent() == Some(Path::new(path))).then_some(())?;
+        fs::create_dir(&dir).ok()?;
+        for file in ["cpuset.cpus", "cpuset.mems"].into_iter().filter(|it| dir.join(it).exists()) {
+            fs::write(dir.join(file), fs::read(dir.with_file_name(file)).unwrap()).unwrap();
+        }
+        Some(Holder { dir, name: holder.name.clone() })
+    };
+    own.lines().filter_map(make).collect()
+}
+
+#[test]
+fn a_process_that_starts_while_a_v1_batch_cgroup_is_gone_uses_it_as_the_others_do() {
+    let plain = Host::open(Isolation::open, "hybrid");
+    let Some(batch) = Holder::beside(&plain, "b") else { return };
+    let holders = in_v1_trees(&batch, ["cpu", "cpuset"]);
+    let home = Home::own().with_batch(Some(&batch.name));
+    let agent = open_at(&home, "v1");
+    let class = format!("tailbound-{}-batch", agent.config.key);
+    for Holder { dir, .. } in &holders {
+        fs::remove_dir(dir.join(&class)).and_then(|()| fs::remove_dir(dir)).unwrap();
+    }
+    let mut keeper = open_at(&home, "v1");
+    agent.isolation.task(BATCH).create(SIZE).unwrap();
+    keeper.start(BATCH, "exec sleep 600");
+    let groups = fs::read_to_string(format!("/proc/{}/cgroup", keeper.children[0].id())).unwrap();
+    let beneath = batch.name.join(class);
+    assert_eq!(groups.matches(beneath.to_str().unwrap()).count(), holders.len() + 1, "{groups}");
+    assert_eq!(keeper.isolation.missing_controls(), agent.isolation.missing_controls());
+    for idle in holders.iter().filter_map(|it| fs::read_to_string(it.dir.join("cpu.idle")).ok()) {
+        assert_eq!(idle.trim(), "1");
+    }
+}

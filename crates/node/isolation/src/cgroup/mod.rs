@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use mounts::Base;
+pub(crate) use mounts::{Base, in_v1};
 use parking_lot::Mutex;
 pub(crate) use setup::bases_at;
 use tailbound_model::{JobId, Memory, Millicores, Resources};

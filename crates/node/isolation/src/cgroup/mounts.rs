@@ -32,8 +32,9 @@ impl Base {
 /// Finds the starting cgroup of a v1 `controller`, or with `None`, of the v2 tree, from the text of
 /// `/proc/self/mountinfo` and `/proc/self/cgroup`.
 ///
-/// The cgroups that `home` names are used in the v2 tree, and in a v1 hierarchy that has them. But a
-/// class stays where the host with this `key` has it, since tasks or a keeper may be using it.
+/// The cgroups that `home` names are used in the v2 tree, and in a v1 hierarchy that had them when
+/// they were named. But a class stays where the host with this `key` has it, since tasks or a keeper
+/// may be using it.
 pub(super) fn find(
     mountinfo: &str,
     own: &str,
@@ -46,24 +47,43 @@ pub(super) fn find(
         names(list).then(|| Path::new(path))
     })?;
     let own = if own.ends_with(LEAF) { own.parent()? } else { own };
-    mountinfo.lines().rev().find_map(|line| {
-        let (mount, filesystem) = line.split_once(" - ")?;
-        let [kind, _, options] = filesystem.split(' ').collect::<Vec<_>>()[..] else { return None };
+    mounts(mountinfo).find_map(|Mount { kind, options, root, point }| {
         let matches = match controller {
             Some(_) => kind == "cgroup" && names(options),
             None => kind == "cgroup2",
         };
-        let mut fields = mount.split(' ').skip(3);
-        let (root, point) = (fields.next()?, fields.next()?);
         let below = own.strip_prefix(root).ok().filter(|_| matches)?;
         let v2 = controller.is_none();
         let choose = |class: Node, usual: PathBuf| {
             let named = home.named(class).and_then(|it| it.strip_prefix(root).ok());
-            let named = named.map(|it| Path::new(point).join(it)).filter(|it| v2 || it.exists());
+            let named = named.map(|it| Path::new(point).join(it)).filter(|it| v2 || home.had(it));
             named.filter(|_| !class.path(&usual, key).exists()).unwrap_or(usual)
         };
         let dir = choose(Node::COMMITTED, Path::new(point).join(below));
         Some(Base { batch: choose(Node::BATCH, dir.clone()), dir, v2 })
+    })
+}
+
+/// Where a cgroup is, or would be, in each v1 hierarchy.
+pub(crate) fn in_v1(mountinfo: &str, cgroup: &Path) -> Vec<PathBuf> {
+    let v1 = mounts(mountinfo).filter(|it| it.kind == "cgroup");
+    v1.filter_map(|it| Some(Path::new(it.point).join(cgroup.strip_prefix(it.root).ok()?))).collect()
+}
+
+struct Mount<'a> {
+    kind: &'a str,
+    options: &'a str,
+    root: &'a str,
+    point: &'a str,
+}
+
+/// The latest first.
+fn mounts(mountinfo: &str) -> impl Iterator<Item = Mount<'_>> {
+    mountinfo.lines().rev().filter_map(|line| {
+        let (mount, filesystem) = line.split_once(" - ")?;
+        let [kind, _, options] = filesystem.split(' ').collect::<Vec<_>>()[..] else { return None };
+        let mut fields = mount.split(' ').skip(3);
+        Some(Mount { kind, options, root: fields.next()?, point: fields.next()? })
     })
 }
 

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     CpuSet, Error, Home, Result,
     backend::{Backend, Node},
-    error::{make_dir, read, unless_gone, write},
+    error::{make_dir, read, try_all, unless_gone, write},
 };
 
 /// Processes may be forked into the starting cgroup while it is being emptied.
@@ -77,8 +77,8 @@ impl Cgroups {
 
     /// Creates a class with its weight, and says whether it is idle.
     pub(super) fn make_class(&self, class: Node) -> Result<bool> {
+        self.bases.values().try_for_each(|base| make_holder(base, class))?;
         if let Some(base) = self.bases.values().find(|base| base.v2) {
-            make_holder(base, class)?;
             self.delegate(base.above(class))?;
         }
         self.make(class)?;
@@ -129,11 +129,8 @@ impl Cgroups {
         }
         let Some((dir, v2)) = self.dir(Controller::Cpuset, node) else { return Ok(()) };
         let is_class = node.parent().is_none();
-        if !v2 && read(dir.join("cpuset.mems"))?.trim().is_empty() {
-            // A new v1 cpuset is empty, and accepts no process until it has both.
-            let parent = dir.parent().unwrap_or(&dir);
-            write(dir.join("cpuset.cpus"), read(parent.join("cpuset.cpus"))?)?;
-            write(dir.join("cpuset.mems"), read(parent.join("cpuset.mems"))?)?;
+        if !v2 {
+            fill_cpuset(&dir)?;
         }
         if is_class && let Err(error) = write(dir.join("cpuset.cpus"), &self.cpus) {
             // On v1, a host that restarts with fewer CPUs cannot shrink beneath its running jobs.
@@ -150,17 +147,29 @@ pub(crate) fn bases_at(home: &Home, key: &str) -> Vec<Base> {
     names.filter_map(|name| mounts::find(&mountinfo, &home.0, (home, key), name)).collect()
 }
 
-/// Makes the v2 cgroup that was named for a class, if its unit is not running.
+/// Makes the cgroup that was named for a class, if its unit is not running.
 fn make_holder(base: &Base, class: Node) -> Result<()> {
     let dir = base.above(class);
     if dir.exists() {
         return Ok(());
     }
     make_dir(dir)?;
-    match class == Node::BATCH {
-        true => unless_gone(write(dir.join("cpu.weight"), 1).and(write(dir.join("cpu.idle"), 1))),
-        false => Ok(()),
+    if dir == base.dir {
+        // Committed work goes beneath it.
+        return Ok(());
     }
+    let lowest = [("cpu.weight", 1), ("cpu.shares", 2), ("cpu.idle", 1)];
+    try_all(lowest.map(|(file, value)| write(dir.join(file), value)))
+}
+
+/// A new v1 cpuset is empty, and accepts no process until it has CPUs and memory. Its parent may be
+/// new too.
+fn fill_cpuset(dir: &Path) -> Result<()> {
+    let is_empty = read(dir.join("cpuset.mems"))?.trim().is_empty();
+    let Some(parent) = dir.parent().filter(|_| is_empty) else { return Ok(()) };
+    fill_cpuset(parent)?;
+    write(dir.join("cpuset.cpus"), read(parent.join("cpuset.cpus"))?)?;
+    write(dir.join("cpuset.mems"), read(parent.join("cpuset.mems"))?)
 }
 
 /// Or, if it is missing, whether it can be made.
