@@ -296,8 +296,8 @@ pub struct Progress {
     pub admitted: u64,
     /// Deltas that their hosts let go of before they were counted here.
     pub skipped: u64,
-    /// A second that lies a while back, and the deltas counted that were made before it.
-    pub aged: (u64, u64),
+    /// A second that lies a while back, the deltas counted that were made before it, and their checksum.
+    pub aged: (u64, u64, u64),
     /// It is copying a peer's history, and sends no receipts meanwhile.
     pub filling: bool,
 }

@@ -1,6 +1,6 @@
 //! Puts an agent together.
 
-use std::{cell::OnceCell, fs::File};
+use std::{cell::OnceCell, fs::File, pin::pin};
 
 use anyhow::Context;
 use tailbound_guard::Guard;
@@ -52,14 +52,20 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         let stop = async {
             signal.await;
             tracing::info!("stopping; tasks keep running for the next agent to adopt");
-            if let Some(started) = started.get() {
-                hand_over(started).await;
+            if let Some((guard, _)) = started.get() {
+                guard.hand_over().await;
             }
         };
-        tokio::select! {
-            outcome = serve(options, &started) => outcome,
+        let mut serving = pin!(serve(options, &started));
+        let outcome = tokio::select! {
+            outcome = &mut serving => outcome,
             () = stop => Ok(()),
+        };
+        // The supervisor now stands still, so that no attempt ends after the last is saved.
+        if let Some((_, spool)) = started.get() {
+            spool.flush().await;
         }
+        outcome
     });
     runtime.shutdown_background();
     outcome
@@ -122,7 +128,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         ticked: Box::new(keeper::lease_renewal(&folder)?),
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
-    let started = started.get_or_init(|| (guard.clone(), spool));
+    let (guard, _) = started.get_or_init(|| (guard, spool));
     let metrics = Metrics::default();
     if let Some(address) = options.metrics {
         metrics.serve(address, guard.clone(), uplink.clone()).await?;
@@ -136,7 +142,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         folder,
         lifecycle,
         residents,
-        guard,
+        guard: guard.clone(),
         uplink,
         prober,
         tester,
@@ -145,14 +151,8 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         shutdown,
     };
     supervisor::run(parts, evictions).await?;
-    hand_over(started).await;
-    Ok(())
-}
-
-/// Passes on, or keeps for the next agent, all that this one has measured or accepted.
-async fn hand_over((guard, spool): &(Guard, Spool)) {
     guard.hand_over().await;
-    spool.flush().await;
+    Ok(())
 }
 
 /// Enrolling voids the key of whoever has the name, so an agent must not enrol only to find that

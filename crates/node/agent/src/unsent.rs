@@ -75,6 +75,8 @@ impl Spool {
 
     /// Saves all that a server lacks, as the agent stops.
     pub async fn flush(&self) {
+        // Attempts wait for the next sketches, and no more will come.
+        self.uplink.sketches(None, Vec::new());
         let this = self.clone();
         let saved = tokio::task::spawn_blocking(move || this.save(Duration::ZERO));
         let _stuck = tokio::time::timeout(STUCK, saved).await;
@@ -215,6 +217,17 @@ mod tests {
         // It was closed 1.25 s after it began. This is the earliest that its last turn can come.
         sleep(Duration::from_millis(3000 - 1250) - INTERVAL).await;
         spool.save(LATE);
+        assert_eq!(read(&spool.path).len(), 1);
+    }
+
+    #[tokio::test]
+    async fn an_attempt_that_ends_after_the_last_sketches_is_kept_for_the_next_start() {
+        let (data, relay) = scratch();
+        let spool = Spool::start(data.path().join("unsent"), Incarnation(1), cut_off(&relay));
+        spool.uplink.attempt(true, Duration::from_secs(1));
+        spool.flush().await;
+        // The flush may have given up on a slow disk.
+        spool.save(Duration::ZERO);
         assert_eq!(read(&spool.path).len(), 1);
     }
 

@@ -122,10 +122,10 @@ impl HostFeed {
     }
 
     /// How to change the copy for the agent's next start, which has the deltas up to `saved`. It
-    /// grows only while some server lacks a delta that is `late` old. An agent that stops gives no time,
-    /// and then the copy also gets what a server has counted, but could still lose in a crash.
+    /// grows only while some server lacks a delta that is `late` old, or is slow to write one. An agent
+    /// that stops gives no time, and then the copy gets all that a server could still lose in a crash.
     pub fn spill(&self, now: Mono, late: Duration, saved: u64) -> Option<Spill> {
-        let safe = match late.is_zero() {
+        let safe = match late.is_zero() || self.outbox.is_long_unwritten(now) {
             true => self.replicas.stored_by_all(),
             false => self.replicas.counted_by_all(),
         };

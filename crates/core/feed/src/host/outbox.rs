@@ -27,6 +27,8 @@ const MERGEABLE: Duration = Duration::from_secs(300);
 const LISTENING: Duration = Duration::from_secs(1);
 /// A little over the time between a replica's checkpoints.
 const ASK_AFTER: Duration = Duration::from_secs(6);
+/// By this age an idle host has asked twice for a delta's receipt.
+const WRITTEN_WITHIN: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
 struct Delta {
@@ -96,6 +98,11 @@ impl Outbox {
         }
         let deltas = Vec::from_iter(after(saved).map(|delta| Unsent(delta.encoded.clone())));
         (!deltas.is_empty()).then_some(Spill { afresh, deltas, through: self.last_sequence })
+    }
+
+    /// Whether some replica has gone past its checkpoints without writing a delta, as on a full disk.
+    pub fn is_long_unwritten(&self, now: Mono) -> bool {
+        self.deltas.front().is_some_and(|oldest| now.since(oldest.made) > WRITTEN_WITHIN)
     }
 
     /// Whether every delta has reached at least one replica.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
 
 use super::{
+    dedup::Marks,
     expected::{BeforeGap, Gap},
     refill::{Books, Snapshot},
     slice::{Slice, Tier},
@@ -37,6 +38,7 @@ pub(super) struct Added {
     pub last_attempts: Vec<u64>,
     pub before_gap: BeforeGap,
     pub is_newcomer: bool,
+    pub marks: Marks,
 }
 
 impl Header {
@@ -66,9 +68,10 @@ impl Header {
     /// Puts a history together from those slices.
     pub fn with_slices(self, slices: BTreeMap<u64, Arc<Slice>>) -> Snapshot {
         let store = Store::restored(slices, self.rolled_until, self.blind_until);
-        let Added { last_attempts, before_gap, is_newcomer } = self.added;
+        let Added { last_attempts, before_gap, is_newcomer, marks } = self.added;
         let mut books = Books { before_gap, is_newcomer, ..self.books };
         books.dedup.restore_last_attempts(last_attempts);
+        books.dedup.marks = marks;
         Snapshot { books, store }
     }
 }

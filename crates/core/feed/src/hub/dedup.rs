@@ -81,6 +81,17 @@ pub(super) struct Dedup {
     /// How many of those admitted were made in each period from `young_from` on.
     young: BTreeMap<u64, u64>,
     young_from: u64,
+    /// Encoded apart.
+    #[serde(skip)]
+    pub marks: Marks,
+}
+
+/// Checksums of the admitted deltas' names, which tell two histories with equally many apart.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Marks {
+    all: u64,
+    /// By period, like [`Dedup::young`].
+    young: BTreeMap<u64, u64>,
 }
 
 impl Dedup {
@@ -108,8 +119,14 @@ impl Dedup {
             let vouches = one.vouches.iter().map(|vouch| (first(vouch.second), vouch.clone()));
             seen.beyond.insert(one.sequence, vouches.collect());
             seen.last_made = now_second.max(seen.last_made);
+            // An incarnation is random. The power keeps deltas 1 and 4 from passing for 2 and 3.
+            let mark = one.incarnation.0.wrapping_add(one.sequence).wrapping_pow(3);
+            self.marks.all = self.marks.all.wrapping_add(mark);
             if (self.young_from..now_second + PERIOD_SECONDS).contains(&one.made) {
-                *self.young.entry(one.made - one.made % PERIOD_SECONDS).or_default() += 1;
+                let period = one.made - one.made % PERIOD_SECONDS;
+                *self.young.entry(period).or_default() += 1;
+                let marks = self.marks.young.entry(period).or_default();
+                *marks = marks.wrapping_add(mark);
             }
         }
         let mut due = Vec::new();
@@ -154,8 +171,9 @@ impl Dedup {
     }
 
     /// See [`crate::Progress::aged`].
-    pub fn aged(&self) -> (u64, u64) {
-        (self.young_from, self.admitted.saturating_sub(self.young.values().sum()))
+    pub fn aged(&self) -> (u64, u64, u64) {
+        let mark = self.marks.young.values().fold(self.marks.all, |all, it| all.wrapping_sub(*it));
+        (self.young_from, self.admitted.saturating_sub(self.young.values().sum()), mark)
     }
 
     /// Whether every host that has been heard is counted from its first delta on, with no gap.
@@ -222,6 +240,7 @@ impl Dedup {
         self.seen.retain(|_, seen| lived.saturating_sub(seen.last_made) < MEMORY_SECONDS);
         self.young_from = (now_second / PERIOD_SECONDS).saturating_sub(1) * PERIOD_SECONDS;
         self.young = self.young.split_off(&self.young_from);
+        self.marks.young = self.marks.young.split_off(&self.young_from);
     }
 }
 

@@ -64,6 +64,7 @@ impl Comparison {
             let fewer_holes =
                 theirs.skipped < ours_before.skipped && theirs.admitted >= ours_before.admitted;
             // The last deltas of an agent that died are never sent again, and leave no hole.
+            // If each lacks equally many, the checksums say which of the two copies the other.
             let at_rest = ours.aged == ours_before.aged
                 && theirs_before.get(name).is_some_and(|old| old.aged == theirs.aged);
             let longer_tails = at_rest && theirs.aged.0 == ours.aged.0 && theirs.aged > ours.aged;
@@ -224,6 +225,7 @@ impl Snapshot {
                 last_attempts: self.books.dedup.last_attempts(),
                 before_gap: self.books.before_gap.clone(),
                 is_newcomer: self.books.is_newcomer,
+                marks: self.books.dedup.marks.clone(),
             },
         }
     }

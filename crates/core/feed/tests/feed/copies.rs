@@ -81,3 +81,24 @@ fn a_join_keeps_both_sides_of_a_second_in_which_they_weigh_the_same() {
     let both = joined(delta("a", JOB, 20), delta("b", JobId(2), 20));
     assert_eq!([JOB, JobId(2)].map(|job| count(&both, job)), [20, 20]);
 }
+
+#[test]
+fn two_histories_that_lack_equally_many_of_each_others_deltas_are_joined() {
+    let mut other = delta("b", JobId(2), 12);
+    other.contributors[0].incarnation = Incarnation(2);
+    let mut both = [history([delta("a", JOB, 20)]), history([other])];
+    for second in 0..800 {
+        for (ours, theirs) in [(0, 1), (1, 0)] {
+            let [ours, theirs] = both.get_disjoint_mut([ours, theirs]).unwrap();
+            ours.poll(EPOCH + second);
+            ours.handle_progress(&name("peer".into()), theirs.progress());
+            if ours.poll_refill(Mono(0) + Duration::from_secs(second)).is_some() {
+                ours.finish_refill(Some(theirs.snapshot()));
+            }
+        }
+    }
+    for history in &both {
+        assert_eq!([JOB, JobId(2)].map(|job| count(history, job)), [20, 12]);
+        assert_eq!(history.counts().refills, 1);
+    }
+}

@@ -285,3 +285,13 @@ fn an_agent_that_stops_keeps_what_servers_have_counted_and_not_yet_written() {
     let spill = |late| fleet.hosts[0].feed.spill(fleet.now, late, 0).map(|it| it.deltas.len());
     assert_eq!([Duration::from_secs(1), Duration::ZERO].map(spill), [None, Some(3)]);
 }
+
+#[test]
+fn a_running_agent_keeps_what_servers_have_counted_and_cannot_write() {
+    let mut fleet = Fleet::new(1, 1);
+    fleet.replicas[0].history = History::resume(fleet.replicas[0].id, EPOCH, None);
+    steady(&mut fleet, 20);
+    fleet.run(1500);
+    let spill = fleet.hosts[0].feed.spill(fleet.now, Duration::from_secs(1), 0);
+    assert_eq!(spill.map(|it| it.deltas.len()), Some(20));
+}

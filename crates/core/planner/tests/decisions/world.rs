@@ -259,6 +259,11 @@ impl World {
         self.commit(Change::Report(self.report(self.host(host))));
     }
 
+    /// Takes a digest of the host, with no report.
+    pub fn measure(&mut self, host: &str) {
+        self.fleet.observe(Arc::new(self.digest(self.host(host))), self.now);
+    }
+
     pub fn notice(&mut self, host: &str, notice: Notice) {
         let mut report = blank_report(self.host(host));
         report.notices.push((report.sequence, notice));
