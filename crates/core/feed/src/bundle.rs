@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
+    ops::Range,
     time::Duration,
 };
 
@@ -158,8 +159,10 @@ pub struct Bundle {
     /// Their requests, by fleet second and job.
     pub cells: BTreeMap<(u64, JobId), Cell>,
     /// The latest second in which one of them was made by a host that had learned fleet time, or 0.
-    /// It comes last, since deltas that earlier agents left on the disk lack it.
+    /// It and what follows come last, since deltas that earlier agents left on the disk lack them.
     pub dated: u64,
+    /// Earlier starts of their hosts, each with the closed seconds that are still being resent for it.
+    pub resending: Vec<(Incarnation, Range<u64>)>,
 }
 
 impl Bundle {

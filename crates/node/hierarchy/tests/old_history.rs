@@ -31,8 +31,10 @@ fn write_weeks(folder: &Path, now: u64) {
             let cell =
                 Cell { attempts: Attempts::one(true, Duration::from_secs(1)), ..Cell::default() };
             let cells = BTreeMap::from([((second, ALL_BATCH), cell)]);
-            history
-                .handle_bundle(second, Bundle { contributors: vec![name], cells, dated: second });
+            history.handle_bundle(
+                second,
+                Bundle { contributors: vec![name], cells, dated: second, ..Bundle::default() },
+            );
         }
         history.poll(second);
         let checkpoint = history.checkpoint();

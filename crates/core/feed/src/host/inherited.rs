@@ -2,6 +2,8 @@
 //!
 //! They keep their names, so a server that has one already refuses it, and they need receipts of their own.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tailbound_model::{Incarnation, Mono};
 
@@ -30,6 +32,8 @@ pub struct Spill {
 pub(super) struct Inherited {
     pub incarnation: Incarnation,
     pub replicas: Replicas,
+    /// The seconds that its deltas close.
+    pub closed: Range<u64>,
     outbox: Outbox,
     /// The fleet second of the last delta.
     made: u64,
@@ -38,8 +42,9 @@ pub(super) struct Inherited {
 impl Inherited {
     /// Takes the deltas up to the first that is damaged or out of turn.
     pub fn new(incarnation: Incarnation, deltas: Vec<Unsent>) -> Option<Self> {
-        // The zero stands for `dated` where an earlier release left that out.
-        let decode = |it: &Unsent| postcard::from_bytes::<Bundle>(&[&it.0[..], &[0]].concat()).ok();
+        // The zeros stand for the last fields of a bundle, where an earlier release left those out.
+        let decode =
+            |it: &Unsent| postcard::from_bytes::<Bundle>(&[&it.0[..], &[0, 0]].concat()).ok();
         let decoded = deltas.iter().map_while(decode);
         let mut next = None;
         let mut bundles = Vec::from_iter(decoded.take_while(|bundle| {
@@ -50,13 +55,21 @@ impl Inherited {
         let made = bundles.last()?.contributors[0].made;
         // Requests that came late for the last second would have gone up with the next.
         let closed = |bundle: &Bundle| Some(bundle.contributors[0].closes.as_ref()?.0);
+        let mut seconds = bundles.iter().find_map(closed).map_or(0..0, |first| first..first);
         if let Some((last, bundle)) =
             bundles.iter_mut().rev().find_map(|it| Some((closed(it)?, it)))
         {
+            seconds.end = last.saturating_add(1);
             let cells = bundle.cells.iter_mut().filter(|((second, _), _)| *second == last);
             cells.for_each(|(_, cell)| (cell.measured, cell.spans_measured) = (0, 0));
         }
-        Some(Self { incarnation, replicas: Replicas::default(), outbox: Outbox::of(bundles), made })
+        Some(Self {
+            incarnation,
+            replicas: Replicas::default(),
+            closed: seconds,
+            outbox: Outbox::of(bundles),
+            made,
+        })
     }
 
     /// Resends what is due, and returns whether anything is left. `second` is `now` in fleet time.

@@ -210,7 +210,8 @@ impl HostFeed {
     /// `windows` lists every measured task; each second is closed once, even if it is empty.
     pub fn push_sketches(&mut self, now: Mono, closed: Option<u64>, windows: Vec<JobWindow>) {
         let sender = (&self.hello.host, self.hello.incarnation);
-        self.outbox.push((now, &self.clock), sender, closed, windows);
+        let resending = self.inherited.iter().map(|it| (it.incarnation, it.closed.clone()));
+        self.outbox.push((now, &self.clock), sender, closed, windows, resending.collect());
     }
 
     /// Counts an attempt at a batch task that has ended. It goes up with the next sketches.

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     iter, mem,
+    ops::Range,
     time::Duration,
 };
 
@@ -120,6 +121,7 @@ impl Outbox {
         (host, incarnation): (&HostName, Incarnation),
         closed: Option<u64>,
         windows: Vec<JobWindow>,
+        resending: Vec<(Incarnation, Range<u64>)>,
     ) {
         // Until a replica knows that the host's last tasks are gone, it expects them in every second.
         // They may be those of an earlier start.
@@ -163,6 +165,7 @@ impl Outbox {
             vouches,
         };
         bundle.contributors.push(name);
+        bundle.resending = resending;
         bundle.dated = clock.learned().map_or(0, |time| time.second(now));
         let delta = Delta::of(&bundle, now, None);
         (self.bytes, self.newest) = (self.bytes + delta.bytes(), Some(bundle));

@@ -186,7 +186,7 @@ impl History {
         if self.copying.is_some() {
             self.meanwhile.push(&bundle);
         }
-        let Bundle { contributors, cells, dated } = bundle;
+        let Bundle { contributors, cells, dated, resending } = bundle;
         if cells.keys().any(|(_, job)| *job == ALL_BATCH) {
             self.state.books.dedup.note_attempts(&contributors);
         }
@@ -214,8 +214,10 @@ impl History {
                 continue;
             };
             books.correct(&host, (second, &jobs), &mut add);
-            if let Some((last, jobs)) =
+            // If the old agent's next second is still to come, the last that was heard here is whole.
+            if let Some((old, last, jobs)) =
                 books.rosters.handle_closed((&host, incarnation), second, jobs)
+                && !resending.iter().any(|(it, closed)| *it == old && closed.contains(&(last + 1)))
             {
                 jobs.into_iter()
                     .for_each(|job| add(last, job, Stored { doubted: 1, ..Stored::default() }));

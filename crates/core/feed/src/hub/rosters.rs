@@ -74,22 +74,22 @@ pub(super) struct Rosters {
 }
 
 impl Rosters {
-    /// If the host has a new agent, returns the last second that the old one closed and the job of
-    /// each task in it. Spans that came late for that second would have gone up with the next.
+    /// If the host has a new agent, returns the old one, the last second that it closed and the job of
+    /// each task in that. Spans that came late for that second would have gone up with the next.
     pub fn handle_closed(
         &mut self,
         (host, incarnation): (&HostName, Incarnation),
         second: u64,
         jobs: Vec<JobId>,
-    ) -> Option<(u64, Vec<JobId>)> {
+    ) -> Option<(Incarnation, u64, Vec<JobId>)> {
         let roster = self.hosts.entry(host.clone()).or_default();
         let shifted = |bits: u64, by: u64| bits.unbounded_shl(by.min(64) as u32);
         if let Some(back) = roster.latest.checked_sub(second) {
             roster.closed |= shifted(1, back);
             return None;
         }
-        let restarted = roster.incarnation.replace(incarnation) != Some(incarnation);
-        let cut_short = restarted.then(|| (roster.latest, roster.jobs.clone()));
+        let earlier = roster.incarnation.replace(incarnation).filter(|it| *it != incarnation);
+        let cut_short = earlier.map(|earlier| (earlier, roster.latest, roster.jobs.clone()));
         if roster.jobs.is_empty() {
             roster.busy_from = second;
         }

@@ -21,6 +21,7 @@ impl Merger {
     /// Merges `bundle` in, and yields the result early if it has grown large.
     pub fn push(&mut self, bundle: Bundle) -> Option<Bundle> {
         self.gathered.dated = self.gathered.dated.max(bundle.dated);
+        self.gathered.resending.extend(bundle.resending);
         self.gathered.contributors.extend(bundle.contributors);
         bundle.cells.into_iter().for_each(|(key, cell)| self.gathered.add(key, cell));
         let full = self.gathered.cells.len() >= MAX_CELLS

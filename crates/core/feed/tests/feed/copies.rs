@@ -21,7 +21,12 @@ fn delta(host: &str, job: JobId, count: u64) -> Bundle {
         vouches: Vec::new(),
     };
     let cell = Cell { series: Series::of_spans(requests(count, 0)), tasks: 1, ..Cell::default() };
-    Bundle { contributors: vec![name], cells: [((EPOCH, job), cell)].into(), dated: EPOCH }
+    Bundle {
+        contributors: vec![name],
+        cells: [((EPOCH, job), cell)].into(),
+        dated: EPOCH,
+        ..Bundle::default()
+    }
 }
 
 fn history(bundles: impl IntoIterator<Item = Bundle>) -> History {

@@ -171,6 +171,31 @@ fn coverage_returns_to_one_although_a_task_ended_while_the_server_was_cut_off() 
 }
 
 #[test]
+fn a_server_that_hears_a_new_agent_first_does_not_doubt_the_second_in_which_it_left() {
+    let mut fleet = Fleet::new(1, 2);
+    steady(&mut fleet, 10);
+    fleet.run(1000);
+    fleet.replicas[0].reachable = false;
+    fleet.close(0, requests(PER_HOST, 0));
+    fleet.close(1, requests(PER_HOST, 0));
+    steady(&mut fleet, 1);
+    let (old, last) = (&fleet.hosts[1], fleet.second() - 1);
+    let (start, spill) = (old.hello.incarnation, old.feed.spill(fleet.now, Duration::ZERO, 0));
+    fleet.hosts[1] = fleet.new_host(1);
+    fleet.hosts[1].feed.inherit(start, spill.unwrap().deltas);
+    steady(&mut fleet, 1);
+    fleet.replicas[0].reachable = true;
+    steady(&mut fleet, 30);
+    let history = &fleet.replicas[0].history;
+    assert_eq!(history.counts().refills, 0, "a copy would hide it");
+    let windows = history.latency(JOB, last - 4..last + 2, 1);
+    assert_eq!(
+        Vec::from_iter(windows.iter().map(|it| it.coverage)),
+        [1.0, 1.0, 1.0, 1.0, 0.5, 1.0]
+    );
+}
+
+#[test]
 fn a_server_that_rejoins_misses_the_tasks_that_started_while_it_was_away() {
     let mut fleet = Fleet::new(1, 1);
     steady(&mut fleet, 10);

@@ -105,7 +105,7 @@ impl Rig {
             bad: Vec::new(),
             vouches: Vec::new(),
         };
-        Bundle { contributors: vec![name], cells, dated: second }
+        Bundle { contributors: vec![name], cells, dated: second, ..Bundle::default() }
     }
 
     /// Time passes for the hosts alone.
