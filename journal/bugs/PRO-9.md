@@ -13,3 +13,20 @@ the first real requests of the morning would look a hundred times dearer, and mu
 The tester's case passes.
 
 **Cost.** A program that has become cheaper keeps its size until traffic nears the promised rate, or its own highest.
+
+## After a deploy
+
+**Found by** a model tester, as a lead: in one of four runs, a `holding` job shrank from 0.75 cores to 0.54.
+
+**How it showed.** In the planner's tests, with uneven traffic by night, it shrank to 0.27.
+
+**Cause.** There were two. A new version's costs are guesses, which follow every change of cost at a lower rate. A cost within the expected range was compared with the top of that range, so the same traffic
+lowered the guesses again and again. And a day's figures counted for nothing against the night's if the program had still been warming at all. Which of them the tester met is not known.
+
+**Fix.** A cost within the expected range lowers no other. Light traffic that is cheaper than that range gives no cost, also against figures that were nearly warm.
+Ignoring all light traffic below the top of the range was tried, and hid a restart's dearer requests.
+
+**Test.** `needs::a_deploy_at_nightfall_takes_no_cpu_from_the_day`, which failed without the fix.
+
+**Cost and limits.** A program that gets much cheaper after its first 15 s keeps its size until traffic is back near its highest. Figures from those 15 s, or from a cost that was still halving,
+give way to any warm traffic, health checks included.

@@ -126,16 +126,22 @@ impl<'a> Survey<'a> {
 
     /// How many of `replicas` a lost host leaves, if they spread as far as `spec` lets them.
     pub(crate) fn survivors(&self, spec: &JobSpec, replicas: u32) -> u32 {
-        Losses::spread(replicas, self.hosts_for(spec, replicas)).survivors(replicas)
+        Losses::spread(replicas, self.hosts_for(spec, replicas, Host::is_open)).survivors(replicas)
     }
 
-    /// How many hosts have a replica of `spec` or could take one, up to `most`.
-    fn hosts_for(&self, spec: &JobSpec, most: u32) -> u32 {
+    /// The same, once the hosts that are lost or drained are back.
+    pub(crate) fn survivors_with_all_back(&self, spec: &JobSpec, replicas: u32) -> u32 {
+        let hosts = self.hosts_for(spec, replicas, |host| host.standing != Standing::Forgotten);
+        Losses::spread(replicas, hosts).survivors(replicas)
+    }
+
+    /// How many of the hosts that `count` have a replica of `spec` or could take one, up to `most`.
+    fn hosts_for(&self, spec: &JobSpec, most: u32, count: fn(&Host) -> bool) -> u32 {
         let id = self.ledger.job_named(spec.name.as_str()).map(|job| job.id);
         let least = Resources { cpu: reservation(spec, 0.0), memory: spec.template.memory };
         let hosts = (0..self.ledger.host_slots()).map(|id| self.ledger.host(HostId(id)));
         let hosts = hosts.filter(|host| {
-            host.is_open()
+            count(host)
                 && self.ledger.missing_label(host, spec).is_none()
                 && (least.fits(host.free()) || host.tasks.values().any(|it| Some(it.job) == id))
         });
@@ -146,7 +152,7 @@ impl<'a> Survey<'a> {
     pub(crate) fn replicas_for(&self, spec: &JobSpec, rate: f32, each: f32) -> Option<u32> {
         let needed = (rate / each).ceil().max(1.0);
         let needed = (needed < 1e6).then_some(needed as u32)?;
-        let hosts = self.hosts_for(spec, needed + REDUNDANT);
+        let hosts = self.hosts_for(spec, needed + REDUNDANT, Host::is_open);
         (needed..).find(|count| Losses::spread(*count, hosts).survivors(*count) >= needed)
     }
 }

@@ -151,10 +151,13 @@ impl<'a> Survey<'a> {
 fn no_cheaper(mut seen: Profile, known: Model, duty: f32) -> Profile {
     for new in seen.points.iter_mut().filter(|new| new.cores > 0.0) {
         let is_light = |rate: f32| rate > NEW_HEIGHT * new.rate;
-        let tells_more =
-            |old: &Point| is_light(old.rate) && old.cores > 0.0 && old.cold <= new.cold;
-        if is_light(duty) && known.points().iter().any(tells_more) {
-            new.cores = new.cores.max(known.cores(new.rate).map_or(0.0, |cores| cores.low));
+        // The lower figure allows for what a program that was nearly warm may have saved since.
+        let tells_more = |old: &Point| {
+            is_light(old.rate) && old.cores > 0.0 && old.cold <= new.cold.max(UPHEAVAL)
+        };
+        let is_cheaper = known.cores(new.rate).is_some_and(|cores| new.cores < cores.low);
+        if is_light(duty) && is_cheaper && known.points().iter().any(tells_more) {
+            new.cores = 0.0;
         }
     }
     seen
@@ -205,9 +208,9 @@ fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) 
         }
         let lowest = points.iter().find(|point| point.cores > 0.0).map_or(i32::MAX, level);
         let change = expected.map_or(1.0, |it| match lowest.saturating_sub(level(&new)) {
-            ..=0 => new.cores / it.high,
+            ..=0 if new.cores < it.low => new.cores / it.high,
             // Below the known rates it may well be cheaper than expected, and far below, dearer.
-            1..=NEAR_LEVELS => (new.cores / it.high).max(1.0),
+            ..=NEAR_LEVELS => (new.cores / it.high).max(1.0),
             _ => 1.0,
         });
         for point in points.iter_mut().filter(|point| level(point) > level(&new)) {

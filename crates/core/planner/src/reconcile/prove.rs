@@ -107,7 +107,7 @@ impl Planner {
             let held =
                 profile.points.iter().rfind(|point| point.held).map_or(0.0, |point| point.rate);
             // Hosts that are out for now must not keep an accepted promise from being deployed.
-            let with_all = Losses::spread(replicas, survey.ledger.host_slots()).survivors(replicas);
+            let with_all = survey.survivors_with_all_back(spec, replicas);
             let is_accepted = job
                 .stable
                 .as_ref()

@@ -80,6 +80,32 @@ fn cheap_requests_by_night_take_no_cpu_from_the_day_and_the_morning_adds_none() 
 }
 
 #[test]
+fn a_deploy_at_nightfall_takes_no_cpu_from_the_day() {
+    // Health checks, real requests, and health checks after a day on which it was not quite warm.
+    for (rate, cost, warming) in [(3.0, 0.0005, 0.0), (3.0, 0.013, 0.0), (20.0, 0.0005, 0.02)] {
+        let mut world = World::new(1, 8.0);
+        let serve = |world: &mut World, requests: u32, cost: f64, seconds| {
+            let cores = cost * f64::from(requests);
+            world.programs.insert("web", Program { cores, requests, ..HEALTHY });
+            world.run(seconds);
+        };
+        world.accept(&web(60, "cpu = 0.75"));
+        for left in (1..=35).rev() {
+            serve(&mut world, 10, 0.011 * (1.0 + warming * f64::from(left)), 1);
+        }
+        serve(&mut world, 60, 0.011, 45);
+        world.accept(&web(60, "cpu = 0.75; env = { A = 'b' }"));
+        serve(&mut world, 0, 0.0, 12);
+        for second in 0..200 {
+            let uneven = rate * (1.0 + 0.4 * f64::from(second * second).sin());
+            serve(&mut world, uneven as u32, cost, 1);
+        }
+        let size = world.tasks("web")[0].size.cpu;
+        assert!(size.0 >= 750, "{size} after {rate} a second at {cost}");
+    }
+}
+
+#[test]
 fn a_promise_that_lacks_its_cpu_beside_a_neighbour_is_not_holding() {
     let mut world = World::new(1, 2.0);
     world.programs.insert("web", Program { cores: 0.22, ..HEALTHY });
@@ -202,6 +228,39 @@ fn a_lost_host_fails_no_load_test_of_a_promise_that_was_accepted() {
         let job = world.job("web");
         assert_eq!((job.current.version, &job.failed_version), (2, &None));
         assert_eq!(job.rollout, tailbound_ledger::Rollout::Complete);
+    }
+}
+
+#[test]
+fn hosts_that_a_job_cannot_use_pass_no_slow_version() {
+    for obstacle in ["label", "size", "forgotten"] {
+        let mut world = World::new(2, 8.0);
+        let program = |most| Program { requests: 10, tested: Some((0.001, most)), ..WAITING };
+        let require = if obstacle == "label" { "; require = { zone = 'a' }" } else { "" };
+        world.register(3, 8.0, 1);
+        let spare = if obstacle == "label" { vec![4, 6, 8] } else { vec![4, 5, 6] };
+        for &number in &spare {
+            world.register(number, if obstacle == "size" { 0.1 } else { 8.0 }, 1);
+        }
+        for number in spare.iter().filter(|_| obstacle == "forgotten") {
+            world.silent.insert(format!("h{number}"));
+            world.run(40);
+            let host = format!("h{number}").parse().unwrap();
+            world.request(tailbound_planner::Request::Forget { host });
+        }
+        world.programs.insert("fast", program(60.0));
+        let file = web(
+            100,
+            &format!("replicas = 6; max_replicas = 6; load_test = {{ http = '/' }}{require}"),
+        );
+        world.accept(&file.replace("web web", "web fast"));
+        world.run(60);
+        // Five would do, and a lost host leaves three or four.
+        world.programs.insert("slow", program(24.0));
+        world.accept(&file.replace("web web", "web slow"));
+        world.run(60);
+        let failed = &world.job("web").failed_version;
+        assert!(format!("{failed:?}").contains("out of reach"), "{obstacle}: {failed:?}");
     }
 }
 
