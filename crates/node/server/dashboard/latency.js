@@ -21,6 +21,23 @@ const missed = (window) => window.missed;
 const outcomes = (window) =>
   `${number(window.count)} requests, ${number(missed(window) - window.errors)} late, ${number(window.errors)} failed, coverage ${share(window.coverage, 1)}`;
 
+/** A window without requests lists today's targets. Before the job's last change, they are kept only if
+ * the requests before it had them.
+ * @type {(windows: LatencyWindow[], events: ClusterEvent[]) => LatencyWindow[]} */
+function withOwnTargets(windows, events) {
+  const changes = events.filter(({ kind }) => kind === "submitted").map(({ time }) => time);
+  const changedAt = changes.length > 0 ? Math.max(...changes) : Infinity;
+  /** @type {LatencyWindow["targets"]} */
+  let known = [];
+  return windows.map((window) => {
+    if (window.count > 0 || window.start >= changedAt) known = window.targets;
+    const targets = window.targets.filter((target) =>
+      known.some((it) => it.quantile === target.quantile && it.target_ms === target.target_ms),
+    );
+    return { ...window, targets };
+  });
+}
+
 /** @type {(period: Period, share: number) => Element[]} */
 function tailChart({ windows, events, from, to, what }, ofQuantile) {
   const tailOf = (/** @type {LatencyWindow} */ window) =>
@@ -128,10 +145,11 @@ export async function latencySection(job, now, query) {
   const from = to - Math.ceil(range / step) * step;
   const what = query.get("source") === "spans" ? "spans" : "requests";
   /** @type {[{windows: LatencyWindow[]}, ClusterEvent[]]} */
-  const [{ windows }, events] = await Promise.all([
+  const [latency, events] = await Promise.all([
     get(["jobs", job.name, "latency"], { from, to: Math.min(to, Math.floor(now)), step, source: what }),
     eventsOf({ job: job.name }, EVENTS_READ),
   ]);
+  const windows = withOwnTargets(latency.windows, events);
   const newest = windows.findLast((window) => window.count > 0);
   const quantiles = new Set(windows.flatMap((window) => window.targets.map((target) => target.quantile)));
   const period = { windows, events, from, to, what };

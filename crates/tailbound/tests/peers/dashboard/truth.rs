@@ -48,6 +48,25 @@ async fn a_breach_on_two_hosts_stays_in_view_after_its_target_is_raised() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn idle_seconds_of_the_past_are_not_drawn_with_a_later_target() {
+    let cluster = common::start(common::small_config(1)).await;
+    let promise = |target| format!("promise = 'p99 under {target} at 1 rps'\nwarmup = '1s'");
+    let address = ports::start_oracle(&cluster, &promise("4 s")).await;
+    common::eventually("a request to be counted", async || {
+        assert!(ports::ask(&address, "0.000000\n"));
+        let windows = cluster.client().latency("oracle", Default::default()).await.ok()?;
+        windows.iter().any(|window| window.count > 0).then_some(())
+    })
+    .await;
+    let to = tailbound_transport::clock::wall().seconds().ceil();
+    ports::start_oracle(&cluster, &promise("5 s")).await;
+    let (mut browser, url) = open(&cluster, "/");
+    browser.shows("oracle").await;
+    browser.open(&format!("{url}/#/job/oracle?range=300&to={to}"));
+    browser.shows("target of 4,000 ms; shaded").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn failures_that_cannot_be_seen_are_unknown_and_a_silent_host_holds_no_page_up() {
     let cluster = common::start(common::small_config(1)).await;
     let promise = "promise = 'p99 under 5 s at 1 rps'\nwarmup = '1s'";
