@@ -91,11 +91,33 @@ impl Pattern {
         let after_method = pattern.strip_prefix(names.method).and_then(|it| it.strip_prefix(b" "));
         let mut parts = names.bare_path().split(|&byte| byte == b'/');
         let mut wanted = after_method.unwrap_or(pattern).split(|&byte| byte == b'/');
-        let is_blank = |part: &[u8]| matches!(part, [b':' | b'<' | b'{', ..]);
-        wanted.clone().any(is_blank)
-            && wanted.all(|it| parts.next().is_some_and(|part| is_blank(it) || fits(it, part)))
+        if !wanted.clone().any(is_blank) {
+            return false;
+        }
+        let mut spare = parts.clone().count().saturating_sub(wanted.clone().count());
+        let mut next = |it| parts.nth(if is_wide(it) { std::mem::take(&mut spare) } else { 0 });
+        wanted.all(|it| next(it).is_some_and(|part| fills(it, part)))
             && (pattern.ends_with(b"*") || parts.next().is_none())
     }
+}
+
+/// Whether a part of a route stands for whatever a request has there.
+fn is_blank(part: &[u8]) -> bool {
+    matches!(part, [b':' | b'<' | b'{', ..] | [b'*', _, ..])
+}
+
+/// Whether it stands for several parts, as the common routers write that.
+fn is_wide(part: &[u8]) -> bool {
+    let starts = ["<path:", "{*", "*"].iter().any(|it| part.starts_with(it.as_bytes()));
+    let ends = [":path}", "...}", "+"].iter().any(|it| part.ends_with(it.as_bytes()));
+    is_blank(part) && (starts || ends)
+}
+
+fn fills(wanted: &[u8], part: &[u8]) -> bool {
+    if wanted.starts_with(b"<int:") || wanted.ends_with(b":int}") {
+        return part.iter().any(u8::is_ascii_digit);
+    }
+    is_blank(wanted) || fits(wanted, part)
 }
 
 fn fits(pattern: &[u8], text: &[u8]) -> bool {

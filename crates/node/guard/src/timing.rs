@@ -189,6 +189,13 @@ impl State {
             {
                 known = Some(address);
                 watch.follow(at, &segment, &mut self.sockets);
+            } else if segment.is_refusal() && self.addresses.is_local(address, at) {
+                // The kernel forgets a refused connection at once, so it may have been any task's.
+                for watch in self.tasks.values_mut().filter(|watch| watch.until == NEVER) {
+                    if watch.ports.iter().any(|&own| self.redirects.doors.contains(&(port, own))) {
+                        watch.connections.miss(1);
+                    }
+                }
             }
         });
         let lost = bytes.map_or(0, |_| tap.take_lost());

@@ -43,13 +43,14 @@ fn a_packet_is_copied_once_on_its_way_through_three_devices() {
     assert!(seen.iter().all(|count| (20..30).contains(count)), "{seen:?}");
 }
 
-/// Answers with the status that the path names.
+/// Answers with the status that the path names, and stops listening after a 410.
 const SERVER: &str = "
-import os, socket
+import os, socket, time
 server = socket.create_server(('', int(os.environ['PORT'])))
 while True:
     with server.accept()[0] as link:
-        if request := link.recv(99): link.send(b'HTTP/1.0 ' + request[5:8] + b' X' + bytes([13, 10] * 2))";
+        if request := link.recv(99): link.send(b'HTTP/1.0 ' + request[5:8] + b' X' + bytes([13, 10] * 2))
+    if request[5:8] == b'410': server.close(); time.sleep(600)";
 
 #[test]
 fn requests_that_a_rule_redirects_count_for_the_task_that_gets_them() {
@@ -105,5 +106,24 @@ fn requests_that_a_rule_redirects_count_for_the_task_that_gets_them() {
         })
         .await;
         assert!(failed[0] + failed[1] == 60 && !failed.contains(&0), "{failed:?}");
+
+        // The kernel forgets where a refused connection was sent.
+        let unknown = async || {
+            let promises = cluster.client().report(Default::default()).await.ok()?.promises;
+            promises.iter().map(|it| it.unread).min()
+        };
+        ports.iter().for_each(|&port| call(port, 410, 1));
+        let before = unknown().await.unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                network::enter(&outside).unwrap();
+                let tries = std::iter::repeat_with(|| TcpStream::connect((host, 80)));
+                tries.filter(Result::is_err).nth(200);
+            });
+        });
+        eventually("refusals to be unknown", async || {
+            unknown().await.filter(|&it| it > before + 100)
+        })
+        .await;
     });
 }

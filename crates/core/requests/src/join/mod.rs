@@ -450,6 +450,8 @@ impl Join {
             if held.credited {
                 self.credit.withdraw(bad);
             }
+            let failed = exchange.outcome != Outcome::Answered && !exchange.counted;
+            self.found.untraced += u64::from(failed && self.polls.is_muted_by_guess(&exchange));
             return false;
         }
         if !bad {

@@ -56,6 +56,14 @@ impl Polls {
         exchange.kind != 0 && self.score(exchange) < least
     }
 
+    /// Whether it is muted only by a route that its path resembles. It may be of another.
+    pub fn is_muted_by_guess(&self, exchange: &Exchange) -> bool {
+        exchange.verdict != Verdict::Excluded
+            && exchange.route != 0
+            && !self.kinds.contains_key(&exchange.kind)
+            && self.is_muted(exchange)
+    }
+
     fn vote(&mut self, now: Mono, exchange: &Exchange, counts: bool, is_late: bool) {
         if exchange.kind == 0 {
             self.last_nameless = (is_late && !counts).then_some(now).or(self.last_nameless);

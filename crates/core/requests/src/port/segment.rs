@@ -58,6 +58,11 @@ impl<'a> Segment<'a> {
         self.outgoing && self.opens && self.acknowledges
     }
 
+    /// Whether the kernel turns a connection away with it, since nothing listens.
+    pub fn is_refusal(&self) -> bool {
+        self.outgoing && self.resets && self.acknowledges && self.sequence == 0
+    }
+
     /// Reads the first `bytes`, from the IP header on, of a packet of this `length`.
     pub fn parse(bytes: &'a [u8], length: usize, outgoing: bool) -> Option<Self> {
         let word = |at| field(bytes, at).map(u16::from_be_bytes);

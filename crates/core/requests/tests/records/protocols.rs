@@ -277,9 +277,9 @@ fn postgres_error(code: &str) -> String {
 #[test]
 fn postgres_errors_are_the_callers_or_the_services_or_unknown() {
     let outcome = |code| querying().reply(1001, postgres_error(code)).requests(1999);
-    assert_eq!(["P0001", "0A000", "21000", "26000", "55000"].map(outcome), ["1"; 5]);
+    assert_eq!(["P0001", "0A000", "21000", "26000", "55006"].map(outcome), ["1"; 5]);
     assert_eq!(["53100", "55P03", "57014", "XX000"].map(outcome), ["1!"; 4]);
-    assert_eq!(outcome("AB123"), "~");
+    assert_eq!(["AB123", "54000", "55000"].map(outcome), ["~"; 3]);
 }
 
 #[test]

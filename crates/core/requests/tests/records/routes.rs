@@ -11,11 +11,11 @@ use crate::{
 };
 
 /// Each of `traced` is answered, with a span of this role. Then `last` hangs until its client gives up.
-/// Gives how many failed, and how many the controller was told had missed.
-fn after(filter: SpanFilter, traced: &[(&str, Role)], last: &str) -> (u64, u64) {
+/// Gives how many failed, how many the controller was told had missed, and how many are unknown.
+fn after(filter: SpanFilter, traced: &[(&str, Role)], last: &str) -> (u64, u64, u64) {
     let (mut wire, target) = (Wire::open(), Target { quantile: Quantile::P99, latency: LIMIT });
     wire.ports.renew(LIMIT, Patterns::new(&filter).into(), Sampler::None);
-    let (mut join, mut found) = (Join::new(START, START, &[target]), (0, 0));
+    let (mut join, mut found) = (Join::new(START, START, &[target]), (0, 0, 0));
     let wall = |at: u32| Duration::from_secs(1_800_000_000) + MS * at;
     let get = |path| format!("GET {path} HTTP/1.1\r\n\r\n");
     for step in 0..traced.len() + 30 {
@@ -33,6 +33,7 @@ fn after(filter: SpanFilter, traced: &[(&str, Role)], last: &str) -> (u64, u64) 
             Clocks { now: START + MS * (at + 90), wall: wall(at + 90), fleet: wall(at + 90) };
         let records = join.settle(clocks, Some(wire.take(at + 90)), &spans);
         found.0 += records.at_port.iter().map(|it| it.spans.errors()).sum::<u64>();
+        found.2 += records.unknown.iter().map(|it| it.1).sum::<u64>();
         found.1 += records
             .verdicts
             .iter()
@@ -66,6 +67,31 @@ fn a_wait_of_an_excluded_route_is_no_news_whatever_its_name() {
     let filter = SpanFilter { exclude: vec!["GET /users/<name>".into()], ..SpanFilter::default() };
     let traced =
         [("/users/ann", Role::LeftOut), ("/users/me", Role::Served), ("/users/bob", Role::LeftOut)];
-    assert_eq!(after(filter.clone(), &traced, "/users/eve"), (0, 0));
-    assert!(matches!(after(filter, &traced, "/users/me"), (1, 1..)));
+    assert_eq!(after(filter.clone(), &traced, "/users/eve"), (0, 0, 1));
+    assert!(matches!(after(filter, &traced, "/users/me"), (1, 1.., 0)));
+}
+
+#[test]
+fn a_hung_request_that_only_resembles_an_excluded_route_is_not_dropped() {
+    let hung = |route: &str, last| {
+        let filter = SpanFilter { exclude: vec![route.into()], ..SpanFilter::default() };
+        let (failed, _, unknown) = after(filter, &[("/jobs/1", Role::LeftOut); 3], last);
+        (failed, unknown)
+    };
+    assert_eq!(hung("GET /jobs/<int:id>", "/jobs/search"), (1, 0));
+    assert_eq!(hung("GET /jobs/<id>", "/jobs/search"), (0, 1));
+    assert_eq!(hung("GET /jobs/<id>", "/jobs/2"), (0, 0));
+}
+
+#[test]
+fn a_hung_request_of_an_included_route_that_has_had_no_span_is_unknown() {
+    assert_eq!(after(including("GET /users/<name>"), &[], "/users/eve"), (0, 0, 1));
+}
+
+#[test]
+fn a_blank_for_a_path_takes_several_parts() {
+    for blank in ["<path:name>", "{name:path}", "{*name}", "{name...}", "*name", ":name+"] {
+        let filter = including(&format!("GET /files/{blank}"));
+        assert_eq!(after(filter, &[("/files/a/b", Role::Served)], "/files/c/d/e").0, 1, "{blank}");
+    }
 }

@@ -1,0 +1,13 @@
+# RFI-3: hung requests of an included route with a blank for a path vanished
+
+**Found by** a model that retested the fix of [CON-4](CON-4.md).
+
+**How it showed.** With `include = ["GET /files/<path:name>"]`, 50 of 500 requests hung. Tailbound had 0 of 450.
+
+**Cause.** A blank fitted one part of a path.
+
+**Fix.** The blanks that common routers use for several parts take as many as the path has to spare.
+
+**Test.** `routes::a_blank_for_a_path_takes_several_parts`, seen to fail without the fix. The tester's script now has 50 of 500.
+
+**Left.** A blank that is a regular expression still fits one part.
