@@ -48,7 +48,7 @@ impl<'a> Survey<'a> {
     /// Prolongs each absence of `before` until the ledger knows what its host now runs, since a host that
     /// returns may have rebooted. `heard` gives the start of a host's agent that this server hears.
     ///
-    /// An agent's first report has every task that it found. One that has none to report has no endpoints.
+    /// An agent's first report has every task that it found running. One that never reports has no endpoints.
     pub fn prolong(
         &self,
         before: &Absences,
