@@ -16,7 +16,7 @@ Each batch of the log and each piece of a snapshot had up to 1 MiB and a fixed 3
 
 A batch may take twice as long as the last one was waited for. A snapshot goes in pieces of 32 KiB that do not wait for each other, and fails only if none arrives for 3 s, which takes under 90 kbit/s.
 
-After a slow batch, a link that dies silently is given up later. Heartbeats keep their limit.
+See also [RHI-3](RHI-3.md). Heartbeats keep their limit.
 
 ## Test
 

@@ -110,9 +110,21 @@ pub async fn connect(
     identity: &Identity,
     roles: &[Role],
 ) -> io::Result<Connection> {
+    connect_impatiently(address, identity, roles, Duration::ZERO).await
+}
+
+/// As [`connect`], for a connection that fails once the other machine has taken none of its bytes for
+/// `patience`. Zero leaves that to the kernel, which waits for minutes and retries ever more rarely.
+pub async fn connect_impatiently(
+    address: impl ToSocketAddrs,
+    identity: &Identity,
+    roles: &[Role],
+    patience: Duration,
+) -> io::Result<Connection> {
     // Boxed, so that the handshake's state does not stay part of the caller's task for good.
     Box::pin(timeout(SETUP_TIMEOUT, async {
         let socket = tuned(TcpStream::connect(address).await?)?;
+        sockopt::set_tcp_user_timeout(&socket, patience.as_millis() as u32)?;
         let name = NODE_DNS_NAME.try_into().map_err(io::Error::other)?;
         let stream = connector(identity).connect(name, socket).await?;
         let (mut connection, revoked) = Connection::new(stream.into(), identity)?;

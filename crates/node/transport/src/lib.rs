@@ -26,7 +26,7 @@ pub mod testing;
 mod trust;
 
 pub use authority::Authority;
-pub use connection::{Connection, Receiver, Sender, WIRE_FORMAT, connect};
+pub use connection::{Connection, Receiver, Sender, WIRE_FORMAT, connect, connect_impatiently};
 pub use data_dir::{DataDir, write_private};
 pub use frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES};
 pub use identity::Identity;

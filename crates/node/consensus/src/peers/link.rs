@@ -3,7 +3,7 @@
 use std::{io, time::Duration};
 
 use tailbound_gate::ServerId;
-use tailbound_transport::{Connection, Role, connect};
+use tailbound_transport::{Connection, Role, connect_impatiently};
 use tokio::time::timeout;
 
 use super::{
@@ -14,6 +14,8 @@ use crate::{member::server_id, replica::Replica};
 
 /// The limit on connecting, and on a small request. A healed link is back in use after at most two.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A link that carries nothing for this long is broken and not slow, so a new connection is tried.
+const STALL: Duration = Duration::from_secs(3);
 
 /// A connection to a server. It must be dropped after an error or a cancelled call.
 pub(crate) struct Link {
@@ -22,7 +24,8 @@ pub(crate) struct Link {
 }
 
 pub(super) async fn dial(replica: &Replica, address: &str) -> io::Result<Connection> {
-    timeout(CALL_TIMEOUT, connect(address, &replica.identity, &[Role::Server])).await?
+    let connecting = connect_impatiently(address, &replica.identity, &[Role::Server], STALL);
+    timeout(CALL_TIMEOUT, connecting).await?
 }
 
 /// Makes one request on a connection of its own.
