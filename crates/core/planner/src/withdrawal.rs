@@ -47,8 +47,6 @@ impl<'a> Survey<'a> {
 
     /// Prolongs each absence of `before` until the ledger knows what its host now runs, since a host that
     /// returns may have rebooted. `heard` gives the start of a host's agent that this server hears.
-    ///
-    /// An agent's first report has every task that it found running. One that never reports has no endpoints.
     pub fn prolong(
         &self,
         before: &Absences,
@@ -59,11 +57,16 @@ impl<'a> Survey<'a> {
             if matches!(absences.get(name), None | Some(Absence::Over))
                 && let Some(host) = self.ledger.host_named(name.as_str())
                 && let Some(start) = heard(name)
-                && !(start == host.hello.incarnation && host.report_sequence > 0)
+                && !(start == host.hello.incarnation && self.has_reported(host))
             {
                 absences.insert(name.clone(), *absence);
             }
         }
+    }
+
+    /// An agent's first report has every task that it found. One that found none may have nothing to report.
+    fn has_reported(&self, host: &Host) -> bool {
+        host.report_sequence > 0 || self.view(host).is_some_and(|it| it.digest.awaited_report == 0)
     }
 
     /// Whether a leader has given up a host that this server hears.

@@ -66,9 +66,13 @@ fn a_host_that_returns_with_a_new_agent_is_listed_only_once_the_ledger_knows_its
     );
     world.register(1, 4.0, incarnation.0 + 1);
     assert!(is_absent(&world, new));
-    world.measure("h1");
-    assert!(is_absent(&world, new), "a digest can come before the agent has looked at its tasks");
     world.hear_from("h1");
+    assert!(!is_absent(&world, new));
+
+    // A dead start's late hello makes it register again, with nothing new to report.
+    world.register(1, 4.0, incarnation.0);
+    world.register(1, 4.0, incarnation.0 + 1);
+    world.measure("h1");
     assert!(!is_absent(&world, new));
 }
 
