@@ -65,6 +65,17 @@ async fn a_job_with_secrets_heeds_only_the_labels_of_a_join_token() {
     assert_eq!(cluster.client().job("any").await.unwrap().summary.counts.queued, 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_that_enrols_again_keeps_the_labels_of_its_earlier_token() {
+    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    for (name, labels) in [("first", &[("tier", "payments")][..]), ("again", &[])] {
+        enrol_again(&mut cluster, "host-1", labels).await;
+        settle(&cluster, "host-1", &format!("back-{name}")).await;
+        scratch.submit(&cluster, name, "true", "tasks = 1\nrequire = { tier = 'payments' }").await;
+        task_in(&cluster, name, TaskState::Succeeded).await;
+    }
+}
+
 /// Starts `host-1` afresh, with a new token for `name`.
 async fn enrol_again(cluster: &mut Cluster, name: &str, labels: &[(&str, &str)]) {
     let labels = labels.iter().map(|&(key, value)| (key.into(), value.into())).collect();

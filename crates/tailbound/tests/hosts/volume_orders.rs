@@ -145,6 +145,8 @@ async fn a_copy_that_differs_from_its_source_needs_an_operators_word_whatever_it
         "rm .made/data data/starts",
         "rm -r .made $1/.made data/starts",
         "echo deleted since > data/stale",
+        // As a copy that takes each file off its source leaves them, at the half.
+        "rm $1/.made/data && echo 1 > data/first && echo 2 > $1/data/last",
     ];
     for fault in faults {
         let (cluster, scratch) = start(2).await;

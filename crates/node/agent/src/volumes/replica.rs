@@ -64,6 +64,9 @@ impl Moved<'_> {
     pub fn difference(&self) -> Option<String> {
         let (name, source) =
             self.source.iter().find(|(name, it)| self.copy.get(*name) != Some(it))?;
+        if source.bytes.is_none() {
+            return Some(format!("on its old host {name} has lost its note, and perhaps files"));
+        }
         let told = |it: Option<&Contents>| {
             let (entries, bytes) = it.map_or((0, None), |it| (it.entries, it.bytes));
             format!("{entries} files and folders of {} bytes", bytes.unwrap_or(0))
@@ -146,13 +149,20 @@ impl Replica {
     }
 
     /// The same, but for those that are known not to be where a task last started on them, and may be half a copy.
+    /// One whose note was taken away may be what a copy left behind, so its size is not known.
     pub fn count_as_source(&self) -> Count {
-        self.count_where(|name| {
+        let mut count = self.count_where(|name| {
             self.noted(name).is_none_or(|last| {
                 self.look(name)
                     .is_ok_and(|now| (last.folder, last.own_disk) == (now.folder, now.own_disk))
             })
-        })
+        });
+        for (name, contents) in &mut count {
+            if self.0.join(NOTES).exists() && self.noted(name).is_none() {
+                contents.bytes = None;
+            }
+        }
+        count
     }
 
     fn count_where(&self, is_wanted: impl Fn(&str) -> bool) -> Count {

@@ -138,6 +138,9 @@ pub async fn join(
         if let Some(leaders_answer) = replica.forward(&parts, &body).await {
             return Ok(leaders_answer);
         }
+        if claim.is_named && claim.labels.is_empty() {
+            claim.labels = earlier_labels(&ledger, &claim);
+        }
         claim.generation = enrol(&replica, &ledger, &claim, deadline).await?;
     }
     let issue = move || {
@@ -149,6 +152,13 @@ pub async fn join(
 
 fn nodes(claim: &Claim) -> impl Iterator<Item = Peer> {
     claim.names.iter().map(|name| Peer { role: claim.role, name: name.clone() })
+}
+
+/// The labels that an earlier token gave the claim's one name. Those of format 2, which include
+/// `host`, may have been the host's own, and must stay its to change.
+fn earlier_labels(ledger: &Ledger, claim: &Claim) -> Labels {
+    let had = nodes(claim).find_map(|node| ledger.vouched_labels(&node.path()));
+    had.filter(|labels| !labels.contains_key("host")).cloned().unwrap_or_default()
 }
 
 /// Commits the names as this key's. Returns a generation for its certificates that is clear of what
