@@ -10,4 +10,4 @@
 
 **Test.** `bad_versions::a_version_that_never_opens_its_port_gains_nothing_from_a_lapse_of_the_old_ones_agent`. The tester's cases fail without the fix, and pass with it.
 
-**Cost and limits.** The deploy of a worker with no port waits out such a lapse. Once every old replica is down or lost, nothing holds the new one back.
+**Cost and limits.** The deploy of a worker with no port waits out such a lapse. Once every old replica is lost, nothing holds the new one back. For one that is down, see [RDE-8](RDE-8.md).

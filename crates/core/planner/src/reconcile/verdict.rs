@@ -129,11 +129,15 @@ impl Roster<'_> {
             let template = self.job.template_of(old.task);
             let is_known =
                 is_heard(survey, old) && survey.since(old.host.registered) >= TRAFFIC_PATIENCE;
+            // One that had traffic during this rollout is given the time to come back from a crash.
+            let is_restarting = self.bar.is_some()
+                && survey.ledger.track(old.task).last_ready.is_some()
+                && !stays_down(survey, old)
+                && (!old.is_ready() || survey.since(old.task.since) < TRAFFIC_PATIENCE);
             *cause == Surplus::Outdated
-                && old.is_ready()
                 && template.promise.is_some()
                 && template.spans.kinds.contains(&SpanKind::Server)
-                && !(is_known && is_closed(old))
+                && (is_restarting || old.is_ready() && !(is_known && is_closed(old)))
         };
         is_closed(replica)
             && self.job.rollout == Rollout::Rolling

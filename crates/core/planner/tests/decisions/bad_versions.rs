@@ -442,3 +442,26 @@ fn a_version_that_never_opens_its_port_gains_nothing_from_a_lapse_of_the_old_one
         assert_eq!(programs(&world), ["v1"]);
     }
 }
+
+#[test]
+fn a_version_that_never_opens_its_port_outwaits_no_crash_of_an_old_one_that_served() {
+    for (crashes_before, left) in [(false, "v1"), (true, "closed")] {
+        let mut world = serving(2, "promise");
+        let closed = Program { listens: false, ..IDLE };
+        world.programs.insert("closed", closed);
+        if crashes_before {
+            world.programs.insert("v1", Program { starts: false, ..closed });
+            world.run(10);
+        }
+        world.accept("web closed; promise");
+        world.run(20);
+        // It waits for its restart, and then takes a while to open its port.
+        for program in [Program { starts: false, ..closed }, closed] {
+            world.programs.insert("v1", program);
+            world.run(4);
+        }
+        world.programs.insert("v1", HEALTHY);
+        world.run(80);
+        assert_eq!(programs(&world), [left]);
+    }
+}
