@@ -44,7 +44,8 @@ impl Rounds {
         };
         let mut answers = Vec::from_iter(exchanges.iter().filter(shared));
         answers.dedup_by(|next, first| {
-            next.answered == first.answered && next.opened.since(first.opened) <= TOGETHER
+            let is_together = next.may_be_piece || next.opened.since(first.opened) <= TOGETHER;
+            is_together && next.answered == first.answered
         });
         self.waiting.extend(answers.last().map(|last| (last.answered, answers.len() as u64)));
         if self.waiting.is_empty() && self.count == 0 && self.excess == 0 {

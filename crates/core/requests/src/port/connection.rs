@@ -79,7 +79,8 @@ impl Connection {
 
     /// What the next agent could not learn from the middle of it.
     pub fn channel(&self) -> Option<Channel> {
-        self.protocol.channel().filter(|_| !self.closed)
+        let unused = self.asks.inherited.as_deref().cloned();
+        unused.or_else(|| self.protocol.channel()).filter(|_| !self.closed)
     }
 
     pub fn inherit(&mut self, channel: Channel) {

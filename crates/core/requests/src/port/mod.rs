@@ -107,6 +107,8 @@ pub struct Exchange {
     pub nagle: bool,
     /// Whether its connection had been answered quickly many times before, as a pool's is.
     pub regular: bool,
+    /// Whether its connection cannot be read and has had uploads, so that it may be part of one.
+    pub may_be_piece: bool,
     /// Whether it was seen that its caller has not asked for it to go without a span.
     pub wants_span: bool,
     /// By its client's clock, how many milliseconds longer than usual it took to reach the tap.

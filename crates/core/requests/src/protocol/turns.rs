@@ -9,6 +9,8 @@ use crate::port::{End, Expects, Sight, Talk};
 
 /// A write of this many bytes is probably part of an upload, and more of it may follow.
 const LARGE: usize = 1000;
+/// So many bytes in large writes, with no answer between them, may take a slow way several milliseconds.
+const UPLOAD: usize = 4 * LARGE;
 /// A request's head and body, if they are written separately, come this close together.
 pub(crate) const TOGETHER: Duration = Duration::from_millis(5);
 /// A client shares its connection if it speaks out of turn this many times more than it waits.
@@ -25,6 +27,9 @@ pub(crate) struct Turns {
     /// The small writes of the latest request.
     writes: u8,
     uploading: bool,
+    /// The bytes in large writes since the service's last, and whether they have ever made an upload.
+    uploaded: usize,
+    has_uploads: bool,
     suspicion: u8,
     /// Whether either side has spoken.
     pub(super) has_begun: bool,
@@ -48,6 +53,8 @@ impl Turns {
             talk.finish(0);
         }
         let uploading = std::mem::replace(&mut self.uploading, bytes >= LARGE);
+        self.uploaded = self.uploaded.saturating_add(if self.uploading { bytes } else { 0 });
+        self.has_uploads |= self.uploaded >= UPLOAD;
         let (now, message) = (talk.at, Message::of(bytes, start));
         let before = self.latest.replace((message, now)).filter(|_| !uploading && !self.shared);
         self.passed_over = before
@@ -81,10 +88,11 @@ impl Turns {
         }
         let ask = talk.open(if self.shared { Sight::Shared } else { Sight::Opaque }, None);
         (ask.end, ask.expects, ask.may_be_goodbye) = (End::Silence, expects, bytes <= GOODBYE);
+        ask.record.may_be_piece = self.has_uploads;
     }
 
     pub(super) fn service_wrote(&mut self, bytes: usize, talk: &mut Talk<'_>) {
-        self.has_begun = true;
+        (self.has_begun, self.uploaded) = (true, 0);
         if let Some((message, at)) = self.latest.take() {
             self.is_unproven = false;
             talk.port.one_way.note_answered(message);

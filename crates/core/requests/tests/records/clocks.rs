@@ -208,6 +208,21 @@ fn one_client_that_closed_its_side_and_waited_does_not_speak_for_those_that_leav
 }
 
 #[test]
+fn clients_that_are_known_to_wait_are_not_forgotten_when_only_their_route_stalls() {
+    let mut wire = Wire::open();
+    for at in (0..20_000).step_by(1000) {
+        wire.reopen(at).ask(at, GET).flag(at, false, FIN);
+        assert_eq!(wire.reply(at + 2, OK).requests(at + 999), "2");
+    }
+    let stalled = (20_000..80_000).step_by(1000).map(|at| {
+        assert_eq!(wire.reopen(at).ask(at, GET).reply(at, OK).requests(at), "0");
+        wire.reopen(at).ask(at, GET).flag(at, false, FIN);
+        wire.reply(at + 300, OK).flag(at + 300, false, RST).requests(at + 999)
+    });
+    assert_eq!(String::from_iter(stalled), "300".repeat(16) + &"~".repeat(44));
+}
+
+#[test]
 fn a_long_stall_is_seen_to_its_end_where_clients_close_their_side_and_wait() {
     let mut wire = Wire::open();
     assert_eq!(wire.ask(0, GET).flag(0, false, FIN).reply(2, OK).requests(999), "2");

@@ -127,4 +127,12 @@ fn the_last_agents_tables_are_used_unless_an_entry_was_added_in_between() {
     assert_eq!(next(9, CALL_AGAIN, 1, b"\x88\xc0\xbe"), "~");
     assert_eq!(next(9, b"\x83\xbe\xbf", 400, b"\x88"), "~");
     assert_eq!(next(1, CALL_AGAIN, 400, b"\x88"), "~");
+
+    // An agent that has seen only a ping passes them on.
+    let [mut second, mut third] = [(); 2].map(|()| Wire::old());
+    second.ports.inherit(first.ports.legacy());
+    second.ask(0, frame(6, 0, 0, &[0; 8]));
+    third.ports.inherit(second.ports.legacy());
+    third.ask(0, call(9, CALL_AGAIN, 1)).reply(1, frame(1, 5, 9, b"\x88\xbf\xbe"));
+    assert_eq!(third.requests(999), "1!");
 }

@@ -334,14 +334,15 @@ fn calls_on_shared_connections_that_are_shed_before_their_spans_are_unknown() {
 
 #[test]
 fn shed_calls_are_unknown_although_the_others_overlap_on_their_connection() {
-    let unknown = |is_shedding: bool| {
+    let unknown = |is_shedding: bool, may_be_piece| {
         let (mut join, mut unknown) = (Join::new(START, START, &[TARGET]), 0);
         for now in (1..=200).map(|tick| START + 100 * MS * tick) {
             // Five calls come 20 ms apart, before the service next writes.
             let call = |n: u32| {
                 let (opened, answered) = (now - 90 * MS + 20 * MS * n, now - MS);
                 let (took, sight) = (answered.since(opened).min(LIMIT), Sight::Shared);
-                Exchange { opened, answered, took, sight, regular: true, ..Exchange::default() }
+                let usual = Exchange { regular: true, may_be_piece, ..Exchange::default() };
+                Exchange { opened, answered, took, sight, ..usual }
             };
             let wall = EPOCH + now.since(START);
             let (end_unix_nanos, role) = (wall.as_nanos() as u64, Role::Served);
@@ -354,8 +355,10 @@ fn shed_calls_are_unknown_although_the_others_overlap_on_their_connection() {
         }
         unknown
     };
-    assert_eq!(unknown(false), 0);
-    assert!((150..=200).contains(&unknown(true)), "{}", unknown(true));
+    assert_eq!(unknown(false, false), 0);
+    assert!((150..=200).contains(&unknown(true, false)), "{}", unknown(true, false));
+    // Five pieces of uploads may be four calls.
+    assert_eq!(unknown(true, true), 0);
 }
 
 #[test]

@@ -100,6 +100,11 @@ fn an_upload_is_one_request_and_a_pipeline_is_known_to_be_rough() {
     (0..20).for_each(|n| _ = wire.ask(1000 + 10 * n, data(60)));
     let exchanges = wire.reply(1200, data(900)).take(1300).exchanges;
     assert!(exchanges.len() >= 17 && exchanges.iter().all(|it| it.sight == Sight::Shared));
+    assert!(exchanges.iter().all(|it| it.may_be_piece));
+    let mut wire = Wire::open();
+    (0..99).for_each(|n| _ = wire.ask(n, data(60)));
+    let exchanges = wire.reply(120, data(900)).take(300).exchanges;
+    assert!(exchanges.len() >= 17 && !exchanges.iter().any(|it| it.may_be_piece));
 }
 
 #[test]
