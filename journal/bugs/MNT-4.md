@@ -6,11 +6,7 @@
 
 **Cause.** A new leader counted from the start of its term, whatever it had heard as a follower.
 
-**Fix.** A follower notes since when it has heard hosts and applied new entries without a gap of 3 s, and since when each host has been silent by its own fault, which a peer that hears it would deny.
-As leader it counts from the later of the two. Every other host gets the whole wait, as before.
+**Tried, and undone.** A follower noted since when each host had been silent by its own fault, and as leader counted from then. The replica was replaced after 18 s.
+But a follower can come to that verdict with no peer's answer, and then gave up a healthy host: [RRE-1](RRE-1.md). That is worse than the delay, so the bug is open.
 
-**Test.** `a_new_leader_counts_a_dead_hosts_silence_for_as_long_as_it_could_have_heard_it`, in the planner's `silence.rs`. Without the fix it takes 27 s and not 18.
-Followers that were paused, cut off or alone in missing the host still take 27 s.
-
-**What is left.** A server that has just started counts from then, so the wait still starts again if the lead goes to one. A peer's word could shorten that, but it does not say whether
-the peer could hear throughout. An election of over 3 s also starts it again. The simulator's servers inherit nothing.
+**What may work.** The same, counting only while a majority keeps answering about that host. A server that has just started would still count from then.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailbound_feed::Request;
 use tailbound_ledger::{Change, Draft, Ledger, Outcome};
 use tailbound_model::{HostName, Incarnation, Mono};
-use tailbound_planner::{Dispatcher, Silence, Tenure};
+use tailbound_planner::{Dispatcher, Tenure};
 use tailbound_wire::Assignment;
 
 use crate::{Outlook, Turn, begin_draft};
@@ -47,11 +47,6 @@ impl BatchLane {
     /// The same seed and inputs give the same decisions.
     pub fn begin(tenure: Tenure, seed: u64, now: Mono) -> Self {
         Self { tenure, dispatcher: Dispatcher::new(seed, now), proposed: now, dispatching: true }
-    }
-
-    /// See [`Dispatcher::inherit`].
-    pub fn inherit(&mut self, followed: Silence, now: Mono) {
-        self.dispatcher.inherit(followed, now);
     }
 
     /// Whether it may have work even if nothing arrives. If not, plan every 20 ms or so.

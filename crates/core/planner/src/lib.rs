@@ -28,7 +28,6 @@ pub use capacity::{Capacity, Limit, Range};
 pub use census::Census;
 pub use measured::{Fleet, Survey};
 pub use prepared::{Effort, Prepared};
-pub use silence::Silence;
 pub use tenure::Tenure;
 pub use withdrawal::Withdrawals;
 

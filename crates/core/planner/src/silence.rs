@@ -1,10 +1,9 @@
 //! Marks hosts as lost and as back, with a brake for when much of the fleet falls silent at once.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use tailbound_ledger::{Change, Host, HostId, Standing};
-use tailbound_model::{HostName, Mono};
-use tailbound_wire::{Absence, Absences};
+use tailbound_model::Mono;
 
 use crate::Survey;
 
@@ -21,57 +20,17 @@ const MAX_GAP: Duration = Duration::from_secs(3);
 /// With over a quarter of the fleet silent, one host in a hundred is given up on this often.
 const BRAKE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// For how long a server has been able to hear its hosts.
 #[derive(Clone, Debug)]
-pub struct Silence {
-    /// When it began to follow, or to lead.
+pub(crate) struct Silence {
     began: Mono,
-    /// Since when, as a follower, it has known each of these to be silent by its own fault.
-    dead: BTreeMap<HostName, Mono>,
-    /// The last entry that it saw as a follower.
-    index: u64,
     listening_since: Mono,
     patrolled: Mono,
     braked: Option<Mono>,
 }
 
 impl Silence {
-    /// Nothing before `now` counts.
-    pub fn new(now: Mono) -> Self {
-        let (dead, index, braked) = Default::default();
-        Self { began: now, dead, index, listening_since: now, patrolled: now, braked }
-    }
-
-    /// Call it every second or more often while another server leads. Only new entries show that this
-    /// one is with the quorum.
-    pub fn follow(&mut self, survey: &Survey, absences: Absences) {
-        let dead = absences.into_iter().filter(|(_, absence)| *absence == Absence::Own);
-        let since = |host: &HostName| self.dead.get(host).copied().unwrap_or(survey.now);
-        self.dead = dead.map(|(host, _)| (host.clone(), since(&host))).collect();
-        let index = survey.ledger.version().index;
-        let hosts = (0..survey.ledger.host_slots()).map(|id| survey.ledger.host(HostId(id)));
-        let mut hosts = hosts.filter(|host| host.standing != Standing::Forgotten);
-        if hosts.all(|host| self.silence(survey, host) >= SILENT_AFTER) {
-            self.listening_since = survey.now;
-        }
-        if std::mem::replace(&mut self.index, index) != index {
-            self.note_contact(survey.now);
-        }
-    }
-
-    /// Its time as a follower counts only against hosts that no peer hears either, though they had a way.
-    pub(crate) fn lead(self, now: Mono) -> Self {
-        Self { began: now, ..self }
-    }
-
-    fn note_contact(&mut self, now: Mono) {
-        if now.since(std::mem::replace(&mut self.patrolled, now)) > MAX_GAP {
-            self.listening_since = now;
-        }
-    }
-
-    fn watched_since(&self, host: &Host) -> Mono {
-        self.dead.get(host.name()).copied().unwrap_or(self.began)
+    pub(crate) fn new(now: Mono) -> Self {
+        Self { began: now, listening_since: now, patrolled: now, braked: None }
     }
 
     pub(crate) fn patrol(&mut self, survey: &Survey) -> Vec<Change> {
@@ -83,11 +42,7 @@ impl Silence {
             all += 1;
             silent += usize::from(silence >= SILENT_AFTER);
             match host.standing {
-                Standing::Present
-                    if silence >= LOST_AFTER && now.since(self.watched_since(host)) >= GRACE =>
-                {
-                    overdue.push(host.id)
-                }
+                Standing::Present if silence >= LOST_AFTER => overdue.push(host.id),
                 Standing::Lost if survey.fresh(host).is_some() => {
                     changes.push(Change::SetLost { host: host.id, lost: false });
                 }
@@ -95,10 +50,10 @@ impl Silence {
             }
         }
         // When nothing is heard at all, the fault is more likely here or in the relays.
-        if silent == all {
+        if silent == all || now.since(self.patrolled) > MAX_GAP {
             self.listening_since = now;
         }
-        self.note_contact(now);
+        self.patrolled = now;
         if now.since(self.listening_since) < GRACE || overdue.is_empty() {
             return changes;
         }
@@ -115,8 +70,7 @@ impl Silence {
 
     /// The time since the host measured anything or registered, as far as this leader knows.
     fn silence(&self, survey: &Survey, host: &Host) -> Duration {
-        let heard =
-            survey.fleet.view(host.name()).map_or(self.watched_since(host), |view| view.not_before);
+        let heard = survey.fleet.view(host.name()).map_or(self.began, |view| view.not_before);
         survey.now.since(heard).min(survey.since(host.registered))
     }
 }

@@ -78,11 +78,6 @@ impl Dispatcher {
         }
     }
 
-    /// Goes on from what this server heard as a follower, so that a dead host's time does not start again.
-    pub fn inherit(&mut self, followed: Silence, now: Mono) {
-        self.silence = followed.lead(now);
-    }
-
     /// Says whether hosts' reports come faster than they are logged. Each start adds to them, so few
     /// tasks are placed meanwhile, or every job's reports would wait behind those of the largest.
     pub fn set_congested(&mut self, congested: bool) {

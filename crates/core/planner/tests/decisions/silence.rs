@@ -1,8 +1,7 @@
 //! Which endpoints a silence takes away, and which replicas leave a slow host.
 
-use tailbound_ledger::{Change, Standing};
+use tailbound_ledger::Change;
 use tailbound_model::Incarnation;
-use tailbound_planner::{Silence, Survey};
 use tailbound_wire::{Absence, Absences, ErrorBudget, Hello};
 
 use crate::world::{BREACHED, HEALTHY, Program, World};
@@ -138,46 +137,4 @@ fn a_needed_endpoint_is_kept_from_the_very_moment_when_its_host_is_lost() {
     let before = world.survey().withdrawals(&absences.into_iter().collect());
     world.commit(Change::SetLost { host: task.host, lost: true });
     assert!(before.lists(&task, world.ledger.host(task.host)));
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Follower {
-    Well,
-    Paused,
-    CutOff,
-    /// It missed the host for as long, but its peers did not until the last moment.
-    Deaf,
-}
-
-/// For how many seconds a host is silent before it is lost, if this one takes the lead after 12.
-fn lost_after(follower: Follower) -> u32 {
-    let mut world = World::new(5, 4.0);
-    let mut followed = Silence::new(world.survey().now);
-    world.run_checking(20, |world| followed.follow(&world.survey(), Absences::new()));
-    world.silent.insert("h1".into());
-    let stale = world.ledger.clone();
-    for second in 0..12 {
-        let ails = |how| follower == how && second < 11;
-        let absence = if ails(Follower::Deaf) { Absence::Over } else { Absence::Own };
-        world.run_checking(1, |world| {
-            let ledger = if ails(Follower::CutOff) { &stale } else { &world.ledger };
-            let absences = (second >= 2).then(|| (world.host("h1").name().clone(), absence));
-            if !(ails(Follower::Paused) && second > 3) {
-                followed
-                    .follow(&Survey { ledger, ..world.survey() }, absences.into_iter().collect());
-            }
-        });
-    }
-    world.hand_over(followed);
-    let is_lost = |_: &u32| {
-        world.run(1);
-        world.host("h1").standing == Standing::Lost
-    };
-    (13..60).find(is_lost).unwrap()
-}
-
-#[test]
-fn a_new_leader_counts_a_dead_hosts_silence_for_as_long_as_it_could_have_heard_it() {
-    assert_eq!(lost_after(Follower::Well), 18);
-    assert_eq!([Follower::Paused, Follower::CutOff, Follower::Deaf].map(lost_after), [27; 3]);
 }

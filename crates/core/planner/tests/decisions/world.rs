@@ -295,12 +295,6 @@ impl World {
         }
     }
 
-    /// Hands the batch lane to a server that has heard this as a follower.
-    pub fn hand_over(&mut self, followed: tailbound_planner::Silence) {
-        self.dispatcher = Dispatcher::new(2, self.now);
-        self.dispatcher.inherit(followed, self.now);
-    }
-
     /// Commits the reports of all hosts that are heard, and whatever the dispatcher then decides.
     pub fn run_batch_lane(&mut self) {
         let mut draft = self.draft();

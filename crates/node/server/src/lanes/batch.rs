@@ -1,10 +1,9 @@
 //! Drives the batch lane: waits for hosts' requests, commits and tells the hosts.
 
-use std::{iter::from_fn, pin::pin, sync::Arc, time::Duration};
+use std::{iter::from_fn, sync::Arc, time::Duration};
 
 use tailbound_hierarchy::{Hub, Request};
 use tailbound_lanes::{BatchLane, Reply, Turn};
-use tailbound_planner::Silence;
 use tailbound_transport::clock;
 use tokio::{
     sync::mpsc,
@@ -16,16 +15,13 @@ use crate::replica::Replica;
 
 /// How often the dispatcher runs when no host reports.
 const DISPATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// How often a follower notes that it still hears its leader and its hosts.
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Serves each term in which this replica leads. Hosts repeat whatever is lost between terms.
 pub async fn run(replica: Arc<Replica>, mut requests: mpsc::Receiver<Request>) {
     let meter = replica.metrics.lane("batch");
     loop {
-        let (lead, followed) = follow(&replica).await;
+        let lead = Lead::begin(&replica).await;
         let mut lane = BatchLane::begin(lead.tenure, rand::random(), clock::now());
-        lane.inherit(followed, clock::now());
         while lead.is_current() {
             let wait = if lane.has_backlog() { Duration::ZERO } else { DISPATCH_INTERVAL };
             let first = timeout(wait, requests.recv()).await.ok().flatten();
@@ -44,18 +40,6 @@ pub async fn run(replica: Arc<Replica>, mut requests: mpsc::Receiver<Request>) {
             }
         }
         while requests.try_recv().is_ok() {}
-    }
-}
-
-/// Listens to the hosts until this replica leads.
-async fn follow(replica: &Replica) -> (Lead<'_>, Silence) {
-    let (mut silence, mut lead) = (Silence::new(clock::now()), pin!(Lead::begin(replica)));
-    loop {
-        if let Ok(lead) = timeout(FOLLOW_INTERVAL, &mut lead).await {
-            return (lead, silence);
-        }
-        let absences = replica.hub.absences();
-        replica.measurements.survey(&replica.applied(), |survey| silence.follow(&survey, absences));
     }
 }
 
