@@ -62,20 +62,20 @@ pub struct Moved<'a> {
 impl Moved<'_> {
     /// Says how the copy differs from its source. One with more is as wrong: it may be from before the stop.
     pub fn difference(&self) -> Option<String> {
-        let (name, source) =
-            self.source.iter().find(|(name, it)| self.copy.get(*name) != Some(it))?;
-        if source.bytes.is_none() {
-            return Some(format!("on its old host {name} has lost its note, and perhaps files"));
-        }
         let told = |it: Option<&Contents>| {
             let (entries, bytes) = it.map_or((0, None), |it| (it.entries, it.bytes));
             format!("{entries} files and folders of {} bytes", bytes.unwrap_or(0))
         };
-        Some(format!(
-            "{name} holds {} here, and {} on its old host",
-            told(self.copy.get(name)),
-            told(Some(source))
-        ))
+        let differing = self.source.iter().filter(|(name, it)| self.copy.get(*name) != Some(it));
+        // An operator's word covers them all, so each is named.
+        let each = differing.map(|(name, source)| match source.bytes {
+            None => format!("on its old host {name} has lost its note, and perhaps files"),
+            Some(_) => {
+                let (here, there) = (told(self.copy.get(name)), told(Some(source)));
+                format!("{name} holds {here} here, and {there} on its old host")
+            }
+        });
+        each.reduce(|all, next| format!("{all}; {next}"))
     }
 }
 
@@ -307,6 +307,17 @@ mod tests {
     fn copy(from: &Path, to: &Path) -> Replica {
         assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
         Replica(to.into())
+    }
+
+    #[test]
+    fn every_volume_that_differs_is_named() {
+        let count = |entries: [u64; 3]| {
+            let each = entries.map(|entries| Contents { entries, bytes: Some(9) });
+            Count::from_iter(["cache", "data", "logs"].map(String::from).into_iter().zip(each))
+        };
+        let (copy, source) = (&count([0, 4, 1]), &count([1, 8, 1]));
+        let told = Moved { copy, source }.difference().unwrap();
+        assert_eq!(["cache", "data", "logs"].map(|name| told.contains(name)), [true, true, false]);
     }
 
     fn loss(replica: &Replica, names: &[String]) -> Option<PathBuf> {
