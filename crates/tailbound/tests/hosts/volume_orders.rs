@@ -167,6 +167,25 @@ async fn a_copy_that_differs_from_its_source_needs_an_operators_word_whatever_it
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_operators_word_does_not_cover_a_volume_that_its_source_could_not_count() {
+    let (cluster, scratch) = start(2).await;
+    let fields = FIELDS.replace("['data']", "['data', 'cache']");
+    scratch.submit(&cluster, "db", WRITER, &fields).await;
+    let first = until_starts(&cluster, "db", 1).await;
+    let hosts = hosts(&cluster).await;
+    let parent = parents(&cluster, &scratch, hosts).await.remove(1);
+    stop(&cluster, "db").await;
+    // The data has left on a disk of its own, and the cache is not copied.
+    let script = format!("rm -r $1/data && cp -a $1 {parent} && echo left out > $1/cache/file");
+    assert!(Command::new("sh").args(["-c", &script, "sh", &first]).status().unwrap().success());
+    order(&cluster, &format!("volume move db --replica 0 --to {}", hosts[1]));
+    scratch.submit(&cluster, "db", WRITER, &fields).await;
+    let reason = until_refused(&cluster, "cache holds").await;
+    fs::write(reason.split_once("create ").unwrap().1.split_once(')').unwrap().0, "").unwrap();
+    until_refused(&cluster, "/data; mount their disk").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn after_a_restore_volumes_wait_for_a_host_that_joined_after_the_backup() {
     let (mut cluster, scratch) = start(2).await;
     order(&cluster, "host forget host-2");

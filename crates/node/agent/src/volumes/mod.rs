@@ -146,15 +146,12 @@ impl Volumes {
             None => None,
         };
         let is_new = found.0.is_dir() && !names.iter().all(|name| found.is_as_noted(name));
-        if let Some(difference) = moved.as_ref().filter(|_| is_new).and_then(Moved::difference) {
-            // A note that is gone is no word of an operator's here: the copying may have left it out.
-            let word = wait.with_added_extension("accepted");
-            if word.try_exists()? {
-                if awaited {
-                    fs::remove_file(wait)?;
-                }
-                return Ok(());
-            }
+        let compared = moved.as_ref().filter(|_| is_new);
+        // A note that is gone is no word of an operator's here: the copying may have left it out.
+        let word = wait.with_added_extension("accepted");
+        if let Some(difference) = compared.and_then(Moved::difference)
+            && !word.try_exists()?
+        {
             if !awaited {
                 write_or_warn(&wait, b"");
             }
@@ -166,7 +163,11 @@ impl Volumes {
                 wait.display(),
             );
         }
-        if let Some(Loss { path, note }) = found.find_loss(volume.must_exist, names, user, moved)? {
+        // The word covers only the volumes that were named as differing.
+        let is_waived = |name: &&String| compared.is_some_and(|moved| moved.differs(name));
+        let names = &Vec::from_iter(names.iter().filter(|name| !is_waived(name)).cloned());
+        let must_exist = volume.must_exist && !names.is_empty();
+        if let Some(Loss { path, note }) = found.find_loss(must_exist, names, user, moved)? {
             if !awaited {
                 write_or_warn(&wait, b"");
             }

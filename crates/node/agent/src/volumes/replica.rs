@@ -60,13 +60,18 @@ pub struct Moved<'a> {
 }
 
 impl Moved<'_> {
+    /// Whether the source of this volume was counted, and the copy holds something else.
+    pub fn differs(&self, name: &str) -> bool {
+        self.source.get(name).is_some_and(|source| self.copy.get(name) != Some(source))
+    }
+
     /// Says how the copy differs from its source. One with more is as wrong: it may be from before the stop.
     pub fn difference(&self) -> Option<String> {
         let told = |it: Option<&Contents>| {
             let (entries, bytes) = it.map_or((0, None), |it| (it.entries, it.bytes));
             format!("{entries} files and folders of {} bytes", bytes.unwrap_or(0))
         };
-        let differing = self.source.iter().filter(|(name, it)| self.copy.get(*name) != Some(it));
+        let differing = self.source.iter().filter(|(name, _)| self.differs(name));
         // An operator's word covers them all, so each is named.
         let each = differing.map(|(name, source)| match source.bytes {
             None => format!("on its old host {name} has lost its note, and perhaps files"),
