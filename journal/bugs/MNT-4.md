@@ -10,3 +10,5 @@
 But a follower can come to that verdict with no peer's answer, and then gave up a healthy host: [RRE-1](RRE-1.md). That is worse than the delay, so the bug is open.
 
 **What may work.** The same, counting only while a majority keeps answering about that host. A server that has just started would still count from then.
+
+**Test.** `tests/known-bugs` keeps its script.

@@ -13,4 +13,4 @@ It was taken back, and `silence::a_host_that_returns_with_a_new_agent_is_listed_
 **Likely cause, not confirmed.** In one traced reboot the listing began before the agent had any status of the task. Its first report may hold only the notice of the host's volumes, since a task that is being launched has no status.
 Holding the first report back was not tried, since a task can wait for an answer to such a notice.
 
-**Test.** None. An expected-failure script needs a cut between the leader and the relay, which their library cannot make.
+**Test.** `tests/known-bugs` keeps its script.

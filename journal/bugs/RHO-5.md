@@ -18,4 +18,4 @@ None. The manual promises a batch task at least once, and allows this repeat. Wr
 
 ## Test
 
-None.
+`tests/known-bugs` keeps its script.

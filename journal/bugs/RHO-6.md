@@ -18,4 +18,4 @@ None. It takes three faults, and the manual allows the repeat. A spare would cos
 
 ## Test
 
-None.
+`tests/known-bugs` keeps its script.
