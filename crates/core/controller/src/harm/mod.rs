@@ -12,6 +12,7 @@ mod caps;
 mod curb;
 mod explain;
 mod finding;
+mod lulls;
 mod policy;
 mod reprieve;
 mod victim;

@@ -7,7 +7,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tailbound_model::{JobId, Mono, TaskId, WINDOW};
 
-use super::Host;
+use super::{
+    Host,
+    lulls::{Jobs, Lulls},
+};
 use crate::{evidence, service::Service};
 
 /// Trouble that is seen this soon after a job was stopped may have begun with that.
@@ -18,8 +21,6 @@ const SOON: u32 = 2;
 const LATER: (u32, u32) = (4, 32);
 /// The most seconds that a reprieve lasts, if the one before did not help, and if it did.
 const LONGEST: (u32, u32) = (4, 64);
-/// It is not by chance that a second with no request follows one with so many.
-const BUSY: u64 = 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Reprieve {
@@ -36,6 +37,7 @@ struct Waiter {
     /// Its latest judged second, and whether it suffered in that.
     second: i64,
     suffers: bool,
+    lulls: Lulls,
     /// The reprieves that it had in vain, and at another's cost.
     mistakes: u32,
     bout: Option<Bout>,
@@ -70,7 +72,7 @@ impl Reprieve {
         let has_run = self.stopped.values().all(|&at| now.since(at) <= WINDOW);
         for (&task, service) in host.services {
             let waiter = self.tasks.entry(task).or_default();
-            if !waiter.observe(service, is_sudden) {
+            if !waiter.observe(service, Jobs { is_sudden, has_run }) {
                 continue;
             }
             if self.stopped.is_empty() {
@@ -99,12 +101,13 @@ impl Waiter {
 
     /// Takes the latest judged second, and says whether that is new. Clients that wait send nothing
     /// more, so silence is no recovery.
-    fn observe(&mut self, Service { windows, .. }: &Service, is_sudden: bool) -> bool {
-        let count = |back| windows.get(back).map_or(0, |it| it.spans.count());
-        let is_stuck = count(0) == 0 && (self.suffers || (is_sudden && count(1) >= BUSY));
+    fn observe(&mut self, Service { windows, .. }: &Service, jobs: Jobs) -> bool {
         if std::mem::replace(&mut self.second, windows.latest()) == windows.latest() {
             return false;
         }
+        let is_silent = windows.get(0).is_none_or(|it| it.spans.count() == 0);
+        let is_unusual = self.lulls.observe(windows, jobs);
+        let is_stuck = is_silent && (self.suffers || is_unusual);
         self.suffers = is_stuck || windows.get(0).is_some_and(|it| it.is_bad());
         true
     }

@@ -1,5 +1,7 @@
 //! A job that is stopped for one service may hold a lock which the kernel does not list, and another needs.
 
+use std::time::Duration;
+
 use tailbound_controller::Use;
 use tailbound_model::JobId;
 use tailbound_wire::{NoticeKind, Throttle};
@@ -71,6 +73,53 @@ fn a_neighbours_own_trouble_frees_a_culprit_ever_more_seldom() {
     world.neighbour = (0, 10);
     let [first, later] = [60.0, 120.0].map(|seconds| world.bad_windows_in(seconds));
     assert!(first <= 8 && later <= 4, "{first} and {later} bad windows");
+}
+
+/// Runs for a while, with 36 requests to the neighbour at the start of each `period` of ticks.
+fn bursts(world: &mut World, period: u32, seconds: u32) {
+    for tick in 0..10 * seconds {
+        world.neighbour = (if tick % period < 4 { 9 } else { 0 }, 0);
+        world.run(0.1);
+    }
+}
+
+#[test]
+fn a_healthy_neighbours_lulls_do_not_free_a_culprit() {
+    let bad_windows = |period| {
+        let mut world = World::new(1, 1000.0);
+        world.add_neighbour();
+        bursts(&mut world, period, 20);
+        world.add(CPU, 10_000.0);
+        world.windows.clear();
+        bursts(&mut world, period, 300);
+        world.bad_windows()
+    };
+    // Bursts of four ticks leave no lull.
+    let steady = bad_windows(4);
+    let all = [20, 30, 40, 45, 50, 53, 60, 70, 100, 200].map(|it| (it, bad_windows(it)));
+    assert!(all.iter().all(|it| it.1 <= steady), "{all:?} against {steady}");
+}
+
+#[test]
+fn a_neighbour_with_lulls_is_helped_when_one_lasts_too_long() {
+    // Its traffic comes in bursts to the last, or has become steady.
+    for (period, limit) in [(50, 15.0), (4, 5.0)] {
+        let mut world = World::new(1, 1500.0);
+        world.add_neighbour();
+        let job = world.add(CPU, 0.0);
+        for period in [50, 50, 50, period] {
+            bursts(&mut world, period, 19);
+            world.run(0.9);
+            world.delay = Duration::from_millis(20);
+            world.run(0.1);
+            world.delay = Duration::ZERO;
+        }
+        world.neighbour = (10, 0);
+        world.run(1.5);
+        assert!(world.limits[&job].frozen);
+        let waited = wait_for(&mut world, job, 0.1, (0, 0));
+        assert!(waited < limit, "{period}: {waited}");
+    }
 }
 
 #[test]
