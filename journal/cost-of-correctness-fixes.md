@@ -58,3 +58,19 @@ The same builds, with the parsers' last fixes, timed nginx on loopback for 8 s a
 
 With the last load the agent took 119 to 176 MiB, against 59. About 57 of the first 24,000 chunked replies were unknown in each run, until their packets were copied whole.
 A neighbouring task kept a coverage of 1 throughout.
+
+## The fixes of replies' waits, NAT, history and finished tasks
+
+Builds from before and after them ran the same two commands in turn, three times each.
+
+| Run | Agent's cores at 100,000 requests a second | With the load's extra | Tasks placed a second | Admission during the burst | CPU seconds of both |
+|---|--:|--:|--:|---|--:|
+| Before, 1 | 0.146 | 0.40 | 54,881 | 7.7; 208 | 139 |
+| After, 1 | 0.167 | 0.42 | 59,830 | 6.5; 195 | 131 |
+| Before, 2 | 0.134 | 0.57 | 62,358 | 8.3; 164 | 125 |
+| After, 2 | 0.171 | 0.62 | 56,106 | 7.9; 208 | 138 |
+| Before, 3 | 0.152 | 0.50 | 52,001 | 8.1; 253 | 145 |
+| After, 3 | 0.179 | 0.45 | 54,033 | 8.1; 203 | 142 |
+
+Every request was counted in every run. The agent uses another sixth more CPU for small requests, which makes about half more than c88506b. The burst is level.
+Large replies, forwarding through the disk, and the write before a `/latency` query were not timed.
