@@ -38,11 +38,12 @@ impl Image {
 
     /// Takes in `root`, which is in a scratch folder.
     pub fn import(root: &Path, changes: &[&str]) -> Self {
+        let unique = root.parent().unwrap().file_name().unwrap().to_string_lossy().to_lowercase();
+        let name = format!("localhost/tailbound-test{unique}");
+        // podman keeps equal contents as one image, which another test could rename or remove.
+        fs::write(root.join("name"), &name).unwrap();
         let archive = root.with_extension("tar");
         run(Command::new("tar").arg("-C").arg(root).arg("-cf").arg(&archive).arg("."));
-        let unique =
-            archive.parent().unwrap().file_name().unwrap().to_string_lossy().to_lowercase();
-        let name = format!("localhost/tailbound-test{unique}");
         run(Command::new("podman").arg("import").args(changes).arg(&archive).arg(&name));
         Self(name)
     }
