@@ -16,6 +16,8 @@ pub struct Draft {
 impl Draft {
     /// Starts an entry that follows `ledger`.
     pub fn new(mut ledger: Ledger, stamp: Stamp) -> Self {
+        // It may be the first of its term.
+        ledger.note_outage(stamp);
         ledger.advance(ledger.version.index + 1, stamp);
         Self { committed_ids: (ledger.last_job, ledger.last_task), ledger, commands: Vec::new() }
     }

@@ -23,6 +23,10 @@ use crate::{
 impl Ledger {
     /// Applies the committed entry at `index`, and returns one outcome for each of its commands.
     pub fn apply(&mut self, index: u64, entry: &Entry) -> Vec<Outcome> {
+        // A term begins with an entry that is not the ledger's. Within one, a gap is a step of the clocks.
+        if index != self.version.index + 1 {
+            self.note_outage(entry.stamp);
+        }
         self.advance(index, entry.stamp);
         self.expire();
         let mut as_drafted = true;
@@ -39,7 +43,6 @@ impl Ledger {
     }
 
     pub(crate) fn advance(&mut self, index: u64, stamp: Stamp) {
-        self.note_outage(stamp);
         self.version.index = index;
         self.stamp = Stamp { wall: stamp.wall, steady: self.stamp.steady.max(stamp.steady) };
     }

@@ -269,11 +269,23 @@ fn no_endpoint_is_withdrawn_while_load_balancers_back_off_from_an_outage() {
     let mut world = serving(1, "replicas = 1");
     let stamp = world.ledger.stamp();
     let later = Stamp { wall: UnixMillis(stamp.wall.0 + 40_000), ..stamp };
-    world.propose(Draft::new(world.ledger.clone(), later));
+    let first_of_its_term = world.ledger.version().index + 2;
+    world.ledger.apply(first_of_its_term, &Draft::new(world.ledger.clone(), later).finish());
     world.accept("web v2");
     world.run(19);
     assert_eq!(world.ready("web").len(), 2);
     world.run(3);
+    assert_eq!(programs(&world), ["v2"]);
+}
+
+#[test]
+fn steps_of_the_clocks_under_one_leader_do_not_hold_up_a_rollout() {
+    let mut world = serving(1, "replicas = 1");
+    world.accept("web v2");
+    for ahead in [20, 0, 20, 0] {
+        world.clock_ahead = ahead;
+        world.run(5);
+    }
     assert_eq!(programs(&world), ["v2"]);
 }
 
